@@ -11,7 +11,11 @@ existed.
 reached. A primary in such a view logs `Restored` before anything else, with `Open` in the same request. Until that is applied, no
 feed starts.
 
-**Test.** `a_recovery_that_gives_up_entries_refuses_cursors_from_beyond_the_kept_log`
+From level 3 the entry also says how many of the last kept entries may never have been committed, so that cursors among those
+are refused too. The plan puts that count in the low bits of the incarnation.
+
+**Test.** `a_recovery_that_keeps_an_abandoned_entry_refuses_cursors_from_its_position`,
+`a_recovery_that_gives_up_entries_refuses_cursors_from_beyond_the_kept_log`
 
 **Cost.** Two positions. Consumers of feeds see a new incarnation. The recovered replicas must run this release for the entry to
 come first.

@@ -9,7 +9,10 @@
 **Fix.** Every disk's commit point must now be found in the kept log: in the surveys, on a disk that is already placed, or in the
 archive. Otherwise the plan is refused. `--unchecked` overrides that for the disks that it names, which are then not witnesses.
 
-**Test.** `a_recovery_is_refused_if_the_longest_log_has_pruned_the_others_commit_points`,
+`restore --salvage` had the same flaw. It now refuses if most disks cannot be compared, and otherwise takes none of them for a witness.
+
+**Test.** `a_salvage_is_refused_if_the_longest_log_has_pruned_most_of_the_others_commit_points`,
+`a_recovery_is_refused_if_the_longest_log_has_pruned_the_others_commit_points`,
 `a_recovery_finds_a_commit_point_from_pruned_history_in_the_archive`
 
 **Cost.** A recovery with a disk that is far behind may need the archive, or the flag.

@@ -24,6 +24,11 @@ const PLAN_BITS: u32 = 48;
 /// drill). The bit stays set if that copy is later recovered or restored again.
 const REHEARSAL_BIT: u64 = 1 << (PLAN_BITS - 1);
 
+/// How many low bits of an incarnation that `mendlog recover` makes hold a count of entries.
+const UNPROVEN_BITS: u32 = 16;
+/// How many of those bits are the count's leading binary digits. The rest say how many zeros follow.
+const UNPROVEN_DIGITS: u32 = 11;
+
 /// Each recovery advances the view number to the next multiple of this, so a block's view shows how
 /// many recoveries came before the block. At ten view changes a second, half this many views would last
 /// a year and a half.
@@ -70,6 +75,29 @@ impl Founding {
             ledger,
             incarnation: generation << PLAN_BITS | plan,
         }
+    }
+
+    /// This identity, for a recovery whose last `count` kept entries may never have been committed.
+    /// The count replaces the low bits of the incarnation, so that every replica knows it. A large
+    /// one is rounded up, by less than a thousandth.
+    pub(crate) fn with_unproven(self, count: u64) -> Self {
+        let count = count.min(u32::MAX.into());
+        let fits = |&shift: &u64| count.div_ceil(1 << shift) < 1 << UNPROVEN_DIGITS;
+        let shift = (0..)
+            .find(fits)
+            .expect("32 bits need a shift of at most 22");
+        let packed = shift << UNPROVEN_DIGITS | count.div_ceil(1 << shift);
+        Self {
+            incarnation: self.incarnation >> UNPROVEN_BITS << UNPROVEN_BITS | packed,
+            ..self
+        }
+    }
+
+    /// The count that [`with_unproven`](Self::with_unproven) stored.
+    pub(crate) fn unproven(self) -> u32 {
+        let packed = self.incarnation % (1 << UNPROVEN_BITS);
+        let count = (packed % (1 << UNPROVEN_DIGITS)) << (packed >> UNPROVEN_DIGITS);
+        count.try_into().unwrap_or(u32::MAX)
     }
 
     /// Whether this is a copy that was restored for a drill, beside the real ledger.
@@ -161,5 +189,20 @@ impl Membership {
     pub fn ledger(self) -> LedgerId {
         self.founding()
             .map_or(LedgerId::NONE, |founding| founding.ledger)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_count_of_unproven_entries_is_never_rounded_down() {
+        let founding = Founding::recovered(LedgerId(7), 3, u64::MAX, false);
+        for count in [0, 1, 2047, 2048, 4095, 1_000_001, u32::MAX] {
+            let marked = founding.with_unproven(count.into());
+            assert!((count..=count.saturating_add(count / 1000)).contains(&marked.unproven()));
+            assert_eq!((marked.generation(), marked.is_rehearsal()), (3, false));
+        }
     }
 }

@@ -217,8 +217,14 @@ impl Candidate {
         let checked = remaining.filter(|&(&voter, _)| self.is_checked(common, voter));
         let trust_levels = checked.map(|(_, report)| report.trust_level_beside(best));
         let has_every_answer = all_heard && self.unchecked.is_empty() && !self.has_silent_peer;
+        // A log that is set aside may hold intact entries before its lost block, and they may be the
+        // only copies. That is ruled out if its last block is the only one not known to be committed.
+        let mut set_aside = self.unobtainable.iter();
+        let drops_nothing = set_aside.all(|head| head.blocks <= self.commit().blocks + 1);
         let trusted = common.quorums.trust(trust_levels.clone(), grace_over)
-            || has_every_answer && common.quorums.trust_without_others(trust_levels);
+            || has_every_answer
+                && drops_nothing
+                && common.quorums.trust_without_others(trust_levels);
         // Never choose a log that is shorter than a commit point that a voter reported. Within the
         // faults that the cluster is designed to survive, the best log is always long enough. After
         // worse faults it might not be, and waiting is better than losing entries.

@@ -159,6 +159,10 @@ impl Plan {
         };
         let generation = evidence.iter().map(traces).max().unwrap_or(0) + 1;
         let previous = newest.metadata.founding();
+        let unproven = match verdict {
+            Verdict::NotProven => kept.position.0.saturating_sub(committed.position.0),
+            Verdict::Proven { .. } => 0,
+        };
         let report = Report {
             cluster: cluster.clone(),
             founding: Founding::recovered(
@@ -166,7 +170,8 @@ impl Plan {
                 generation,
                 token.0,
                 previous.is_some_and(Founding::is_rehearsal),
-            ),
+            )
+            .with_unproven(unproven),
             previous,
             recovered_before: generation_of(newest) > 0,
             kept,

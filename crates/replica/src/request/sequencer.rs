@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, Timestamp, View};
+use mendlog_base::{Head, Instant, Level, ReplicaId, ReplicaSet, Timestamp, View};
 use mendlog_ledger::{
     Control, CursorLimits, IdWindow, MAX_DATE_LEAD, Operation, Request, RequestId, Restored,
     Transfer, TransferKind,
@@ -492,11 +492,15 @@ impl Sequencer {
     fn seal_recovery(&self, founding: Founding, primary: &PrimaryState) -> Batch {
         let applied = primary.state_machine.stats();
         let incarnation = founding.incarnation;
+        let mut cursors = CursorLimits::NONE;
+        if applied.level >= Level::SAFEGUARDS {
+            cursors.unproven = founding.unproven();
+        }
         let restored = Control::Restored(Restored {
             incarnation,
             parent: applied.incarnation,
             parent_hash: primary.head.hash,
-            cursors: CursorLimits::NONE,
+            cursors,
         });
         let open = (!applied.closed).then_some(Control::Open { incarnation });
         let controls: Vec<_> = [restored]

@@ -85,13 +85,24 @@ pub(super) fn survey(
     let (places, surveys): (Vec<usize>, Vec<Survey>) = surveys.into_iter().unzip();
     let plan = recovery::Plan::new(&surveys).map_err(|error| RestoreError::Salvage(None, error))?;
     let mut commits = vec![Position(0); disks.len()];
+    let mut given = Vec::new();
     for (nth, survey) in places.into_iter().zip(&surveys) {
         let mut reports = plan.report().disks.iter();
         let own = reports.find(|it| it.replica == survey.replica());
         commits[nth] = own.map_or(Position(0), |it| it.committed);
         plan.compare_commits(disks[nth].clone(), survey.replica())
             .map_err(blame(nth))?;
+        given.push((survey.replica(), disks[nth].clone()));
     }
+    // A disk whose log cannot be compared with the longest one is no witness. If most cannot, the
+    // longest may be from a copy of the cluster.
+    let plan = match plan.verify(&given, &[]) {
+        Err(RecoveryError::Unchecked(_, unchecked)) if unchecked.len() * 2 <= given.len() => {
+            recovery::Plan::with_unchecked(&surveys, unchecked)
+        }
+        verified => verified.map(|_| plan),
+    };
+    let plan = plan.map_err(|error| RestoreError::Salvage(None, error))?;
     let report = plan.report().clone();
     Ok(Surveyed { report, commits })
 }

@@ -294,16 +294,11 @@ impl Nemesis {
         // counting empty disks, never wrote such an entry, and must then drop the entries unaided.
         // Restore the entries only if there is no such quorum.
         let sound = core.minus(world.those(|machine| machine.condition.empty));
-        let needed = if core == world.setup.everyone() {
-            world.setup.quorum()
-        } else {
-            world.setup.cold_start_quorum()
-        };
         if doubtful
             .iter()
             .fold(sound, |rest, loss| rest.minus(loss.holders))
             .len()
-            < needed
+            < world.setup.cold_start_quorum()
         {
             losses.extend(doubtful);
         }

@@ -11,7 +11,7 @@ use mendlog_ledger::Operation;
 use mendlog_replica::recovery::{
     Applied, Assignment, Plan, RecoveryError, SuperblockStatus, Survey, Verdict,
 };
-use mendlog_replica::{Event, OpenError};
+use mendlog_replica::{Event, OpenError, restore};
 use mendlog_sim::{
     Cluster, Corruption, Coverage, CrashKind, Files, Mark, Messages, Outage, Setup, Trace, millis,
     replicas, seconds, simulate_disaster, transfer,
@@ -888,4 +888,46 @@ fn a_recovery_that_gives_up_entries_refuses_cursors_from_beyond_the_kept_log() {
         .assert_serves()
         .assert_holds(kept);
     assert_eq!(cluster.status(A).restored_at, Some(lost.position));
+}
+
+#[test]
+fn a_recovery_that_keeps_an_abandoned_entry_refuses_cursors_from_its_position() {
+    let mut cluster = six();
+    cluster.assert_converges().run_for(millis(200));
+    cluster.write_uncommitted(A, [], transfer(2, 1, 7));
+    let lost = cluster.crash([A]).heal().commit(transfer(1, 2, 100));
+    let report = cluster.crash(ALL).wipe([B, C, D, E, F]).recover(ALL);
+    assert_eq!(report.kept.position, lost.position);
+
+    let Found::Restores(restores) = cluster.start(ALL).read(Query::Restores) else {
+        panic!("that is not the list of restores");
+    };
+    assert!(restores.check_cursor(0, report.committed.position).is_ok());
+    assert!(restores.check_cursor(0, lost.position).is_err());
+}
+
+#[test]
+fn a_salvage_is_refused_if_the_longest_log_has_pruned_most_of_the_others_commit_points() {
+    let mut copy = six_archived();
+    copy.commit(transfer(2, 1, 7));
+    prune(&mut copy, ALL, Position(32)).crash(ALL);
+    let mut cluster = six_archived();
+    cluster.commit(transfer(1, 2, 100));
+    cluster.assert_converges().run_for(seconds(1)).crash(ALL);
+
+    let disks = [
+        cluster.disk_image(A),
+        cluster.disk_image(B),
+        copy.disk_image(F),
+    ];
+    let mut sources = cluster.restore_sources(&disks);
+    sources.buckets.clear();
+    let planned = restore::Plan::new(&sources, &Default::default(), &restore::Sequential);
+    assert!(matches!(
+        planned,
+        Err(restore::RestoreError::Salvage(
+            _,
+            RecoveryError::Unchecked(..)
+        ))
+    ));
 }

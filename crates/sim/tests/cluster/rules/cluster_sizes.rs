@@ -1,7 +1,7 @@
 //! The quorum rules in clusters of one, three, five and six replicas.
 
 use mendlog_replica::Event;
-use mendlog_sim::{Cluster, Messages, Paid, Setup, seconds, transfer};
+use mendlog_sim::{Cluster, Messages, Paid, Setup, millis, seconds, transfer};
 
 /// Starts a cluster led by replica 0, and stops all but a bare majority. Returns the cluster and
 /// the numbers of the replicas that are still up.
@@ -134,10 +134,31 @@ fn a_holder_that_reports_but_supplies_no_blocks_is_waited_for_beside_an_old_disk
 }
 
 #[test]
-#[should_panic(expected = "broke the guarantee Durable")]
+#[should_panic(expected = "but an earlier one committed")]
 fn known_bug_a31_three_replicas_wait_if_one_disk_is_old_and_another_is_empty() {
     let (mut cluster, holders) = bare_majority(3);
     let (_, intact) = roll_one_back(&mut cluster, &holders);
 
     cluster.wipe(intact).start(0..3).assert_refuses_writes();
+}
+
+#[test]
+fn a_holder_whose_last_block_is_lost_is_not_set_aside_beside_an_old_disk() {
+    let (mut cluster, _) = bare_majority(3);
+    let before = cluster.disk_image(1);
+    // Keep the acks from the primary, so that no disk shows the payments to be committed.
+    cluster.lose(Messages::of("prepare-ok"));
+    for amount in [100, 7] {
+        cluster.submit(0, transfer(1, 2, amount));
+        cluster.run_for(millis(20));
+    }
+    let last = cluster.status(0).durable;
+    cluster
+        .crash(0..3)
+        .heal()
+        .roll_back(1, &before)
+        .damage([0], last);
+
+    cluster.start(0..3).assert_refuses_writes();
+    cluster.put_back([0], last).assert_serves();
 }

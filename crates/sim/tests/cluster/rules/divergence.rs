@@ -487,7 +487,7 @@ fn rule_17_a_copys_payment_in_an_earlier_view_does_not_hold_up_a_cold_start() {
 }
 
 #[test]
-#[should_panic(expected = "broke the guarantee")]
+#[should_panic(expected = "have flushed block 1 while caught up")]
 fn known_bug_a30_a_copy_that_extends_an_idle_clusters_log_does_not_win_a_cold_start() {
     let mut copy = six();
     change_views(&mut copy, 3).commit(transfer(2, 1, 7));
