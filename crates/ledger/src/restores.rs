@@ -48,6 +48,12 @@ impl Restores {
         self.forks.last().map_or(0, |fork| fork.incarnation)
     }
 
+    /// The incarnation that the log was in before the last restore, or 0.
+    pub fn previous_incarnation(&self) -> u64 {
+        let previous = self.forks.iter().rev().nth(1);
+        previous.map_or(0, |fork| fork.incarnation)
+    }
+
     /// The incarnation in which the entry at `position` was logged.
     pub fn incarnation_at(&self, position: Position) -> u64 {
         let fork = self.forks.iter().rfind(|fork| fork.position <= position);

@@ -122,6 +122,8 @@ pub(crate) struct ReplicaContext<'a> {
     pub is_trusted: bool,
     /// Whether the log holds everything that was committed before the present view.
     pub has_whole_log: bool,
+    /// Whether this incarnation was made by a recovery that may have given up entries.
+    pub follows_lossy_recovery: bool,
     /// How far the log has been applied, if the state machine is loaded.
     pub applied: Option<Head>,
     /// The log from which the cluster started, if the whole cluster started with this process.
@@ -382,7 +384,9 @@ impl Archiver {
     /// [`FIRST_PROBE_WAIT`]. `started_in` is the log view that the disk had at the start.
     pub fn awaits_first_probe(&self, cx: &mut Context, started_in: View) -> bool {
         let is_newly_recovered = |it: Founding| {
-            started_in <= it.first_view() && self.lineage.get() != Some(it.incarnation)
+            let is_first_start =
+                started_in <= it.first_view() || started_in == it.view_after_loss();
+            is_first_start && self.lineage.get() != Some(it.incarnation)
         };
         if !cx.founding.is_some_and(is_newly_recovered) {
             return false;

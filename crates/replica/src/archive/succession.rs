@@ -4,7 +4,8 @@
 //! `mendlog recover` starts an incarnation without the archive, so a cluster that was recovered
 //! from the replaced disks has no such object. It is recognized by its *lineage*: the incarnation
 //! of the last `Restored` entry in its log, or 0. Every restore logs such an entry, so a cluster
-//! whose lineage is superseded does not descend from the newest restore.
+//! whose lineage is superseded does not descend from the newest restore. If the recovery may have
+//! given up entries it logs such an entry too, and that one does not count.
 
 use mendlog_archive::{Archive, Outage, Roster};
 use mendlog_base::Instant;
@@ -39,7 +40,10 @@ impl Lineage {
         let is_whole = applied
             .zip(self.whole_at)
             .is_some_and(|(it, end)| it.blocks >= end);
-        if lineage == founding.incarnation || is_whole {
+        if lineage == founding.incarnation && replica.follows_lossy_recovery {
+            let previous = state_machine.map_or(0, |it| it.stats().previous_incarnation);
+            self.known = Some((previous, cx.now));
+        } else if lineage == founding.incarnation || is_whole {
             self.known = Some((lineage, cx.now));
         }
     }

@@ -28,6 +28,9 @@ impl Plan {
     ) -> Result<ReplicaSet, RecoveryError> {
         let archives = self.open_archives(buckets)?;
         for archive in &archives {
+            if let Some(by) = MetadataError::allow_lost(archive.superseded_by())?.flatten() {
+                return Err(crate::OpenError::Superseded(by).into());
+            }
             self.compare_with_archive(archive)?;
         }
         let mut disks = disks.to_vec();

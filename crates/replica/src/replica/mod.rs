@@ -401,6 +401,7 @@ impl Replica {
                 .active_view()
                 .map(|view| self.cx.quorums.owner(view)),
             is_trusted: self.node.is_caught_up() && self.log.is_proven_unforked(),
+            follows_lossy_recovery: crate::Founding::follows_loss(hard_state.view),
             has_whole_log: self.node.is_caught_up() && hard_state.log_view == hard_state.view,
             applied: self.applier.applied(),
             cold_start: self.cold_start,

@@ -138,6 +138,8 @@ impl Operator {
 
     /// Starts the replaced cluster, and then starts it again while the store is down.
     fn restart_replaced_cluster(&mut self) {
+        // The checkers would look in the new incarnation for epochs that the old one calls archived.
+        self.cluster.bucket(0).service().is_harmed = true;
         let cluster = self.cluster.start(ALL).run_for(seconds(4));
         let mut saw_it = ALL.to_vec();
         saw_it.retain(|&it| cluster.status(it).stopped.is_some());
@@ -149,6 +151,7 @@ impl Operator {
             assert!(cluster.survey(replica).is_err());
         }
         cluster.crash(ALL).bucket(0).heal();
+        cluster.bucket(0).service().is_harmed = false;
     }
 
     /// Plans a restore while the store lacks one of its objects, which is then put back.

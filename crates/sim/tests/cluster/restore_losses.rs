@@ -544,3 +544,25 @@ fn a_salvage_replaces_archived_history_that_is_listed_but_damaged() {
     plan.secure_history(&sources, &Sequential).unwrap();
     assert_eq!(cluster.verify_archive(0), []);
 }
+
+#[test]
+fn a_pruned_disk_from_a_copy_of_the_cluster_gives_no_plan_without_a_warning() {
+    let mut copy = with_epochs(0);
+    copy.commit(transfer(2, 1, 7));
+    prune(&mut copy, ALL, Position(32)).crash(ALL);
+    let mut cluster = with_epochs(0);
+    cluster.commit(transfer(1, 2, 100));
+    let mut old = cluster
+        .assert_archived()
+        .run_for(seconds(3))
+        .destroy_all_disks();
+    old[5] = copy.disk_image(F);
+
+    for buckets in [1, 0] {
+        let mut sources = cluster.restore_sources(&old);
+        sources.buckets.truncate(buckets);
+        if let Ok(plan) = Plan::new(&sources, &Settings::default(), &Sequential) {
+            assert_ne!(plan.assess(&sources).unwrap().warnings, []);
+        }
+    }
+}

@@ -153,3 +153,51 @@ fn a_restored_cluster_that_is_recovered_is_not_taken_for_the_one_it_replaced() {
         .assert_archived();
     assert!(ALL.iter().all(|&it| !is_superseded(&cluster, it)));
 }
+
+#[test]
+fn a_recovery_that_gives_up_entries_does_not_hide_that_its_disks_were_replaced() {
+    for is_store_down_at_first in [false, true] {
+        let mut cluster = with_bucket();
+        cluster.crash(ALL).wipe([C, D, E, F]);
+        assert!(cluster.recover(ALL).refuses_old_cursors);
+        restore_elsewhere(&mut cluster);
+        if is_store_down_at_first {
+            cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+            cluster.start(ALL).assert_serves().assert_converges();
+            cluster.crash(ALL).bucket(0).heal();
+            cluster.start(ALL).run_for(seconds(4));
+        }
+
+        cluster.bucket(0).service().latency = millis(100);
+        cluster.start(ALL).assert_refuses_writes();
+        assert!(is_superseded(&cluster, A));
+    }
+}
+
+#[test]
+fn a_recovery_that_reads_the_archive_refuses_disks_that_were_replaced() {
+    let mut cluster = with_bucket();
+    let plan = cluster.crash(ALL).plan_recovery(ALL).unwrap();
+    restore_elsewhere(&mut cluster);
+
+    let checked = plan.verify(&[], &cluster.restore_sources([]).buckets);
+    assert!(matches!(
+        checked,
+        Err(RecoveryError::Open(OpenError::Superseded(_)))
+    ));
+}
+
+#[test]
+#[should_panic(expected = "the replaced cluster runs on")]
+fn known_bug_b31_replaced_disks_stop_even_after_two_recoveries_without_the_archive() {
+    let mut cluster = with_bucket();
+    cluster.crash(ALL).wipe([C, D, E, F]).recover(ALL);
+    restore_elsewhere(&mut cluster);
+    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+    cluster.start(ALL).assert_serves().assert_converges();
+    cluster.crash(ALL).recover(ALL);
+
+    cluster.bucket(0).heal();
+    cluster.start(ALL).run_for(seconds(7));
+    assert!(is_superseded(&cluster, A), "the replaced cluster runs on");
+}

@@ -458,6 +458,7 @@ fn explain(error: RecoveryError) -> Error {
     let failure = Error::new(&error);
     match error {
         RecoveryError::Open(OpenError::Mismatch { .. }) => failure.help("check --replica, --cluster and --replicas"),
+        RecoveryError::Open(OpenError::Superseded(by)) => failure.help(mendlog_replica::StopReason::Superseded(by).advice()),
         RecoveryError::Open(_) => failure.help(
             "check the disk and its permissions; if it has failed, copy what can be read to a new directory, and \
              give that",
