@@ -44,6 +44,10 @@ pub struct TuningFlags {
     #[arg(long, value_name = "SIZE", env = "MENDLOG_CACHE")]
     #[arg(default_value_t = ByteSize((Tuning::default().cache_blocks * BLOCK_SIZE) as u64))]
     cache: ByteSize,
+    /// The most entries that the replicas have memory for in the ID window, at 2 bytes each. Banks'
+    /// writes are refused as it fills, the largest sender's first [default: 10000000000]
+    #[arg(long, value_name = "N", env = "MENDLOG_MAX_WINDOW_ENTRIES")]
+    max_window_entries: Option<NonZero<u64>>,
     /// How to write the log
     #[arg(long, value_name = "KIND", env = "MENDLOG_IO", default_value = "auto")]
     io: Io,
@@ -83,6 +87,7 @@ impl TuningFlags {
             throttles_background_work: !self.no_budget,
             reserve_bytes: self.reserve.0,
             cache_blocks: self.cache.0 as usize / BLOCK_SIZE,
+            max_window_entries: self.max_window_entries.map(NonZero::get),
             ..Tuning::default().with_timeout(self.timeout)
         };
         tuning.validate().map_err(|invalid| {

@@ -31,6 +31,7 @@ mod restores;
 mod returns;
 mod validation;
 mod window;
+mod window_shares;
 
 pub use banks::{BankPosition, BankState, Cycle, CycleStart, Totals};
 pub use chunks::BadSnapshot;

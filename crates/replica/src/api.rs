@@ -120,8 +120,11 @@ pub enum Rejection {
         "no replica in reach holds an intact copy of some committed data; the replicas' status says which"
     )]
     DataLoss,
-    /// The bank has exceeded its rate of transfers. It gets `RESOURCE_EXHAUSTED`.
-    #[error("the bank is over its limit of transfers a second; send the same request again later")]
+    /// The bank has exceeded its rate of transfers, or the rate at which it may repeat old transfer
+    /// IDs. It gets `RESOURCE_EXHAUSTED`.
+    #[error(
+        "the bank is over its limit of transfers a second, or of repeated old transfer IDs; send the same request again later"
+    )]
     TransferRateLimit,
     /// The bank has exceeded its rate of new client IDs. It gets `RESOURCE_EXHAUSTED`.
     #[error(
@@ -143,6 +146,12 @@ pub enum Rejection {
         "this control needs level {0}, and nothing ran; once every replica runs a release that offers it, run `mendlog level raise`"
     )]
     LevelTooLow(Level),
+    /// The ID window is nearly full, and the bank has used its share. It gets `RESOURCE_EXHAUSTED`.
+    /// This is sent only from level 3, when every replica can decode it.
+    #[error(
+        "the ID window is nearly full, and the bank has used its share of it; tell the operator, and send the same request again later"
+    )]
+    IdWindowFull,
 }
 
 /// Which queue or quota had no room for a call.
@@ -205,7 +214,7 @@ pub enum Unavailability {
 impl Rejection {
     /// Every possible rejection, so that each one's counter can be exported as zero before it first
     /// occurs.
-    pub const ALL: [Self; 22] = [
+    pub const ALL: [Self; 23] = [
         Self::NumberUsed,
         Self::Overloaded(Overload::Admission),
         Self::Overloaded(Overload::Sequencer),
@@ -228,6 +237,7 @@ impl Rejection {
         Self::LogFull,
         Self::LevelNotOffered(ReplicaSet::NONE),
         Self::LevelTooLow(Level::SAFEGUARDS),
+        Self::IdWindowFull,
     ];
 
     /// The value of the `reason` label in metrics and log lines.
@@ -255,6 +265,7 @@ impl Rejection {
             Self::LogFull => "log_full",
             Self::LevelNotOffered(_) => "level_not_offered",
             Self::LevelTooLow(_) => "level_too_low",
+            Self::IdWindowFull => "id_window_full",
         }
     }
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_archive::Bucket;
 use mendlog_base::{Position, ReplicaId};
-use mendlog_ledger::KeySeed;
+use mendlog_ledger::{IdWindow, KeySeed};
 use mendlog_store::{ClusterId, Geometry};
 use mendlog_vsr::Timing;
 
@@ -150,6 +150,14 @@ pub struct Tuning {
     pub stride_blocks: u64,
     /// The size of the block cache, in blocks. Two thirds are for the log, and the rest for tables.
     pub cache_blocks: usize,
+    /// The most entries that the replicas have memory for in the ID window. From level 3, the
+    /// primary refuses banks' writes so as to stay below it. `None` for the default, which
+    /// `window_capacity` gives.
+    pub max_window_entries: Option<u64>,
+    /// How many old transfer IDs a second a bank may repeat, counting only those that cost a read
+    /// of the index. It may repeat four seconds' worth at once. Every replica makes those reads
+    /// before it applies any later payment, and 5,000 take it 10 to 150 ms.
+    pub duplicates_per_second: u64,
     /// How often the background scrubber rereads and verifies every stored block.
     pub scrub_period: Duration,
     /// Whether state transfer, scrubbing and maintenance slow down in favour of client traffic.
@@ -181,6 +189,8 @@ impl Default for Tuning {
             max_queue_delay: Duration::from_millis(750),
             stride_blocks: 252,
             cache_blocks: 12_288,
+            max_window_entries: None,
+            duplicates_per_second: 5000,
             scrub_period: Duration::from_secs(24 * 3600),
             throttles_background_work: true,
             reserve_bytes: 512 << 20,
@@ -544,6 +554,14 @@ impl Tuning {
     /// call's deadline, which leaves time for two more tries.
     pub(crate) fn resend_after(&self) -> Duration {
         (self.max_queue_delay + self.timeout).min(self.call_timeout / 3)
+    }
+
+    /// The most entries that may be in an ID window whose minimum size is `policy`. The default, 10
+    /// billion, takes about 7 GiB more than the 5.9 billion that `docs/sizing.md` plans for. It is
+    /// higher for a wider policy, since a window that cannot outgrow its minimum never moves.
+    pub(crate) fn window_capacity(&self, policy: IdWindow) -> u64 {
+        let default = (policy.entries / 2).saturating_mul(5).max(10_000_000_000);
+        self.max_window_entries.unwrap_or(default)
     }
 
     /// The replication window holds at most as many transfers as can be committed in this time. The

@@ -5,10 +5,12 @@
 //! only describes the data, so that the host can use asynchronous I/O for it.
 
 use std::any::Any;
+use std::sync::Arc;
 use std::{fmt, io};
 
 use mendlog_base::{Hash, View};
 use mendlog_ledger::Transfer;
+use mendlog_state::KnownDuplicates;
 use mendlog_state::feed::TailChunk;
 use mendlog_store::superblock::{Reading, Writer};
 use mendlog_store::{BlockRef, Damage, DurableWrite, FileName};
@@ -209,6 +211,7 @@ pub(crate) enum Finished {
     LookupResult(Generation, Payload),
     TailRead(Generation, CallToken, Result<TailChunk, Damage>),
     Expiries(View, Vec<Transfer>),
+    Screened(View, Option<Arc<KnownDuplicates>>),
     Listed(io::Result<Vec<FileName>>),
     Removed,
     StateMachine(Generation, Payload),

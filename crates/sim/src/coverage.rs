@@ -420,7 +420,7 @@ impl Mark {
             Rejection::DisksFull | Rejection::LogFull => Self::RefusedDisksFull,
             Rejection::Unavailable(_) => Self::RefusedUnavailable,
             Rejection::DataLoss => Self::RefusedDataLoss,
-            Rejection::TransferRateLimit => Self::RefusedTransferRate,
+            Rejection::TransferRateLimit | Rejection::IdWindowFull => Self::RefusedTransferRate,
             Rejection::NewClientLimit => Self::RefusedNewClient,
             Rejection::LevelNotOffered(_) => Self::RefusedRaise,
             Rejection::LevelTooLow(_) => Self::RefusedUnavailable,

@@ -120,6 +120,8 @@ impl Setup {
         };
         let heartbeat = millis(rng.of(&[25, 50, 50, 100]));
         let tuning = Tuning {
+            max_window_entries: None,
+            duplicates_per_second: Tuning::default().duplicates_per_second,
             heartbeat,
             timeout: heartbeat * 7,
             grace: heartbeat * rng.of(&[10, 20]),

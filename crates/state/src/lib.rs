@@ -55,7 +55,8 @@ pub use reader::Entry;
 pub use receipt_tree::{SignedHead, TreeHead};
 pub use segment_index::SegmentIndex;
 pub use state_machine::{
-    HoldCounts, MAX_SEARCH_ENTRIES, MaintenanceKind, MaintenanceTask, Receipt, RequestResult,
-    Resolved, RetryLookup, SearchProgress, SearchStep, StateMachine, Stats,
+    HoldCounts, KnownDuplicates, MAX_SEARCH_ENTRIES, MaintenanceKind, MaintenanceTask, Receipt,
+    RequestResult, Resolved, RetryLookup, SearchProgress, SearchStep, StateMachine, Stats,
+    WindowUse,
 };
 pub use work::{BoxedWork, Work};

@@ -5,6 +5,7 @@ mod rules;
 mod scheme;
 mod snapshot;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mendlog_base::memory::Burst;
@@ -18,6 +19,7 @@ use crate::accounts::Accounts;
 use crate::banks::Banks;
 use crate::holds::Holds;
 use crate::returns::Returns;
+use crate::window_shares::WindowShares;
 use crate::{
     AccountHead, AccountId, BankId, Caller, Control, Limits, Operation, Outcome, Posting,
     Reference, Restores, Transfer, TransferId, TransferKind, WindowState,
@@ -40,6 +42,7 @@ pub struct Ledger {
     /// The history of restores. It is copied on write, so that a snapshot scan can keep a version.
     pub(crate) restores: Arc<Restores>,
     pub(crate) window: WindowState,
+    pub(crate) window_shares: WindowShares,
     pub(crate) scans: Scans,
     /// The position of the last entry that may have changed the ledger. After loading a snapshot,
     /// this is the position of the newest transfer on any account.
@@ -61,6 +64,7 @@ impl Ledger {
             limits: Arc::default(),
             restores: Arc::default(),
             window: WindowState::default(),
+            window_shares: WindowShares::default(),
             scans: Scans::default(),
             applied: Position(0),
             level: Level::FIRST,
@@ -273,6 +277,22 @@ impl Ledger {
     /// Returns the ID window's state, which includes its minimum size and its current start.
     pub fn window(&self) -> WindowState {
         self.window
+    }
+
+    /// From level 3, counts a request's entries toward its bank's share of the ID window. `epoch`
+    /// is the epoch in which the request was logged.
+    #[inline]
+    pub fn count_entries(&mut self, caller: Caller, epoch: u32, entries: usize) {
+        if let Caller::Bank(bank) = caller
+            && self.level >= Level::SAFEGUARDS
+        {
+            self.window_shares.add(bank, epoch, entries as u64);
+        }
+    }
+
+    /// How many of the ID window's entries each bank has sent since the ledger reached level 3.
+    pub fn window_shares(&self) -> BTreeMap<BankId, u64> {
+        self.window_shares.totals()
     }
 
     /// The log position of the open hold that `sender` placed under this ID. An open hold's ID

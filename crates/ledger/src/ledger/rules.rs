@@ -70,7 +70,10 @@ impl Ledger {
             Control::MoveHorizon(to) if !self.window.allows(to, context.position, context.time) => {
                 return Outcome::NotPermitted;
             }
-            Control::MoveHorizon(to) => self.window.horizon = to,
+            Control::MoveHorizon(to) => {
+                self.window.horizon = to;
+                self.window_shares.forget(to.epochs);
+            }
             Control::FreezeAccount {
                 account,
                 debits,

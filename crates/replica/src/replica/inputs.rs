@@ -155,6 +155,11 @@ impl Replica {
                 }
                 self.tail_reader.on_read(cx, token, read);
             }
+            Finished::Screened(view, known) => {
+                if let Some(sequencer) = self.sequencer.as_mut().filter(|it| it.view() == view) {
+                    sequencer.on_screened(cx, known);
+                }
+            }
             Finished::Expiries(view, found) => {
                 if let Some(sequencer) = self
                     .sequencer

@@ -20,10 +20,12 @@ mod inflight_dedup;
 mod old_reads;
 mod queries;
 mod rate_limits;
+mod screening;
 mod searches;
 mod sequencer;
 mod tail;
 mod window;
+mod window_room;
 
 use mendlog_base::ReplicaId;
 use mendlog_ledger::{Caller, Request};
@@ -36,6 +38,7 @@ pub(crate) use frontend::Frontend;
 pub(crate) use queries::{Capacity, QueryScheduler};
 pub(crate) use sequencer::{PrimaryState, Sequencer, unlogged_recovery};
 pub(crate) use tail::TailReader;
+pub(crate) use window_room::WindowRoom;
 
 use crate::Rejection;
 use crate::context::Context;

@@ -1,5 +1,6 @@
-//! The primary's enforcement of each bank's rate limits: transfers a second, and new client IDs an
-//! hour.
+//! The primary's enforcement of each bank's rate limits: transfers a second, repeated old transfer
+//! IDs a second, and new client IDs an hour. It also refuses a bank that has used its share of the
+//! ID window.
 //!
 //! The limits are replicated, but the token buckets that enforce them are not. A request that is
 //! over a limit is refused before it is logged, so it uses no disk and changes no state, and the
@@ -9,11 +10,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use mendlog_base::hash_table::Hasher;
 use mendlog_base::{Instant, Rate, TokenBucket};
 use mendlog_ledger::{BankId, Caller, ClientId, Limit, Request};
 use mendlog_state::StateMachine;
 
+use super::WindowRoom;
 use crate::Rejection;
+use crate::context::Context;
 
 /// The period of the limit on transfers. A token bucket holds one period's allowance, which a bank
 /// may use in a burst.
@@ -23,10 +27,19 @@ const NEW_CLIENTS_PERIOD: Duration = Duration::from_secs(3600);
 /// How many client IDs each of the two sets in [`RecentClients`] holds. Together they take at most
 /// about 60 KB for each bank.
 const RECENT_CLIENTS: usize = 1024;
+/// To estimate how many old IDs a request repeats, one transfer in this many is tested. That is done
+/// on the replica's own thread, where testing every transfer would take too long.
+const SAMPLE_STRIDE: usize = 64;
 
 /// The token buckets of every bank that has sent a request in this view.
 #[derive(Default)]
-pub(super) struct RateLimits(BTreeMap<BankId, BankRates>);
+pub(super) struct RateLimits {
+    banks: BTreeMap<BankId, BankRates>,
+    /// Chooses the transfers to test from `sampled`, in a way that a bank cannot predict.
+    sampler: Option<Hasher<1>>,
+    /// How many requests have been sampled.
+    sampled: u64,
+}
 
 /// Why a request may not be logged now.
 pub(super) struct OverLimit {
@@ -40,25 +53,28 @@ pub(super) struct OverLimit {
 #[derive(Default)]
 struct BankRates {
     transfers: TokenBucket<Instant>,
+    id_reads: TokenBucket<Instant>,
     new_clients: TokenBucket<Instant>,
     clients: RecentClients,
 }
 
 impl RateLimits {
-    /// Charges a request to its bank's token buckets. If the request would exceed a limit, charges
-    /// nothing and returns which limit.
+    /// Charges a request to its bank's token buckets, and returns an estimate of how many reads of
+    /// the index its IDs will take. If the request would exceed a limit, charges nothing and
+    /// returns which limit.
     ///
     /// If `state_machine` is `None`, the limits are unknown, and the request is let through
     /// uncharged. The primary cannot form batches without a state machine either.
     pub fn charge(
         &mut self,
-        now: Instant,
+        cx: &Context,
         state_machine: Option<&StateMachine>,
         request: &Request,
-    ) -> Result<(), OverLimit> {
+    ) -> Result<u64, OverLimit> {
+        let now = cx.now;
         let id = request.id();
         let (Caller::Bank(bank), Some(state_machine)) = (id.caller, state_machine) else {
-            return Ok(());
+            return Ok(0);
         };
         let limits = state_machine.limits();
         let rate = |limit, period| {
@@ -71,21 +87,44 @@ impl RateLimits {
         };
         let client_rate = rate(Limit::NewClientsPerHour, NEW_CLIENTS_PERIOD);
         let transfer_rate = rate(Limit::TransfersPerSecond, TRANSFERS_PERIOD);
-        let rates = self.0.entry(bank).or_default();
+        let rates = self.banks.entry(bank).or_default();
         rates.new_clients.refill(now, client_rate);
         rates.transfers.refill(now, transfer_rate);
+        let per_second = cx.tuning.duplicates_per_second;
+        let read_rate = Rate::per_second(per_second, per_second.saturating_mul(4));
+        rates.id_reads.refill(now, read_rate);
         let transfers = request.count() as u64;
         let is_new_client = !rates.clients.contains(id.client) && !state_machine.knows_client(id);
 
-        let rejection = if is_new_client && !rates.new_clients.allows(client_rate, 1) {
+        // Once a bank has used half its allowance, test its small requests whole. Otherwise most of
+        // them would still get through after it has used the rest.
+        let stride = if rates.id_reads.allows(read_rate, read_rate.burst / 2) {
+            SAMPLE_STRIDE
+        } else {
+            request.count().div_ceil(SAMPLE_STRIDE).min(SAMPLE_STRIDE)
+        };
+        let sampler = self
+            .sampler
+            .get_or_insert_with(|| Hasher::new(!cx.hash_seed.0));
+        self.sampled += 1;
+        let first = sampler.tag([self.sampled]) as usize % stride;
+        let id_reads = state_machine.estimate_id_reads(request, first, stride) as u64;
+        let room = WindowRoom::of(state_machine, &cx.tuning);
+
+        let rejection = if room.is_some_and(|room| !room.admits(bank)) {
+            Rejection::IdWindowFull
+        } else if is_new_client && !rates.new_clients.allows(client_rate, 1) {
             Rejection::NewClientLimit
-        } else if !rates.transfers.allows(transfer_rate, transfers) {
+        } else if !rates.transfers.allows(transfer_rate, transfers)
+            || id_reads > 0 && !rates.id_reads.allows(read_rate, id_reads)
+        {
             Rejection::TransferRateLimit
         } else {
             rates.transfers.take(transfers);
+            rates.id_reads.take(id_reads);
             rates.new_clients.take(is_new_client.into());
             rates.clients.insert(id.client);
-            return Ok(());
+            return Ok(id_reads);
         };
         Err(OverLimit {
             rejection,

@@ -7,6 +7,7 @@
 //! holds.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_base::{Head, Instant, Level, ReplicaId, ReplicaSet, Timestamp, View};
@@ -14,7 +15,7 @@ use mendlog_ledger::{
     Control, CursorLimits, IdWindow, MAX_DATE_LEAD, Operation, Request, RequestId, Restored,
     Transfer, TransferKind,
 };
-use mendlog_state::{RequestResult, StateMachine, seal_control, seal_with_seed};
+use mendlog_state::{KnownDuplicates, RequestResult, StateMachine, seal_control, seal_with_seed};
 use mendlog_store::Batch;
 use mendlog_vsr::BootId;
 
@@ -23,6 +24,7 @@ use super::fair_queue::{FairQueue, Tenant};
 use super::hold_gate::HoldGate;
 use super::inflight_dedup::InflightDedup;
 use super::rate_limits::RateLimits;
+use super::screening::{MIN_SCREENED_READS, Screening};
 use super::window::{Limits, ReplicationWindow};
 use super::{Answers, ByFrontend, Lookup, Origin, QueryScheduler};
 use crate::apply::Applied;
@@ -56,6 +58,7 @@ pub(crate) struct Sequencer {
     is_draining: bool,
     duplicates: InflightDedup,
     rate_limits: RateLimits,
+    screening: Screening,
     timer: BatchTimer,
     expiries: Expiries,
     /// The next search for expired holds waits until this many log blocks have been applied. A
@@ -159,6 +162,7 @@ impl Sequencer {
             is_draining: false,
             duplicates: InflightDedup::default(),
             rate_limits: RateLimits::default(),
+            screening: Screening::default(),
             timer: BatchTimer::default(),
             expiries: Expiries::NotBefore(Instant(0)),
             seek_from: 0,
@@ -239,8 +243,12 @@ impl Sequencer {
             if self.duplicates.absorb(origin, &request) {
                 continue;
             }
-            match self.rate_limits.charge(cx.now, state_machine, &request) {
-                Ok(()) => {
+            match self.rate_limits.charge(cx, state_machine, &request) {
+                Ok(id_reads) if id_reads >= MIN_SCREENED_READS => {
+                    self.duplicates.expect(&request);
+                    self.screening.push(cx.now, origin, request);
+                }
+                Ok(_) => {
                     self.duplicates.expect(&request);
                     self.queue.push(
                         cx.now,
@@ -318,10 +326,20 @@ impl Sequencer {
         answers.send(cx);
     }
 
+    /// Queues the request whose IDs have just been looked up.
+    pub fn on_screened(&mut self, cx: &Context, known: Option<Arc<KnownDuplicates>>) {
+        if let Some((origin, request)) = self.screening.finish(cx.now, known) {
+            let tenant = Tenant::of(&request);
+            self.queue
+                .push(cx.now, tenant, request.count(), (origin, request));
+        }
+    }
+
     /// Rejects every queued request.
     pub fn refuse(&mut self, cx: &mut Context, rejection: Rejection) {
         self.refuse_holds(cx, rejection);
         let waiting = self.queue.drain(cx.now).chain(self.raise.take());
+        let waiting = waiting.chain(self.screening.queue.drain(cx.now));
         self.dismiss(cx, waiting, Some(rejection));
     }
 
@@ -335,12 +353,14 @@ impl Sequencer {
         // that it is.
         let is_sealing = is_sealing && !(self.is_draining && self.window.in_flight() == 0);
         let overdue = self.queue.shed(cx.now, cx.tuning.max_queue_delay);
+        let unscreened = self.screening.queue.shed(cx.now, cx.tuning.max_queue_delay);
         self.dismiss(
             cx,
-            overdue,
+            overdue.into_iter().chain(unscreened),
             is_sealing.then_some(Rejection::Overloaded(Overload::Sequencer)),
         );
         cx.wake_by(self.queue.shed_at(cx.tuning.max_queue_delay));
+        cx.wake_by(self.screening.queue.shed_at(cx.tuning.max_queue_delay));
     }
 
     /// Stops tracking requests that will not be logged. Their callers get `rejection`, or no answer
@@ -369,6 +389,7 @@ impl Sequencer {
             .max(primary.time.latest.unwrap_or(primary.time.earliest))
             .max(primary.head.time);
         self.update_clock_doubt(cx, primary.time);
+        self.screening.poll(cx, self.view, primary.state_machine);
         let closed =
             is_closed(cx, primary)?.then_some(Rejection::Unavailable(Unavailability::Closed));
         let controls_only = primary.controls_only.or(closed);

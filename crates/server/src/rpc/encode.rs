@@ -21,6 +21,7 @@ pub fn refusal(refusal: Rejection) -> ConnectError {
         | Rejection::DisksFull
         | Rejection::LogFull
         | Rejection::TransferRateLimit
+        | Rejection::IdWindowFull
         | Rejection::NewClientLimit => ErrorCode::ResourceExhausted,
         Rejection::Unavailable(_) => ErrorCode::Unavailable,
         Rejection::LevelNotOffered(_) | Rejection::LevelTooLow(_) => ErrorCode::FailedPrecondition,

@@ -1,5 +1,6 @@
 //! A simulated bank that runs into the refusals that random calls seldom reach: a payment to a closed
-//! account, an account over the bank's quota, and a return over the bank's limit.
+//! account, an account over the bank's quota, a return over the bank's limit, and a hold that only
+//! what the bank has received would cover, which it tries to post in the next cycle.
 //!
 //! The bank and its accounts are used by no other client, so the limits that the operator sets for
 //! it refuse none of the other clients' calls.
@@ -20,6 +21,8 @@ const PAYER: u64 = 5_000_000;
 const PAYEE: u64 = PAYER + 1;
 const CLOSED: u64 = PAYER + 2;
 const OVER_QUOTA: u64 = PAYER + 3;
+/// An account of another bank, which no other client uses either.
+const ABROAD: u64 = PAYER + 4;
 
 /// Makes a fixed series of calls, each after the previous one has been answered.
 pub(super) struct RareRefusals {
@@ -29,6 +32,7 @@ pub(super) struct RareRefusals {
     /// The log position of the first entry of this client's latest write.
     last_written: Position,
     payment: Option<Returnable>,
+    hold: TransferId,
 }
 
 impl RareRefusals {
@@ -39,6 +43,7 @@ impl RareRefusals {
             calls: 0,
             last_written: Position(0),
             payment: None,
+            hold: TransferId::NIL,
         }
     }
 
@@ -86,6 +91,41 @@ impl RareRefusals {
             // the limit to 1, so that call 9 can succeed.
             7 | 9 => (bank, vec![self.return_payment()?]),
             8 => (operator, vec![set_limit(Limit::ReturnedPayments, 1)]),
+            10 => (
+                operator,
+                vec![Operation::Account(Account {
+                    bank: BankId(BANK.0 + 1),
+                    ..crate::account(ABROAD)
+                })],
+            ),
+            11 => (
+                operator,
+                vec![Operation::Control(Control::SetNetDebitCap {
+                    bank: BANK,
+                    currency: Currency(*b"GBP"),
+                    cap: Some(100),
+                })],
+            ),
+            12 => {
+                self.hold = TransferId(self.rng.uuid());
+                let receipt = self.identify(crate::transfer(ABROAD, PAYER, 500));
+                let hold = Transfer {
+                    id: self.hold,
+                    ..crate::hold(PAYER, ABROAD, 600, 5)
+                };
+                (operator, vec![receipt, Operation::Transfer(hold)])
+            }
+            13 => (
+                operator,
+                vec![Operation::Control(Control::CloseCycle { cycle: 0 })],
+            ),
+            14 => {
+                let post = Transfer {
+                    kind: TransferKind::Post { hold: self.hold },
+                    ..crate::transfer(PAYER, ABROAD, 600)
+                };
+                (operator, vec![self.identify(post)])
+            }
             _ => return None,
         };
         let id = RequestId {
@@ -98,9 +138,14 @@ impl RareRefusals {
     }
 
     fn pay(&mut self, payee: u64) -> Operation {
+        self.identify(crate::transfer(PAYER, payee, 10))
+    }
+
+    /// Gives a transfer a new ID.
+    fn identify(&mut self, transfer: Transfer) -> Operation {
         Operation::Transfer(Transfer {
             id: TransferId(self.rng.uuid()),
-            ..crate::transfer(PAYER, payee, 10)
+            ..transfer
         })
     }
 

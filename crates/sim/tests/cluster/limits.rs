@@ -1,14 +1,18 @@
 //! The operator's limits on banks, and fairness between banks when holds expire.
 
+use std::time::Duration;
+
+use mendlog_base::ReplicaId;
 use mendlog_ledger::{
-    Account, BankId, Caller, ClientId, Control, Limit, Operation, Outcome, Request, RequestId,
-    SetLimit, Transfer, TransferKind,
+    Account, BankId, Caller, ClientId, Control, IdWindow, Limit, Operation, Outcome, Request,
+    RequestId, SetLimit, Transfer, TransferId, TransferKind,
 };
-use mendlog_replica::{Call, Rejection, Reply};
-use mendlog_sim::{Cluster, Response, account, hold, millis, seconds, transfer};
+use mendlog_replica::{Call, Lane, Rejection, Reply};
+use mendlog_sim::{Cluster, Response, Setup, account, hold, millis, seconds, transfer};
 use mendlog_state::{Found, Query};
 
 use crate::fixtures::*;
+use crate::pruning::{archived, cut_off_from_archive};
 
 /// Opens account 10 for bank 2. Accounts 1 to 4 are bank 1's.
 fn with_two_banks(mut cluster: Cluster) -> Cluster {
@@ -224,4 +228,118 @@ fn a_backlog_of_expiries_delays_neither_another_banks_expiry_nor_its_payments() 
         "it was {:?} late",
         expired - deadline
     );
+}
+
+#[test]
+fn a_bank_that_fills_the_id_window_is_refused_until_it_moves_and_other_banks_are_not() {
+    const CAPACITY: u64 = 2000;
+    let mut setup = Setup {
+        id_window: Some(IdWindow {
+            seconds: 2,
+            entries: 20,
+        }),
+        ..archived(6, Duration::ZERO)
+    };
+    setup.tuning.max_window_entries = Some(CAPACITY);
+    let mut cluster = with_two_banks(Cluster::led_by(A, setup));
+    cut_off_from_archive(&mut cluster, 0..6);
+
+    // Transfers to an account that does not exist are refused, and still take room.
+    let first = request(&mut cluster, 1, 1, transfer(1, 99, 1), 20);
+    let receipt = cluster.write(&first);
+    let flood = |cluster: &mut Cluster| {
+        let request = request(cluster, 1, 1, transfer(1, 99, 1), 20);
+        cluster.ask(F, Call::Write(request))
+    };
+    let refusal = (0..CAPACITY / 20).find_map(|_| flood(&mut cluster).err());
+    assert_eq!(refusal, Some(Rejection::IdWindowFull));
+    assert!((CAPACITY * 7 / 8..CAPACITY).contains(&cluster.status(A).commit.0));
+    assert!(pay(&mut cluster, 2, 1, 1).is_ok());
+    assert_eq!(
+        cluster.ask(F, Call::Write(first)),
+        Ok(Reply::Written(receipt))
+    );
+
+    // A restart gives the bank no new share.
+    cluster.run_for(seconds(5)).reboot(0..6).assert_converges();
+    assert_eq!(flood(&mut cluster), Err(Rejection::IdWindowFull));
+    assert!(pay(&mut cluster, 2, 1, 1).is_ok());
+
+    cut_off_from_archive(&mut cluster, []).run_for(seconds(60));
+    assert!(flood(&mut cluster).is_ok());
+    cluster.assert_guarantees_hold();
+}
+
+/// Builds a request in which bank 1 uses these transfer IDs.
+fn with_ids(cluster: &mut Cluster, ids: impl Iterator<Item = u128>) -> Call {
+    let id = request(cluster, 1, 1, transfer(1, 99, 1), 1).id();
+    let use_id = |id| {
+        Operation::Transfer(Transfer {
+            id: TransferId(id),
+            ..transfer(1, 99, 1)
+        })
+    };
+    Call::Write(Request::new(id, &ids.map(use_id).collect::<Vec<_>>()).unwrap())
+}
+
+/// Starts a cluster in which bank 1 has used the IDs from 1 to 100,000, most of which are on disk.
+fn with_old_ids(duplicates_per_second: u64) -> Cluster {
+    let mut setup = Setup::of(6);
+    setup.tuning.duplicates_per_second = duplicates_per_second;
+    let mut cluster = with_two_banks(Cluster::led_by(A, setup));
+    for first in (1..100_000).step_by(10_000) {
+        let call = with_ids(&mut cluster, first..first + 10_000);
+        cluster.ask(A, call).unwrap();
+    }
+    cluster.run_for(seconds(5));
+    cluster
+}
+
+/// Builds a request in which bank 1 repeats 500 IDs from all over the index.
+fn with_duplicates(cluster: &mut Cluster) -> Call {
+    with_ids(cluster, (1..=500).map(|nth| nth * 7919 % 50_000 + 1))
+}
+
+#[test]
+fn old_ids_are_charged_to_their_bank_which_can_still_send_new_ones() {
+    let mut cluster = with_old_ids(200);
+    let answers = [(); 4].map(|()| {
+        let call = with_duplicates(&mut cluster);
+        cluster.ask(A, call).err()
+    });
+    assert_eq!(answers[0], None);
+    assert_eq!(answers[3], Some(Rejection::TransferRateLimit));
+    assert!(pay(&mut cluster, 1, 1, 10).is_ok());
+
+    let call = with_duplicates(cluster.run_for(seconds(4)));
+    assert!(cluster.ask(A, call).is_ok());
+}
+
+#[test]
+fn a_payment_does_not_wait_while_another_banks_old_ids_are_looked_up() {
+    let mut cluster = with_old_ids(5000);
+    let blocks_read =
+        |cluster: &mut Cluster| cluster.world.machine(ReplicaId(A)).disk.drive().blocks_read;
+    let call = with_duplicates(&mut cluster);
+    let before = blocks_read(&mut cluster);
+    let repeated = cluster.stall([A], Lane::Read).call(A, call);
+    cluster.run_for(millis(10));
+    assert!(pay(&mut cluster, 2, 1, 1).is_ok());
+    assert!(
+        blocks_read(&mut cluster) - before < 50,
+        "the payment waited for the look-ups"
+    );
+
+    // The look-ups are not made again once the request is in the log.
+    cluster
+        .stall([A], Lane::Resolve)
+        .unstall([A], Lane::Read)
+        .run_for(millis(100));
+    let screened = blocks_read(&mut cluster);
+    assert!(screened - before > 100);
+    let Ok(Reply::Written(receipt)) = cluster.unstall([A], Lane::Resolve).response(repeated) else {
+        panic!("the request was refused");
+    };
+    assert_eq!(*receipt.outcomes, [Outcome::DuplicateId; 500]);
+    assert!(blocks_read(&mut cluster) - screened < 50);
 }

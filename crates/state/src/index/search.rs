@@ -66,6 +66,22 @@ pub fn look_up_cached(store: &Store, runs: &[Run], keys: &[Key]) -> Option<Vec<O
     Some(found)
 }
 
+/// Returns how many leaves that are not in the cache a [`look_up`] of `keys` would read. This reads
+/// nothing itself.
+pub fn count_reads(store: &Store, runs: &[Run], keys: &[Key]) -> usize {
+    let mut reads = 0;
+    let mut leaves = Vec::new();
+    for run in runs {
+        let filter = &run.summary.filter;
+        filter.probe_all(keys, |nth| leaves.extend(run.leaves_for(keys[nth]).next()));
+        leaves.sort_unstable();
+        leaves.dedup();
+        let is_cold = |&leaf: &usize| run.table.cached_block(store, leaf as u64).is_none();
+        reads += leaves.drain(..).filter(is_cold).count();
+    }
+    reads
+}
+
 /// Returns the positions of all keys that match any of `wanted`, in no particular order.
 pub fn look_up_any_bank(
     store: &Store,

@@ -15,6 +15,7 @@ use mendlog_ledger::{
 use mendlog_store::Damage;
 use parking_lot::RwLockWriteGuard;
 
+use super::id_window::WindowUse;
 use super::resolve::{Decoded, Group, IdSearchResult};
 use super::snapshot::{CheckpointMark, Scan};
 use super::{State, Stats};
@@ -179,6 +180,10 @@ impl StateMachine {
             // computed before or after the flush.
             self.flush_clients_if_due(open.number + 1, horizon);
         }
+        if ends_segment || horizon != catalog.horizon_epochs {
+            let window_use = WindowUse::of(&state.ledger, head.position);
+            self.0.published.lock().window_use = Arc::new(window_use);
+        }
         let stats = Stats::at(&state.ledger, state.archive, state.level);
         self.0
             .published
@@ -295,7 +300,11 @@ impl StateMachine {
         let time = decoded.batch.stamp().time;
         let mut postings = Vec::new();
         let mut prefetched = 0;
+        let epoch = catalog.open().number / catalog.geometry.epoch_segments();
         for (group, &repeated) in decoded.groups.iter().zip(&search_result.repeated) {
+            if let Some(id) = group.request {
+                ledger.count_entries(id.caller, epoch, group.operations.len());
+            }
             if repeated {
                 results.request_results.push(RequestResult::Repeated);
                 continue;

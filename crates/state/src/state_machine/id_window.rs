@@ -6,8 +6,11 @@
 //! knows: where epochs end, and which epochs have a searchable index in the archive.
 //! `docs/design/id-window.md` has the whole design.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use mendlog_base::{Position, Timestamp};
-use mendlog_ledger::{Horizon, Ledger, WindowState};
+use mendlog_ledger::{BankId, Horizon, Ledger, WindowState};
 use mendlog_store::Geometry;
 
 use super::resolve::{Decoded, IdSearchResult};
@@ -19,7 +22,34 @@ use crate::{ArchiveMarks, StateMachine};
 /// the processor's cache.
 const PREFETCH_HOLDS: usize = 32;
 
+/// How full the ID window is, and whose entries fill it.
+#[derive(Debug, Default)]
+pub struct WindowUse {
+    /// The number of entries in the window.
+    pub entries: u64,
+    /// How many of them each bank has sent since the ledger reached level 3.
+    pub by_bank: BTreeMap<BankId, u64>,
+}
+
+impl WindowUse {
+    /// Measures the window of a ledger that has applied the log up to `position`.
+    pub(crate) fn of(ledger: &Ledger, position: Position) -> Self {
+        Self {
+            entries: position
+                .0
+                .saturating_sub(ledger.window().horizon.position.0),
+            by_bank: ledger.window_shares(),
+        }
+    }
+}
+
 impl StateMachine {
+    /// Returns how full the ID window was when the last segment ended, or when the window last
+    /// moved if that was later. It does not block.
+    pub fn window_use(&self) -> Arc<WindowUse> {
+        self.0.published.lock().window_use.clone()
+    }
+
     /// Returns the furthest point to which an entry at `position` and `time` may advance the start
     /// of the ID window, or `None` if the start may not advance yet. This does no I/O.
     pub fn next_horizon(&self, position: Position, time: Timestamp) -> Option<Horizon> {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use mendlog_base::Position;
 use mendlog_ledger::{BankId, Caller, Ledger, Limit, Limits, RequestId, Seen};
 
-use crate::{BankLimits, LimitValue, StateMachine};
+use crate::{BankLimits, LimitValue, StateMachine, WindowUse};
 
 /// Each bank that has holds open, in order, and how many it has.
 pub type HoldCounts = Arc<[(BankId, u64)]>;
@@ -19,6 +19,8 @@ pub type HoldCounts = Arc<[(BankId, u64)]>;
 pub(crate) struct Published {
     /// The limits as of the last batch applied.
     pub limits: Arc<Limits>,
+    /// See [`StateMachine::window_use`].
+    pub window_use: Arc<WindowUse>,
     /// The hold counts that [`StateMachine::hold_counts`] last computed, and the log position at
     /// which it computed them.
     pub hold_counts: (Position, HoldCounts),

@@ -13,6 +13,7 @@
 mod account_table;
 mod apply;
 mod balances;
+mod duplicates;
 mod holds;
 mod id_window;
 mod limits;
@@ -27,7 +28,7 @@ mod settlement;
 mod snapshot;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use mendlog_base::{Hash, Head, Level, Position, Timestamp};
 use mendlog_ledger::{Clients, Ledger, RequestId, Seen, Transfer, WindowState};
@@ -36,6 +37,8 @@ use parking_lot::{Mutex, RwLock};
 
 pub use self::apply::{Receipt, RequestResult};
 use self::balances::ChangeTrackers;
+pub use self::duplicates::KnownDuplicates;
+pub use self::id_window::WindowUse;
 pub use self::limits::HoldCounts;
 use self::limits::Published;
 use self::maintenance::Maintenance;
@@ -70,6 +73,7 @@ pub(crate) struct Shared {
     pub state: Arc<RwLock<State>>,
     pub clients: RwLock<Clients>,
     pub change_trackers: ChangeTrackers,
+    pub known_duplicates: Mutex<Vec<Weak<KnownDuplicates>>>,
     pub maintenance: Mutex<Maintenance>,
     pub stats: Mutex<Stats>,
     pub published: Mutex<Published>,
@@ -302,6 +306,7 @@ impl StateMachine {
             stats: Mutex::new(Stats::at(&ledger, archive, level)),
             published: Mutex::new(Published {
                 limits: ledger.limits().clone(),
+                window_use: Arc::new(WindowUse::of(&ledger, head.position)),
                 ..Published::default()
             }),
             state: Arc::new(RwLock::new(State {
@@ -313,6 +318,7 @@ impl StateMachine {
             })),
             clients: RwLock::new(clients),
             change_trackers: ChangeTrackers::default(),
+            known_duplicates: Mutex::default(),
             signed_heads: Mutex::default(),
             store,
             seed,

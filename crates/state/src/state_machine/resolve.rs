@@ -142,7 +142,7 @@ impl StateMachine {
         catalog: &Catalog,
         decoded: &Decoded,
     ) -> Result<IdSearchResult, Damage> {
-        let look_up = |keys: &[Key]| catalog.look_up_finished(&self.0.store, keys);
+        let look_up = |keys: &[Key]| self.look_up_unknown(catalog, keys);
         let history = |id| catalog.clients.history(&self.0.store, id);
         self.search_with(catalog, decoded, self.0.clients.read(), look_up, history)
     }

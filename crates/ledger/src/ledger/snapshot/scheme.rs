@@ -1,6 +1,6 @@
 //! The part of a snapshot that follows the holds: the open settlement cycle, the key that
-//! authenticates returnable payments, banks' statuses and settlement positions, amended accounts,
-//! and the totals of returned payments.
+//! authenticates returnable payments, banks' shares of the ID window, their statuses and settlement
+//! positions, amended accounts, and the totals of returned payments.
 //!
 //! Two things are left out: each bank's total on hold, and whether it has an account in a currency.
 //! The loader recomputes both from the holds and the accounts.
@@ -14,9 +14,7 @@ use crate::accounts::Amendment;
 use crate::banks::{Standing, take_count};
 use crate::chunked_map::ChunkedMap;
 use crate::chunks::{BadSnapshot, require};
-use crate::codec::{
-    put_account_range, put_optional, take_array, take_flag, take_optional, take_u32,
-};
+use crate::codec::{put_account_range, put_optional, take_array, take_optional, take_u32};
 use crate::returns::{PaymentKey, Returned};
 use crate::{
     AccountRange, AccountStatus, BankId, BankStatus, Caller, Currency, CycleStart, Ledger,
@@ -29,6 +27,12 @@ pub(super) const USUAL_RECORD_SIZE: u64 = 16;
 /// The flag, in a standing's status byte, which says that the record ends with a range of account
 /// numbers. No bank has a range before level 3, so earlier snapshots never have the flag.
 const HAS_ACCOUNT_RANGE: u8 = 128;
+
+/// The header's flag which says that the key follows.
+const HAS_KEY: u8 = 1;
+/// The header's flag which says that banks' shares of the ID window follow. They are not counted
+/// before level 3, so earlier snapshots never have the flag.
+const HAS_SHARES: u8 = 2;
 
 /// Writes the payment scheme's part of a snapshot, as it was when the scan began.
 pub(super) struct SchemeScan {
@@ -54,7 +58,9 @@ impl SchemeScan {
 
         let mut header = Vec::new();
         banks.cycle.encode(&mut header);
-        header.push(ledger.returns.key.is_some().into());
+        let shares = ledger.window_shares.rows().count();
+        let has_key = ledger.returns.key.map_or(0, |_| HAS_KEY);
+        header.push(has_key | if shares > 0 { HAS_SHARES } else { 0 });
         header.extend(ledger.returns.key.iter().flat_map(|key| key.0));
         for count in [
             banks.standings.len(),
@@ -63,6 +69,14 @@ impl SchemeScan {
             returns.len(),
         ] {
             varint::put(&mut header, count as u64);
+        }
+        if shares > 0 {
+            varint::put(&mut header, shares as u64);
+        }
+        for (bank, epoch, entries) in ledger.window_shares.rows() {
+            for number in [bank.0.into(), epoch.into(), entries] {
+                varint::put(&mut header, number);
+            }
         }
         for (bank, standing) in &banks.standings {
             varint::put(&mut header, bank.0.into());
@@ -114,6 +128,7 @@ impl SchemeScan {
 
 /// How many records of each kind are still to be read.
 struct Left {
+    shares: u32,
     standings: u32,
     positions: u32,
     amendments: u32,
@@ -126,6 +141,7 @@ struct Left {
 pub(super) struct SchemeReader {
     /// How many records of each kind are still to be read. `None` until the header has been read.
     left: Option<Left>,
+    last_share: Option<(BankId, u32)>,
     last_bank: Option<BankId>,
     last_position: Option<(BankId, Currency)>,
     last_amendment: Option<Slot>,
@@ -138,6 +154,7 @@ impl SchemeReader {
         matches!(
             self.left,
             Some(Left {
+                shares: 0,
                 standings: 0,
                 positions: 0,
                 amendments: 0,
@@ -150,6 +167,12 @@ impl SchemeReader {
     pub fn read(&mut self, ledger: &mut Ledger, bytes: &mut &[u8]) -> Result<(), BadSnapshot> {
         let read = match &mut self.left {
             None => self.read_header(ledger, bytes),
+            Some(Left {
+                shares: left @ 1.., ..
+            }) => {
+                *left -= 1;
+                self.read_share(ledger, bytes)
+            }
             Some(Left {
                 standings: left @ 1..,
                 ..
@@ -194,7 +217,8 @@ impl SchemeReader {
 
     fn read_header(&mut self, ledger: &mut Ledger, bytes: &mut &[u8]) -> Option<()> {
         ledger.banks.cycle = CycleStart::take(bytes)?;
-        if take_flag(bytes)? {
+        let [flags] = take_array(bytes).filter(|&[flags]| flags <= HAS_KEY | HAS_SHARES)?;
+        if flags & HAS_KEY != 0 {
             ledger.returns.key = Some(MacKey(take_array(bytes)?));
         }
         self.left = Some(Left {
@@ -202,7 +226,19 @@ impl SchemeReader {
             positions: take_u32(bytes)?,
             amendments: take_u32(bytes)?,
             returns: take_u32(bytes)?,
+            shares: match flags & HAS_SHARES {
+                0 => 0,
+                _ => take_u32(bytes).filter(|&count| count > 0)?,
+            },
         });
+        Some(())
+    }
+
+    fn read_share(&mut self, ledger: &mut Ledger, bytes: &mut &[u8]) -> Option<()> {
+        let bank = BankId(take_u32(bytes)?);
+        let epoch = take_u32(bytes)?;
+        advance(&mut self.last_share, (bank, epoch))?;
+        ledger.window_shares.add(bank, epoch, take_count(bytes)?);
         Some(())
     }
 
