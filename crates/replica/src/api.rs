@@ -120,10 +120,10 @@ pub enum Rejection {
         "no replica in reach holds an intact copy of some committed data; the replicas' status says which"
     )]
     DataLoss,
-    /// The bank has exceeded its rate of transfers, or the rate at which it may repeat old transfer
-    /// IDs. It gets `RESOURCE_EXHAUSTED`.
+    /// The bank has exceeded its rate of transfers, of refused transfers, or of repeated old
+    /// transfer IDs. It gets `RESOURCE_EXHAUSTED`.
     #[error(
-        "the bank is over its limit of transfers a second, or of repeated old transfer IDs; send the same request again later"
+        "the bank is over its limit of transfers a second, or sends too many that are refused or are old duplicates; send the same request again later"
     )]
     TransferRateLimit,
     /// The bank has exceeded its rate of new client IDs. It gets `RESOURCE_EXHAUSTED`.

@@ -158,6 +158,9 @@ pub struct Tuning {
     /// of the index. It may repeat four seconds' worth at once. Every replica makes those reads
     /// before it applies any later payment, and 5,000 take it 10 to 150 ms.
     pub duplicates_per_second: u64,
+    /// How many of a bank's transfers may be refused in a second before its requests are turned
+    /// away. The default is the planned peak of all banks together, so no real traffic reaches it.
+    pub refusals_per_second: u64,
     /// How often the background scrubber rereads and verifies every stored block.
     pub scrub_period: Duration,
     /// Whether state transfer, scrubbing and maintenance slow down in favour of client traffic.
@@ -191,6 +194,7 @@ impl Default for Tuning {
             cache_blocks: 12_288,
             max_window_entries: None,
             duplicates_per_second: 5000,
+            refusals_per_second: 150_000,
             scrub_period: Duration::from_secs(24 * 3600),
             throttles_background_work: true,
             reserve_bytes: 512 << 20,
@@ -1089,6 +1093,8 @@ pub(crate) const MAX_INLINE_JOB_BLOCKS: usize = 8;
 /// The most log blocks whose IDs may have been looked up (resolved) but not yet applied. The limit
 /// saves memory, since a resolved batch takes several times its size in the log.
 pub(crate) const MAX_RESOLVE_AHEAD_BLOCKS: u64 = 1024;
+/// A request with at least this many items waits when applying is about to wait for a flush.
+pub(crate) const BULK_TRANSFERS: usize = 1000;
 /// Applying waits while this many finished segments have yet to be flushed.
 pub(crate) const MAX_UNFLUSHED_SEGMENTS: usize = 2;
 /// About how many blocks one step of a flush, compaction or checkpoint reads or writes, unless a

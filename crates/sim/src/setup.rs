@@ -122,6 +122,7 @@ impl Setup {
         let tuning = Tuning {
             max_window_entries: None,
             duplicates_per_second: Tuning::default().duplicates_per_second,
+            refusals_per_second: Tuning::default().refusals_per_second,
             heartbeat,
             timeout: heartbeat * 7,
             grace: heartbeat * rng.of(&[10, 20]),

@@ -1,6 +1,6 @@
-//! The primary's enforcement of each bank's rate limits: transfers a second, repeated old transfer
-//! IDs a second, and new client IDs an hour. It also refuses a bank that has used its share of the
-//! ID window.
+//! The primary's enforcement of each bank's rate limits: transfers, refused transfers and repeated
+//! old transfer IDs a second, and new client IDs an hour. It also refuses a bank that has used its
+//! share of the ID window.
 //!
 //! The limits are replicated, but the token buckets that enforce them are not. A request that is
 //! over a limit is refused before it is logged, so it uses no disk and changes no state, and the
@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use mendlog_base::hash_table::Hasher;
 use mendlog_base::{Instant, Rate, TokenBucket};
-use mendlog_ledger::{BankId, Caller, ClientId, Limit, Request};
+use mendlog_ledger::{BankId, Caller, ClientId, Limit, Outcome, Request};
 use mendlog_state::StateMachine;
 
 use super::WindowRoom;
@@ -54,6 +54,7 @@ pub(super) struct OverLimit {
 struct BankRates {
     transfers: TokenBucket<Instant>,
     id_reads: TokenBucket<Instant>,
+    refusals: TokenBucket<Instant>,
     new_clients: TokenBucket<Instant>,
     clients: RecentClients,
 }
@@ -93,6 +94,9 @@ impl RateLimits {
         let per_second = cx.tuning.duplicates_per_second;
         let read_rate = Rate::per_second(per_second, per_second.saturating_mul(4));
         rates.id_reads.refill(now, read_rate);
+        let per_second = cx.tuning.refusals_per_second;
+        let refusal_rate = Rate::per_second(per_second, per_second);
+        rates.refusals.refill(now, refusal_rate);
         let transfers = request.count() as u64;
         let is_new_client = !rates.clients.contains(id.client) && !state_machine.knows_client(id);
 
@@ -116,6 +120,7 @@ impl RateLimits {
         } else if is_new_client && !rates.new_clients.allows(client_rate, 1) {
             Rejection::NewClientLimit
         } else if !rates.transfers.allows(transfer_rate, transfers)
+            || !rates.refusals.allows(refusal_rate, 0)
             || id_reads > 0 && !rates.id_reads.allows(read_rate, id_reads)
         {
             Rejection::TransferRateLimit
@@ -130,6 +135,19 @@ impl RateLimits {
             rejection,
             may_have_run: !state_machine.has_never_run(id),
         })
+    }
+
+    /// Charges a bank for those of a request's transfers that were refused. They cost every replica
+    /// as much as payments do, and the ledger's limits stop none of that work. Duplicates are left
+    /// out, since a bank must be able to send its payments again, and they are charged as reads.
+    pub fn charge_refusals(&mut self, request: &Request, outcomes: &[Outcome]) {
+        let is_waste = |it: &&Outcome| !matches!(it, Outcome::Accepted | Outcome::DuplicateId);
+        let refused = outcomes.iter().filter(is_waste).count() as u64;
+        if refused > 0
+            && let Caller::Bank(bank) = request.id().caller
+        {
+            self.banks.entry(bank).or_default().refusals.take(refused);
+        }
     }
 }
 

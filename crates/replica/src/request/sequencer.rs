@@ -30,7 +30,9 @@ use super::{Answers, ByFrontend, Lookup, Origin, QueryScheduler};
 use crate::apply::Applied;
 use crate::cluster::clock::{Clocks, Time};
 use crate::cluster::gossip::Peers;
-use crate::config::{EXPIRY_BATCH_INTERVAL, FULL_BATCH_TRANSFERS, MAX_BATCH_TRANSFERS};
+use crate::config::{
+    BULK_TRANSFERS, EXPIRY_BATCH_INTERVAL, FULL_BATCH_TRANSFERS, MAX_BATCH_TRANSFERS,
+};
 use crate::context::Context;
 use crate::job::Finished;
 use crate::message::{Body, CallId};
@@ -59,6 +61,11 @@ pub(crate) struct Sequencer {
     duplicates: InflightDedup,
     rate_limits: RateLimits,
     screening: Screening,
+    /// Whether the state machine is about to stop applying, until it has flushed a segment.
+    is_near_stall: bool,
+    /// The bulk requests that have arrived since then. They wait apart from `queue`, where they
+    /// would in time block the requests behind them.
+    parked: FairQueue<(Origin, Request)>,
     timer: BatchTimer,
     expiries: Expiries,
     /// The next search for expired holds waits until this many log blocks have been applied. A
@@ -163,6 +170,8 @@ impl Sequencer {
             duplicates: InflightDedup::default(),
             rate_limits: RateLimits::default(),
             screening: Screening::default(),
+            is_near_stall: false,
+            parked: FairQueue::default(),
             timer: BatchTimer::default(),
             expiries: Expiries::NotBefore(Instant(0)),
             seek_from: 0,
@@ -250,12 +259,7 @@ impl Sequencer {
                 }
                 Ok(_) => {
                     self.duplicates.expect(&request);
-                    self.queue.push(
-                        cx.now,
-                        Tenant::of(&request),
-                        request.count(),
-                        (origin, request),
-                    );
+                    self.enqueue(cx.now, origin, request);
                 }
                 Err(over) if over.may_have_run => {
                     lookups.push(Lookup::OverLimit(origin, request, over.rejection))
@@ -329,9 +333,33 @@ impl Sequencer {
     /// Queues the request whose IDs have just been looked up.
     pub fn on_screened(&mut self, cx: &Context, known: Option<Arc<KnownDuplicates>>) {
         if let Some((origin, request)) = self.screening.finish(cx.now, known) {
-            let tenant = Tenant::of(&request);
-            self.queue
-                .push(cx.now, tenant, request.count(), (origin, request));
+            self.enqueue(cx.now, origin, request);
+        }
+    }
+
+    fn enqueue(&mut self, now: Instant, origin: Origin, request: Request) {
+        let queue = if self.is_near_stall && request.count() >= BULK_TRANSFERS {
+            &mut self.parked
+        } else {
+            &mut self.queue
+        };
+        queue.push(
+            now,
+            Tenant::of(&request),
+            request.count(),
+            (origin, request),
+        );
+    }
+
+    /// Holds bulk requests back while the state machine is about to stall, which leaves the rest of
+    /// its open segment to smaller ones. Otherwise one bank's flood could outrun the flushes, and
+    /// every bank would wait for them.
+    fn update_near_stall(&mut self, cx: &Context, primary: &PrimaryState) {
+        self.is_near_stall = primary.state_machine.is_near_stall(primary.head);
+        if !self.is_near_stall && !self.parked.is_empty() {
+            for (origin, request) in self.parked.drain(cx.now) {
+                self.enqueue(cx.now, origin, request);
+            }
         }
     }
 
@@ -340,6 +368,7 @@ impl Sequencer {
         self.refuse_holds(cx, rejection);
         let waiting = self.queue.drain(cx.now).chain(self.raise.take());
         let waiting = waiting.chain(self.screening.queue.drain(cx.now));
+        let waiting = waiting.chain(self.parked.drain(cx.now));
         self.dismiss(cx, waiting, Some(rejection));
     }
 
@@ -352,15 +381,16 @@ impl Sequencer {
         // the cause may be the replay after a restart. That is not overload, so do not tell callers
         // that it is.
         let is_sealing = is_sealing && !(self.is_draining && self.window.in_flight() == 0);
-        let overdue = self.queue.shed(cx.now, cx.tuning.max_queue_delay);
-        let unscreened = self.screening.queue.shed(cx.now, cx.tuning.max_queue_delay);
+        let mut overdue = Vec::new();
+        for queue in [&mut self.queue, &mut self.screening.queue, &mut self.parked] {
+            overdue.extend(queue.shed(cx.now, cx.tuning.max_queue_delay));
+            cx.wake_by(queue.shed_at(cx.tuning.max_queue_delay));
+        }
         self.dismiss(
             cx,
-            overdue.into_iter().chain(unscreened),
+            overdue,
             is_sealing.then_some(Rejection::Overloaded(Overload::Sequencer)),
         );
-        cx.wake_by(self.queue.shed_at(cx.tuning.max_queue_delay));
-        cx.wake_by(self.screening.queue.shed_at(cx.tuning.max_queue_delay));
     }
 
     /// Stops tracking requests that will not be logged. Their callers get `rejection`, or no answer
@@ -402,6 +432,7 @@ impl Sequencer {
         self.update_draining(cx, primary);
         let unflushed = primary.head.position - primary.flushed.position;
         self.window.set_unflushed(unflushed as usize);
+        self.update_near_stall(cx, primary);
         if let Some(batch) = self
             .seal_control(cx, primary)
             .or_else(|| self.seal_raise(cx, primary))
@@ -666,6 +697,10 @@ impl Sequencer {
                     .zip(inflight_batch.requests)
                     .enumerate()
                 {
+                    if let Some(RequestResult::Ran(receipt)) = results.get(nth) {
+                        self.rate_limits
+                            .charge_refusals(&request, &receipt.outcomes);
+                    }
                     for origin in self.duplicates.conclude(origin, &request) {
                         match results.get(nth) {
                             Some(RequestResult::Ran(receipt)) => {

@@ -343,3 +343,45 @@ fn a_payment_does_not_wait_while_another_banks_old_ids_are_looked_up() {
     assert_eq!(*receipt.outcomes, [Outcome::DuplicateId; 500]);
     assert!(blocks_read(&mut cluster) - screened < 50);
 }
+
+#[test]
+fn a_bank_at_its_limit_of_holds_cannot_keep_the_replicas_busy_refusing_more() {
+    let mut setup = Setup::of(6);
+    setup.tuning.refusals_per_second = 1500;
+    let mut cluster = with_two_banks(Cluster::led_by(A, setup));
+    set_limit(&mut cluster, 1, Limit::OpenHolds, 10);
+    let before = cluster.status(A).commit;
+    for _ in 0..200 {
+        let request = request(&mut cluster, 1, 1, hold(1, 2, 1, 3600), 100);
+        cluster.call(A, Call::Write(request));
+        cluster.run_for(millis(10));
+    }
+    // In these two seconds it sent 20,000, of which one burst and two seconds' worth were logged.
+    let logged = cluster.status(A).commit - before;
+    assert!(
+        (4000..5000).contains(&logged),
+        "{logged} entries were logged"
+    );
+    assert!(pay(&mut cluster, 2, 1, 1).is_ok());
+    assert!(pay(cluster.run_for(seconds(1)), 1, 1, 1).is_ok());
+}
+
+#[test]
+fn a_flood_that_outruns_the_flushes_does_not_stop_another_banks_payments() {
+    let mut setup = Setup::of(6);
+    setup.geometry.segment_blocks = 256;
+    let mut cluster = with_two_banks(Cluster::led_by(A, setup));
+    cluster.stall([A], Lane::Background);
+    let refusal = (0..100).find_map(|_| pay(&mut cluster, 1, 1, 1000).err());
+    assert!(refusal.is_some(), "the flood was never held back");
+
+    for count in [1, 300, 300, 300, 300, 1] {
+        let flood = request(&mut cluster, 1, 1, transfer(1, 2, 1), 1000);
+        cluster.call(A, Call::Write(flood));
+        let began = cluster.world.now();
+        assert!(pay(&mut cluster, 2, 1, count).is_ok());
+        assert!(cluster.world.now() - began < millis(50));
+    }
+    cluster.unstall([A], Lane::Background);
+    assert!(pay(&mut cluster, 1, 1, 1000).is_ok());
+}

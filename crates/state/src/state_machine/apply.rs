@@ -203,8 +203,13 @@ impl StateMachine {
 
     /// Whether the open segment is full once it reaches `head`.
     fn ends_segment(&self, open: &OpenSegment, head: Head) -> bool {
+        head.blocks - open.start.blocks >= self.segment_blocks(open)
+    }
+
+    /// How many blocks fill the open segment.
+    pub(super) fn segment_blocks(&self, open: &OpenSegment) -> u64 {
         let limit = u64::from(self.0.store.geometry().segment_blocks);
-        head.blocks - open.start.blocks >= limit.min(FIRST_SEGMENT_BLOCKS << open.number.min(32))
+        limit.min(FIRST_SEGMENT_BLOCKS << open.number.min(32))
     }
 
     /// Whether the search that was made when the batch was resolved is still valid, and covers

@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use mendlog_base::{Level, Position};
+use mendlog_base::{Head, Level, Position};
 use mendlog_store::{Geometry, Table, TableKind, TableName};
 
 use super::account_table;
@@ -200,6 +200,18 @@ impl StateMachine {
                 .any(|output| output.len() >= LARGE_COMPACTION);
         (waiting + usize::from(has_large_compaction))
             .max(usize::from(late) + usize::from(must_wait))
+    }
+
+    /// Whether applying will stop at the end of the open segment unless a flush finishes first, and
+    /// a log that ends at `head` has used three quarters of that segment. This does not block.
+    pub fn is_near_stall(&self, head: Head) -> bool {
+        let maintenance = self.0.maintenance.lock();
+        let is_large = |output: &Span| output.len() >= LARGE_COMPACTION;
+        let has_large_compaction = maintenance.compacting.iter().any(is_large);
+        let unflushed = maintenance.catalog.finished().len();
+        let open = maintenance.catalog.open();
+        unflushed + usize::from(has_large_compaction) >= 2
+            && head.blocks.saturating_sub(open.start.blocks) >= self.segment_blocks(open) * 3 / 4
     }
 
     /// Returns the segments, and separately the runs, account tables and client tables, that are

@@ -3,6 +3,7 @@
 //! They take seconds to reach the built-in limits, so only the benchmark runs them, with one
 //! hostile bank. `tests/cli/limits.rs` has quick tests with lowered limits.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use mendlog_client::{AccountId, Client, Control, Limit, MAX_ITEMS, Transfer, Uuid};
@@ -58,6 +59,13 @@ pub const ALL: &[Attack] = &[
         reasons: &["transfer_rate_limit"],
         run: |attacker| Box::pin(transfer_flood(attacker)),
     },
+    // Uses three million IDs, and then sends them again in a scattered order.
+    Attack {
+        name: "duplicate_flood",
+        has_certificate: true,
+        reasons: &["transfer_rate_limit"],
+        run: |attacker| Box::pin(duplicate_flood(attacker.client)),
+    },
     // Sends every request with a new client ID.
     Attack {
         name: "client_id_flood",
@@ -100,6 +108,20 @@ async fn transfer_flood(attacker: Attacker) {
         .all_accepted()
         .unwrap();
     flood(&attacker.client, usize::MAX, || Transfer::new(FROM, TO, 1)).await
+}
+
+async fn duplicate_flood(client: Client) {
+    const IDS: u64 = 3_000_000;
+    let sent = AtomicU64::new(0);
+    let transfer = || {
+        // The factor is prime, so the first `IDS` transfers have different IDs.
+        let id = sent.fetch_add(1, Relaxed) * 1_000_003 % IDS + 1;
+        Transfer {
+            id: Uuid::from_u128(id.into()),
+            ..Transfer::new(FROM, TO, 1)
+        }
+    };
+    flood(&client, usize::MAX, transfer).await
 }
 
 async fn client_id_flood(attacker: Attacker) {

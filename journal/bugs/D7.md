@@ -1,0 +1,22 @@
+# D7: a flood of holds raises an honest bank's p99
+
+**Status:** fixed
+
+**How it showed.** The row `hold_flood` of `make attacks` gave an honest bank a p99 of 200 ms, against the 50 that we
+promise. The wait grew in the last ten seconds.
+
+**Cause.** Found by reading and by counting work, and not confirmed by timing. The row differs from those that pass in
+one way: after its first 2 million holds, the bank goes on at up to a million a second. Those holds are refused, but
+each is still logged, indexed and flushed by six replicas, which comes to as much as 20 GB in the run. When the flushes
+fall behind, applying stops for every bank, and nothing slowed the flood first.
+
+**Fix.** Bulk requests wait when the primary is about to stop applying, which leaves the rest of its open segment to
+smaller ones. And a bank's refused transfers have a rate of their own, 150,000 a second. Both are shown in the simulator.
+**The row itself has not been run again,** because it needs an idle machine. If it still fails, record the backlog of
+flushes and the time of each heap trim in each second.
+
+**Test.** `a_flood_that_outruns_the_flushes_does_not_stop_another_banks_payments`,
+`a_bank_at_its_limit_of_holds_cannot_keep_the_replicas_busy_refusing_more`
+
+**Cost.** Bulk requests wait up to a quarter of a segment sooner when the disk cannot keep up. A bank with over 150,000
+refusals a second gets `RESOURCE_EXHAUSTED`.
