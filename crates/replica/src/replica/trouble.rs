@@ -9,6 +9,7 @@ use super::Replica;
 use crate::Rejection;
 use crate::cluster::acks::AckFailure;
 use crate::message::Alarms;
+use crate::request::WindowRoom;
 
 const BRING_BACK: &str = "start a replica that has it, or put the bytes back from a backup";
 const LAST_RESORT: &str = "if what it needs is lost for good, see `mendlog recover --help`";
@@ -76,7 +77,11 @@ impl Replica {
         let reachable = self.peers.detector.reachable(&self.cx);
         let logged = self.log.head().time;
         let clocks = self.clocks.warning(&self.cx, reachable, logged);
-        clocks.into_iter().chain(self.archiver.warning()).collect()
+        let state_machine = self.applier.checkpoints.state_machine();
+        let room = state_machine.and_then(|it| WindowRoom::of(it, &self.cx.tuning));
+        let id_window = room.and_then(|room| room.warning());
+        let warnings = [clocks, self.archiver.warning(), id_window];
+        warnings.into_iter().flatten().collect()
     }
 
     /// Why this replica cannot take part, if its peers cannot compare its log with theirs (rule 17).

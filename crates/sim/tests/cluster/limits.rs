@@ -253,6 +253,8 @@ fn a_bank_that_fills_the_id_window_is_refused_until_it_moves_and_other_banks_are
     };
     let refusal = (0..CAPACITY / 20).find_map(|_| flood(&mut cluster).err());
     assert_eq!(refusal, Some(Rejection::IdWindowFull));
+    let warnings = cluster.status(A).warnings.concat();
+    assert!(warnings.contains("the most are refused"), "{warnings}");
     assert!((CAPACITY * 7 / 8..CAPACITY).contains(&cluster.status(A).commit.0));
     assert!(pay(&mut cluster, 2, 1, 1).is_ok());
     assert_eq!(
@@ -267,6 +269,7 @@ fn a_bank_that_fills_the_id_window_is_refused_until_it_moves_and_other_banks_are
 
     cut_off_from_archive(&mut cluster, []).run_for(seconds(60));
     assert!(flood(&mut cluster).is_ok());
+    assert!(cluster.status(A).warnings.is_empty());
     cluster.assert_guarantees_hold();
 }
 
