@@ -1036,6 +1036,12 @@ pub(crate) const MAX_POINT_READ_ITEMS: usize = 64;
 /// lines). With only one scan per job, the overhead of starting jobs would limit how fast a backlog
 /// clears.
 pub(crate) const SCAN_JOB_ITEMS: usize = 512;
+/// An answer to a pull with at least this many blocks shows how fast the link is.
+pub(crate) const LARGE_PULL_BLOCKS: u64 = 32;
+/// How many unanswered pulls a backup remembers, to time their answers.
+pub(crate) const MAX_TIMED_PULLS: usize = 128;
+/// The longest time that a pull's answer is taken to need, and how long such a time is remembered.
+pub(crate) const MAX_PULL_TIME: Duration = Duration::from_secs(60);
 /// How many jobs of point reads may run at once.
 pub(crate) const MAX_POINT_READ_JOBS: usize = 6;
 /// How many reads of pruned history may run at once. Each has a job to itself, and mostly waits for

@@ -466,6 +466,25 @@ pub const STOP_CHECK_PERIOD: Duration = Duration::from_millis(500);
 /// are in active use. Each takes up to two descriptors.
 pub const MAX_OPEN_DATA_FILES: usize = 256;
 
+/// A disk keeps at most one file open for every this many descriptors that the process may have.
+/// Each takes up to two. Clients may take a third of all, and each port's handshakes an eighth.
+pub const DESCRIPTORS_PER_DATA_FILE: u64 = 16;
+
+/// The lowest limit on open files with which a replica starts. Its threads, ports and links to its
+/// peers take about a hundred.
+pub const MIN_OPEN_FILES: u64 = 256;
+
+/// A disk with fewer free inodes than this counts as full. The rest are for the writes that are
+/// under way, and for repairs.
+pub const INODE_RESERVE: u64 = 1024;
+
+/// How many inodes the ballast holds, for new log files after another program has taken the rest.
+pub const BALLAST_INODES: usize = 4;
+
+/// How often a replica checks that `--data` still names the directory that it has open, and that
+/// its copy of the deny list is current.
+pub const DIRECTORY_CHECK_PERIOD: Duration = Duration::from_millis(500);
+
 /// How often the ballast file (disk space held back for the log) is refilled, and recycled table
 /// files are deleted if free space is low.
 pub const SPACE_CHECK_PERIOD: Duration = Duration::from_millis(250);

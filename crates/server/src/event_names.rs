@@ -109,6 +109,10 @@ pub const SERVER_EVENTS: &[(&str, &str)] = &[
         "ReceiptKeyReplaced",
         "The file `receipt-key` had no intact copy at the start, so the replica made a new key",
     ),
+    (
+        "DataDirectoryMoved",
+        "`--data` now names an empty directory or none, and the replica goes on using the one that it opened",
+    ),
     ("FeedCutOff", "A `ReadLog` call was ended with an error"),
     ("CertificatesChanged", "New TLS files were loaded"),
     ("DenyListChanged", "A changed deny list was loaded"),

@@ -26,6 +26,7 @@
 
 mod archive;
 mod config;
+mod directory_watch;
 mod disk;
 pub mod event_names;
 mod inbox;

@@ -4,16 +4,17 @@
 //! keeps it in its data directory. No peer can repair that file, since no peer may know the key. So
 //! the file has several copies, and a damaged copy is rewritten from another or from memory.
 
-use std::fs::{File, OpenOptions};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::{fmt, io};
 
 use mendlog_base::Hash;
 use mendlog_replica::KeySource;
 
 use parking_lot::Mutex;
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, Mode, OFlags, fadvise};
 use rustls::pki_types::PrivatePkcs8KeyDer;
 use rustls::pki_types::pem::PemObject;
 
@@ -41,29 +42,44 @@ pub struct ReceiptKeyFile(Source);
 enum Source {
     /// A PEM file that the operator manages. It is never written.
     Supplied(PathBuf),
-    /// The file in this data directory, with the seed that was last loaded from it.
-    DataDirectory(PathBuf, Mutex<Option<Seed>>),
+    /// The file in a data directory.
+    DataDirectory {
+        path: PathBuf,
+        /// The directory in which the file is opened. Its path may come to name another disk, whose
+        /// key must be left alone.
+        directory: OnceLock<File>,
+        /// The seed that was last loaded.
+        known: Mutex<Option<Seed>>,
+    },
 }
 
 impl ReceiptKeyFile {
-    /// Uses the operator's key at `path`. Fails unless the file now holds an Ed25519 key.
-    pub fn supplied(path: &Path) -> io::Result<Self> {
-        read_pem(path)?;
-        Ok(Self(Source::Supplied(path.to_owned())))
+    /// Uses the operator's key at `path`. The file need not be usable yet: a replica without a key
+    /// signs nothing, but does all else.
+    pub fn supplied(path: &Path) -> Self {
+        Self(Source::Supplied(path.to_owned()))
     }
 
     /// Uses the key in a data directory. If there is no key yet, the first load makes one.
     pub fn in_data_directory(directory: &Path) -> Self {
-        Self(Source::DataDirectory(
-            directory.to_owned(),
-            Mutex::new(None),
-        ))
+        Self(Source::DataDirectory {
+            path: directory.to_owned(),
+            directory: OnceLock::new(),
+            known: Mutex::new(None),
+        })
+    }
+
+    /// Gives the data directory that the replica has locked. Call this before the first load.
+    pub(crate) fn attach(&self, locked: File) {
+        if let Source::DataDirectory { directory, .. } = &self.0 {
+            directory.get_or_init(|| locked);
+        }
     }
 
     fn path(&self) -> PathBuf {
         match &self.0 {
             Source::Supplied(path) => path.clone(),
-            Source::DataDirectory(directory, _) => directory.join(RECEIPT_KEY_FILE),
+            Source::DataDirectory { path, .. } => path.join(RECEIPT_KEY_FILE),
         }
     }
 }
@@ -78,7 +94,12 @@ impl KeySource for ReceiptKeyFile {
     fn load(&self) -> io::Result<Seed> {
         let loaded = match &self.0 {
             Source::Supplied(path) => read_pem(path),
-            Source::DataDirectory(directory, known) => {
+            Source::DataDirectory {
+                directory, known, ..
+            } => {
+                let directory = directory
+                    .get()
+                    .expect("the server attaches it at the start");
                 let mut known = known.lock();
                 load_and_mend(directory, *known).inspect(|&seed| *known = Some(seed))
             }
@@ -99,11 +120,17 @@ fn read_pem(path: &Path) -> io::Result<Seed> {
 
 /// Returns the key of a data directory, after rewriting every copy that is not intact. `known` is
 /// the key that this process has already loaded. With no such key and no intact copy, a new key is
-/// made, unless some copy could not be read.
-fn load_and_mend(directory: &Path, known: Option<Seed>) -> io::Result<Seed> {
-    let mut options = OpenOptions::new();
-    options.read(true).write(true).create(true).mode(0o600);
-    let file = options.open(directory.join(RECEIPT_KEY_FILE))?;
+/// made, unless some copy could not be read. If every copy is intact and has one other key, the
+/// operator has put that key there, and it is used instead.
+fn load_and_mend(directory: &File, known: Option<Seed>) -> io::Result<Seed> {
+    let flags = OFlags::RDWR | OFlags::CREATE | OFlags::CLOEXEC;
+    let mode = Mode::RUSR | Mode::WUSR;
+    let file = File::from(rustix::fs::openat(
+        directory,
+        RECEIPT_KEY_FILE,
+        flags,
+        mode,
+    )?);
     let is_new = file.metadata()?.len() == 0;
     // Drop the cached pages, so that the reads show what the device has.
     fadvise(&file, 0, None, Advice::DontNeed).ok();
@@ -112,7 +139,8 @@ fn load_and_mend(directory: &Path, known: Option<Seed>) -> io::Result<Seed> {
         .iter()
         .map(|it| *it.as_ref().unwrap_or(&None))
         .collect();
-    let found = known.or(intact.iter().flatten().next().copied());
+    let agreed = intact[0].filter(|_| intact.iter().all(|copy| *copy == intact[0]));
+    let found = agreed.or(known).or(intact.iter().flatten().next().copied());
     let seed = match (found, copies.into_iter().find_map(Result::err)) {
         (Some(seed), _) => seed,
         // A copy that cannot be read now may be intact, so do not replace the key.
@@ -128,9 +156,9 @@ fn load_and_mend(directory: &Path, known: Option<Seed>) -> io::Result<Seed> {
     }
     // Flush at the first load, even if nothing was rewritten. A process that was killed may have
     // left the key unflushed, and a key must not be published until it would survive a power cut.
-    if rewritten > 0 || known.is_none() {
+    if rewritten > 0 || known != Some(seed) {
         file.sync_all()?;
-        File::open(directory)?.sync_all()?;
+        directory.sync_all()?;
     }
     if found.is_none() && !is_new {
         tracing::warn!(
@@ -173,7 +201,15 @@ fn random_seed() -> io::Result<Seed> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs::OpenOptions;
+
     use super::*;
+
+    fn attached(directory: &Path) -> ReceiptKeyFile {
+        let keys = ReceiptKeyFile::in_data_directory(directory);
+        keys.attach(File::open(directory).unwrap());
+        keys
+    }
 
     fn damage(directory: &Path, offsets: &[u64]) {
         let path = directory.join(RECEIPT_KEY_FILE);
@@ -184,7 +220,7 @@ mod tests {
     }
 
     fn load_after_restart(directory: &Path) -> Seed {
-        let keys = ReceiptKeyFile::in_data_directory(directory);
+        let keys = attached(directory);
         keys.load().unwrap()
     }
 
@@ -192,7 +228,7 @@ mod tests {
     fn a_key_survives_while_one_copy_is_intact_or_the_process_is_running() {
         let directory = tempfile::tempdir().unwrap();
         let directory = directory.path();
-        let running = ReceiptKeyFile::in_data_directory(directory);
+        let running = attached(directory);
         let seed = running.load().unwrap();
 
         for damaged in [&COPY_OFFSETS[..2], &COPY_OFFSETS[1..]] {
@@ -213,10 +249,23 @@ mod tests {
     }
 
     #[test]
+    fn an_intact_key_that_is_put_in_place_is_used_and_not_overwritten() {
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [ours, other] = directories.each_ref().map(|it| it.path());
+        let running = attached(ours);
+        running.load().unwrap();
+        let published = load_after_restart(other);
+
+        std::fs::rename(other.join(RECEIPT_KEY_FILE), ours.join(RECEIPT_KEY_FILE)).unwrap();
+        assert_eq!(running.load().unwrap(), published);
+        assert_eq!(load_after_restart(ours), published);
+    }
+
+    #[test]
     fn a_key_file_that_cannot_be_opened_is_not_taken_for_an_absent_one() {
         let directory = tempfile::tempdir().unwrap();
         std::fs::create_dir(directory.path().join(RECEIPT_KEY_FILE)).unwrap();
-        let keys = ReceiptKeyFile::in_data_directory(directory.path());
+        let keys = attached(directory.path());
         assert!(keys.load().is_err());
     }
 
@@ -230,12 +279,12 @@ mod tests {
             std::fs::write(&path, pem).unwrap();
         };
         write("MC4CAQAwBQYDK2VwBCIEIAcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcH");
-        let keys = ReceiptKeyFile::supplied(&path).unwrap();
+        let keys = ReceiptKeyFile::supplied(&path);
         assert_eq!(keys.load().unwrap(), [7; 32]);
 
         // This is the same seed, as an X25519 key.
         write("MC4CAQAwBQYDK2VuBCIEIAcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcH");
         assert!(keys.load().is_err());
-        assert!(ReceiptKeyFile::supplied(&path).is_err());
+        assert!(ReceiptKeyFile::supplied(&path).load().is_err());
     }
 }

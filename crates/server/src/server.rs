@@ -15,14 +15,19 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::runtime;
 
-use crate::config::{HANDOVER_TIMEOUT, SHUTDOWN_LINGER, STOP_CHECK_PERIOD};
-use crate::disk::{Writer, spawn_space_keeper};
+use crate::ReceiptKeyFile;
+use crate::config::{HANDOVER_TIMEOUT, MIN_OPEN_FILES, SHUTDOWN_LINGER, STOP_CHECK_PERIOD};
+use crate::directory_watch::DirectoryWatch;
+use crate::disk::{AtPath, Writer, spawn_space_keeper};
 use crate::inbox::{Handle, Input};
 use crate::metrics::Metrics;
 use crate::net::peers::{Links, Runtimes};
 use crate::observe::{Monitor, Pages};
 use crate::runtime::{Clock, Driver};
-use crate::threads::{ThreadPriority, default_client_threads, spawn_prefaulters, spawn_runtime};
+use crate::threads::{
+    ThreadPriority, default_client_threads, spawn_prefaulters, spawn_runtime,
+    spawn_runtime_that_blocks,
+};
 use crate::{DirectoryError, FileDisk, IoInUse, IoMode, Security, net::handshakes, observe, rpc};
 
 /// Everything that is needed to start a replica.
@@ -31,6 +36,8 @@ pub struct Options {
     pub config: Config,
     /// The data directory.
     pub data: PathBuf,
+    /// The file of the key that signs receipts. It must also be the `receipt_key` of `config`.
+    pub receipt_key: Arc<ReceiptKeyFile>,
     /// The peer address of each replica, as `host:port` in order of replica number, including this
     /// one.
     pub peers: Vec<String>,
@@ -72,6 +79,9 @@ pub enum StartError {
     /// The data in the directory does not belong to this replica, or cannot be used.
     #[error(transparent)]
     Open(#[from] OpenError),
+    /// The process may have too few files open.
+    #[error("the limit on open files is {0}, and a replica needs at least {MIN_OPEN_FILES}")]
+    TooFewFiles(u64),
     /// Some other operating system call failed, such as starting a thread.
     #[error(transparent)]
     System(#[from] io::Error),
@@ -84,6 +94,7 @@ pub struct Server {
     address: SocketAddr,
     boot_id: u64,
     io: IoInUse,
+    watch: DirectoryWatch,
     send_last_sample: Box<dyn Fn(&Status) + Send + Sync>,
 }
 
@@ -93,6 +104,7 @@ impl Server {
         let Options {
             config,
             data,
+            receipt_key,
             peers,
             peer_listen,
             listen,
@@ -105,10 +117,13 @@ impl Server {
         } = options;
         assert_eq!(peers.len(), usize::from(config.cluster.replicas));
         let open_files = raise_open_file_limit();
+        if open_files < MIN_OPEN_FILES {
+            return Err(StartError::TooFewFiles(open_files));
+        }
         let runtimes = Runtimes {
-            live: spawn_runtime("live".into(), ThreadPriority::Commit)?,
-            bulk: spawn_runtime("bulk".into(), ThreadPriority::Background)?,
-            handshakes: spawn_runtime("handshakes".into(), ThreadPriority::Background)?,
+            live: spawn_runtime_that_blocks("live".into(), ThreadPriority::Commit)?,
+            bulk: spawn_runtime_that_blocks("bulk".into(), ThreadPriority::Background)?,
+            handshakes: spawn_runtime_that_blocks("handshakes".into(), ThreadPriority::Background)?,
         };
         let peer_listener = bind(&runtimes.handshakes, "peers", peer_listen).await?;
         let client_listener = bind(&runtimes.handshakes, "clients", listen).await?;
@@ -121,12 +136,14 @@ impl Server {
         };
 
         let disk = Arc::new(FileDisk::open(&data)?);
+        receipt_key.attach(disk.directory()?);
         let clock = Clock::start();
         let seed = getrandom::u64().map_err(io::Error::from)?;
         let replica = Replica::open(config.clone(), disk.clone(), seed, clock.now())?;
         let boot_id = replica.boot_id();
 
         let handle = Handle::default();
+        let watch = DirectoryWatch::start(disk.clone(), data, security.clone(), handle.clone())?;
         let inbox = handle.clone();
         let (writer, io) = Writer::start(disk.clone(), io, &runtimes.live, move |done| {
             inbox.send(Input::Done(done))
@@ -194,13 +211,14 @@ impl Server {
             replies,
             writer,
             &metrics,
-        )
+        )?
         .spawn(&live)?;
         Ok(Self {
             handle,
             address,
             boot_id,
             io,
+            watch,
             send_last_sample: Box::new(send_last_sample),
         })
     }
@@ -233,6 +251,14 @@ impl Server {
             if let Some(reason) = self.handle.status().await.stopped {
                 return reason;
             }
+        }
+    }
+
+    /// Completes if another replica's directory appears at the path of the data directory, as when a
+    /// disk is mounted there. The process should then exit, so that it is started on that disk.
+    pub async fn directory_replaced(&self) {
+        while self.watch.at_path() != AtPath::OtherReplica {
+            tokio::time::sleep(STOP_CHECK_PERIOD).await;
         }
     }
 

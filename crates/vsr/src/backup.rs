@@ -75,6 +75,9 @@ impl Backup {
         if commit.blocks >= self.start.blocks {
             common.failed_view_changes = 0;
         }
+        if commit.blocks > self.start.blocks {
+            common.catch_up_timeouts = 0;
+        }
     }
 
     /// Records an ack that another replica has broadcast.

@@ -82,6 +82,9 @@ pub(crate) struct Common {
     /// How many times this replica has resigned, abandoned a view change or received a pre-vote too
     /// late, since it last saw a view commit. The timeouts grow with this count.
     pub failed_view_changes: u32,
+    /// How many times this replica has resigned for lack of progress while it waited for a backup to
+    /// catch up, since it last saw a view commit something.
+    pub catch_up_timeouts: u32,
     /// An amount that is added to the election timeout and to the timeouts of a view change. The
     /// caller's failure detector sets it while the whole cluster keeps stalling.
     pub extra_timeout: Duration,

@@ -12,6 +12,11 @@ pub(crate) const MAX_PENDING_READS: usize = 4096;
 /// the likely cause, and a view change would add to their load.
 pub(crate) const NO_PROGRESS_STEPS: u32 = 6;
 
+/// Each time that a primary has resigned while it waited for a backup to catch up, it waits four
+/// times as long the next time, but at most this many times over. With the default timeout that is
+/// 50 s, in which the largest batch crosses a link of 400 kbit/s.
+pub(crate) const MAX_CATCH_UP_BACKOFFS: u32 = 3;
+
 /// How long a candidate allows for fetching the chosen log, as a multiple of the timeout for one
 /// step of a view change. A fetch normally succeeds or fails sooner, so this limit matters only if
 /// the candidate's own disk hangs.

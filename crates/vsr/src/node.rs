@@ -95,6 +95,7 @@ impl Node {
             caught_up: false,
             seen,
             failed_view_changes: 0,
+            catch_up_timeouts: 0,
             extra_timeout: Duration::ZERO,
             suspicion_timeout: None,
             effects,
@@ -191,10 +192,15 @@ impl Node {
     /// On a primary, whether a majority has for a long time been taking longer than the timeout to
     /// answer heartbeats, which is a reason to resign. This returns false if the replica has
     /// already resigned for that reason and been elected again, since the re-election shows that no
-    /// other replica has better links.
+    /// other replica has better links. Nor are the links to blame while views keep waiting for a
+    /// backup that is catching up, which confirms no heartbeats.
     pub fn is_remote(&self) -> bool {
-        !self.was_remote
-            && matches!(&self.role, Role::Primary(primary) if primary.quorum_rtt.is_remote(&self.common))
+        let Role::Primary(primary) = &self.role else {
+            return false;
+        };
+        let awaits_backup =
+            self.common.catch_up_timeouts > 0 && primary.awaits_catch_up(&self.common);
+        !self.was_remote && !awaits_backup && primary.quorum_rtt.is_remote(&self.common)
     }
 
     /// Call when a read arrives. Answer the read once its [`read_index`](Self::read_index) has been
@@ -440,6 +446,9 @@ impl Node {
         match &self.role {
             Role::Primary(primary) => {
                 self.was_remote = primary.quorum_rtt.is_remote(&self.common);
+                if reason == Reason::NoProgress && primary.awaits_catch_up(&self.common) {
+                    self.common.catch_up_timeouts = self.common.catch_up_timeouts.saturating_add(1);
+                }
                 self.common.effects.push(Effect::Resigned { view, reason });
             }
             Role::Candidate(_) => self.common.effects.push(Effect::Withdrew { view, reason }),

@@ -13,13 +13,14 @@
 //! The numbered rules are in `docs/design/protocol.md`.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
 use crate::ack_tracker::{AckTracker, QuorumRtt};
 use crate::candidate::Election;
 use crate::common::Common;
-use crate::config::{MAX_PENDING_READS, NO_PROGRESS_STEPS};
+use crate::config::{MAX_CATCH_UP_BACKOFFS, MAX_PENDING_READS, NO_PROGRESS_STEPS};
 use crate::{BootId, Effect, LogState, Message, Progress, ReadId, Reason};
 
 /// The state of the primary of one view.
@@ -268,7 +269,7 @@ impl Primary {
             .is_some_and(|read| read.round > self.round);
         self.round_began
             + if reads_wait {
-                common.timing.read_gap
+                common.timing.read_gap.min(common.timing.heartbeat)
             } else {
                 common.timing.heartbeat
             }
@@ -308,6 +309,7 @@ impl Primary {
             self.commit = self.commit.max(head);
             self.progressed_at = common.now;
             common.failed_view_changes = 0;
+            common.catch_up_timeouts = 0;
             common.effects.push(Effect::Commit(head));
         }
     }
@@ -420,11 +422,32 @@ impl Primary {
             < common.quorums.witnesses()
         {
             Err(Reason::TooFewCaughtUp)
-        } else if common.now - self.progressed_at > common.timeout_for_steps(NO_PROGRESS_STEPS) {
+        } else if common.now - self.progressed_at > self.progress_timeout(common) {
             Err(Reason::NoProgress)
         } else {
             Ok(())
         }
+    }
+
+    /// Whether no majority is in reach without a backup that has yet to receive the committed log.
+    pub fn awaits_catch_up(&self, common: &Common) -> bool {
+        let is_current = |(_, peer): &(ReplicaId, Peer)| peer.received >= self.commit.blocks;
+        self.reachable(common).filter(is_current).count() + 1 < common.quorums.majority()
+    }
+
+    /// How long the view may go without progress.
+    ///
+    /// A backup reports progress only when a whole answer to a pull has arrived, which on a slow
+    /// link takes seconds. A view change discards the answers that are on their way, so if every view
+    /// were shorter than that, the backup would never catch up. The first wait is still short,
+    /// because another primary may reach a majority that does not need the backup.
+    fn progress_timeout(&self, common: &Common) -> Duration {
+        let usual = common.timeout_for_steps(NO_PROGRESS_STEPS);
+        if common.catch_up_timeouts == 0 || !self.awaits_catch_up(common) {
+            return usual;
+        }
+        let factor = 4_u32.pow(common.catch_up_timeouts.min(MAX_CATCH_UP_BACKOFFS));
+        usual.max(common.timing.timeout * NO_PROGRESS_STEPS * factor)
     }
 
     /// Whether the primary has not heard from a majority for the suspicion timeout.

@@ -122,6 +122,12 @@ pub async fn run(args: Args) -> Result {
     tokio::select! {
         () = stop => {}
         error = find_foreign_store(&buckets, server.handle()) => return Err(error),
+        () = server.directory_replaced() => {
+            server.retire().await;
+            let data = args.member.data.display();
+            let error = Error::new(format!("{data} has been replaced by another directory, as when a disk is mounted there"));
+            return Err(error.help("start the replica again, and it will use that directory; systemd does so by itself"));
+        }
         reason = server.stopped() => {
             let error = Error::new(format!("cannot use {}: {reason}", args.member.data.display()));
             return Err(error.help(reason.advice()));
@@ -150,16 +156,11 @@ impl Args {
         })
     }
 
-    fn receipt_key(&self) -> Result<ReceiptKeyFile> {
-        let Some(path) = &self.receipt_key else {
-            return Ok(ReceiptKeyFile::in_data_directory(&self.member.data));
-        };
-        ReceiptKeyFile::supplied(path).map_err(|error| {
-            Error::new(format!("cannot use {}: {error}", path.display()))
-                .help("make a key with `openssl genpkey -algorithm ed25519 -out FILE`")
-                .help("or drop --receipt-key, and the replica makes a key of its own")
-                .exit(Exit::Usage)
-        })
+    fn receipt_key(&self) -> ReceiptKeyFile {
+        match &self.receipt_key {
+            Some(path) => ReceiptKeyFile::supplied(path),
+            None => ReceiptKeyFile::in_data_directory(&self.member.data),
+        }
     }
 
     fn options(&self) -> Result<Options> {
@@ -177,6 +178,7 @@ impl Args {
             .help("each needs a port of its own, such as 7500 in --peers and 7400 in --listen")
             .exit(Exit::Usage));
         }
+        let receipt_key = Arc::new(self.receipt_key());
         Ok(Options {
             config: Config {
                 cluster,
@@ -185,10 +187,11 @@ impl Args {
                 archive: self.archive()?,
                 key_seed: mendlog_ledger::KeySeed(rand::random()),
                 hash_seed: mendlog_replica::HashSeed(rand::random()),
-                receipt_key: Arc::new(self.receipt_key()?),
+                receipt_key: receipt_key.clone(),
                 release: self.max_level.unwrap_or(Release::NEWEST),
             },
             data: self.member.data.clone(),
+            receipt_key,
             peers: self.peers.clone(),
             peer_listen,
             listen: self.listen.clone(),
@@ -214,7 +217,7 @@ impl SecurityFlags {
         let error = match (tls_ca, tls_cert, tls_key, insecure) {
             (Some(ca), Some(cert), Some(key), false) => {
                 let files = TlsFiles { ca, cert, key, deny_list };
-                return Security::tls(files, &member.cluster, member.id()).map_err(|error| {
+                return Security::tls(files, &member.data, &member.cluster, member.id()).map_err(|error| {
                     Error::new(&error)
                         .hint(&error.to_string())
                         .help("`mendlog certs` issues certificates; docs/security.md has the rules")
@@ -267,6 +270,8 @@ fn explain(args: &Args, cluster: &Cluster, error: StartError) -> Error {
             };
             Error::new(error).help(help)
         }
+        StartError::TooFewFiles(_) => Error::new(error)
+            .help("raise the hard limit, as LimitNOFILE in deploy/mendlog.service does"),
         StartError::System(error) => error.into(),
     }
 }

@@ -381,3 +381,28 @@ async fn the_documented_recipe_for_ones_own_ca_works() {
         Err("permission_denied".into())
     );
 }
+
+#[tokio::test]
+async fn a_replica_restarts_with_an_unusable_deny_list_and_lets_nobody_back_in() {
+    let mut cluster = Cluster::secure(1).await;
+    let copy = cluster.data(0).join("last-deny-list");
+    cluster.set_deny_list("bank-1\n");
+    eventually(async || {
+        let text = std::fs::read_to_string(&copy).unwrap_or_default();
+        text.contains("bank-1").then_some(()).ok_or(text)
+    })
+    .await;
+
+    cluster.kill([0]).set_deny_list("bnak 1\nbank-2\n");
+    cluster.start([0]).settle().await;
+    for (bank, is_served) in [(1, false), (2, false), (3, true)] {
+        let options = cluster.options_of(&format!("certs/bank-{bank}"));
+        let replica = mendlog_client::Replica::new(&cluster.address(0), &options).unwrap();
+        assert_eq!(replica.status().await.is_ok(), is_served, "bank {bank}");
+    }
+
+    // Without the copy, nothing says who was meant.
+    cluster.kill([0]);
+    std::fs::remove_file(copy).unwrap();
+    crate::cluster::Ran::of(&mut cluster.start_command(0)).assert_fails(1, "line 1");
+}

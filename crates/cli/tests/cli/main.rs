@@ -14,6 +14,7 @@ mod enquiries;
 mod faults;
 mod feeds;
 mod foundings;
+mod host_limits;
 mod id_window;
 mod idempotency;
 mod import;

@@ -14,6 +14,7 @@
 
 mod block_server;
 mod fetch;
+mod pull_timer;
 mod puller;
 mod relay;
 mod tail;

@@ -9,6 +9,7 @@ use mendlog_base::{Head, Instant, ReplicaId, View};
 use mendlog_store::{BLOCK_SIZE, Batch};
 
 use super::Log;
+use super::pull_timer::PullTimer;
 use super::relay::PendingRelays;
 use crate::cluster::gossip::Peers;
 use crate::context::Context;
@@ -26,6 +27,7 @@ pub(crate) struct LogPuller {
     pulls: usize,
     /// How many pulls in a row have brought nothing.
     failures: u32,
+    pub timer: PullTimer,
 }
 
 struct Pull {
@@ -36,6 +38,14 @@ struct Pull {
 }
 
 impl LogPuller {
+    /// Forgets all that belongs to the last view. What is known of the link's speed does not.
+    pub fn begin_view(&mut self) {
+        *self = Self {
+            timer: std::mem::take(&mut self.timer),
+            ..Self::default()
+        };
+    }
+
     /// Whether pulls have failed so many times in a row that no peer seems able to supply the next
     /// block.
     pub fn is_starved(&self, cx: &Context) -> bool {
@@ -152,10 +162,12 @@ impl LogPuller {
         }
         self.pulls += 1;
         let source_peer = sources[self.pulls % sources.len()];
+        let usual = cx.tuning.pull_timeout(far, self.failures);
+        self.timer.on_pull(cx.now, source_peer, view, from);
         self.pull = Some(Pull {
             source_peer: Some(source_peer),
             from,
-            over_at: cx.now + cx.tuning.pull_timeout(far, self.failures),
+            over_at: cx.now + usual.max(self.timer.timeout(cx.now, target.blocks - from)),
         });
         cx.send(source_peer, Body::Pull { view, from });
     }

@@ -324,9 +324,14 @@ impl Replica {
                 view,
                 from: start,
                 batches,
-            } if followed == Some(view) => {
+            } => {
                 self.puller
-                    .on_pulled(cx, from, start, batches, &mut self.log);
+                    .timer
+                    .on_answer(cx.now, from, view, start, &batches);
+                if followed == Some(view) {
+                    self.puller
+                        .on_pulled(cx, from, start, batches, &mut self.log);
+                }
             }
             Body::TreeRoot(root) => {
                 let state_machine = self.applier.checkpoints.state_machine();
@@ -348,7 +353,6 @@ impl Replica {
             | Body::Prepare { .. }
             | Body::Expect { .. }
             | Body::Passed { .. }
-            | Body::Pulled { .. }
             | Body::Blocks(_) => {}
         }
     }

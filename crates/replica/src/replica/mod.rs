@@ -675,7 +675,7 @@ impl Replica {
         let log_view = self.node.hard_state().log_view;
         self.log.begin_install(cx, view, log_view, start, installed);
         self.repairer.forget_unobtainable();
-        self.puller = LogPuller::default();
+        self.puller.begin_view();
         cx.counters.views += 1;
         if primary == cx.me {
             let fetched = self

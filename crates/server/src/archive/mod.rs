@@ -17,7 +17,7 @@ use mendlog_archive::{Bucket, BucketError, Outage, OutageCause};
 use tokio::runtime;
 pub use url::{ArchiveUrl, ArchiveUrlError};
 
-use crate::threads::{ThreadPriority, spawn_runtime};
+use crate::threads::{ThreadPriority, spawn_runtime_that_blocks};
 use directory::DirectoryBucket;
 use s3::S3Bucket;
 use url::Location;
@@ -63,7 +63,7 @@ struct Caller(runtime::Handle);
 
 impl Caller {
     fn start() -> io::Result<Self> {
-        spawn_runtime("archive-io".into(), ThreadPriority::Archive).map(Self)
+        spawn_runtime_that_blocks("archive-io".into(), ThreadPriority::Archive).map(Self)
     }
 
     /// Blocks until `call` has finished or timed out. `bytes` is about how much it transfers, which

@@ -5,7 +5,7 @@
 //! by then can neither commit nor be dropped by the next view change, so reads would be blocked
 //! behind it. To let such a batch finish, some space is held in a file, and released just as the
 //! log needs it. The disk still looks full, so no new writes are accepted. The file is unlinked,
-//! and disappears with the process.
+//! and disappears with the process. A few empty files hold inodes in the same way.
 
 use std::fs::File;
 use std::io;
@@ -14,15 +14,17 @@ use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, OFlags};
 
 use super::directory::Directory;
-use crate::config::BALLAST_DIVISOR;
+use super::space::is_lack_of_room;
+use crate::config::{BALLAST_DIVISOR, BALLAST_INODES};
 
 /// The bytes of ballast that are released for a write, beyond the write's own size. It covers the
 /// zeros that are written ahead of the log, and file system metadata.
 const MARGIN: u64 = 1 << 20;
 
-/// The ballast file and its length. `None` until the file has been created.
+/// The ballast file and its length, which is `None` until the file has been created, and the empty
+/// files.
 #[derive(Default)]
-pub struct Ballast(Mutex<Option<(File, u64)>>);
+pub struct Ballast(Mutex<Option<(File, u64)>>, Mutex<Vec<File>>);
 
 impl Ballast {
     /// Grows the ballast to its full size, unless that would take free space below the reserve.
@@ -43,6 +45,10 @@ impl Ballast {
             rustix::fs::fallocate(file, FallocateFlags::empty(), 0, wanted)?;
             *length = wanted;
         }
+        let mut inodes = self.1.lock();
+        while inodes.len() < BALLAST_INODES && free_bytes > reserve_bytes {
+            inodes.push(directory.open(".", OFlags::TMPFILE | OFlags::RDWR)?);
+        }
         Ok(())
     }
 
@@ -54,13 +60,11 @@ impl Ballast {
         write: impl Fn() -> io::Result<()>,
     ) -> io::Result<()> {
         let result = write();
-        let is_full = result
-            .as_ref()
-            .is_err_and(|error| error.kind() == io::ErrorKind::StorageFull);
+        let is_full = result.as_ref().is_err_and(is_lack_of_room);
         if !is_full {
             return result;
         }
-        let has_released = self.release(bytes as u64);
+        let has_released = self.1.lock().pop().is_some() | self.release(bytes as u64);
         if has_released { write() } else { result }
     }
 

@@ -7,6 +7,7 @@
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -128,6 +129,17 @@ impl Directory {
             std::thread::sleep(ASYNC_WRITES_POLL);
         }
         Ok(self)
+    }
+
+    /// Another descriptor of this directory, which holds no lock.
+    pub fn reopen(&self) -> io::Result<File> {
+        self.open(".", OFlags::RDONLY | OFlags::DIRECTORY)
+    }
+
+    /// Whether `other` is this very directory.
+    pub fn is_same_as(&self, other: &Self) -> io::Result<bool> {
+        let [ours, theirs] = [self.0.metadata()?, other.0.metadata()?];
+        Ok((ours.dev(), ours.ino()) == (theirs.dev(), theirs.ino()))
     }
 
     /// Lists the directory, leaving out `.`, `..` and `lost+found`.

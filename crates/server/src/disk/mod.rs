@@ -12,6 +12,7 @@ mod page_cache;
 mod prezero;
 mod recycled_files;
 mod ring;
+mod space;
 mod unflushed;
 mod writer;
 
@@ -24,15 +25,18 @@ use std::time::Instant;
 use bytes::Bytes;
 use mendlog_store::{BLOCK_SIZE, Disk, FileName, TableName};
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 
 use ballast::Ballast;
 use directory::Directory;
 pub use directory::DirectoryError;
 use file::{Access, OpenFile, RingFile};
 use recycled_files::RecycledFiles;
+use space::Space;
 use unflushed::Unflushed;
 
-use crate::config::{MAX_OPEN_DATA_FILES, SPACE_CHECK_PERIOD};
+use crate::config::{DESCRIPTORS_PER_DATA_FILE, MAX_OPEN_DATA_FILES, SPACE_CHECK_PERIOD};
+use crate::net::security::LAST_DENY_LIST_FILES;
 use crate::receipt_key::RECEIPT_KEY_FILE;
 
 /// The file in a data directory that lists the stores with which its replica last ran.
@@ -46,11 +50,23 @@ pub struct FileDisk {
     access: Access,
     /// The cache of open files, each with the time of its last use.
     handles: Mutex<BTreeMap<FileName, (Arc<OpenFile>, Instant)>>,
-    /// How many files the cache holds before it closes one.
-    max_handles: usize,
     unflushed: Unflushed,
     recycled: RecycledFiles,
     ballast: Ballast,
+    space: Space,
+    /// How many files `handles` may hold, unless more are in use.
+    max_open: usize,
+}
+
+/// What a path names, compared with the directory that a [`FileDisk`] has open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum AtPath {
+    /// The same directory.
+    Same,
+    /// Another directory, which holds a replica's files.
+    OtherReplica,
+    /// Nothing, or a directory without a replica's files.
+    Nothing,
 }
 
 impl FileDisk {
@@ -75,6 +91,7 @@ impl FileDisk {
                 RecycledFiles::table(name).is_none()
                     && name != RECEIPT_KEY_FILE
                     && name != ARCHIVE_URLS_FILE
+                    && !LAST_DENY_LIST_FILES.contains(&name.as_str())
             })
         {
             return Err(DirectoryError::Foreign(unrelated));
@@ -100,11 +117,14 @@ impl FileDisk {
     }
 
     fn new(directory: Directory, access: Access) -> Self {
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let max_open = (descriptors / DESCRIPTORS_PER_DATA_FILE).min(MAX_OPEN_DATA_FILES as u64);
         Self {
+            max_open: max_open as usize,
+            space: Space::default(),
             directory,
             access,
             handles: Mutex::default(),
-            max_handles: MAX_OPEN_DATA_FILES,
             unflushed: Unflushed::default(),
             recycled: RecycledFiles::default(),
             ballast: Ballast::default(),
@@ -113,7 +133,7 @@ impl FileDisk {
 
     /// Keeps at most this many idle files open, for a process that opens many directories.
     pub fn keeping_open(mut self, files: usize) -> Self {
-        self.max_handles = files;
+        self.max_open = files;
         self
     }
 
@@ -123,10 +143,32 @@ impl FileDisk {
         !self.recycled.is_empty()
     }
 
+    /// A descriptor of the directory, for files that are not the store's.
+    pub(crate) fn directory(&self) -> io::Result<std::fs::File> {
+        self.directory.reopen()
+    }
+
+    /// Finds out what `path` names now. A disk that is mounted there hides the open directory.
+    pub(crate) fn at_path(&self, path: &Path) -> io::Result<AtPath> {
+        let found = match Directory::find(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(AtPath::Nothing),
+            found => found?,
+        };
+        let is_replicas = |name: &String| name.parse::<FileName>().is_ok();
+        Ok(if self.directory.is_same_as(&found)? {
+            AtPath::Same
+        } else if found.names()?.iter().any(is_replicas) {
+            AtPath::OtherReplica
+        } else {
+            AtPath::Nothing
+        })
+    }
+
     /// Refills the ballast, and deletes recycled files if free space is getting close to
     /// `reserve_bytes`.
     pub(crate) fn manage_free_space(&self, reserve_bytes: u64) {
-        let Ok(free) = self.directory.free_bytes() else {
+        self.space.probe(&self.directory);
+        let Ok(free) = self.free_bytes() else {
             return;
         };
         self.ballast
@@ -161,7 +203,14 @@ impl FileDisk {
                 self.forget(name, &file);
                 continue;
             }
-            let Some(file) = OpenFile::open(&self.directory, name, access)? else {
+            let opened = match OpenFile::open(&self.directory, name, access) {
+                Err(error) if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE)) => {
+                    self.close_idle_files(0);
+                    OpenFile::open(&self.directory, name, access)
+                }
+                opened => opened,
+            };
+            let Some(file) = opened? else {
                 return Ok(None);
             };
             // Cache the file and loop again. If another thread opened the file at the same time,
@@ -183,25 +232,31 @@ impl FileDisk {
         }
     }
 
-    /// Caches an open file. If the cache is full, closes the idle file that was used least
-    /// recently.
+    /// Caches an open file, and first makes room for it.
     fn remember(&self, name: FileName, file: OpenFile) {
-        let mut handles = self.handles.lock();
-        // Never close a file with unflushed writes: the kernel reports a write-back error only to
-        // descriptors that were open at the time.
-        let idle = handles.iter().filter(|&(&name, (file, _))| {
-            Arc::strong_count(file) == 1 && !self.unflushed.has(name)
-        });
-        let oldest = idle
-            .min_by_key(|(_, (_, used))| *used)
-            .map(|(&name, _)| name);
-        let evicted = oldest
-            .filter(|_| handles.len() >= self.max_handles)
-            .and_then(|name| handles.remove(&name));
-        handles
+        self.close_idle_files(self.max_open.saturating_sub(1));
+        self.handles
+            .lock()
             .entry(name)
             .or_insert_with(|| (Arc::new(file), Instant::now()));
-        // Release the lock before closing the evicted file, because closing can block.
+    }
+
+    /// Closes the idle files that were used least recently, until at most `keep` files are open.
+    fn close_idle_files(&self, keep: usize) {
+        let mut handles = self.handles.lock();
+        let mut evicted = Vec::new();
+        while handles.len() > keep {
+            // Never close a file with unflushed writes: the kernel reports a write-back error only to
+            // descriptors that were open at the time.
+            let idle = handles.iter().filter(|&(&name, (file, _))| {
+                Arc::strong_count(file) == 1 && !self.unflushed.has(name)
+            });
+            let Some((&oldest, _)) = idle.min_by_key(|(_, (_, used))| *used) else {
+                break;
+            };
+            evicted.push(handles.remove(&oldest));
+        }
+        // Release the lock before closing the evicted files, because closing can block.
         drop(handles);
         drop(evicted);
     }
@@ -260,7 +315,10 @@ impl Disk for FileDisk {
         if let (FileName::Table(table), 0) = (name, first_block) {
             self.recycled.reuse(&self.directory, table);
         }
-        let write = || self.write_file(name, first_block, blocks);
+        let write = || {
+            self.space
+                .observe(self.write_file(name, first_block, blocks))
+        };
         match name {
             FileName::Table(_) => write(),
             _ => self
@@ -271,12 +329,13 @@ impl Disk for FileDisk {
 
     fn flush(&self, name: FileName) -> io::Result<()> {
         self.check_writable()?;
-        match self.find(name)? {
+        let result = match self.find(name)? {
             Some(file) => {
                 file.with_flush_lock(|| self.unflushed.flush(name, || file.flush(&self.directory)))
             }
             None => self.unflushed.flush(name, || Ok(())),
-        }
+        };
+        self.space.observe(result)
     }
 
     fn remove(&self, name: FileName) -> io::Result<()> {
@@ -328,7 +387,7 @@ impl Disk for FileDisk {
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        self.directory.free_bytes()
+        self.space.free_bytes(&self.directory)
     }
 }
 
@@ -338,6 +397,7 @@ mod tests;
 /// Starts the thread that keeps the ballast full, and deletes recycled files before they can fill
 /// the disk.
 pub(crate) fn spawn_space_keeper(disk: Arc<FileDisk>, reserve_bytes: u64) -> io::Result<()> {
+    disk.space.set_reserve(reserve_bytes);
     let keep_space = move || {
         loop {
             disk.manage_free_space(reserve_bytes);

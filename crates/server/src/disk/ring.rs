@@ -1,7 +1,7 @@
 //! Durable writes through io_uring, submitted from the driver's thread, which must never block.
 //!
-//! Each extent is one direct write with `RWF_DSYNC`, so the kernel flushes it without waking one of
-//! our threads. The ring handles only the common case: a small write over allocated space, in an
+//! Each extent is one direct write with `RWF_DSYNC`, which one of the kernel's own workers makes and
+//! flushes. The ring handles only the common case: a small write over allocated space, in an
 //! open file whose directory entry is durable. It declines everything else, and the
 //! [writer](super::writer) then uses its blocking thread.
 
@@ -10,7 +10,7 @@ use std::mem::ManuallyDrop;
 use std::os::fd::AsRawFd;
 
 use bytes::BufMut;
-use io_uring::{IoUring, Probe, opcode, types};
+use io_uring::{IoUring, Probe, opcode, squeue, types};
 use mendlog_store::{BLOCK_SIZE, DurableWrite};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -129,6 +129,9 @@ impl Ring {
             .offset(extent.first_block * BLOCK_SIZE as u64)
             .rw_flags(libc::RWF_DSYNC)
             .build()
+            // Without this flag the kernel starts the write inside the submitting call, where ext4
+            // may wait for its journal. A stalled device would then block the driver.
+            .flags(squeue::Flags::ASYNC)
             .user_data(nth as u64);
             // SAFETY: the buffer is never freed, and is not touched again until this write has
             // completed. The caller keeps the file open until then.
@@ -174,11 +177,14 @@ impl Ring {
 impl Outcome {
     fn of_error(error: io::Error) -> Self {
         match error.kind() {
+            // The kernel could not start a worker, as when the process is at its limit on threads.
+            _ if error.raw_os_error() == Some(libc::ECANCELED) => Self::Broken(error),
             // Repeat the write with blocking calls. Unlike the ring, those can release reserved
             // disk space (the ballast) if the disk is full, and can wait.
-            io::ErrorKind::StorageFull | io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted => {
-                Self::Declined
-            }
+            io::ErrorKind::StorageFull
+            | io::ErrorKind::QuotaExceeded
+            | io::ErrorKind::WouldBlock
+            | io::ErrorKind::Interrupted => Self::Declined,
             // The file system does not support direct, synchronous writes through a ring.
             io::ErrorKind::InvalidInput | io::ErrorKind::Unsupported => Self::Broken(error),
             _ => Self::Finished(Err(error)),
@@ -254,6 +260,25 @@ mod tests {
             disk.read(FILE, 0, 9).unwrap(),
             [0, 1, 2, 3].map(block).concat()
         );
+    }
+
+    /// Whatever the submitting thread does inside the file system can block it. The kernel counts a
+    /// direct write's bytes against the thread that makes it.
+    #[tokio::test]
+    async fn the_submitting_thread_does_none_of_the_writing() {
+        let Some((_directory, disk, mut ring, file)) = disk_with_ring() else {
+            return;
+        };
+        let written = || {
+            let counters = fs::read_to_string("/proc/thread-self/io").unwrap_or_default();
+            let line = counters.lines().find(|it| it.starts_with("write_bytes"));
+            line.map(str::to_owned)
+        };
+        let before = written();
+        for _ in 0..50 {
+            ring.write(&disk, &file, &write_at(&[3])).await;
+        }
+        assert_eq!(written(), before);
     }
 
     #[tokio::test]

@@ -90,12 +90,12 @@ impl Driver {
         replies: Replies,
         writer: Writer,
         metrics: &Arc<Metrics>,
-    ) -> Self {
-        Self {
+    ) -> io::Result<Self> {
+        Ok(Self {
             replica,
             clock,
             writer,
-            pools: Pools::new(&inbox, &metrics.queues),
+            pools: Pools::new(&inbox, &metrics.queues)?,
             inbox,
             links,
             replies,
@@ -104,7 +104,7 @@ impl Driver {
             waiters: Waiters::default(),
             open_reads: OpenReads::default(),
             retiring: None,
-        }
+        })
     }
 
     /// Starts the driver on `runtime`, where it runs until the process ends.

@@ -2,10 +2,12 @@
 //! never waits behind a scrub.
 //!
 //! Jobs mostly wait for the disk, so a pool's size matches its lane's concurrency rather than the
-//! number of cores. Threads start on demand, and the most recently idle one is woken first. A few
+//! number of cores. One thread starts at once, so that a lane works even when the process is at its
+//! limit on threads. More start on demand, and the most recently idle one is woken first. A few
 //! threads therefore stay hot, and the stacks and heaps of the rest stay untouched.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::io;
 use std::sync::Arc;
 use std::thread::{self, Thread};
 use std::time::Instant;
@@ -57,7 +59,6 @@ pub struct Pools {
     lanes: BTreeMap<Lane, Pool>,
 }
 
-#[derive(Default)]
 struct Pool {
     queue: Arc<Mutex<Queue>>,
     meter: Arc<QueueMeter>,
@@ -72,23 +73,28 @@ struct Queue {
 }
 
 impl Pools {
-    /// Creates the pools, without threads. Results will be sent to `inbox`.
-    pub fn new(inbox: &Handle, queues: &Queues) -> Self {
-        let pool = |name| Pool {
-            meter: queues.meter(QueueName::Local(name)),
-            ..Pool::default()
-        };
-        Self {
-            inbox: inbox.clone(),
-            lanes: LANES.map(|(lane, name)| (lane, pool(name))).into(),
+    /// Creates the pools, with one thread each. Results will be sent to `inbox`.
+    pub fn new(inbox: &Handle, queues: &Queues) -> io::Result<Self> {
+        let mut lanes = BTreeMap::new();
+        for (lane, name) in LANES {
+            let pool = Pool {
+                meter: queues.meter(QueueName::Local(name)),
+                queue: Arc::default(),
+            };
+            pool.add_thread(lane, 0, inbox)?;
+            lanes.insert(lane, pool);
         }
+        Ok(Self {
+            inbox: inbox.clone(),
+            lanes,
+        })
     }
 
     /// Queues a job in its lane's pool. An idle thread is woken for it, or else a new thread is
     /// started if the pool is not yet at its full size.
     pub fn run(&mut self, job: Job) {
         let lane = job.lane();
-        let pool = self.lanes.entry(lane).or_default();
+        let pool = &self.lanes[&lane];
         pool.meter.enter(1);
         let (idle, threads) = {
             let mut queue = pool.queue.lock();
@@ -98,21 +104,22 @@ impl Pools {
         if let Some(thread) = idle {
             thread.unpark();
         } else if threads < width(lane) {
-            let queue = pool.queue.clone();
-            let inbox = self.inbox.clone();
-            let meter = pool.meter.clone();
-            let name = format!("{lane:?}-{threads}").to_lowercase();
-            match thread::Builder::new()
-                .name(name)
-                .spawn(move || work(lane, &queue, &meter, &inbox))
-            {
-                Ok(_) => pool.queue.lock().threads += 1,
-                Err(error) => assert!(
-                    threads > 0,
-                    "cannot start a thread for {lane:?} jobs: {error}"
-                ),
-            }
+            // If no thread can be started, the job waits for one that the pool has.
+            pool.add_thread(lane, threads, &self.inbox).ok();
         }
+    }
+}
+
+impl Pool {
+    fn add_thread(&self, lane: Lane, number: usize, inbox: &Handle) -> io::Result<()> {
+        let queue = self.queue.clone();
+        let inbox = inbox.clone();
+        let meter = self.meter.clone();
+        thread::Builder::new()
+            .name(format!("{lane:?}-{number}").to_lowercase())
+            .spawn(move || work(lane, &queue, &meter, &inbox))?;
+        self.queue.lock().threads += 1;
+        Ok(())
     }
 }
 

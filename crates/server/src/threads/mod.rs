@@ -7,6 +7,7 @@
 mod heap;
 mod priority;
 
+use std::time::Duration;
 use std::{io, thread};
 
 use tokio::runtime::{Builder, Handle};
@@ -17,6 +18,23 @@ pub use priority::ThreadPriority;
 /// Starts a thread with a single-threaded Tokio runtime, which runs until the process ends.
 pub fn spawn_runtime(name: String, priority: ThreadPriority) -> io::Result<Handle> {
     spawn_runtime_with(name, priority, |_| {})
+}
+
+/// Like [`spawn_runtime`], for a runtime that makes blocking calls, such as resolving names.
+///
+/// Tokio panics if it needs a thread for such a call, has none, and cannot start one. So one is
+/// started now, and those threads never exit.
+pub fn spawn_runtime_that_blocks(name: String, priority: ThreadPriority) -> io::Result<Handle> {
+    const CENTURY: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
+    let thread_name = format!("wait-{name}");
+    let handle = spawn_runtime_with(name, priority, |builder| {
+        builder
+            .thread_name(thread_name)
+            .thread_keep_alive(CENTURY)
+            .on_thread_start(move || priority.apply());
+    })?;
+    handle.spawn_blocking(|| {});
+    Ok(handle)
 }
 
 /// Like [`spawn_runtime`], and lets `configure` adjust the runtime's builder.

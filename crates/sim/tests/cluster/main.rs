@@ -45,6 +45,7 @@ mod sealing;
 mod seeds;
 mod settlement;
 mod sites;
+mod slow_links;
 mod splicing;
 mod startup;
 mod state_transfer;

@@ -80,3 +80,17 @@ fn the_backups_go_on_committing_while_the_primarys_disk_is_stalled() {
         }
     }
 }
+
+#[test]
+fn a_long_linger_does_not_hold_back_heartbeats_while_a_read_waits() {
+    let mut setup = Setup::of(6);
+    setup.tuning.linger = setup.tuning.call_timeout / 8;
+    let mut cluster = Cluster::led_by(A, setup);
+    let view = cluster.status(A).view;
+    for replica in ALL {
+        let read = mendlog_state::Query::Accounts(vec![mendlog_ledger::AccountId(1)]);
+        let read = mendlog_replica::Call::Read(mendlog_ledger::Caller::Operator, read);
+        assert!(cluster.ask(replica, read).is_ok());
+    }
+    assert_eq!(cluster.status(A).view, view);
+}

@@ -22,7 +22,7 @@ use tokio::sync::oneshot;
 use super::deny_list::DenyList;
 use super::identity::{CertIdentity, Identity};
 use super::trust::{Keys, Trust};
-use super::{TlsError, TlsFiles};
+use super::{TlsError, TlsFiles, last_deny_list};
 use crate::config::TLS_RELOAD_PERIOD;
 
 /// A connection's permission to stay open. The default, which is used without TLS, is never
@@ -68,30 +68,50 @@ pub struct CertStats {
 pub struct CertReloader {
     current: Mutex<(Arc<Trust>, CertStats)>,
     grants: Mutex<Vec<GrantEntry>>,
+    has_deny_list: bool,
+    /// Why a file is being ignored, if one is.
+    problem: Mutex<Option<String>>,
 }
 
 impl CertReloader {
     /// Reads the files, and starts the thread that rereads them. Fails if they are unusable, or if
-    /// the certificate is not replica `me`'s.
-    pub fn start(files: TlsFiles, cluster: &str, me: ReplicaId) -> Result<Arc<Self>, TlsError> {
+    /// the certificate is not replica `me`'s. An unusable deny list is allowed if the directory
+    /// `data` has a copy of the last one.
+    pub fn start(
+        files: TlsFiles,
+        data: &Path,
+        cluster: &str,
+        me: ReplicaId,
+    ) -> Result<Arc<Self>, TlsError> {
         let reader = Reader {
             files,
             cluster: cluster.into(),
             me,
         };
-        let mut deny_list = DenyList::default();
-        reader.deny_list(&mut deny_list)?;
+        let last = reader
+            .files
+            .deny_list
+            .as_ref()
+            .and_then(|_| last_deny_list::read(data));
+        let has_last = last.is_some();
+        let mut deny_list = last.unwrap_or_default();
+        let problem = match reader.deny_list(&mut deny_list) {
+            Err(error) if !has_last => return Err(error),
+            result => result.err().map(|error| error.to_string()),
+        };
         let pems = reader.pems()?;
         let (keys, mine) = reader.keys(&pems)?;
         let cert_stats = CertStats {
             expires: mine.expires,
-            files_usable: true,
+            files_usable: problem.is_none(),
             deny_list: deny_list.len(),
         };
         let current = Mutex::new((Arc::new(Trust::new(keys, Arc::new(deny_list))), cert_stats));
         let cert_reloader = Arc::new(Self {
             current,
             grants: Mutex::default(),
+            has_deny_list: reader.files.deny_list.is_some(),
+            problem: Mutex::new(problem),
         });
 
         let path = reader.files.cert.clone();
@@ -111,6 +131,16 @@ impl CertReloader {
     /// The current state of the TLS files.
     pub fn cert_stats(&self) -> CertStats {
         self.current.lock().1
+    }
+
+    /// Why one of the files is unusable, if one is.
+    pub fn problem(&self) -> Option<String> {
+        self.problem.lock().clone()
+    }
+
+    /// The deny list that is in force, if the replica has one.
+    pub fn deny_list(&self) -> Option<Arc<DenyList>> {
+        self.has_deny_list.then(|| self.trust().deny_list.clone())
     }
 
     /// Registers a connection whose handshake used `trust` and presented `chain`. Returns its
@@ -143,7 +173,7 @@ impl CertReloader {
     }
 
     fn reload_forever(&self, reader: &Reader, mut pems: [Vec<u8>; 3]) -> ! {
-        let mut failures = 0_u64;
+        let mut failures = u64::from(self.problem().is_some());
         loop {
             thread::sleep(TLS_RELOAD_PERIOD);
             let result = self
@@ -154,6 +184,8 @@ impl CertReloader {
             // only mean that a new certificate has been copied into place but its key has not been
             // copied yet.
             self.current.lock().1.files_usable = failures < 2;
+            let problem = result.as_ref().err().filter(|_| failures >= 2);
+            *self.problem.lock() = problem.map(TlsError::to_string);
             if let (Err(error), 2) = (result, failures % 600) {
                 tracing::error!(
                     event = "TlsFileUnusable",

@@ -5,6 +5,7 @@
 //! a certificate can make a valid copy with a different fingerprint.
 
 use std::collections::BTreeSet;
+use std::fmt;
 
 use super::identity::{CertIdentity, Identity, Serial};
 
@@ -55,6 +56,15 @@ impl DenyList {
     /// The number of entries.
     pub fn len(&self) -> usize {
         self.0.len()
+    }
+}
+
+impl fmt::Display for DenyList {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.iter().try_for_each(|line| match line {
+            Line::Holder(holder) => writeln!(f, "{holder}"),
+            Line::Certificate(serial) => writeln!(f, "{serial}"),
+        })
     }
 }
 

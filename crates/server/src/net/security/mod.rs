@@ -8,6 +8,7 @@
 mod cert_reloader;
 mod deny_list;
 mod identity;
+mod last_deny_list;
 mod socket;
 mod trust;
 
@@ -26,7 +27,9 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use cert_reloader::CertReloader;
 pub(crate) use cert_reloader::{CertStats, ConnectionGrant};
+pub(crate) use deny_list::DenyList;
 pub use identity::{CertIdentity, Identity};
+pub use last_deny_list::LAST_DENY_LIST_FILES;
 use socket::Socket;
 use trust::Trust;
 
@@ -76,9 +79,36 @@ impl Security {
     /// believed.
     pub const INSECURE: Self = Self(None);
 
-    /// Mutual TLS as replica `me` of `cluster`. Fails if the files are unusable.
-    pub fn tls(files: TlsFiles, cluster: &str, me: ReplicaId) -> Result<Self, TlsError> {
-        Ok(Self(Some(CertReloader::start(files, cluster, me)?)))
+    /// Mutual TLS as replica `me` of `cluster`, whose data directory is `data`. Fails if the files
+    /// are unusable.
+    pub fn tls(
+        files: TlsFiles,
+        data: &Path,
+        cluster: &str,
+        me: ReplicaId,
+    ) -> Result<Self, TlsError> {
+        Ok(Self(Some(CertReloader::start(files, data, cluster, me)?)))
+    }
+
+    /// Why one of the TLS files or the deny list is unusable, if one is.
+    pub(crate) fn problem(&self) -> Option<String> {
+        self.0.as_ref()?.problem()
+    }
+
+    /// Copies the deny list that is in force into the data directory, unless it is the same as
+    /// `saved`, which is then updated.
+    pub(crate) fn save_deny_list(
+        &self,
+        directory: &std::fs::File,
+        saved: &mut Option<Arc<DenyList>>,
+    ) -> io::Result<()> {
+        if let Some(list) = self.0.as_ref().and_then(|it| it.deny_list())
+            && saved.as_ref() != Some(&list)
+        {
+            last_deny_list::write(directory, &list)?;
+            *saved = Some(list);
+        }
+        Ok(())
     }
 
     /// The state of the TLS files, or `None` without TLS.

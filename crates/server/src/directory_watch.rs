@@ -1,0 +1,72 @@
+//! A thread that watches the data directory from outside the store.
+//!
+//! A replica uses the directory that it opened at the start. If its disk is mounted later, the mount
+//! hides that directory, and the replica would never see the disk. So this thread checks what the
+//! path names. It also keeps the directory's copy of the deny list current.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::{io, thread};
+
+use futures::executor::block_on;
+use mendlog_replica::Role;
+use parking_lot::Mutex;
+
+use crate::config::DIRECTORY_CHECK_PERIOD;
+use crate::disk::{AtPath, FileDisk};
+use crate::inbox::Handle;
+use crate::net::security::Security;
+
+/// What the thread has found. Clones share it.
+#[derive(Clone)]
+pub struct DirectoryWatch(Arc<Mutex<AtPath>>);
+
+impl DirectoryWatch {
+    /// Starts watching `path`, at which `disk` was opened.
+    pub fn start(
+        disk: Arc<FileDisk>,
+        path: PathBuf,
+        security: Security,
+        replica: Handle,
+    ) -> io::Result<Self> {
+        let watch = Self(Arc::new(Mutex::new(AtPath::Same)));
+        let found = watch.0.clone();
+        let directory = disk.directory()?;
+        let mut saved = None;
+        let mut is_own = false;
+        let watch_forever = move || loop {
+            thread::sleep(DIRECTORY_CHECK_PERIOD);
+            if let Ok(now) = disk.at_path(&path)
+                && std::mem::replace(&mut *found.lock(), now) != now
+                && now == AtPath::Nothing
+            {
+                tracing::warn!(event = "DataDirectoryMoved", "{MOVED}");
+            }
+            // Write nothing until the replica has joined a view. The disk may be another ledger's,
+            // or an empty one that is about to be formatted.
+            is_own = is_own
+                || matches!(
+                    block_on(replica.status()).role,
+                    Role::Primary | Role::Backup
+                );
+            if is_own {
+                // After a failure, as on a full disk, the next round tries again.
+                security.save_deny_list(&directory, &mut saved).ok();
+            }
+        };
+        thread::Builder::new()
+            .name("directory".into())
+            .spawn(watch_forever)?;
+        Ok(watch)
+    }
+
+    /// What the path named at the last check.
+    pub fn at_path(&self) -> AtPath {
+        *self.0.lock()
+    }
+}
+
+/// What the operator is told while the path names nothing of a replica's. The replica does not exit,
+/// since it would then start again without its data.
+pub const MOVED: &str = "--data no longer names the directory that this replica uses, so it would restart without its data; \
+     undo the move or the mount, or restart it to rebuild there";

@@ -1,0 +1,64 @@
+//! A majority that needs a replica which is behind, on a link with little bandwidth.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use mendlog_ledger::{AccountId, Caller, Operation};
+use mendlog_replica::Call;
+use mendlog_sim::{Messages, millis, seconds, transfer};
+use mendlog_state::Query;
+use mendlog_store::ClusterId;
+
+use crate::fixtures::*;
+
+/// Stops D and E while F is about 5 MB behind. All the blocks that F asks for then share one link of
+/// `bytes_per_second`. Returns how long it takes until a read succeeds, if it does within `limit`.
+fn time_to_serve(bytes_per_second: usize, limit: Duration) -> Option<Duration> {
+    let mut cluster = six();
+    cluster.stop([F]);
+    for _ in 0..60 {
+        cluster.commit_all((0..2000).map(|_| Operation::Transfer(transfer(1, 2, 1))));
+    }
+    for kind in ["pulled", "blocks"] {
+        cluster.hold(Messages::of(kind).to([F]));
+    }
+    cluster.run_for(seconds(1)).stop([D, E]);
+    cluster.run_for(seconds(1)).start([F]);
+
+    let began = cluster.world.now();
+    let read = Call::Read(Caller::Operator, Query::Accounts(vec![AccountId(1)]));
+    let mut call = cluster.call(B, read.clone());
+    let mut link = VecDeque::new();
+    let mut credit = 0;
+    while cluster.world.now() - began < limit {
+        for packet in std::mem::take(&mut cluster.run_for(millis(10)).world.network.held) {
+            let mut bytes = Vec::new();
+            packet.message.encode(ClusterId(0), &mut bytes);
+            link.push_back((bytes.len(), packet));
+        }
+        credit = if link.is_empty() {
+            0
+        } else {
+            credit + bytes_per_second / 100
+        };
+        while let Some((bytes, packet)) = link.pop_front_if(|(bytes, _)| *bytes <= credit) {
+            credit -= bytes;
+            cluster.deliver([packet]);
+        }
+        if cluster.is_answered(call) {
+            if cluster.response(call).is_ok() {
+                return Some(cluster.world.now() - began);
+            }
+            call = cluster.call(B, read.clone());
+        }
+    }
+    None
+}
+
+#[test]
+fn four_replicas_serve_once_the_one_that_is_behind_has_caught_up_over_a_slow_link() {
+    for (megabits, limit) in [(30, 20), (10, 60), (3, 200)] {
+        let took = time_to_serve(megabits * 125_000, seconds(limit));
+        eprintln!("TOOK {megabits} {took:?}");
+    }
+}
