@@ -19,6 +19,6 @@ entries in a slow store, the caller must ask for fewer IDs.
 `neither_the_operator_nor_several_banks_keep_a_bank_from_old_history`, `one_callers_reads_of_the_archive_leave_jobs_free`, and the
 row `abandoned_archive_searches` of `make attacks`.
 
-**Cost.** The operator gets four jobs instead of eight. A search reads the entries that it finds one at a time. Progress is kept
+**Cost.** The operator gets half of the jobs. A search reads the entries that it finds one at a time. Progress is kept
 by each replica, so a client that moves between six may need six times as long. Up to 64 MiB of memory. A search that matches over
 40,000 entries before the window is refused.

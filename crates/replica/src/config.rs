@@ -146,6 +146,10 @@ pub struct Tuning {
     /// long enough to clear the backlog of a failover, and short enough that a read can still
     /// finish within a second.
     pub max_queue_delay: Duration,
+    /// How many reads of pruned history may run at once. Late retries have as many again of their
+    /// own. Each has a job to itself, and waits for ten or more round trips to the archive, so with a
+    /// store 20 ms away a job serves only a few reads a second.
+    pub old_read_jobs: usize,
     /// The most blocks in one step of a scrub or a state transfer.
     pub stride_blocks: u64,
     /// The size of the block cache, in blocks. Two thirds are for the log, and the rest for tables.
@@ -190,6 +194,7 @@ impl Default for Tuning {
             window_blocks: 4096,
             min_window_transfers: 16_000,
             max_queue_delay: Duration::from_millis(750),
+            old_read_jobs: 64,
             stride_blocks: 252,
             cache_blocks: 12_288,
             max_window_entries: None,
@@ -270,6 +275,11 @@ impl Tuning {
             self.min_window_transfers > 0,
             "min_window_transfers",
             "positive",
+        )?;
+        require(
+            (1..=64).contains(&self.old_read_jobs),
+            "old_read_jobs",
+            "from 1 to 64",
         )?;
         require(self.stride_blocks > 0, "stride_blocks", "positive")?;
         require(self.clock_accuracy > 0, "clock_accuracy", "positive")
@@ -1044,9 +1054,6 @@ pub(crate) const MAX_TIMED_PULLS: usize = 128;
 pub(crate) const MAX_PULL_TIME: Duration = Duration::from_secs(60);
 /// How many jobs of point reads may run at once.
 pub(crate) const MAX_POINT_READ_JOBS: usize = 6;
-/// How many reads of pruned history may run at once. Each has a job to itself, and mostly waits for
-/// the archive. Late retries have as many again of their own.
-pub(crate) const MAX_OLD_READ_JOBS: usize = 8;
 /// How long a read of pruned history keeps its job while others wait. It is a third of the default
 /// [`Tuning::max_queue_delay`], so that a waiting read starts before it is refused.
 pub(crate) const OLD_READ_TURN: Duration = Duration::from_millis(250);

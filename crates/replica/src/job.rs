@@ -37,7 +37,7 @@ pub enum Lane {
     /// Calls to the archive's buckets, up to 24 at a time. Each may block until the bucket's
     /// request timeout.
     Archive,
-    /// Clients' reads of pruned history, up to 24 at a time. Each may block until a bucket's
+    /// Clients' reads of pruned history, up to about 200 at a time. Each may block until a bucket's
     /// request timeout.
     OldRead,
 }

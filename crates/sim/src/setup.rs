@@ -135,6 +135,8 @@ impl Setup {
             window_blocks: rng.of(&[4, 16, 4096]),
             min_window_transfers: rng.of(&[2, 64, 16_000]),
             max_queue_delay: Tuning::default().max_queue_delay,
+            // Few enough that random runs fill them.
+            old_read_jobs: 8,
             stride_blocks: rng.of(&[2, 9, 252]),
             cache_blocks: rng.of(&[0, 0, 8, 16_384]),
             scrub_period: seconds(rng.of(&[5, 20, 24 * 3600])),

@@ -13,7 +13,7 @@ use mendlog_base::Instant;
 use mendlog_store::Interrupt;
 
 use super::fair_queue::{FairQueue, Tenant};
-use crate::config::{MAX_OLD_READ_JOBS, OLD_READ_TURN};
+use crate::config::OLD_READ_TURN;
 use crate::context::Context;
 use crate::message::CallId;
 use crate::repair::StepId;
@@ -79,10 +79,10 @@ impl<T> OldReadQueue<T> {
             }
         }
         // Interrupted jobs still have threads, of which there are only so many.
-        if running.len() >= MAX_OLD_READ_JOBS / 2 * 3 {
+        if running.len() >= (cx.tuning.old_read_jobs * 3).div_ceil(2) {
             return None;
         }
-        let free = MAX_OLD_READ_JOBS - active(running).count();
+        let free = cx.tuning.old_read_jobs - active(running).count();
         let is_eligible = |tenant| {
             let owned = running.iter().filter(|job| job.tenant == tenant).count();
             owned < free.max(1)

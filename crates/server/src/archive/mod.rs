@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use mendlog_archive::{Bucket, BucketError, Outage, OutageCause};
 use tokio::runtime;
+use tokio::sync::Semaphore;
 pub use url::{ArchiveUrl, ArchiveUrlError};
 
 use crate::threads::{ThreadPriority, spawn_runtime_that_blocks};
@@ -29,6 +30,10 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The slowest transfer rate that a call's timeout allows for: the timeout grows by one second for
 /// every this many bytes. The largest object therefore gets 26 s.
 const SLOWEST_BYTES_PER_SECOND: u64 = 256 << 10;
+
+/// A permit for each temporary thread that overlaps a large read's round trips. Every old read may
+/// want 32 of them, each with a connection to the store.
+static HELPER_THREADS: Semaphore = Semaphore::const_new(512);
 
 /// What to do if the directory of a `file://` store does not exist.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,6 +100,13 @@ fn run_on_threads(tasks: Vec<mendlog_archive::Task<'_>>) {
     let work = || std::iter::from_fn(next).for_each(|task| task());
     std::thread::scope(|scope| {
         for _ in 0..helpers {
+            let Ok(permit) = HELPER_THREADS.try_acquire() else {
+                break;
+            };
+            let work = move || {
+                let _permit = permit;
+                work();
+            };
             let thread = std::thread::Builder::new().name("old read".into());
             if queue.lock().is_empty() || thread.spawn_scoped(scope, work).is_err() {
                 break;

@@ -252,7 +252,9 @@ fn a_pruned_hold_still_has_its_state_and_a_pruned_entry_its_time() {
 /// while bank 1's reads start. Bank 2's read must still be answered.
 #[test]
 fn one_banks_slow_reads_of_the_archive_leave_room_for_another_banks() {
-    let mut cluster = Cluster::led_by(A, archived(3, Duration::ZERO));
+    let mut setup = archived(3, Duration::ZERO);
+    setup.tuning.old_read_jobs = 8;
+    let mut cluster = Cluster::led_by(A, setup);
     let first = cluster.commit(transfer(1, 2, 100)).position;
     prune(&mut cluster, [A, B, C], first + 160);
     let read = |bank, position| Call::Read(Caller::Bank(BankId(bank)), Query::Returnable(position));
@@ -281,7 +283,9 @@ fn set_latency(cluster: &mut Cluster, latency: Duration) {
 /// Starts many reads of pruned history for each of `readers`, which take several seconds each.
 /// Returns the cluster, with a request that has been pruned and its receipt.
 fn with_slow_reads_of(readers: &[Caller]) -> (Cluster, Request, Receipt) {
-    let (mut cluster, request, receipt) = after_pruning(archived(3, Duration::ZERO));
+    let mut setup = archived(3, Duration::ZERO);
+    setup.tuning.old_read_jobs = 8;
+    let (mut cluster, request, receipt) = after_pruning(setup);
     prune(&mut cluster, [A, B, C], receipt.first + 180);
     set_latency(cluster.run_for(seconds(5)), seconds(2));
     for (nth, &caller) in (0..).zip(readers) {
@@ -350,4 +354,18 @@ fn a_job_reads_nothing_from_the_archive_once_its_caller_has_left_or_timed_out() 
         assert_eq!(cluster.run_for(seconds(5)).status(B).counters.old_reads, 0);
         assert!(cluster.ask(B, first_page()).is_ok());
     }
+}
+
+#[test]
+fn a_burst_of_small_reads_of_a_healthy_archive_is_served() {
+    let (mut cluster, _, receipt) = after_pruning(archived(3, Duration::ZERO));
+    prune(&mut cluster, [A, B, C], receipt.first + 180);
+    set_latency(cluster.run_for(seconds(5)), millis(100));
+    let read = |nth: u64| Call::Read(Caller::Operator, Query::Returnable(receipt.first + 4 * nth));
+    let calls: Vec<_> = (0..45).map(|nth| cluster.call(B, read(nth))).collect();
+
+    let refused = calls
+        .into_iter()
+        .filter(|&it| cluster.response(it).is_err());
+    assert_eq!(refused.count(), 0);
 }
