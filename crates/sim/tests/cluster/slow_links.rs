@@ -59,6 +59,6 @@ fn time_to_serve(bytes_per_second: usize, limit: Duration) -> Option<Duration> {
 fn four_replicas_serve_once_the_one_that_is_behind_has_caught_up_over_a_slow_link() {
     for (megabits, limit) in [(30, 20), (10, 60), (3, 200)] {
         let took = time_to_serve(megabits * 125_000, seconds(limit));
-        eprintln!("TOOK {megabits} {took:?}");
+        assert!(took.is_some(), "not served at {megabits} Mbit/s");
     }
 }
