@@ -8,7 +8,8 @@
 
 **Fix.** A replica starts without its key, and tries the file every five seconds. Starting with only the valid lines of a deny
 list would let a caller back in whose line had been mistyped. So a replica that has joined a view keeps the list that is in force
-in its data directory, with a hash, and starts from that and the valid lines. With no intact copy it still refuses to start, since
+in its data directory, with a hash, and starts from that and the valid lines. `status --wait` fails while
+any of these files is unusable. With no intact copy it still refuses to start, since
 nothing says who was meant. That is so on a new disk, and at the first start of this release.
 
 **Test.** `a_replica_starts_and_pays_without_its_supplied_key_and_signs_once_that_arrives`,

@@ -166,6 +166,7 @@ impl Feed {
             retries: Retries::default(),
             healthy_at: Instant::now(),
         };
+        let mut first_failure = None;
         while self.remaining != Some(0) && self.last.is_none_or(|last| self.after < last) {
             let link = self
                 .open
@@ -183,7 +184,14 @@ impl Feed {
                 failure = watch.until_unhealthy(&route, &link, deadline) => failure,
             };
             self.interruptions += u64::from(self.open.take().is_some());
-            let deadline = watch.healthy_at + deadline;
+            // A healthy replica can refuse the feed slowly, as when its archive hangs. Only a feed
+            // that follows the log has a reason to wait on that replica's health alone.
+            let first_failure = *first_failure.get_or_insert_with(Instant::now);
+            let deadline = if self.follow {
+                watch.healthy_at + deadline
+            } else {
+                watch.healthy_at.min(first_failure) + deadline
+            };
             sleep_until(watch.retries.after(failure, &link, &route)?.min(deadline)).await;
             if Instant::now() >= deadline {
                 return Err(watch.retries.cause());

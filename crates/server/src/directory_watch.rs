@@ -60,6 +60,11 @@ impl DirectoryWatch {
         Ok(watch)
     }
 
+    /// A warning for the operator, if the path does not name the replica's directory.
+    pub fn warning(&self) -> Option<String> {
+        (self.at_path() == AtPath::Nothing).then(|| MOVED.to_owned())
+    }
+
     /// What the path named at the last check.
     pub fn at_path(&self) -> AtPath {
         *self.0.lock()
@@ -68,5 +73,5 @@ impl DirectoryWatch {
 
 /// What the operator is told while the path names nothing of a replica's. The replica does not exit,
 /// since it would then start again without its data.
-pub const MOVED: &str = "--data no longer names the directory that this replica uses, so it would restart without its data; \
+const MOVED: &str = "--data no longer names the directory that this replica uses, so it would restart without its data; \
      undo the move or the mount, or restart it to rebuild there";

@@ -169,6 +169,7 @@ impl Server {
             connections.clone(),
             version,
             pages.for_operator(),
+            watch.clone(),
         );
         let client_threads =
             client_threads.map_or_else(default_client_threads, |threads| threads.get().into());

@@ -156,6 +156,8 @@ fn reason_not_to_stop(reports: &[Report], committed: u64) -> Option<String> {
                 "is not heard by the primary"
             } else if !status.warnings.is_empty() {
                 "has a warning"
+            } else if !status.receipt_key_error.is_empty() {
+                "cannot use its receipt key"
             } else {
                 return None;
             };

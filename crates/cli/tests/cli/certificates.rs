@@ -401,6 +401,12 @@ async fn a_replica_restarts_with_an_unusable_deny_list_and_lets_nobody_back_in()
         assert_eq!(replica.status().await.is_ok(), is_served, "bank {bank}");
     }
 
+    let warnings = cluster.replica(0).status().await.unwrap().warnings;
+    assert!(
+        warnings.concat().contains("deny-list: line 1"),
+        "{warnings:?}"
+    );
+
     // Without the copy, nothing says who was meant.
     cluster.kill([0]);
     std::fs::remove_file(copy).unwrap();

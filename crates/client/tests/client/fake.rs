@@ -39,6 +39,7 @@ pub enum Step {
     Answer,
     AnswerAfter(Duration),
     Fail(ErrorCode),
+    FailAfter(Duration, ErrorCode),
     RunThenFail(ErrorCode),
     /// Runs a write, and then answers nothing at all, including that write.
     RunThenFreeze,
@@ -192,6 +193,10 @@ impl Replica {
                 run()
             }
             Step::Fail(code) => Err(ConnectError::new(code, "scripted")),
+            Step::FailAfter(delay, code) => {
+                tokio::time::sleep(delay).await;
+                Err(ConnectError::new(code, "scripted"))
+            }
             Step::RunThenFail(code) => run().and(Err(ConnectError::new(code, "scripted"))),
             Step::RunThenFailAndFreeze => {
                 *self.0.frozen.lock() = true;

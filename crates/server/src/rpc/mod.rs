@@ -62,6 +62,7 @@ use tokio::runtime;
 
 use crate::Security;
 use crate::config::{CLIENT_HANDSHAKE_QUEUE, CLIENT_LONGEST_POLL, MAX_DECODED_BYTES, MAX_MESSAGE};
+use crate::directory_watch::DirectoryWatch;
 use crate::inbox::Handle;
 use crate::metrics::Metrics;
 use crate::net::handshakes::{HandshakePermit, HandshakeQueue};
@@ -93,10 +94,12 @@ pub struct Shared {
     connections: Arc<Connections>,
     version: &'static str,
     pages: OperatorPages,
+    directory: DirectoryWatch,
 }
 
 impl Shared {
     /// Creates the state that all the client threads share.
+    #[allow(clippy::too_many_arguments, reason = "they are the fields")]
     pub fn new(
         config: Config,
         replica: Handle,
@@ -105,6 +108,7 @@ impl Shared {
         connections: Arc<Connections>,
         version: &'static str,
         pages: OperatorPages,
+        directory: DirectoryWatch,
     ) -> Arc<Self> {
         Arc::new(Self {
             config,
@@ -114,6 +118,7 @@ impl Shared {
             connections,
             version,
             pages,
+            directory,
         })
     }
 }

@@ -49,6 +49,12 @@ impl api::ReplicaService for Replica {
         let mut fresh = Arc::unwrap_or_clone(self.status.fresh().await);
         if CallerContext::of(&context)?.is_bank() {
             redact(&mut fresh);
+        } else {
+            let unusable = self.shared.security.problem();
+            let unusable =
+                unusable.map(|why| format!("{why}; fix it before this replica restarts"));
+            fresh.warnings.extend(unusable);
+            fresh.warnings.extend(self.shared.directory.warning());
         }
         Response::ok(status(&self.shared, fresh))
     }
@@ -88,6 +94,7 @@ impl api::ReplicaService for Replica {
 /// Removes what a bank may not see: the addresses of the archive's stores, and errors that may
 /// quote an address or a path.
 fn redact(status: &mut Status) {
+    status.warnings.clear();
     for bucket in status.archive.iter_mut().flat_map(|it| &mut it.buckets) {
         bucket.name.clear();
         if let BucketHealth::Failing(outage) = &mut bucket.health {

@@ -1,0 +1,15 @@
+# E40: a read of the log that is refused slowly outlasts its deadline
+
+**Status:** fixed
+
+**How it showed.** While old reads timed out, `mendlog log --deadline 6s` was still waiting after 90 s. This was noted with E2.
+
+**Cause.** The Rust client probes the replica's health during a quiet feed, and each good answer restarted the deadline, although
+the feed itself kept being refused.
+
+**Fix.** A feed that does not follow the log gives up one deadline after its first failure. A feed that follows still waits for as
+long as a replica is healthy. The Python and Java clients were not examined.
+
+**Test.** `a_read_of_the_log_that_a_healthy_replica_keeps_refusing_slowly_ends_at_its_deadline`
+
+**Cost.** None.
