@@ -39,7 +39,6 @@ pub enum Step {
     Answer,
     AnswerAfter(Duration),
     Fail(ErrorCode),
-    FailAfter(Duration, ErrorCode),
     RunThenFail(ErrorCode),
     /// Runs a write, and then answers nothing at all, including that write.
     RunThenFreeze,
@@ -59,6 +58,8 @@ pub struct Shared {
     pub received: Mutex<Vec<(usize, CreateTransfersRequest)>>,
     /// How many connections have been made, to all replicas together.
     pub dials: AtomicUsize,
+    /// If set, every feed is refused after this long, while all other calls are answered.
+    pub refuses_feeds_after: Mutex<Option<Duration>>,
 }
 
 /// A cluster of fake replicas.
@@ -193,10 +194,6 @@ impl Replica {
                 run()
             }
             Step::Fail(code) => Err(ConnectError::new(code, "scripted")),
-            Step::FailAfter(delay, code) => {
-                tokio::time::sleep(delay).await;
-                Err(ConnectError::new(code, "scripted"))
-            }
             Step::RunThenFail(code) => run().and(Err(ConnectError::new(code, "scripted"))),
             Step::RunThenFailAndFreeze => {
                 *self.0.frozen.lock() = true;
@@ -223,6 +220,11 @@ impl Replica {
     /// Waits for the entry after `position`. The script's next step then decides whether the entry
     /// is returned, delayed or replaced by an error.
     async fn entry_after(self, position: u64) -> Result<ReadLogResponse, ConnectError> {
+        let delay = *self.0.shared.refuses_feeds_after.lock();
+        if let Some(delay) = delay {
+            tokio::time::sleep(delay).await;
+            return Err(ConnectError::unavailable("scripted"));
+        }
         let mut log = self.0.shared.log.subscribe();
         let transfer = log
             .wait_for(|log| log.len() as u64 > position)

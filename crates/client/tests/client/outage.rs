@@ -201,15 +201,14 @@ async fn a_client_goes_back_to_its_first_replica_once_that_is_healthy_and_not_be
 
 #[tokio::test]
 async fn a_read_of_the_log_that_a_healthy_replica_keeps_refusing_slowly_ends_at_its_deadline() {
-    let refusal = Step::FailAfter(Duration::from_millis(900), Unavailable);
-    let fake = Fake::start(&[&[&[Step::Answer][..], &[refusal; 10]].concat()]).await;
-    fake.set_status(0, mendlog_client::api::Role::ROLE_PRIMARY, "");
-    fake.client(long_timeouts()).pay(of(5)).await.unwrap();
+    let fake = Fake::start(&[&[]]).await;
+    *fake.shared.refuses_feeds_after.lock() = Some(Duration::from_millis(900));
     let client = fake.client(Options {
         deadline: Duration::from_secs(2),
         ..long_timeouts()
     });
 
-    let read = client.read_log(0).next().await;
+    let read = timeout(Duration::from_secs(20), client.read_log(0).next()).await;
+    let read = read.expect("it outlasted its deadline");
     assert!(matches!(read, Err(Error::Unavailable(_))), "{read:?}");
 }
