@@ -302,6 +302,41 @@ cases:
       - {as: bank-1, resolve: null, expect: $resolved}
       - {accounts: [2], expect: [{balance: 5}]}
 
+  - name: a repeated payment is resolved after its first entry has left the ID window
+    replicas: 3
+    short_window: true
+    steps:
+      - {as: bank-1, pay: &undated {id: $id-a, debit: 1, credit: 2, amount: 5}, save: paid}
+      - {as: hasty, connect: {holder: bank-1, deadline: 1}}
+      - {as: hasty, accounts: [1], eventually: true}
+      - pause: backups
+      - {as: hasty, pay: *undated, expect: {error: unknown}, eventually: true}
+      - resume: backups
+      - &resolved {as: bank-1, resolve: null, expect: [{outcome: accepted, earlier: true, position: $paid.position}]}
+      - {as: bank-1, forget: $id-a}
+      - *resolved
+      - {accounts: [2], expect: [{balance: 5}]}
+
+  - name: a TLS session that breaks after a control is sent leaves its outcome unknown
+    steps:
+      - {as: cut, connect: {holder: operator, proxied: true, deadline: 5}}
+      - {as: cut, accounts: [1], eventually: true}
+      - break_tls: null
+      - as: cut
+        apply_controls: {repeat: 300, item: {kind: freeze_account, account: 2, debits: true, credits: true}}
+        expect: {error: unknown}
+
+  - name: a malformed return fails no other call
+    steps:
+      - {pay: {debit: 1, credit: 2, amount: 100}, save: paid}
+      - pay_concurrently:
+          - &penny {return: $paid.position, amount: 1}
+          - *penny
+          - {return: $paid.position, amount: 1, original_amount: 0}
+          - *penny
+        expect: [{error: null}, {error: null}, {error: invalid}, {error: null}]
+      - {accounts: [2], expect: [{balance: 97}]}
+
   - name: a write to a cluster that is down is reported as not sent
     steps:
       - {as: hasty, connect: {holder: bank-1, deadline: 0.2}}

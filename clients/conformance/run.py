@@ -35,6 +35,9 @@ VECTORS = Path(__file__).with_name("receipts.json")
 # Only a failing case waits this long, so both can be generous to a busy machine.
 DEADLINE_SECONDS = 60
 RUNNER_TIMEOUT_SECONDS = 150
+# A TLS record that cannot be decrypted, and more bytes than a client's pings and status calls take.
+BAD_RECORD = b"\x17\x03\x03\x00\x20" + bytes(32)
+LARGE_REQUEST = 1000
 
 
 class Mismatch(Exception):
@@ -102,6 +105,9 @@ class Proxies:
         self.addresses = free_addresses(len(targets))
         # Set to discard all later answers on the next connection that carries a request.
         self.armed = threading.Event()
+        # Set to follow the next large request with a bad record, and to refuse all later connections.
+        self.breaking = threading.Event()
+        self._broken = False
         for address, target in zip(self.addresses, targets):
             listener = cleanup.enter_context(socket.create_server(self._split(address)))
             cleanup.callback(listener.shutdown, socket.SHUT_RDWR)
@@ -120,6 +126,8 @@ class Proxies:
     def _relay(self, client: socket.socket, target: str) -> None:
         with suppress(OSError), client, socket.create_connection(self._split(target)) as replica:
             muted = False
+            if self._broken:
+                return
             while True:
                 source = select.select([client, replica], [], [])[0][0]
                 if not (data := source.recv(65536)):
@@ -127,6 +135,9 @@ class Proxies:
                 if source is client:
                     muted |= self.armed.is_set()
                     self.armed.clear()
+                    if self.breaking.is_set() and len(data) > LARGE_REQUEST:
+                        self._broken = True
+                        data += BAD_RECORD
                     replica.sendall(data)
                 elif not muted:
                     client.sendall(data)
@@ -135,11 +146,11 @@ class Proxies:
 class Scenario:
     """One run of one case, by one runner, on a cluster of its own."""
 
-    def __init__(self, runner: Runner, replicas: int, cleanup: ExitStack) -> None:
+    def __init__(self, runner: Runner, case: dict[str, Any], cleanup: ExitStack) -> None:
         self._runner = runner
         self._cleanup = cleanup
         self._saved: dict[str, Any] = {"now": int(time.time()) * 10**9}
-        self._use(Cluster(tls=True, replicas=replicas))
+        self._use(Cluster(tls=True, replicas=case.get("replicas", 1), short_window="short_window" in case))
 
     def _use(self, cluster: Cluster) -> None:
         self._cleanup.callback(cluster.__exit__, None)
@@ -233,6 +244,17 @@ class Scenario:
     def do_lose_next_answer(self, _: str, __: None) -> None:
         self._proxies.armed.set()
 
+    def do_break_tls(self, _: str, __: None) -> None:
+        self._proxies.breaking.set()
+
+    def do_forget(self, client: str, transfer_id: str) -> None:
+        give_up = time.monotonic() + RUNNER_TIMEOUT_SECONDS
+        load = ["bench", "--rate=50000", "--batch=1000", "--clients=2", "--accounts=10", "--duration=2s"]
+        while "not in the ID window" not in self._cluster.command(client, "lookup", transfer_id).stderr:
+            ran = self._cluster.command("operator", *load)
+            if time.monotonic() > give_up:
+                raise Mismatch(f"{transfer_id} is still in the ID window: {ran}")
+
     def do_sleep(self, _: str, seconds: float) -> None:
         time.sleep(seconds)
 
@@ -271,7 +293,7 @@ def run_case(runner: Runner, setup: list[dict[str, Any]], case: dict[str, Any]) 
         return run_vectors(runner)
     printed_before = runner.stderr()
     with ExitStack() as cleanup:
-        scenario = Scenario(runner, case.get("replicas", 1), cleanup)
+        scenario = Scenario(runner, case, cleanup)
         for step in setup + case["steps"]:
             try:
                 scenario.step(step)

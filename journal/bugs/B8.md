@@ -13,3 +13,5 @@ a bad entry from the same millisecond.
 **Test.** `the_time_that_the_log_prints_for_an_entry_names_that_entry`
 
 **Cost.** Printed times are six digits longer, also in the CSV of `cycle export`.
+
+**Review.** The change was read for siblings, and its scripts were run again. Nothing was found.

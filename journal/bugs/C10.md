@@ -14,3 +14,5 @@ it had paid its other lines.
 `malformed_lines_stop_everything_and_refused_lines_only_themselves`
 
 **Cost.** Scripts must know exit code 7.
+
+**Review.** The change was read for siblings, and its scripts were run again. Nothing was found.

@@ -12,3 +12,5 @@ refused, and the account was frozen.
 **Test.** `a_tls_session_that_breaks_after_a_control_is_sent_leaves_its_outcome_unknown`
 
 **Cost.** None.
+
+**Review.** Its script passes. A shared case now holds all three clients to it.

@@ -12,3 +12,5 @@ requires the ID, unless `--id` shows that the return has already run.
 **Test.** `a_position_alone_names_no_payment_to_return_after_a_restore`
 
 **Cost.** One more read. After any restore, even old positions need the ID.
+
+**Review.** The change was read for siblings, and its scripts were run again. Nothing was found.

@@ -13,3 +13,5 @@ returns. The test reads its table, and follows it through a real restore.
 **Test.** `a_bank_that_follows_the_recipe_after_a_restore_pays_each_invoice_once`
 
 **Cost.** Banks must keep the outcome of each transfer, and not only the transfer.
+
+**Review.** The change was read for siblings, and its scripts were run again. Nothing was found.

@@ -11,3 +11,5 @@
 **Test.** `a_follower_is_not_told_to_go_on_from_a_position_that_was_given_up`
 
 **Cost.** None.
+
+**Review.** The change was read for siblings, and its scripts were run again. Nothing was found.

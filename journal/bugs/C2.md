@@ -13,3 +13,5 @@ The Java client already did this, and the Rust client has no `close`.
 **Test.** `test_a_payment_in_flight_when_the_client_is_closed_has_an_unknown_outcome`
 
 **Cost.** None.
+
+**Review.** The change and its test were read for siblings and races, and the client's tests were run. Nothing was found.

@@ -12,3 +12,5 @@ and raised `Precondition`, which says that nothing ran.
 **Test.** `test_a_final_error_says_nothing_of_an_earlier_attempt`
 
 **Cost.** None.
+
+**Review.** The change and its test were read for siblings and races, and the client's tests were run. Nothing was found.

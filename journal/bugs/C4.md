@@ -14,3 +14,5 @@ another on a later line.
 `repeated_padded_quoted_linked_and_dated_lines_keep_the_ids_of_earlier_versions`
 
 **Cost.** A whole file with no final line ending must be given one. That changes no ID.
+
+**Review.** The change was read for siblings, and its scripts were run again. Nothing was found.

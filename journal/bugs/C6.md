@@ -12,3 +12,5 @@ that day. The libraries take typed times, and parse none.
 **Test.** `every_spelling_of_a_moment_is_read_as_that_moment`
 
 **Cost.** None.
+
+**Review.** The change was read for siblings, and its scripts were run again. Nothing was found.

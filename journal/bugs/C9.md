@@ -14,3 +14,5 @@ which a different transfer was accepted.
 **Test.** `a_refusal_in_the_window_does_not_hide_a_payment_before_it`
 
 **Cost.** Repeating a refused, undated transfer searches the archive again.
+
+**Review.** The change was read for siblings, and its scripts were run again. Nothing was found.

@@ -12,3 +12,5 @@ sending, and `close()` hung.
 **Test.** `tasksThatArriveAsTheIdleThreadEndsNeverRunTogether`
 
 **Cost.** None.
+
+**Review.** The change and its test were read for siblings and races, and the client's tests were run. Nothing was found.

@@ -12,3 +12,5 @@ unreachable.
 **Test.** `anAddressThatCannotBeDialedIsRefusedAtOnce`
 
 **Cost.** A list with such an address is refused at once.
+
+**Review.** The change and its test were read for siblings and races, and the client's tests were run. Nothing was found.

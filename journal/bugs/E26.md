@@ -13,3 +13,5 @@ process from exiting.
 `test_a_follower_in_a_daemon_thread_does_not_keep_the_process_alive`
 
 **Cost.** A feed starts a thread for each message.
+
+**Review.** The change and its test were read for siblings and races, and the client's tests were run. Nothing was found.

@@ -11,3 +11,5 @@
 **Test.** `test_a_call_fails_over_while_a_name_is_still_being_resolved`
 
 **Cost.** None.
+
+**Review.** The change and its test were read for siblings and races, and the client's tests were run. Nothing was found.

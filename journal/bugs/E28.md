@@ -8,10 +8,13 @@
 for the owner, and reported its outcome.
 
 **Fix.** They ignore entries that are newer than the request, and search the archive for missing owners: from the transfer's date,
-and then from the start. For a transfer with no date, that search of all history may outlast the deadline, as `resubmit`'s does.
+and then from the start. For a transfer with no date, that search of all history may outlast the deadline. Each `resolve` sends the same
+query, so the replica goes on where it stopped.
 
 **Test.** `a_repeated_payment_is_resolved_after_its_first_entry_has_left_the_window`,
 `test_a_duplicate_gets_the_outcome_of_an_owner_that_has_left_the_id_window`,
-`aDuplicateGetsTheOutcomeOfAnOwnerThatHasLeftTheIdWindow`
+`aDuplicateGetsTheOutcomeOfAnOwnerThatHasLeftTheIdWindow`, `each_resolve_repeats_the_same_search_although_the_id_window_moves`, and a shared case
 
-**Cost.** None.
+**Cost.** Resolving a transfer with no date, after the window, may take many calls.
+
+**Review.** The search ended at the window's start, so it began again whenever that moved, and a long one would never have finished. It now has no end time.

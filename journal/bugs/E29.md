@@ -12,3 +12,5 @@ shares no requests.
 **Test.** `an_invalid_payment_does_not_fail_those_that_share_its_request`, `a_malformed_payment_is_never_sent`
 
 **Cost.** None.
+
+**Review.** Read for a payment that runs twice: the parts keep their transfer IDs, so none can. A shared case now covers all three clients.

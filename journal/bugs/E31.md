@@ -16,3 +16,6 @@ still in the window. If anything is unexpected and the incarnation has changed, 
 search.
 
 **Cost.** A run starts up to 0.4 s later.
+
+**Review.** `TOO_OLD` was compared with the window at the end of the run, which in a long run excuses nearly any refusal. The window is now read just
+after the refusal.

@@ -32,9 +32,17 @@ def free_addresses(count: int) -> list[str]:
 
 class Cluster:
     def __init__(
-        self, *, tls: bool = False, restore: list[object] | None = None, replicas: int = REPLICAS
+        self,
+        *,
+        tls: bool = False,
+        restore: list[object] | None = None,
+        replicas: int = REPLICAS,
+        short_window: bool = False,
     ) -> None:
-        """Founds a cluster, or makes one with `mendlog restore` and these flags."""
+        """Founds a cluster, or makes one with `mendlog restore` and these flags.
+
+        With `short_window`, it has an archive, and an ID window of two seconds.
+        """
         self._scratch = tempfile.TemporaryDirectory()
         self.home = Path(self._scratch.name)
         self._has_tls = tls
@@ -49,8 +57,13 @@ class Cluster:
         self.processes = []
         for replica, address in enumerate(self.addresses):
             member = ["--data", self.home / str(replica), "--cluster", "test", "--replica", replica]
+            if short_window:
+                member.append("--geometry=tiny")
             if restore is None:
-                run("format", *member, "--replicas", replicas)
+                run("format", *member, "--replicas", replicas, *["--id-window=2s,1000"] * short_window)
+            if short_window:
+                (self.home / "archive").mkdir(exist_ok=True)
+                member.append(f"--archive=file://{self.home}/archive")
             own = self.tls(f"replica-{replica}")
             security = (
                 ["--tls-ca", own.ca, "--tls-cert", own.cert, "--tls-key", own.key] if tls else ["--insecure"]
@@ -117,13 +130,17 @@ class Cluster:
                 else:
                     raise TimeoutError(f"{address} never caught up")
 
+    def command(self, holder: str, *arguments: str) -> "subprocess.CompletedProcess[str]":
+        """Runs a client command with a holder's certificate."""
+        own = self.tls(holder)
+        command = [os.environ["MENDLOG"], *arguments, "--addresses", ",".join(self.addresses)]
+        command += ["--tls-ca", str(own.ca), "--tls-cert", str(own.cert), "--tls-key", str(own.key)]
+        return subprocess.run(command, capture_output=True, text=True)
+
     def receipt_keys(self) -> str:
         """What `mendlog receipt keys` prints, once every replica has made its key."""
-        own = self.tls("bank-1")
-        command = [os.environ["MENDLOG"], "receipt", "keys", "--addresses", ",".join(self.addresses)]
-        command += ["--tls-ca", str(own.ca), "--tls-cert", str(own.cert), "--tls-key", str(own.key)]
         for _ in range(1000):
-            ran = subprocess.run(command, capture_output=True, text=True)
+            ran = self.command("bank-1", "receipt", "keys")
             if ran.returncode == 0:
                 return ran.stdout
             time.sleep(0.05)

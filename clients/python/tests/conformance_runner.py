@@ -77,6 +77,7 @@ def transfer(client: Client, given: Json) -> api.Transfer:
     if "return" in options:
         returnable = client.returnable(options.pop("return"))
         returnable.original.seal = options.pop("seal", returnable.original.seal)
+        returnable.original.amount = options.pop("original_amount", returnable.original.amount)
         return mendlog.pay_back(returnable, **options)
     if "hold_seconds" in options:
         return mendlog.hold(timeout_seconds=options.pop("hold_seconds"), **options)

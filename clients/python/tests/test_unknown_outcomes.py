@@ -79,7 +79,9 @@ class UnknownOutcomesTest(unittest.TestCase):
 
             def look_up(message: bytes, _: Any) -> bytes:
                 request = api.GetTransfersRequest.FromString(message)
-                entries = [paid] if request.since <= payment.created_at <= request.until else in_window
+                # A search that ends at the window's start would begin again whenever that moves.
+                is_open_ended = request.HasField("since") and not request.HasField("until")
+                entries = [paid, *in_window] if is_open_ended and request.since <= payment.created_at else in_window
                 return api.GetTransfersResponse(entries=entries, window_start=window_start).SerializeToString()
 
             address = self.replica(CreateTransfers=lambda *_: duplicate, GetTransfers=look_up)

@@ -55,6 +55,11 @@ pub struct Cluster {
 }
 
 impl Cluster {
+    /// Whether connections use TLS.
+    pub fn has_tls(&self) -> bool {
+        self.tls_ca.is_some()
+    }
+
     /// The client options that the flags give.
     pub fn options(&self) -> Result<Options> {
         let tls = match (&self.tls_ca, &self.tls_cert, &self.tls_key) {

@@ -1,6 +1,7 @@
 //! Code shared by `pay`, `hold`, `post`, `void` and `return`: their flags, sending one transfer, and
 //! reporting the result.
 
+use std::ops::RangeInclusive;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use mendlog_client::{
@@ -12,6 +13,9 @@ use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::once::{Item, WriteResult};
 use crate::output::{self, Format};
+
+/// The longest that a hold can stay open, and a day more, since its expiry may be logged late.
+const MAX_HOLD_AGE: Duration = Duration::from_secs(31 * 24 * 3600);
 
 /// The flags for a payment's two accounts and its amount.
 #[derive(clap::Args)]
@@ -84,7 +88,7 @@ pub fn parse_rfc3339(text: &str) -> Option<SystemTime> {
 /// The flag that says whose transfer ID is meant, since each bank has its own namespace.
 #[derive(clap::Args)]
 pub struct SenderFilter {
-    /// Whose ID it is: a bank's number, `operator` or `own` [default: any sender's]
+    /// Whose ID it is: a bank's number, `operator` or `own`
     #[arg(long, value_name = "BANK", value_parser = parse_sender)]
     sender: Option<Sender>,
 }
@@ -118,6 +122,37 @@ impl SenderFilter {
             }
         }
         Ok(Candidates { found, own })
+    }
+
+    /// Fails if no sender is named, and `entry` may not be the only one with its ID. Another
+    /// sender's entry from before `window_start` is not found, and any bank can use any ID, so a
+    /// recent transfer could be taken for an older one. Without TLS there is only one sender.
+    pub fn check_sole(&self, entry: &Entry, window_start: u64, cluster: &Cluster) -> Result {
+        let has_banks = cluster.has_tls() || entry.sender_bank.is_some();
+        if self.sender.is_some() || window_start == 0 || !has_banks {
+            return Ok(());
+        }
+        let error = "another sender may have used that ID before the ID window";
+        Err(Error::new(error)
+            .help(choose_among(&[entry]))
+            .help("or give the other sender's number; --sender own means yourself")
+            .exit(Exit::Usage))
+    }
+
+    /// This sender's entries with `id` that were logged in a range of time, oldest first.
+    pub async fn during(
+        &self,
+        client: &Client,
+        id: Uuid,
+        times: RangeInclusive<u64>,
+    ) -> Result<Vec<Entry>> {
+        let time = |nanoseconds: &u64| Some(UNIX_EPOCH + Duration::from_nanos(*nanoseconds));
+        let search = Search {
+            since: time(times.start()),
+            until: time(times.end()),
+            ..self.search()
+        };
+        Ok(client.search_transfers(search, &[id]).await?.entries)
     }
 }
 
@@ -168,17 +203,66 @@ struct Sent<'a> {
 }
 
 impl Sending {
-    /// Recovers a post, void or return that has already run, when what it names can no longer be
-    /// found or is no longer unique. `error` is the failure to find that. `rebuild` is given the
-    /// transfer that was sent earlier under `--id`, and returns the transfer that this command
-    /// would make of it, or `None` if it is about something else.
+    /// Finds the hold that a post or void is to close, or that it closed in an earlier run.
+    pub async fn hold_to_close(
+        &self,
+        client: &Client,
+        id: Uuid,
+        sender: &SenderFilter,
+    ) -> Result<Transfer> {
+        let error = match find_hold(client, id, sender, &self.cluster).await {
+            Ok(hold) => return Ok(hold),
+            Err(error) => error,
+        };
+        let closes_it = |earlier: &Transfer| earlier.kind.hold_id() == Some(id);
+        let (entry, closing) = self.sent_earlier(client, error, closes_it).await?;
+        if entry.outcome != Some(Outcome::Accepted) {
+            // There may never have been such a hold. This stand-in repeats the refused transfer.
+            return Ok(Transfer { id, ..closing });
+        }
+
+        // Only the hold says who placed it, and whether a post was of all that was held. Search
+        // backwards in growing steps, so that a young hold costs little.
+        let is_closed_hold = |hold: &&Transfer| {
+            matches!(hold.kind, TransferKind::Hold { .. })
+                && (hold.debit, hold.credit) == (closing.debit, closing.credit)
+        };
+        let mut until = entry.time;
+        let mut age = Duration::from_secs(3 * 3600);
+        loop {
+            let since = entry.time.saturating_sub(age.as_nanos() as u64);
+            let found = sender.during(client, id, since..=until).await;
+            let found = found.map_err(|error| {
+                let position = entry.position;
+                error
+                    .during(format!("that --id closed a hold at position {position}, which could not be compared with this command"))
+                    .help(format!("run it again, or see `mendlog lookup {}`", closing.id))
+                    .exit(Exit::NoAnswer)
+            })?;
+            let mut accepted = found
+                .iter()
+                .filter(|it| it.outcome == Some(Outcome::Accepted) && it.position < entry.position)
+                .filter_map(Entry::transfer);
+            if let Some(hold) = accepted.rfind(is_closed_hold) {
+                return Ok(hold.clone());
+            }
+            if age == MAX_HOLD_AGE {
+                return Err(id_conflict(closing.id));
+            }
+            until = since;
+            age = MAX_HOLD_AGE.min(age * 2);
+        }
+    }
+
+    /// Finds the post, void or return that has already run under `--id`, when what it names can no
+    /// longer be found or is no longer unique. `error` is the failure to find that. `is_same` says
+    /// whether an earlier transfer is about the same hold or payment as this command.
     pub async fn sent_earlier(
         &self,
         client: &Client,
-        sender: &SenderFilter,
         error: Error,
-        rebuild: impl Fn(&Transfer) -> Option<Transfer>,
-    ) -> Result<Transfer> {
+        is_same: impl Fn(&Transfer) -> bool,
+    ) -> Result<(Entry, Transfer)> {
         let is_not_found = matches!(error.code(), Exit::NotFound | Exit::Usage);
         let Some(id) = self.id.filter(|_| is_not_found) else {
             return Err(error);
@@ -192,16 +276,14 @@ impl Sending {
         if earlier.entries.is_empty() {
             return Err(error);
         }
-        // While the ID window has the whole log, a named sender's transfer is always found.
-        let is_another_senders = sender.sender.is_some() && earlier.window_start == 0;
         earlier
             .entries
             .sort_by_key(|entry| entry.outcome != Some(Outcome::Accepted));
-        let mut transfers = earlier.entries.iter().filter_map(Entry::transfer);
-        transfers
-            .find_map(rebuild)
-            .filter(|_| !is_another_senders)
-            .ok_or_else(|| id_conflict(id))
+        let same = earlier.entries.iter().find_map(|entry| {
+            let transfer = entry.transfer().filter(|it| is_same(it))?;
+            Some((entry.clone(), transfer.clone()))
+        });
+        same.ok_or_else(|| id_conflict(id))
     }
 
     /// Applies the flags to `transfer`, sends it idempotently, and prints the result.
@@ -259,7 +341,12 @@ impl Sending {
 }
 
 /// Looks up the hold with this ID, because its post or void must name the same accounts.
-pub async fn find_hold(client: &Client, id: Uuid, sender: &SenderFilter) -> Result<Transfer> {
+async fn find_hold(
+    client: &Client,
+    id: Uuid,
+    sender: &SenderFilter,
+    cluster: &Cluster,
+) -> Result<Transfer> {
     let Candidates { found, own } = sender.candidates(client, id).await?;
     let entries = found.entries;
     let is_hold = |entry: &&Entry| {
@@ -276,14 +363,10 @@ pub async fn find_hold(client: &Client, id: Uuid, sender: &SenderFilter) -> Resu
         holds.retain(|hold| hold.outcome == Some(Outcome::Accepted) || is_own(hold));
     }
     match holds[..] {
-        // Another sender's hold that is older than the ID window is not found unless that sender
-        // is named. A bank that means such a hold would pay out on its own.
-        [hold] if is_own(hold) && hold.sender_bank.is_some() && found.window_start > 0 => {
-            Err(Error::new(format!("the hold {id} is your own, and another bank may have an older one with that ID"))
-                .help("give --sender own, or the other bank's number")
-                .exit(Exit::Usage))
+        [hold] => {
+            sender.check_sole(hold, found.window_start, cluster)?;
+            Ok(hold.transfer().expect("a hold is a transfer").clone())
         }
-        [hold] => Ok(hold.transfer().expect("a hold is a transfer").clone()),
         [_, _, ..] => Err(Error::new(format!("{} senders have placed a hold with the ID {id}", holds.len()))
             .help(choose_among(&holds))
             .exit(Exit::Usage)),
@@ -324,7 +407,8 @@ pub fn choose_among(entries: &[&Entry]) -> String {
     text
 }
 
-fn id_conflict(id: Uuid) -> Error {
+/// The error for a transfer whose ID belongs to a different one.
+pub fn id_conflict(id: Uuid) -> Error {
     Error::new("the ID is already used by a different transfer")
         .help(format!(
             "this one did not run, but that one may have moved money: see `mendlog lookup {id}`"

@@ -196,6 +196,7 @@ async fn transfer(client: &Client, with: &Value) -> Result<Transfer> {
     let mut made = returnable.pay_back(number(&with["amount"]));
     if let TransferKind::Return { original } = &mut made.kind {
         original.seal = with["seal"].as_u64().unwrap_or(original.seal);
+        original.amount = with["original_amount"].as_u64().unwrap_or(original.amount);
     }
     Ok(with_options(made, with))
 }

@@ -522,6 +522,9 @@ impl Client {
     /// be fetched long after it ran. By then the owners may have left the ID window, and later
     /// entries may have taken their IDs. So the archive is searched for those that are missing:
     /// first from `earliest`, the transfers' earliest date, and then from the start.
+    ///
+    /// A search may outlast the deadline. The replica goes on with it when the next `resolve` sends
+    /// the same query, so the query has no end time: the start of the window would change.
     async fn owners_before(
         &self,
         end: u64,
@@ -531,16 +534,14 @@ impl Client {
     ) -> Result<Owners> {
         let mut owners = Owners::default();
         let mut missing = ids.to_vec();
-        let mut until = None;
         for since in [
             None,
             Some(earliest.saturating_sub(MAX_DATE_LEAD_NANOS)),
             Some(0),
         ] {
-            let since = since.min(until);
             let with_time_left = self.with_deadline(due.saturating_duration_since(Instant::now()));
             let mut found = with_time_left
-                .look_up(Some(Sender::Own), (since, until), &missing)
+                .look_up(Some(Sender::Own), (since, None), &missing)
                 .await?;
             found.entries.retain(|entry| entry.position < end);
             owners.extend(found.entries);
@@ -548,7 +549,6 @@ impl Client {
             if missing.is_empty() || found.window_start == 0 {
                 break;
             }
-            until = Some(found.window_start);
         }
         Ok(owners)
     }

@@ -363,17 +363,17 @@ class Client:
         The answer to a request may be fetched long after it ran. By then the owners may have left the ID window,
         and later entries may have taken their IDs. So the archive is searched for those that are missing: first
         from the transfers' earliest date, and then from the start.
+
+        A search may outlast the deadline. The replica goes on with it when the next `resolve` sends the same query,
+        so the query has no end time: the start of the window would change.
         """
         missing = duplicate_ids(write.transfers, receipts)
         earliest = min(transfer.created_at for transfer in write.transfers if transfer.id.lower() in missing)
         owners: dict[str, api.Entry] = {}
-        until = None
         for since in (None, max(0, earliest - MAX_DATE_LEAD), 0):
             attempts = Attempts(self._route, ITEMS_PER_ENTRY * len(missing))
             attempts.due = due
-            request = api.GetTransfersRequest(
-                ids=missing, own_only=True, since=since and until and min(since, until), until=until
-            )
+            request = api.GetTransfersRequest(ids=sorted(missing), own_only=True, since=since)
             found = attempts.call("GetTransfers", request, api.GetTransfersResponse)
             for entry in found.entries:
                 # Of several owners in turn, one that moved money must not be hidden by a later refusal.
@@ -385,5 +385,4 @@ class Client:
                 return owners
             if not found.window_start:
                 break
-            until = found.window_start
         raise Error(f"the ID {min(missing)} is used, but its first transfer was not found")

@@ -1,9 +1,9 @@
 //! `mendlog post`: settles a hold, by moving all or part of its money.
 
-use mendlog_client::{Transfer, TransferKind, Uuid};
+use mendlog_client::Uuid;
 
 use crate::error::Result;
-use crate::payment::{SenderFilter, Sending, find_hold, parse_amount, parse_id};
+use crate::payment::{SenderFilter, Sending, parse_amount, parse_id};
 
 /// Settle a hold: move all or part of its money, and release the rest
 #[derive(clap::Args)]
@@ -27,20 +27,10 @@ pub struct Args {
 /// Runs `mendlog post`.
 pub async fn run(args: Args) -> Result {
     let client = args.sending.cluster.client()?;
-    let post = match find_hold(&client, args.hold, &args.sender).await {
-        Ok(hold) => hold.post(args.amount.unwrap_or(hold.amount)),
-        Err(error) => {
-            let rebuild = |earlier: &Transfer| {
-                (earlier.kind == TransferKind::Post { hold_id: args.hold }).then(|| Transfer {
-                    amount: args.amount.unwrap_or(earlier.amount),
-                    linked: false,
-                    ..earlier.clone()
-                })
-            };
-            args.sending
-                .sent_earlier(&client, &args.sender, error, rebuild)
-                .await?
-        }
-    };
+    let hold = args
+        .sending
+        .hold_to_close(&client, args.hold, &args.sender)
+        .await?;
+    let post = hold.post(args.amount.unwrap_or(hold.amount));
     args.sending.send(&client, post).await
 }

@@ -273,9 +273,22 @@ async fn keys(args: GetKeys) -> Result {
     let keys = keys.map_err(|error| {
         error
             .during("no keys were printed, because the list is incomplete")
-            .help("if a replica will stay down, leave it out of --addresses")
+            .help("with TLS, you can leave a replica that will stay down out of --addresses")
     })?;
-    output::print(list_of(&keys)?)
+    let list = list_of(&keys)?;
+    // Without certificates, only the other replicas' answers show that a key's name is not theirs.
+    let is_missing = |&replica: &u8| keys.iter().all(|key| key.name.replica != replica);
+    if !args.cluster.has_tls()
+        && let Some(replica) = (0..keys[0].name.replicas).find(is_missing)
+    {
+        return Err(Error::new(format!(
+            "no keys were printed, because no address gave the key of replica {replica}"
+        ))
+        .help(
+            "without TLS, give --addresses every replica, or one could answer in another's name",
+        ));
+    }
+    output::print(list)
 }
 
 /// Formats the keys of one cluster's replicas, one to a line, unless it would be unsafe to append

@@ -3,7 +3,7 @@
 use mendlog_client::{Client, Entry, Outcome, Returnable, Transfer, TransferKind, Uuid};
 
 use crate::error::{Error, Exit, Result};
-use crate::payment::{SenderFilter, Sending, choose_among, parse_amount, parse_id};
+use crate::payment::{SenderFilter, Sending, choose_among, id_conflict, parse_amount, parse_id};
 
 /// Pay back some or all of a payment
 #[derive(clap::Args)]
@@ -38,22 +38,7 @@ pub async fn run(args: Args) -> Result {
     let client = args.sending.cluster.client()?;
     let payment = match returnable(&client, &args).await {
         Ok(payment) => payment.pay_back(payment.original.amount),
-        Err(error) => {
-            let rebuild = |earlier: &Transfer| {
-                let TransferKind::Return { original } = earlier.kind else {
-                    return None;
-                };
-                let is_named = args.payment.is_none_or(|id| id == original.id)
-                    && args.position.is_none_or(|it| it == original.position);
-                is_named.then(|| Transfer {
-                    kind: earlier.kind,
-                    ..Transfer::new(earlier.debit, earlier.credit, original.amount)
-                })
-            };
-            args.sending
-                .sent_earlier(&client, &args.sender, error, rebuild)
-                .await?
-        }
+        Err(error) => returned_earlier(&client, &args, error).await?,
     };
     // Without `--amount`, return the payment's full amount and not what remains of it. The
     // remainder changes once the return has run, so running the command again would send a
@@ -65,11 +50,37 @@ pub async fn run(args: Args) -> Result {
     args.sending.send(&client, transfer).await
 }
 
+/// The return of the whole of the payment that an earlier run returned under `--id`. `error` is the
+/// failure to find that payment now.
+async fn returned_earlier(client: &Client, args: &Args, error: Error) -> Result<Transfer> {
+    let is_same = |earlier: &Transfer| {
+        matches!(earlier.kind, TransferKind::Return { original }
+            if args.payment.is_none_or(|id| id == original.id)
+                && args.position.is_none_or(|it| it == original.position))
+    };
+    let (_, earlier) = args.sending.sent_earlier(client, error, is_same).await?;
+    let TransferKind::Return { original } = earlier.kind else {
+        unreachable!("only a return is the same");
+    };
+    if args.sender.search().sender.is_some() {
+        let moment = original.time..=original.time;
+        let sent = args.sender.during(client, original.id, moment).await;
+        let sent = sent.map_err(|error| error.exit(Exit::NoAnswer))?;
+        if sent.iter().all(|it| it.position != original.position) {
+            return Err(id_conflict(earlier.id));
+        }
+    }
+    Ok(Transfer {
+        kind: earlier.kind,
+        ..Transfer::new(earlier.debit, earlier.credit, original.amount)
+    })
+}
+
 /// Finds the payment that the flags name. A restore uses positions again, so afterwards a position
 /// alone may name another payment than it did when the command was written.
 async fn returnable(client: &Client, args: &Args) -> Result<Returnable> {
     let position = match (args.position, args.payment) {
-        (None, Some(id)) => find_payment(client, id, &args.sender).await?,
+        (None, Some(id)) => find_payment(client, id, args).await?,
         (position, _) => position.unwrap_or_default(),
     };
     let payment = client.returnable(position).await?;
@@ -101,8 +112,8 @@ async fn was_restored(client: &Client, position: u64) -> Result<bool> {
 }
 
 /// Returns the position of the accepted payment with this ID.
-async fn find_payment(client: &Client, id: Uuid, sender: &SenderFilter) -> Result<u64> {
-    let found = sender.candidates(client, id).await?.found;
+async fn find_payment(client: &Client, id: Uuid, args: &Args) -> Result<u64> {
+    let found = args.sender.candidates(client, id).await?.found;
     let is_payment = |entry: &&Entry| {
         let kind = entry.transfer().map(|transfer| transfer.kind);
         entry.outcome == Some(Outcome::Accepted)
@@ -113,7 +124,12 @@ async fn find_payment(client: &Client, id: Uuid, sender: &SenderFilter) -> Resul
     };
     let payments: Vec<_> = found.entries.iter().filter(is_payment).collect();
     match payments[..] {
-        [payment] => Ok(payment.position),
+        [payment] => {
+            let cluster = &args.sending.cluster;
+            args.sender
+                .check_sole(payment, found.window_start, cluster)?;
+            Ok(payment.position)
+        }
         [] => Err(Error::new(format!(
             "there is no accepted payment {id} in the ID window"
         ))

@@ -1,9 +1,9 @@
 //! `mendlog void`: cancels a hold.
 
-use mendlog_client::{Transfer, TransferKind, Uuid};
+use mendlog_client::Uuid;
 
 use crate::error::Result;
-use crate::payment::{SenderFilter, Sending, find_hold, parse_id};
+use crate::payment::{SenderFilter, Sending, parse_id};
 
 /// Release a hold, and move nothing
 #[derive(clap::Args)]
@@ -26,20 +26,10 @@ pub struct Args {
 /// Runs `mendlog void`.
 pub async fn run(args: Args) -> Result {
     let client = args.sending.cluster.client()?;
-    let void = match find_hold(&client, args.hold, &args.sender).await {
-        Ok(hold) => hold.void(),
-        Err(error) => {
-            let rebuild = |earlier: &Transfer| {
-                (earlier.kind == TransferKind::Void { hold_id: args.hold }).then(|| Transfer {
-                    linked: false,
-                    ..earlier.clone()
-                })
-            };
-            args.sending
-                .sent_earlier(&client, &args.sender, error, rebuild)
-                .await?
-        }
-    };
-    let void = void.with_reason(args.reason.unwrap_or_default());
+    let hold = args
+        .sending
+        .hold_to_close(&client, args.hold, &args.sender)
+        .await?;
+    let void = hold.void().with_reason(args.reason.unwrap_or_default());
     args.sending.send(&client, void).await
 }

@@ -155,12 +155,14 @@ async fn with_short_window_and_banks() -> Cluster {
 #[tokio::test]
 async fn posts_voids_and_returns_of_what_has_left_the_window_can_be_run_again() {
     let cluster = with_short_window_and_banks().await;
-    let [posted, voided, paid, passed_on] = [(); 4].map(|()| Uuid::new_v4());
+    let [posted, voided, paid, passed_on, partly, copied] = [(); 6].map(|()| Uuid::new_v4());
     for (verb, id) in [
         ("hold", posted),
         ("hold", voided),
         ("pay", paid),
         ("hold", passed_on),
+        ("hold", partly),
+        ("hold", copied),
     ] {
         let line = format!("{verb} --from 1 --to 2 --amount 500 --id {id}");
         run_as(&cluster, "bank-1", &line).assert_ok();
@@ -187,6 +189,33 @@ async fn posts_voids_and_returns_of_what_has_left_the_window_can_be_run_again() 
     ))
     .assert_ok();
     run(&format!("post {passed_on}")).assert_fails(2, "--sender own");
+
+    // A command that differs from the one that ran is not reported as done.
+    let post = format!("post {partly} --id {}", Uuid::new_v4());
+    let as_it_ran = format!("{post} --sender 1 --amount 200");
+    run(&as_it_ran).assert_ok();
+    assert!(
+        run(&as_it_ran)
+            .assert_ok()
+            .starts_with("already posted 200")
+    );
+    run(&format!("{post} --sender 1")).assert_fails(6, "already used");
+    run(&format!("{post} --sender 3 --amount 200")).assert_fails(6, "already used");
+    run(&format!("{part} --sender 1")).assert_ok();
+    run(&format!("{part} --sender 3")).assert_fails(6, "already used");
+
+    // A third bank's recent transfer is not taken for bank 1's older one with the same ID.
+    for (verb, id, answer) in [("hold", copied, "post"), ("pay", paid, "return")] {
+        let line = format!("{verb} --from 3 --to 2 --amount 1 --id {id}");
+        run_as(&cluster, "bank-3", &line).assert_ok();
+        let line = format!("{answer} {id}");
+        run(&line).assert_fails(2, "--sender 3 for 1 from 3 to 2");
+        run_as(&cluster, "operator", &line).assert_fails(2, "--sender 3 for 1 from 3 to 2");
+    }
+    let said = run(&format!("post {copied} --sender 1")).assert_ok();
+    assert!(said.starts_with("posted 500 from 1 to 2"), "{said}");
+    let said = run(&format!("return {paid} --sender 3")).assert_ok();
+    assert!(said.starts_with("returned 1 from 2 to 3"), "{said}");
 }
 
 #[tokio::test]
@@ -211,6 +240,21 @@ async fn an_import_that_is_corrected_after_the_window_is_not_paid_again_under_a_
         .assert_fails(6, "only those lines in a new file");
     import("may-corrections", "1,2,7\n", SystemTime::now()).assert_ok();
     assert_eq!(balance(&cluster, 2), 1007);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the file was paid again")]
+async fn known_bug_c5_a_file_that_has_left_the_window_is_not_paid_again_under_a_new_date() {
+    let cluster = with_short_window().await;
+    fs::write(cluster.root().join("pay.csv"), "from,to,amount\n1,2,1000\n").unwrap();
+    let import = || {
+        let date = humantime::format_rfc3339(SystemTime::now());
+        cluster.run(&format!("import pay.csv --name may --created-at {date}"))
+    };
+    import().assert_ok();
+    forget(&cluster).await;
+    import();
+    assert_eq!(balance(&cluster, 2), 1000, "the file was paid again");
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! Tests of `mendlog import`: each line runs once, however the import is interrupted.
 
+use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::fs;
 use std::sync::Arc;
@@ -7,7 +8,11 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
-use mendlog_client::{AccountId, Transfer};
+use mendlog_client::{AccountId, Outcome, Transfer};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use serde_json::Value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -257,4 +262,88 @@ async fn a_file_that_an_earlier_release_began_is_finished_and_not_paid_again() {
     let said = import(&cluster, "--name may", &format!("{file}\n")).assert_ok();
     assert!(said.contains("1 accepted, 2 accepted earlier"), "{said}");
     assert_eq!(balance(&cluster, 2), 15);
+}
+
+/// A file as its chains, and each chain as the names of its lines. Lines of one name are identical.
+/// A line named `fund` pays into the account from which the others pay, and is never refused.
+type Chains = Vec<Vec<String>>;
+
+/// Makes one of the edits that a user may: adds a chain, moves one, or corrects or removes one that
+/// was reported as refused.
+fn edit(file: &mut Chains, refused: &[usize], random: &mut StdRng) {
+    let mut line = || ["a", "a", "b", "c", "fund"][random.random_range(0..5)].to_owned();
+    let mut new = vec![line(), line()];
+    new.truncate(random.random_range(1..=2));
+    let kind = random.random_range(0..5);
+    match refused.choose(random) {
+        Some(&chain) if kind == 0 => drop(file.remove(chain)),
+        Some(&chain) if kind == 1 => file[chain].iter_mut().for_each(|it| it.push('x')),
+        Some(&chain) if kind == 2 => file[chain][0] = new.remove(0),
+        _ => {
+            if kind == 3 && !file.is_empty() {
+                new = file.remove(random.random_range(0..file.len()));
+            }
+            file.insert(random.random_range(0..=file.len()), new);
+        }
+    }
+}
+
+/// After each run, the ledger must have paid exactly the lines that the run calls paid. An edit that
+/// stops the import must pay nothing, and is undone.
+#[tokio::test]
+async fn whatever_is_edited_an_import_reports_exactly_what_has_been_paid() {
+    let cluster = with_accounts(1).await;
+    let client = cluster.client();
+    let mut codes = BTreeSet::new();
+    for seed in 0..25 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let account = 100 + seed;
+        let open = format!("account create {account} --bank 1 --currency GBP");
+        cluster.run(&open).assert_ok();
+        let mut file = Chains::new();
+        let mut refused = Vec::new();
+        let mut reported = Vec::new();
+        let mut story = String::new();
+        for edits in [4, 1, 1, 2, 1, 1, 2, 1] {
+            let mut edited = file.clone();
+            edit(&mut edited, &refused, random);
+            (1..edits).for_each(|_| edit(&mut edited, &[], random));
+            let mut text = "from,to,amount,reference,linked\n".to_owned();
+            let mut lines = Vec::new();
+            for (index, chain) in edited.iter().enumerate() {
+                for (nth, name) in (1..).zip(chain) {
+                    let linked = nth < chain.len();
+                    match name.starts_with("fund") {
+                        true => writeln!(text, "1,{account},2,{name},{linked}").unwrap(),
+                        false => writeln!(text, "{account},2,1,{name},{linked}").unwrap(),
+                    }
+                    lines.push((index, name.clone()));
+                }
+            }
+            let ran = import(&cluster, &format!("--name {seed} --json"), &text);
+            writeln!(story, "{edited:?}: {:?} {}", ran.code, ran.stdout).unwrap();
+            codes.insert(ran.code.unwrap());
+            if ran.code != Some(2) {
+                let summary: Value = serde_json::from_str(&ran.stdout).unwrap();
+                let refusals = summary["refused"].as_array().unwrap().iter();
+                let indexes = refusals.map(|it| it["line"].as_u64().unwrap() as usize - 2);
+                refused = indexes.rev().map(|index| lines.remove(index).0).collect();
+                reported = lines.into_iter().map(|(_, name)| name).collect();
+                reported.sort();
+                file = edited;
+            }
+
+            let statement = client.statement(AccountId(account), None, 1000).await;
+            let entries = statement.unwrap().entries;
+            let accepted = entries
+                .iter()
+                .filter(|it| it.outcome == Some(Outcome::Accepted));
+            let mut paid: Vec<_> = accepted
+                .map(|it| it.transfer().unwrap().reference.clone())
+                .collect();
+            paid.sort();
+            assert_eq!(paid, reported, "seed {seed}\n{story}");
+        }
+    }
+    assert_eq!(codes, BTreeSet::from([0, 2, 3, 7]));
 }

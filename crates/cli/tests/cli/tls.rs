@@ -145,6 +145,7 @@ async fn a_tls_session_that_breaks_after_a_control_is_sent_leaves_its_outcome_un
     // A proxy for one connection. Once it is told to, it follows the client's bytes with a record
     // that cannot be decrypted, and the replica then ends the session with an alert.
     static IS_BREAKING: AtomicBool = AtomicBool::new(false);
+    const LONGEST_PING: usize = 80;
     const BAD_RECORD: [u8; 37] = *b"\x17\x03\x03\x00\x20................................";
     let cluster = Cluster::secure(1).await;
     let address = format!("{}:{}", crate::cluster::host(), crate::cluster::ports());
@@ -159,7 +160,7 @@ async fn a_tls_session_that_breaks_after_a_control_is_sent_leaves_its_outcome_un
         let mut buffer = vec![0; 65536];
         while let length @ 1.. = from_client.read(&mut buffer).await? {
             let mut bytes = buffer[..length].to_vec();
-            if IS_BREAKING.load(SeqCst) {
+            if IS_BREAKING.load(SeqCst) && length > LONGEST_PING {
                 bytes.extend(BAD_RECORD);
             }
             to_replica.write_all(&bytes).await?;

@@ -56,6 +56,10 @@ pub struct Shared {
     answers: Mutex<HashMap<(String, u64), WriteResponse>>,
     /// Every write that arrived, with the index of the replica that received it.
     pub received: Mutex<Vec<(usize, CreateTransfersRequest)>>,
+    /// Every look-up of transfers that arrived.
+    pub look_ups: Mutex<Vec<GetTransfersRequest>>,
+    /// Where look-ups say that the ID window begins.
+    pub window_start: Mutex<u64>,
     /// How many connections have been made, to all replicas together.
     pub dials: AtomicUsize,
     /// If set, every feed is refused after this long, while all other calls are answered.
@@ -318,11 +322,15 @@ impl LedgerService for Replica {
     async fn get_transfers(
         &self,
         _: RequestContext,
-        _: ServiceRequest<'_, GetTransfersRequest>,
+        request: ServiceRequest<'_, GetTransfersRequest>,
     ) -> ServiceResult<GetTransfersResponse> {
-        self.run_step(|| Ok(GetTransfersResponse::default()))
-            .await
-            .map(Response::new)
+        let shared = &self.0.shared;
+        shared.look_ups.lock().push(request.to_owned_message());
+        let found = GetTransfersResponse {
+            window_start: *shared.window_start.lock(),
+            ..Default::default()
+        };
+        self.run_step(|| Ok(found)).await.map(Response::new)
     }
 
     async fn get_statement(

@@ -76,6 +76,24 @@ async fn a_duplicate_whose_owner_cannot_be_looked_up_is_unknown() {
     }
 }
 
+/// A replica goes on with an unfinished search of the archive only if it gets the same query.
+#[tokio::test]
+async fn each_resolve_repeats_the_same_search_although_the_id_window_moves() {
+    let fake = Fake::start(&[&[]]).await;
+    let client = fake.client(long_timeouts());
+    *fake.shared.window_start.lock() = 1_000;
+    let paid = client.pay(of(SENT_BEFORE)).await;
+    let Err(Error::Unknown(write)) = paid else {
+        panic!("{paid:?}")
+    };
+    let first = std::mem::take(&mut *fake.shared.look_ups.lock());
+    assert_eq!(first.last().unwrap().since, Some(0));
+
+    *fake.shared.window_start.lock() = 2_000;
+    client.resolve(&write).await.unwrap_err();
+    assert_eq!(*fake.shared.look_ups.lock(), first);
+}
+
 #[tokio::test]
 async fn merging_never_cuts_a_chain_or_overfills_a_request() {
     let fake = Fake::start(&[&[]]).await;

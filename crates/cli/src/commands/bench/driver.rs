@@ -24,7 +24,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::Notify;
 
 use super::Args;
-use super::expected_balances::ExpectedBalances;
+use super::expected_balances::{ExpectedBalances, window_start_after};
 use super::tally::Tally;
 use super::workload::Workload;
 use crate::error::Result;
@@ -305,9 +305,12 @@ impl<'a> Driver<'a> {
                 answer = Box::pin(client.resolve(write)).await;
             }
         }
+        let window_start = window_start_after(client, &answer).await;
         let mut tally = self.tally.borrow_mut();
         match &answer {
-            Ok(receipts) => self.record_outcomes(sender, transfers, receipts, &mut tally),
+            Ok(receipts) => {
+                self.record_outcomes(sender, transfers, receipts, window_start, &mut tally)
+            }
             Err(mendlog_client::Error::Unknown(_)) => tally.unknown += transfers.len() as u64,
             Err(_) => {
                 let closers = transfers
@@ -338,13 +341,14 @@ impl<'a> Driver<'a> {
         sender: &Sender,
         transfers: Vec<Transfer>,
         receipts: &Receipts,
+        window_start: Option<u64>,
         tally: &mut Tally,
     ) {
         tally.maybe_sample(&transfers, receipts);
         for (transfer, receipt) in transfers.into_iter().zip(receipts.iter()) {
             self.shared.expected.record_logged(&transfer, receipt);
             if receipt.outcome == Outcome::TooOld {
-                tally.too_old(&transfer);
+                tally.too_old(&transfer, window_start);
             } else if receipt.outcome != Outcome::Accepted {
                 tally.wrong(format!(
                     "{transfer:?} was refused at {}: {}",

@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use mendlog_client::{
-    Account, AccountId, Client, Entry, MAX_ITEMS, Outcome, Receipt, Search, Transfer, TransferKind,
-    Uuid,
+    Account, AccountId, Client, Entry, MAX_ITEMS, Outcome, Receipt, Receipts, Search, Transfer,
+    TransferKind, Uuid,
 };
 use parking_lot::Mutex;
 
@@ -267,9 +267,7 @@ impl ExpectedBalances {
         }
 
         if let Some(date) = tally.latest_too_old {
-            let any_id = [Uuid::new_v4()];
-            let found = client.search_transfers(Search::default(), &any_id).await?;
-            tally.check_too_old(date, found.window_start);
+            tally.check_too_old(date, window_start(client).await?);
         }
         Ok(())
     }
@@ -288,6 +286,25 @@ impl ExpectedBalances {
             .step_by(MAX_ITEMS)
             .map(move |start| start..end.min(start + MAX_ITEMS as u64))
     }
+}
+
+async fn window_start(client: &Client) -> Result<u64> {
+    let any_id = [Uuid::new_v4()];
+    let found = client.search_transfers(Search::default(), &any_id).await?;
+    Ok(found.window_start)
+}
+
+/// Where the ID window begins, if `answer` has a `TooOld`. It is read at once, because by the end of
+/// a long run the window has passed nearly every date, and would excuse a wrong refusal.
+pub async fn window_start_after(
+    client: &Client,
+    answer: &mendlog_client::Result<Receipts>,
+) -> Option<u64> {
+    if !answer.as_ref().ok()?.outcomes.contains(&Outcome::TooOld) {
+        return None;
+    }
+    // Box this rare path, or it would make every request's future larger.
+    Box::pin(window_start(client)).await.ok()
 }
 
 /// Finds each of the sampled transfers by its ID. One that has left the ID window is read from the

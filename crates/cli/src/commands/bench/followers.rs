@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{self, Runtime};
 
 use super::Args;
-use super::expected_balances::{ExpectedBalances, FeedDigest};
+use super::expected_balances::{ExpectedBalances, FeedDigest, window_start_after};
 use super::tally::{Latencies, Tally, latency_histogram, record};
 use crate::error::Result;
 
@@ -319,6 +319,7 @@ impl Follower {
     async fn post(self: Arc<Self>, holds: Vec<Transfer>) {
         let posts: Vec<Transfer> = holds.iter().map(|hold| hold.post(hold.amount)).collect();
         let answer = self.client.submit(posts.clone()).await;
+        let window_start = window_start_after(&self.client, &answer).await;
         let mut seen = self.seen.lock();
         match answer {
             Ok(receipts) => {
@@ -329,7 +330,7 @@ impl Follower {
                             self.expected.record_accepted(post);
                             record(&mut seen.settled, due.elapsed(), 1);
                         }
-                        (Outcome::TooOld, _) => seen.tally.too_old(post),
+                        (Outcome::TooOld, _) => seen.tally.too_old(post, window_start),
                         (outcome, _) => seen
                             .tally
                             .wrong(format!("the post of {hold:?} got: {outcome}")),

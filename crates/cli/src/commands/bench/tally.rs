@@ -73,7 +73,7 @@ pub struct Tally {
     /// How many transfers got `TooOld`. That is correct if they were delayed for longer than the ID
     /// window.
     pub too_old: u64,
-    /// The latest date of any of those.
+    /// The latest date of those that have not been checked yet.
     pub latest_too_old: Option<u64>,
     /// A sample of the acknowledged transfers, with their positions.
     pub sample: Vec<(u64, Transfer)>,
@@ -137,11 +137,15 @@ impl Tally {
         self.first_wrong.get_or_insert(what);
     }
 
-    /// Records that a transfer got `TooOld`.
-    pub fn too_old(&mut self, transfer: &Transfer) {
+    /// Records that a transfer got `TooOld`. `window_start` is where the ID window began just
+    /// afterwards. If that is not known, the date is checked at the end of the run.
+    pub fn too_old(&mut self, transfer: &Transfer, window_start: Option<u64>) {
         self.too_old += 1;
         let date = transfer.created_at.unwrap_or(u64::MAX);
-        self.latest_too_old = self.latest_too_old.max(Some(date));
+        match window_start {
+            Some(start) => self.check_too_old(date, start),
+            None => self.latest_too_old = self.latest_too_old.max(Some(date)),
+        }
         if transfer.kind.hold_id().is_some() {
             self.left_holding.insert(transfer.debit);
         }
@@ -291,12 +295,16 @@ mod tests {
     fn too_old_is_a_wrong_answer_only_for_a_date_in_the_id_window() {
         let mut tally = Tally::new(ms(1000));
         let transfer = Transfer::new(AccountId(1), AccountId(2), 1);
-        tally.too_old(&transfer);
+        tally.too_old(&transfer, None);
         let date = tally.latest_too_old.unwrap();
         tally.check_too_old(date, date);
         assert_eq!(tally.wrong, 0);
         tally.check_too_old(date, date - 1);
         assert_eq!(tally.wrong, 1);
+        tally.too_old(&transfer, Some(date));
+        assert_eq!(tally.wrong, 1);
+        tally.too_old(&transfer, Some(date - 1));
+        assert_eq!(tally.wrong, 2);
     }
 
     #[test]

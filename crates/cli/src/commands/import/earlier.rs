@@ -18,6 +18,7 @@ use crate::output;
 #[derive(Clone, Copy)]
 struct Use {
     accepted: bool,
+    linked: bool,
     /// The transfer's date, or the entry's time if it had none.
     date: u64,
 }
@@ -43,6 +44,7 @@ impl Uses {
         };
         let found = Use {
             accepted: entry.outcome == Some(Outcome::Accepted),
+            linked: transfer.linked,
             date: transfer.created_at.unwrap_or(entry.time),
         };
         let known = self.0.entry(transfer.id).or_insert(found);
@@ -119,17 +121,21 @@ impl Comparison<'_> {
             .collect()
     }
 
-    /// The chains whose lines did not all fare alike. Such a chain has taken the derived ID of a
-    /// line from another chain, and sending it would use up the IDs of its new lines for nothing.
+    /// The chains whose lines did not all fare alike, or were linked differently when they ran. Such
+    /// a chain has taken the derived ID of a line from another chain. Sending it would use up the IDs
+    /// of its new lines for nothing, or run them outside their chain under the other line's new ID.
     fn mixed_chains(&self, uses: &Uses) -> Vec<(u64, Fault)> {
         let fate = |transfer: &Transfer| uses.of(transfer.id).map(|it| it.accepted);
         let mut faults = Vec::new();
         let mut start = 0;
         for chain in self.lines.items.split_inclusive(|it| !it.linked) {
-            let is_derived = self.derived[start..][..chain.len()]
-                .iter()
-                .any(Option::is_some);
-            if is_derived && chain.iter().any(|it| fate(it) != fate(&chain[0])) {
+            let derived = &self.derived[start..][..chain.len()];
+            let is_mixed = derived.iter().any(Option::is_some)
+                && chain.iter().any(|it| fate(it) != fate(&chain[0]));
+            let is_relinked = chain.iter().zip(derived).any(|(line, derived)| {
+                derived.is_some() && uses.of(line.id).is_some_and(|it| it.linked != line.linked)
+            });
+            if is_mixed || is_relinked {
                 let fault = "its chain has a line that has run as part of another chain";
                 faults.push((self.lines.numbers[start], fault.to_owned()));
             }

@@ -385,6 +385,9 @@ final class Batcher {
    * <p>The answer to a request may be fetched long after it ran. By then the owners may have left
    * the ID window, and later entries may have taken their IDs. So the archive is searched for those
    * that are missing: first from the transfers' earliest date, and then from the start.
+   *
+   * <p>A search may outlast the deadline. The replica goes on with it when the next {@code resolve}
+   * sends the same query, so the query has no end time: the start of the window would change.
    */
   private void lookUpOwners(
       Batch batch,
@@ -418,9 +421,7 @@ final class Batcher {
             return;
           }
           long since = request.hasSince() ? 0 : Idempotency.searchFrom(batch.request.transfers(), ids);
-          long until = found.getWindowStart();
-          var older = GetTransfersRequest.newBuilder().setSince(Math.min(since, until));
-          lookUpOwners(batch, receipts, owners, older.setUntil(until));
+          lookUpOwners(batch, receipts, owners, GetTransfersRequest.newBuilder().setSince(since));
         });
     call.start(route.link());
   }

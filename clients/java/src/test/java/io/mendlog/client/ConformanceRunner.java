@@ -278,8 +278,9 @@ public final class ConformanceRunner {
       Returnable found = Client.await(client.returnable(with.get("return").number()));
       Returnable.Original real = found.original();
       long seal = with.number("seal", real.seal());
+      long paid = with.number("original_amount", real.amount());
       var original =
-          new Returnable.Original(real.id(), real.position(), real.time(), real.amount(), seal);
+          new Returnable.Original(real.id(), real.position(), real.time(), paid, seal);
       return new Returnable(
               original, found.debitAccount(), found.creditAccount(), found.remaining())
           .payBack(amount);

@@ -85,9 +85,11 @@ class StallsTest {
           request -> {
             var found = GetTransfersResponse.newBuilder().setWindowStart(date + 1_000);
             var entry = io.mendlog.v1.Entry.newBuilder().setTransfer(transfer);
-            if (request.getSince() <= date && date <= request.getUntil()) {
+            // A search that ends at the window's start would begin again whenever that moves.
+            if (request.hasSince() && request.getSince() <= date && !request.hasUntil()) {
               found.addEntries(entry.setPosition(3).setOutcome(OUTCOME_ACCEPTED));
-            } else if (isIdUsedAgain) {
+            }
+            if (isIdUsedAgain) {
               found.addEntries(entry.setPosition(900).setOutcome(OUTCOME_TOO_OLD));
             }
             return found.build();
