@@ -109,6 +109,7 @@ fn judge(mut cluster: Cluster) -> Verdict {
     let request = cluster.start(cluster.all()).request(transfer(1, 2, 1));
     let readable = readable_replicas(&cluster);
     let asked = readable.iter().next().expect("at most one is unreadable");
+    let is_copy_out_of_reach = cluster.world.committed_losses(readable).len() > losses.len();
     if readable.len() < cluster.world.setup.cold_start_quorum() {
         // A cold start of three replicas needs an answer from each (rule 3). So the payment is sent
         // once the third has stopped waiting for its superblock, which it must do with no help.
@@ -118,7 +119,6 @@ fn judge(mut cluster: Cluster) -> Verdict {
         });
     }
     let mut response = cluster.ask(asked.0, Call::Write(request.clone()));
-    let is_copy_out_of_reach = cluster.world.committed_losses(readable).len() > losses.len();
     if is_copy_out_of_reach && response == Err(Rejection::DataLoss) {
         // The only intact copy of an entry is on a replica that cannot read its superblock, so it
         // is correct for the cluster to refuse the write at first. Once that replica stops waiting

@@ -54,10 +54,10 @@ fn a_sample_of_each_random_experiment_recovers() {
 
 #[test]
 fn a_replica_that_cannot_read_its_superblock_does_not_keep_the_others_from_recovering() {
-    let cases = [46, 98, 210, 258, 502, 535];
+    let cases = [46, 98, 210, 258, 502, 535, 922];
     assert_eq!(
         count_verdicts(Experiment::FileFaults, cases.into_iter()),
-        (6, 0)
+        (7, 0)
     );
 }
 
