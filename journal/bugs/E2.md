@@ -8,7 +8,7 @@ statement and receipt from a replica, long after their callers had left.
 **Cause.** A job on the archive could not be stopped, the operator had no share, and late retries used the same eight jobs.
 
 **Fix.** Jobs can be interrupted: when the caller leaves, at the deadline, and after a turn of 250 ms if a caller with no job
-waits. The operator is a tenant. Late retries have their own queue and jobs. A search runs in steps, and the replica keeps its
+waits. The operator is a tenant. Late retries and searches each have their own queue and jobs. A search runs in steps, and the replica keeps its
 progress for ten minutes, so the same query finishes over several calls. A cursor in the API was the other option. It would have
 needed every client to change, and an old client would have taken part of an answer for the whole. The part of a search that is
 inside the ID window still runs in one job, because its answer must hold at one position. If that part finds thousands of pruned

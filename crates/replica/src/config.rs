@@ -1054,6 +1054,9 @@ pub(crate) const MAX_TIMED_PULLS: usize = 128;
 pub(crate) const MAX_PULL_TIME: Duration = Duration::from_secs(60);
 /// How many jobs of point reads may run at once.
 pub(crate) const MAX_POINT_READ_JOBS: usize = 6;
+/// How many searches of the archive may run at once. A search keeps a store busy for as long as its
+/// caller asks, so more would let a few callers slow the store for everyone.
+pub(crate) const MAX_SEARCH_JOBS: usize = 8;
 /// How long a read of pruned history keeps its job while others wait. It is a third of the default
 /// [`Tuning::max_queue_delay`], so that a waiting read starts before it is refused.
 pub(crate) const OLD_READ_TURN: Duration = Duration::from_millis(250);

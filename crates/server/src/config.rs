@@ -202,6 +202,9 @@ pub const MAX_JSON_VALUES: usize = 20 * MAX_ITEMS;
 /// up to thirty times its size. The longest valid one, with every character escaped, has half this.
 pub const MAX_JSON_STRING: usize = 2 << 10;
 
+/// The longest path of a call that is looked up. The library's error quotes an unknown one in full.
+pub const MAX_PATH_BYTES: usize = 256;
+
 /// The most bytes of an error's text in a gRPC header or trailer, after percent-encoding.
 pub const MAX_ERROR_TEXT: usize = 512;
 

@@ -7,7 +7,7 @@
 //! - A tenant may have only a share of the jobs. The operator is a tenant like any bank.
 //! - If no job is free for a tenant that has none, the job that has run longest is interrupted once
 //!   it has had a turn. Its read goes back in the queue, and finds its blocks in the cache.
-//! - A search loses nothing by an interruption, so it gives way to any read after its turn.
+//! - A search loses nothing by an interruption, so it gives way to any other after its turn.
 
 use mendlog_base::Instant;
 use mendlog_store::Interrupt;
@@ -64,11 +64,11 @@ impl<T> OldReadQueue<T> {
         self.running.iter().for_each(|job| job.interrupt.raise());
     }
 
-    /// Takes the next read that may start, and interrupts jobs to make room if that is fair.
+    /// Takes the next read that may start as one of `jobs`, and makes room for it if that is fair.
     ///
     /// A tenant that has jobs gets another only while it has fewer than are free. One tenant
     /// therefore takes at most half of the jobs, and a second at most half of the remainder.
-    pub fn next(&mut self, cx: &mut Context) -> Option<T> {
+    pub fn next(&mut self, cx: &mut Context, jobs: usize) -> Option<T> {
         if self.waiting.is_empty() {
             return None;
         }
@@ -79,10 +79,10 @@ impl<T> OldReadQueue<T> {
             }
         }
         // Interrupted jobs still have threads, of which there are only so many.
-        if running.len() >= (cx.tuning.old_read_jobs * 3).div_ceil(2) {
+        if running.len() >= (jobs * 3).div_ceil(2) {
             return None;
         }
-        let free = cx.tuning.old_read_jobs - active(running).count();
+        let free = jobs - active(running).count();
         let is_eligible = |tenant| {
             let owned = running.iter().filter(|job| job.tenant == tenant).count();
             owned < free.max(1)

@@ -9,8 +9,8 @@
 //! A look-up that needs pruned history moves to a third queue, and runs again through the archive.
 //! These *old* reads have their own jobs, lane and cache, so a slow archive delays nothing else.
 //! They write nothing to the disk. They [take turns](super::old_reads), and stop when their callers
-//! leave. Late retries have a queue and jobs apart from the other old reads. A search of a range of
-//! time runs in steps, and [its progress](super::searches) outlasts its call.
+//! leave. Late retries have a queue and jobs of their own, and so do searches of a range of time. A
+//! search runs in steps, and [its progress](super::searches) outlasts its call.
 //!
 //! Receipts and consistency proofs count as scans. One that needs a tree that a majority has not
 //! signed yet waits for the next signed tree, and then runs again.
@@ -27,7 +27,7 @@ use super::old_reads::{OldReadJob, OldReadQueue};
 use super::searches::SavedSearches;
 use super::{Answers, Frontend, Lookup};
 use crate::apply::CheckpointSet;
-use crate::config::{MAX_POINT_READ_ITEMS, MAX_POINT_READ_JOBS, SCAN_JOB_ITEMS};
+use crate::config::{MAX_POINT_READ_ITEMS, MAX_POINT_READ_JOBS, MAX_SEARCH_JOBS, SCAN_JOB_ITEMS};
 use crate::context::Context;
 use crate::job::{Finished, Generation, Payload};
 use crate::repair::{Repairer, StepId};
@@ -92,6 +92,7 @@ pub(crate) struct QueryScheduler {
     scans: Queue,
     old: OldReadQueue<Waiting>,
     late_retries: OldReadQueue<Waiting>,
+    search_steps: OldReadQueue<Waiting>,
     searches: SavedSearches,
     blocked: Vec<(BlockRef, Waiting)>,
     /// The look-ups that wait for a majority to sign a newer receipt tree, oldest first.
@@ -230,12 +231,12 @@ impl QueryScheduler {
     /// The depth and recent delay of the queues of point reads, of scans and of old reads, for
     /// metrics.
     pub fn queue_status(&self, now: Instant) -> [QueueStatus; 3] {
-        let reads = self.old.waiting.status(now);
-        let retries = self.late_retries.waiting.status(now);
-        let old = QueueStatus {
-            items: reads.items + retries.items,
-            delay: reads.delay.max(retries.delay),
-        };
+        let mut old = QueueStatus::default();
+        for queue in [&self.old, &self.late_retries, &self.search_steps] {
+            let status = queue.waiting.status(now);
+            old.items += status.items;
+            old.delay = old.delay.max(status.delay);
+        }
         let [points, scans] = [&self.points, &self.scans].map(|queue| queue.waiting.status(now));
         [points, scans, old]
     }
@@ -249,7 +250,12 @@ impl QueryScheduler {
     /// checkpoint. Until its replay catches up, it would give stale answers.
     pub fn abandon(&mut self, cx: &mut Context, frontend: &mut Frontend) {
         self.searches = SavedSearches::default();
-        let old = [&mut self.old, &mut self.late_retries].map(|queue| {
+        let old = [
+            &mut self.old,
+            &mut self.late_retries,
+            &mut self.search_steps,
+        ]
+        .map(|queue| {
             queue.interrupt_all();
             queue.waiting.drain(cx.now)
         });
@@ -361,7 +367,12 @@ impl QueryScheduler {
         archive: Option<Store>,
     ) {
         self.searches.expire(cx.now);
-        for queue in [&mut self.late_retries, &mut self.old] {
+        let jobs = cx.tuning.old_read_jobs;
+        for (queue, jobs) in [
+            (&mut self.late_retries, jobs),
+            (&mut self.old, jobs),
+            (&mut self.search_steps, MAX_SEARCH_JOBS),
+        ] {
             queue.interrupt_abandoned(cx, |call| frontend.is_awaited(call));
             let Some(archive) = &archive else {
                 for waiting in queue.waiting.drain(cx.now) {
@@ -372,7 +383,7 @@ impl QueryScheduler {
             for waiting in queue.waiting.shed(cx.now, cx.tuning.max_queue_delay) {
                 waiting.lookup.refuse(cx, NO_ARCHIVE, frontend);
             }
-            while let Some(waiting) = queue.next(cx) {
+            while let Some(waiting) = queue.next(cx, jobs) {
                 if waiting.is_abandoned(cx.now, frontend) {
                     waiting.lookup.refuse(cx, NO_ARCHIVE, frontend);
                     continue;
@@ -435,6 +446,7 @@ impl QueryScheduler {
             JobKind::Old(step) => {
                 self.old.end(finished.began);
                 self.late_retries.end(finished.began);
+                self.search_steps.end(finished.began);
                 if let Some((caller, key, step)) = step.filter(|_| checkpoints.is_some()) {
                     self.searches.advance(cx.now, caller, key, step);
                 }
@@ -548,6 +560,7 @@ impl QueryScheduler {
         let turn = items.min(SMALL_ITEMS);
         let (queue, items) = match (waiting.is_old, lookup) {
             (false, _) => (&mut self.queue(lookup.kind()).waiting, items),
+            _ if waiting.search.is_some() => (&mut self.search_steps.waiting, turn),
             (true, Lookup::Query(..)) => (&mut self.old.waiting, turn),
             (true, _) => (&mut self.late_retries.waiting, turn),
         };

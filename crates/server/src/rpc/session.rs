@@ -18,6 +18,7 @@ use tower_service::Service;
 
 use super::connections::OpenCall;
 use super::response_body::ChargedResponseBody;
+use crate::config::MAX_PATH_BYTES;
 
 use super::offload_thread::OffloadThread;
 use super::request_body::BodyAccount;
@@ -87,6 +88,11 @@ impl Session {
             Err(refusal) => refusal
                 .into_http_response(request.headers())
                 .map(Either::Right),
+            Ok(()) if request.uri().path().len() > MAX_PATH_BYTES => {
+                ConnectError::unimplemented("no method has so long a name")
+                    .into_http_response(request.headers())
+                    .map(Either::Right)
+            }
             Ok(()) if is_for_page(&request) => {
                 let path = request.uri().path().to_owned();
                 let page = (self.thread.shared.pages)(request.method().clone(), path).await;

@@ -40,7 +40,7 @@ fn width(lane: Lane) -> usize {
         Lane::Read => 30,
         Lane::Background => 12,
         Lane::Archive => 26,
-        Lane::OldRead => 200,
+        Lane::OldRead => 208,
     }
 }
 
