@@ -464,7 +464,16 @@ impl World {
         let checkpoint = mendlog_receipt::Checkpoint { origin, size, root };
         let signed_trees = &mut self.history.signed_trees;
         if signed_trees.observe(me, checkpoint) {
-            let first = process.replica.status().receipts.first;
+            // The signer may have closed its state machine since, in the same step. The tree begins
+            // at the same position on every replica.
+            let peers = self.machines.iter().filter(|it| !it.foreign);
+            let peers = peers.filter_map(|it| it.process.as_ref());
+            let first = [process]
+                .into_iter()
+                .chain(peers)
+                .map(|it| it.replica.status())
+                .filter(|status| status.founding == Some(founding))
+                .find_map(|status| status.receipts.first);
             let last = first.expect("a replica that signs has a tree") + (size - 1);
             ensure!(
                 last <= self.truth.commit_position(),
