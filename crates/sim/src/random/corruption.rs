@@ -49,8 +49,9 @@ impl Nemesis {
                         .of(&[Files::Any, Files::Any, Files::Log, Files::Tables]);
                     let mut drive = world.drive(victim);
                     // Keep at most three faults waiting on one disk. More could all hit the reads
-                    // of an intact superblock, and make it look destroyed. Longer runs of read
-                    // errors are injected by `begin_outage`.
+                    // of an intact superblock, and make it look destroyed, although the disk is not
+                    // counted among those that may be empty. Longer runs of read errors are
+                    // injected by `begin_outage`.
                     if drive.armed_faults.len() < 3 {
                         drive.armed_faults.push(ArmedFault {
                             fault,
@@ -218,7 +219,7 @@ impl Nemesis {
         let whole = world.drive(victim).medium.superblock_is_whole();
         // Skip a disk into which an earlier fault has copied blocks from another ledger. Without
         // its superblock, those blocks might be the only readable ones, and the replica would
-        // rightly refuse the disk as another ledger's.
+        // rightly refuse the disk, as it must "a disk from another founding".
         let could_pass_for_foreign = self.given_foreign_blocks.contains(victim);
         if !whole
             || could_pass_for_foreign

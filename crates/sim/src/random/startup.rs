@@ -7,8 +7,8 @@ use mendlog_store::{BLOCK_SIZE, EndMark, FileName};
 
 use super::nemesis::{Action, Nemesis};
 use crate::{
-    ArmedFault, Cluster, Corruption, CrashKind, DiskCondition, Fault, Files, Outage, SECTOR_SIZE,
-    World, is_superblock,
+    ArmedFault, Cluster, Corruption, CrashKind, DiskCondition, Fault, Files, Medium, Outage,
+    SECTOR_SIZE, World, is_superblock,
 };
 
 /// The most reads that one outage makes fail. A starting replica retries unreadable sectors for ten
@@ -177,8 +177,8 @@ impl Nemesis {
     }
 
     /// Overwrites sectors of the superblock, on the victim and possibly on other replicas, with the
-    /// same sectors from another disk. The other disk is a peer's or an earlier cluster's. One of
-    /// the two copies of each superblock slot stays intact.
+    /// same sectors from another disk. The other disk is a peer's or an earlier cluster's. Either
+    /// one of the two copies of each superblock slot stays intact, or the disk counts as empty.
     pub(super) fn plant_stray_sectors(&mut self, world: &mut World, victim: ReplicaId) {
         for victim in self.victims_with(world, victim).iter() {
             let peer = self.rng.pick(world.setup.everyone().without(victim).iter());
@@ -192,6 +192,15 @@ impl Nemesis {
             };
             let is_whole = world.drive(victim).medium.superblock_is_whole();
             if !is_whole || !world.drive(victim).armed_faults.is_empty() {
+                continue;
+            }
+            // See `destroy_superblock` for the foreign blocks.
+            if self.rng.one_in(3)
+                && !self.given_foreign_blocks.contains(victim)
+                && world.count_as_empty(victim)
+            {
+                let source = source.superblock_files();
+                self.replace_superblock_with_strays(world, victim, &source);
                 continue;
             }
             let Some(file) = self.rng.pick(
@@ -222,6 +231,36 @@ impl Nemesis {
             if self.rng.one_in(2) {
                 world.end(victim, CrashKind::Kill);
             }
+        }
+    }
+
+    /// Kills the victim, zeroes all of its superblock but perhaps one slot, and fills two slots
+    /// from `source`. Three slots of a peer would be what that peer's own directory may look like,
+    /// and "a replica refuses the wrong data directory".
+    fn replace_superblock_with_strays(
+        &mut self,
+        world: &mut World,
+        victim: ReplicaId,
+        source: &Medium,
+    ) {
+        world.end(victim, CrashKind::Kill);
+        world.inject(
+            Fault::StraySuperblockSector,
+            format_args!("r{victim}, in place of its own"),
+        );
+        let medium = &mut world.drive(victim).medium;
+        let files = [FileName::Superblock, FileName::SpareSuperblock];
+        let slots_of = |file| medium.written(file).into_iter().map(move |it| (file, it));
+        let slots: Vec<_> = files.into_iter().flat_map(slots_of).collect();
+        let count = slots.len().saturating_sub(self.rng.below(2));
+        for (nth, slot) in self.rng.several(count, slots).into_iter().enumerate() {
+            let length = self.rng.of(&[SECTOR_SIZE, BLOCK_SIZE]);
+            medium.edit(slot, |bytes| {
+                bytes.fill(0);
+                if let Some(stray) = source.intended(slot).filter(|_| nth < 2) {
+                    bytes[..length].copy_from_slice(&stray[..length]);
+                }
+            });
         }
     }
 }
