@@ -5,12 +5,12 @@
 use mendlog_base::ReplicaId;
 use mendlog_replica::Event;
 use mendlog_replica::recovery::Verdict;
-use mendlog_sim::{Cluster, Corruption, Messages, Paid, Setup, is_superblock};
+use mendlog_sim::{Cluster, Corruption, Messages, Paid, Rng, Setup, is_superblock};
 use mendlog_sim::{millis, seconds, transfer};
 use mendlog_store::{BLOCK_SIZE, FileName};
 
 use crate::fixtures::*;
-use crate::startup::{SLOTS, contents, copy_sectors};
+use crate::startup::{SLOTS, contents, copy_sectors, next_copies};
 
 /// The ways in which the end of a log can vanish.
 #[derive(Clone, Copy)]
@@ -88,6 +88,28 @@ fn an_end_mark_is_not_written_over_a_block_that_a_replica_has_forgotten() {
             assert!(written == block.block().bytes(), "{:?}", block.block());
         }
     }
+}
+
+#[test]
+fn a_power_cut_does_not_empty_a_replica_whose_log_has_no_end_marks() {
+    let mut cluster = six();
+    cluster.assert_converges().crash([F]).tamper([F], |drive| {
+        (0..30).for_each(|_| {
+            drive
+                .medium
+                .lengthen(FileName::LogFile(0), &mut Rng::new(1))
+        })
+    });
+    // F appends these blocks over debris, and so without marks.
+    cluster.start([F]).commit_blocks(4).assert_converges();
+    cluster.run_for(millis(200)).crash([F]);
+
+    // Destroy the pair of slots that was written last, as a power cut during that write could.
+    for (file, index) in next_copies(&cluster, F) {
+        cluster.damage_block([F], (file, index ^ 1), Corruption::Zero);
+    }
+    cluster.start([F]).assert_converges();
+    assert!(!cluster.has_event(|event| *event == Event::Empty));
 }
 
 /// Zeroes all six slots of a stopped replica's superblock.
