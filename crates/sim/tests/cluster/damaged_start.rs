@@ -5,7 +5,7 @@
 use mendlog_base::ReplicaId;
 use mendlog_replica::Event;
 use mendlog_replica::recovery::Verdict;
-use mendlog_sim::{Cluster, Corruption, Messages, Paid, Rng, Setup, is_superblock};
+use mendlog_sim::{Cluster, Corruption, Files, Messages, Outage, Paid, Rng, Setup, is_superblock};
 use mendlog_sim::{millis, seconds, transfer};
 use mendlog_store::{BLOCK_SIZE, FileName};
 
@@ -157,6 +157,25 @@ fn strays_in_a_few_slots_do_not_outweigh_the_log() {
 
         cluster.start([E]).assert_repairs().assert_holds(x);
     }
+}
+
+#[test]
+fn a_survey_does_not_drop_a_superblock_whose_other_slots_failed_to_read_at_first() {
+    let mut cluster = six();
+    let earlier = cluster.earlier_founding(30).remove(usize::from(E)).medium;
+    cluster.settle().crash([E]).tamper([E], |drive| {
+        let is_log = |file| matches!(file, FileName::LogFile(_));
+        drive.medium.roll_back(&earlier, is_log)
+    });
+
+    // Each slot is read twice, so this hides the four slots of the main file once.
+    let outage = Outage::Reads {
+        files: Files::Superblock,
+        failures: 8,
+        succeeds_one_in: u64::MAX,
+    };
+    assert!(cluster.outage([E], Some(outage)).survey(E).is_err());
+    assert!(cluster.survey(E).is_ok());
 }
 
 #[test]
