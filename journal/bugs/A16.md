@@ -17,3 +17,4 @@ below, for one more write in each commit.
 
 **Cost.** Availability. One destroyed slot of the next pair, together with a torn or erased end of the log, now leaves a replica unsure
 or empty, because the same bytes can mean an acknowledged batch. Three such disks in one cold start need `recover`.
+One such slot beside a destroyed spare pair leaves a replica empty, because a promise may be lost.

@@ -60,6 +60,8 @@ pub(crate) struct UsedBlocks {
     pub debris_end: u64,
     /// Whether both end marks follow `debris_end`.
     pub is_marked: bool,
+    /// The highest view in the end marks.
+    pub marked_view: View,
 }
 
 impl UsedBlocks {
@@ -67,6 +69,7 @@ impl UsedBlocks {
     pub fn find(store: &Store, from: u64) -> io::Result<Self> {
         let mut marks = Vec::new();
         let mut blocks_end = from;
+        let mut marked_view = View(0);
         'files: for file in log_files(store, from..u64::MAX)?.iter().rev() {
             for nth in (0..(file.end - file.start).div_ceil(STRIDE)).rev() {
                 let first = file.start + nth * STRIDE;
@@ -74,7 +77,10 @@ impl UsedBlocks {
                     let index = first + offset as u64;
                     match found.as_ref().map(EndMark::parse) {
                         Err(Flaw::Absent) => {}
-                        Ok(Some(mark)) => marks.push((index, mark.blocks)),
+                        Ok(Some(mark)) => {
+                            marks.push((index, mark.blocks));
+                            marked_view = marked_view.max(mark.view);
+                        }
                         _ => {
                             blocks_end = index + 1;
                             break 'files;
@@ -89,6 +95,7 @@ impl UsedBlocks {
             end: marks.first().map_or(blocks_end, |it| it.0 + 1),
             debris_end,
             is_marked: copies as u64 == EndMark::COPIES,
+            marked_view,
         })
     }
 }

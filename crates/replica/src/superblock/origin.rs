@@ -188,7 +188,10 @@ pub(crate) fn ledgers_in_log(disk: &dyn Disk) -> io::Result<(Vec<LedgerId>, Opti
     for file in files.take(SAMPLED_FILES) {
         for index in 0..SAMPLED_BLOCKS {
             match disk.read(file, index, 1) {
-                Ok(bytes) => ledgers.extend(Block::verify(bytes).map(|block| block.ledger())),
+                Ok(bytes) => {
+                    let block = Block::verify_block_or_mark(bytes);
+                    ledgers.extend(block.map(|block| block.ledger()));
+                }
                 Err(error) => {
                     disk.check_access(file)?;
                     failure = Some(format!("cannot read {file}: {error}"));

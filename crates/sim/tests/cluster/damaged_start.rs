@@ -4,7 +4,7 @@
 
 use mendlog_base::ReplicaId;
 use mendlog_replica::Event;
-use mendlog_replica::recovery::Verdict;
+use mendlog_replica::recovery::{Assignment, Survey, Verdict};
 use mendlog_sim::{Cluster, Corruption, Files, Messages, Outage, Paid, Rng, Setup, is_superblock};
 use mendlog_sim::{millis, seconds, transfer};
 use mendlog_store::{BLOCK_SIZE, FileName};
@@ -174,8 +174,15 @@ fn a_survey_does_not_drop_a_superblock_whose_other_slots_failed_to_read_at_first
         failures: 8,
         succeeds_one_in: u64::MAX,
     };
-    assert!(cluster.outage([E], Some(outage)).survey(E).is_err());
-    assert!(cluster.survey(E).is_ok());
+    let assignment = Assignment {
+        cluster: cluster.world.setup.cluster(),
+        replica: ReplicaId(E),
+        label: 1,
+    };
+    let disk = cluster.world.machine(ReplicaId(E)).disk.clone();
+    cluster.outage([E], Some(outage));
+    assert!(Survey::take(disk.clone(), Some(&assignment)).is_err());
+    assert!(Survey::take(disk, Some(&assignment)).is_ok());
 }
 
 #[test]
