@@ -1,6 +1,11 @@
 //! Tests that reading the superblock gives either its last version, or a bound on what may have
 //! been lost.
 
+use std::io;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
 use mendlog_store::superblock::{self, Change, DirectoryId, Doubt, Writer};
 use mendlog_store::{BLOCK_SIZE, Disk, FileName};
 
@@ -227,6 +232,71 @@ fn no_series_of_destroyed_writes_costs_more_than_one_pair() {
                 (2, false),
                 "{history}"
             );
+        }
+    }
+}
+
+/// A disk that loses power at a flush, which destroys some of the slots that were being written.
+struct CutDisk<'a> {
+    disk: &'a FallibleDisk,
+    /// How many flushes succeed first.
+    good_flushes: AtomicUsize,
+    /// Which slots are destroyed: 1 for the first of a pair, 2 for the second, or 3 for both.
+    destroys: usize,
+}
+
+impl Disk for CutDisk<'_> {
+    fn read(&self, file: FileName, first_block: u64, blocks: usize) -> io::Result<Bytes> {
+        self.disk.read(file, first_block, blocks)
+    }
+
+    fn write(&self, file: FileName, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {
+        let is_chosen = self.destroys & if first_block < 256 { 1 } else { 2 } != 0;
+        if is_chosen && self.good_flushes.load(Relaxed) == 0 {
+            let garbage = vec![0xa5; BLOCK_SIZE].into();
+            return self.disk.write(file, first_block, &[garbage]);
+        }
+        self.disk.write(file, first_block, blocks)
+    }
+
+    fn flush(&self, file: FileName) -> io::Result<()> {
+        if self.good_flushes.fetch_sub(1, Relaxed) == 0 {
+            return Err(io::Error::other("the power has failed"));
+        }
+        self.disk.flush(file)
+    }
+
+    fn remove(&self, file: FileName) -> io::Result<()> {
+        self.disk.remove(file)
+    }
+
+    fn list(&self) -> io::Result<Vec<FileName>> {
+        self.disk.list()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.disk.free_bytes()
+    }
+}
+
+#[test]
+fn no_series_of_power_cuts_that_spare_some_slots_damages_more_than_one_pair() {
+    const CUTS: u32 = 3;
+    for history in 0..9usize.pow(CUTS) {
+        let disk = disk_after(&[]);
+        for fate in (0..CUTS).map(|cut| history / 9usize.pow(cut) % 9) {
+            let cut = CutDisk {
+                disk: &disk,
+                good_flushes: AtomicUsize::new(fate / 3),
+                destroys: fate % 3 + 1,
+            };
+            let mut writer = Writer::resume(&superblock::read(&disk), DirectoryId(1));
+            while writer.write(&cut, &[9; 100], Change::Critical).is_ok() {}
+
+            let damaged = superblock::read(&disk).damaged;
+            let pair = |&(file, block): &(FileName, u64)| (file, block % 256);
+            let is_one_pair = damaged.iter().all(|it| pair(it) == pair(&damaged[0]));
+            assert!(is_one_pair, "{history}: {damaged:?}");
         }
     }
 }
