@@ -147,9 +147,6 @@ impl Nemesis {
             self.fault_rates
         ));
         cluster.world.network.fault_rates = self.fault_rates;
-        for machine in &mut cluster.world.machines {
-            machine.has_random_faults = true;
-        }
         while cluster.world.now() < end {
             let upgrade_due = self.upgrades.as_ref().map_or(end, Upgrades::next_due);
             cluster.step(self.next_action_due().min(next).min(end).min(upgrade_due));
