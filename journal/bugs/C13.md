@@ -14,4 +14,4 @@ returns. The test reads its table, and follows it through a real restore.
 
 **Cost.** Banks must keep the outcome of each transfer, and not only the transfer.
 
-**Review.** The change was read for siblings, and its scripts were run again. Nothing was found.
+**Review.** Its script passes. Running an import again would also send its refused lines, so the recipe now says to take them out.

@@ -17,4 +17,5 @@ query, so the replica goes on where it stopped.
 
 **Cost.** Resolving a transfer with no date, after the window, may take many calls.
 
-**Review.** The search ended at the window's start, so it began again whenever that moved, and a long one would never have finished. It now has no end time.
+**Review.** The search ended at the window's start, so it began again whenever that moved, and one that outlasted an epoch would never have finished. It now has no end time.
+The first test had been a race: in 5 of 600 tries, a replica answered after SIGSTOP was sent. The tests now wait until it has stopped.

@@ -5,7 +5,7 @@ use std::process::Stdio;
 use std::time::{Duration, SystemTime};
 
 use mendlog_client::{AccountId, Error, Outcome, Search, Transfer, Uuid};
-use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, waitid};
+use rustix::process::Signal;
 
 use crate::cluster::{Cluster, Ran, eventually, signal};
 use crate::load::pay_all;
@@ -298,10 +298,7 @@ async fn a_repeated_payment_is_resolved_after_its_first_entry_has_left_the_windo
     let payment = Transfer::new(AccountId(1), AccountId(2), 700);
     let position = client.pay(payment.clone()).await.unwrap();
 
-    // A signal is delivered some time after it is sent, and other threads run on meanwhile.
     cluster.signal(0, Signal::STOP);
-    let replica = WaitId::Pid(Pid::from_raw(cluster.pid(0) as i32).unwrap());
-    waitid(replica, WaitIdOptions::STOPPED).unwrap();
     let hasty = client.with_deadline(Duration::from_secs(2));
     let unanswered = hasty.pay(payment.clone()).await;
     cluster.signal(0, Signal::CONT);
