@@ -13,3 +13,5 @@ is emptied, but it counts for nothing without the marker, and the recheck of [B1
 **Test.** `a_store_that_is_emptied_during_a_read_back_does_not_count_as_verified`
 
 **Cost.** Two small reads for each pass.
+
+**Review.** The fix was read, and its scripts were run again. Nothing was found.

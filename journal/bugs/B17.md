@@ -12,3 +12,5 @@ epoch's log.
 **Test.** `a_new_store_gets_the_log_of_an_epoch_whose_table_is_lost`
 
 **Cost.** None.
+
+**Review.** Its scripts pass. Its test waited only for the first verified epoch, and now checks the log after each one.

@@ -11,3 +11,5 @@
 **Test.** `private_directories_are_not_reported_as_one_healthy_store`
 
 **Cost.** None.
+
+**Review.** The fix was read, and its scripts were run again. Nothing was found.

@@ -12,3 +12,5 @@ URLs for one store are still taken for two stores.
 **Test.** `a_store_that_began_as_a_copy_of_the_other_is_not_credited_with_the_others_log`
 
 **Cost.** None.
+
+**Review.** The fix was read, and its script was run again. Nothing new was found.

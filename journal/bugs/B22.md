@@ -11,3 +11,5 @@
 **Test.** `a_power_cut_does_not_make_the_cluster_forget_a_lost_archived_entry`
 
 **Cost.** Eight bytes of the superblock that were zero. An earlier release ignores them, and clears them when it writes.
+
+**Review.** The first reproduction passes. A loss that is remembered after it was mended could stop a healthy cluster: [B45](B45.md).

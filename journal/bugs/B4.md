@@ -21,3 +21,6 @@ cannot be told from the real one.
 **Cost.** A listing and a small read for each replica and store every 3 s. A cluster that was stopped while a copy wrote to its store
 refuses payments until it is restarted one replica at a time. Nothing is pruned while a store is forked. One new kind of object, which
 earlier releases ignore.
+
+**Review.** Broken five ways, and fixed again: [B41](B41.md) to [B44](B44.md), and [B46](B46.md). Staggered starts held. A copy's uploads can halt the
+real cluster only if they continue the log of its last cold start. That looks just like old disks, and the way out loses nothing at 1, 2, 3 and 6 replicas.

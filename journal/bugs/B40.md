@@ -13,3 +13,5 @@ window for a healthy store, and is the thing to try next. It was not taken, beca
 **Test.** `known_bug_b40_a_cluster_on_old_disks_takes_no_payment_before_its_store_answers`
 
 **Cost.** None.
+
+**Review.** The window is as described. It now also applies to reads. A restart after the store has answered no longer reopens it ([B43](B43.md)).

@@ -19,3 +19,6 @@ check the URL first.
 
 **Cost.** One more small read for each upload of the log. A real loss halts writes only once a majority reaches the stores. An emptied store
 is claimed again up to 3 s later.
+
+**Review.** Tried the same wrong URL on all six, and then the right one: writes halt, and resume by themselves. The halt's vote had a hole,
+[B45](B45.md).

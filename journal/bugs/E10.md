@@ -11,3 +11,5 @@
 **Test.** `a_store_that_refuses_writes_is_still_read`
 
 **Cost.** None.
+
+**Review.** The fix was read, and its scripts were run again. Nothing was found.

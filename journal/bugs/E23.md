@@ -13,3 +13,5 @@ the last listed block.
 **Test.** `empty_objects_with_well_formed_names_stop_nothing`, `a_stray_key_far_beyond_the_log_costs_a_restore_nothing`
 
 **Cost.** None.
+
+**Review.** The fix was read, and its scripts were run again. Nothing was found.

@@ -15,3 +15,5 @@ store.
 `a_full_backup_that_the_others_left_behind_makes_room_when_the_archive_returns`
 
 **Cost.** Protocol: a new message, `Archived`, from wire version 11, which the primary sends with its gossip.
+
+**Review.** Its script passes. By reading, a false `Archived` message can delete nothing that the replica has not verified and rechecked itself.

@@ -12,3 +12,5 @@ the disk.
 **Test.** `a_restart_on_full_disks_replays_all_the_segments_since_the_checkpoint`
 
 **Cost.** A table that was not yet written may take some of the reserve.
+
+**Review.** The fix was read, and its scripts were run again. Nothing was found.

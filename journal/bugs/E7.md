@@ -12,3 +12,5 @@ past the epoch.
 **Test.** `the_loss_of_an_archived_entry_that_has_not_been_pruned_can_be_accepted`
 
 **Cost.** Accepting such a loss prunes that epoch and those before it, whatever `--keep` says.
+
+**Review.** The fix was read, and its scripts were run again. Nothing was found.

@@ -13,3 +13,5 @@ other has epoch markers.
 **Test.** `lost_manifests_are_recomputed_from_one_store_while_the_other_is_empty_or_down`
 
 **Cost.** The replay may fetch a long log, although the failing store had the table.
+
+**Review.** The fix was read, and its scripts were run again. Nothing was found.

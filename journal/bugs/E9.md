@@ -6,12 +6,16 @@
 
 **Cause.** A pass gave the table up, and nothing recomputed it.
 
-**Fix.** The status now warns, and names `mendlog archive repair`, which replays the epoch on a scratch disk and uploads its epoch table and
-segment indexes. The replicas do not do that by themselves. Their only way to replay lowers the floor and fetches the whole log since, which
-may not fit, and would halt the cluster if it met a lost entry. Next: give a replica a scratch store for a replay of one epoch, and cover an
-epoch's merged index run too, which the command does not.
+**Fix.** The status warns. One backup replays the epoch in a subdirectory of `--data`, and uploads its epoch table, its segment indexes and
+its merged index run. `mendlog archive repair` does the same on any machine. What is left is that the replay is a second state machine, so a
+backup refuses unless it has its own memory again and 1 GiB to spare. The sizing for 40 million accounts does not leave that much. Next: have
+the backup close its own state machine for the duration, while the others can spare it.
 
-**Test.** `the_operator_can_recompute_an_archived_table_that_is_lost`,
-`known_bug_e9_a_lost_archived_index_is_recomputed_without_the_operator`
+**Test.** `a_lost_archived_index_is_recomputed_without_the_operator`,
+`an_index_run_that_has_left_the_window_and_is_lost_from_the_archive_is_recomputed`,
+`the_operator_can_recompute_an_archived_table_that_is_lost`, `known_bug_e9_a_lost_archived_index_is_recomputed_without_spare_memory`
 
-**Cost.** None.
+**Cost.** While it replays, a backup uses that memory, and up to half of its disk's free space. It gossips a read-back of zero epochs, which
+earlier releases ignore. The replay has not been run at full size.
+
+**Review.** The reviewer added the replay by a backup, and the merged run. That part has had no review of its own.

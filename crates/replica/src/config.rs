@@ -20,7 +20,7 @@ use mendlog_ledger::{IdWindow, KeySeed};
 use mendlog_store::{ClusterId, Geometry};
 use mendlog_vsr::Timing;
 
-use crate::KeySource;
+use crate::{KeySource, Scratch};
 
 use crate::Release;
 
@@ -91,6 +91,8 @@ pub struct ArchiveConfig {
     /// How long archived history also stays on this replica's disk, unless the disk is short of
     /// space.
     pub keep: Duration,
+    /// Where to recompute an archived index. Without it, that is left to the operator.
+    pub scratch: Option<Arc<dyn Scratch>>,
 }
 
 impl ArchiveConfig {
@@ -104,6 +106,7 @@ impl Default for ArchiveConfig {
         Self {
             buckets: Vec::new(),
             keep: Duration::MAX,
+            scratch: None,
         }
     }
 }
@@ -931,6 +934,12 @@ pub(crate) const LOG_AHEAD_SETTLE: Duration = Duration::from_secs(1);
 /// How many times a replica looks in a bucket for blocks that continue the log of a cold start. It
 /// does so only at that start, and a single listing may be wrong.
 pub(crate) const COLD_START_LOOKS: usize = 2;
+
+/// How long a replica waits after it has failed to recompute an archived index. The wait doubles
+/// with each failure, since a replay is expensive.
+pub(crate) const FIRST_RECOMPUTE_RETRY_WAIT: Duration = Duration::from_secs(60);
+/// The longest such wait.
+pub(crate) const MAX_RECOMPUTE_RETRY_WAIT: Duration = Duration::from_secs(6 * 3600);
 
 /// How many of the first, and of the last, objects whose keys suggest another log are read in one
 /// audit. The limit keeps stray keys from slowing the audit.

@@ -802,6 +802,7 @@ fn superblock() -> Superblock {
                 scrubbed: 12,
             },
             lost_in_archive: None,
+            continued_from: None,
         },
     }
 }

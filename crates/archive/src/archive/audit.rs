@@ -5,7 +5,7 @@
 //! listing shows whose log each object belongs to. Anyone with a key to the bucket can make up such
 //! a name, so an object counts as evidence of another log only once that block has been read.
 
-use mendlog_base::{Hash, Head};
+use mendlog_base::Hash;
 use mendlog_store::Address;
 
 use super::{Archive, Listing};
@@ -66,16 +66,25 @@ impl Archive {
         Ok(last.iter().any(|block| block.hash() == object.root))
     }
 
-    /// The hashes of the blocks that continue the log `head`, among this incarnation's own objects.
-    pub fn successors(&self, head: Head) -> Result<Vec<Hash>, Outage> {
-        let address = Address::Log(head.blocks);
+    /// The hash of the block before block `index`, according to the log that `object` belongs to.
+    pub fn parent_in(&self, object: &Object, index: u64) -> Result<Option<Hash>, Outage> {
+        let blocks = self.get_blocks(object, index..index + 1)?;
+        let block = blocks.iter().find(|it| it.address() == Address::Log(index));
+        Ok(block.map(|block| block.parent()))
+    }
+
+    /// The hashes of the log blocks at `index` among this incarnation's own objects. If a `parent`
+    /// is given, only the blocks that follow it count.
+    pub fn blocks_at(&self, index: u64, parent: Option<Hash>) -> Result<Vec<Hash>, Outage> {
+        let address = Address::Log(index);
         let mut hashes = Vec::new();
         for object in self.objects(self.prefix, address, Listing::Fresh)?.iter() {
-            if object.blocks.contains(&head.blocks) {
-                let blocks = self.get_blocks(object, head.blocks..head.blocks + 1)?;
+            if object.blocks.contains(&index) {
+                let blocks = self.get_blocks(object, index..index + 1)?;
                 let follow = blocks
                     .iter()
-                    .filter(|block| block.address() == address && block.parent() == head.hash);
+                    .filter(|block| block.address() == address)
+                    .filter(|block| parent.is_none_or(|it| it == block.parent()));
                 hashes.extend(follow.map(|block| block.hash()));
             }
         }
@@ -91,5 +100,20 @@ impl Archive {
     /// The value that was given to [`put_forked`](Self::put_forked) for this incarnation, if any.
     pub fn forked_from(&self) -> Result<Option<u64>, Outage> {
         MetadataError::allow_lost(metadata::read(self.bucket(), &self.prefix.forked()))
+    }
+
+    /// Like [`forked_from`](Self::forked_from), but also for the ancestors while this incarnation
+    /// has no epoch marker of its own. The newest that it inherits may be from the other log.
+    pub fn forked_from_with_ancestors(&self) -> Result<Option<u64>, Outage> {
+        let mut recorded: Vec<u64> = Vec::new();
+        let ancestry = self.ancestry()?;
+        if ancestry.len() == 1 || !self.listed_epoch_markers(self.prefix, 0)?.is_empty() {
+            return self.forked_from();
+        }
+        for ancestor in ancestry {
+            let record = metadata::read::<u64>(self.bucket(), &ancestor.prefix.forked());
+            recorded.extend(MetadataError::allow_lost(record)?);
+        }
+        Ok(recorded.into_iter().min())
     }
 }

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use mendlog_base::Level;
 use mendlog_replica::{ArchiveConfig, Cluster, Config, Release};
-use mendlog_server::{IfAbsent, Options, ReceiptKeyFile, Security, Server, StartError, TlsFiles};
+use mendlog_server::{
+    IfAbsent, Options, ReceiptKeyFile, ScratchDirectory, Security, Server, StartError, TlsFiles,
+};
 
 use crate::archive::{ArchiveFlags, find_foreign_store};
 use crate::data::{self, Member};
@@ -153,6 +155,7 @@ impl Args {
         Ok(ArchiveConfig {
             buckets: self.archive.open(IfAbsent::Create)?,
             keep: self.keep,
+            scratch: Some(Arc::new(ScratchDirectory::in_data_directory(&data))),
         })
     }
 

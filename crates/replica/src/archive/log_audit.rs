@@ -17,11 +17,11 @@
 use std::ops::Range;
 
 use mendlog_archive::{Archive, BucketId, ListedLog, Object, Outage, OutageCause};
-use mendlog_base::{Hash, Head, Instant};
+use mendlog_base::{Hash, Instant};
 use mendlog_state::SegmentIndex;
 use mendlog_store::{Address, LogBlock, Store};
 
-use super::ReplicaContext;
+use super::{ColdStart, ReplicaContext};
 use crate::config::{
     BUCKET_PROBE_PERIOD, COLD_START_LOOKS, FOREIGN_OBJECTS_TO_READ, LOG_AHEAD_SETTLE,
     LOG_RELIST_PERIOD,
@@ -47,7 +47,7 @@ pub(super) struct LogAudit {
     /// Whether `beyond` has stood for long enough that this replica is not merely lagging.
     is_ahead: bool,
     /// The cold start that has been compared with the bucket.
-    compared_start: Option<Head>,
+    compared_start: Option<ColdStart>,
     /// The bucket's blocks that continue `compared_start`, and are not known to be this cluster's.
     successors: Vec<Hash>,
     compared_at: Instant,
@@ -67,7 +67,7 @@ pub(super) struct AuditRequest {
     is_trusted: bool,
     /// Whether to record in the bucket that it holds two logs, if it does.
     may_record: bool,
-    cold_start: Option<Head>,
+    cold_start: Option<ColdStart>,
 }
 
 /// What an audit found.
@@ -79,7 +79,9 @@ pub(super) struct Audited {
     /// Whether the bucket holds two logs, or `None` if this audit could not tell.
     has_two_logs: Option<bool>,
     beyond: Option<u64>,
-    successors: Option<(Head, Vec<Hash>)>,
+    successors: Option<(ColdStart, Vec<Hash>)>,
+    /// How many blocks this replica had committed when the audit began.
+    committed: u64,
 }
 
 /// Where to find the hashes of this replica's committed blocks.
@@ -98,7 +100,7 @@ impl LogAudit {
 
     /// Whether the bucket has been compared with the log from which the cluster started, if it
     /// started with this process.
-    pub fn has_compared(&self, cold_start: Option<Head>) -> bool {
+    pub fn has_compared(&self, cold_start: Option<ColdStart>) -> bool {
         cold_start.is_none() || self.compared_start == cold_start
     }
 
@@ -181,7 +183,7 @@ impl LogAudit {
         let first_hash = cold_start.map_or(from, |start| from.min(start.blocks));
         Some(AuditRequest {
             id,
-            own: OwnHashes::from(replica, first_hash),
+            own: OwnHashes::from(replica, first_hash.saturating_sub(1)),
             supposed: from..supposed_end,
             marked,
             reach: reach(cx, replica),
@@ -215,6 +217,8 @@ impl LogAudit {
             self.compared_start = Some(*start);
             self.compared_at = cx.now;
             self.successors.clone_from(successors);
+            // If the cluster had a block of its own there, the audit has already left that one out.
+            self.is_continued = audited.committed > start.blocks && !successors.is_empty();
         }
     }
 }
@@ -272,6 +276,7 @@ impl AuditRequest {
         let mut covered = Vec::new();
         let mut different = Vec::new();
         let mut beyond = Vec::new();
+        let mut crossing = Vec::new();
         for ListedLog {
             object,
             shared_blocks,
@@ -286,6 +291,9 @@ impl AuditRequest {
                 // the blocks before the fork.
                 Some(true)
             };
+            if shared_blocks.is_none() && blocks.contains(&self.own.end()) {
+                crossing.push(object.clone());
+            }
             match is_own {
                 Some(true) => {
                     if blocks.start <= end {
@@ -301,7 +309,10 @@ impl AuditRequest {
                 None => {}
             }
         }
-        let has_two_logs = self.has_two_logs(archive, &different)?;
+        let is_different = self.is_trusted
+            && (first_genuine(archive, &different)?.is_some()
+                || self.has_other_parent(store, archive, &crossing)?);
+        let has_two_logs = self.has_two_logs(archive, is_different)?;
         let beyond = first_genuine(archive, &beyond)?;
         let successors = match self.cold_start {
             Some(start) => Some((start, self.successors(store, archive, start)?)),
@@ -315,17 +326,35 @@ impl AuditRequest {
             has_two_logs,
             beyond: beyond.map(|object| object.blocks.end),
             successors,
+            committed: self.own.end(),
         })
     }
 
-    /// Whether the bucket holds two logs, given the objects whose keys differ from this replica's
-    /// log. A restore may not see the other log by itself, so this leaves it a record.
-    fn has_two_logs(
+    /// Whether the block just after the committed log follows another log, in any of `objects`.
+    /// Their keys cannot show that, since they name later blocks. Objects that end within the
+    /// cluster's log are left for a later audit.
+    fn has_other_parent(
         &self,
+        store: &Store,
         archive: &Archive,
-        different: &[Object],
-    ) -> Result<Option<bool>, Outage> {
-        if self.is_trusted && first_genuine(archive, different)?.is_some() {
+        objects: &[Object],
+    ) -> Result<bool, Outage> {
+        let end = self.own.end();
+        let beyond = objects.iter().filter(|it| it.blocks.end > self.reach);
+        for object in beyond.take(FOREIGN_OBJECTS_TO_READ) {
+            let own = end.checked_sub(1).and_then(|it| self.own.get(store, it));
+            let theirs = archive.parent_in(object, end)?;
+            if own.zip(theirs).is_some_and(|(own, theirs)| own != theirs) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether the bucket holds two logs, given whether this audit found a block that differs from
+    /// this replica's. A restore may not see the other log by itself, so this leaves it a record.
+    fn has_two_logs(&self, archive: &Archive, is_different: bool) -> Result<Option<bool>, Outage> {
+        if is_different {
             if self.may_record && archive.forked_from()?.is_none() {
                 archive.put_forked(self.marked)?;
             }
@@ -342,7 +371,7 @@ impl AuditRequest {
         &self,
         store: &Store,
         archive: &Archive,
-        start: Head,
+        start: ColdStart,
     ) -> Result<Vec<Hash>, Outage> {
         let own = self.own.get(store, start.blocks);
         if own.is_none() && self.own.end() > start.blocks {
@@ -350,7 +379,7 @@ impl AuditRequest {
         }
         let mut hashes = Vec::new();
         for _ in 0..COLD_START_LOOKS {
-            hashes.extend(archive.successors(start)?);
+            hashes.extend(archive.blocks_at(start.blocks, start.hash)?);
         }
         hashes.retain(|&hash| Some(hash) != own);
         Ok(hashes)

@@ -25,6 +25,7 @@
 //! | `pass`, `task` | Go through an epoch's blocks, and upload those that the bucket lacks |
 //! | `prune` | Decides how much archived history this replica deletes from its disk |
 //! | `removal` | Has the buckets checked again just before pruned files are removed |
+//! | `recompute` | Replays an epoch whose index every bucket has lost, and uploads the index |
 //! | `turns` | Shares the work among the replicas, by gossip |
 //! | `backlog` | Tracks how long committed blocks have been waiting for upload |
 //!
@@ -40,6 +41,7 @@ mod pass;
 mod passes;
 mod probe;
 mod prune;
+mod recompute;
 mod removal;
 mod succession;
 mod target;
@@ -57,6 +59,7 @@ use mendlog_store::{Address, Damage, FileName, Store};
 
 use backlog::Backlog;
 pub(crate) use prune::{Conditions, Pruner, removable};
+use recompute::{Attempt, REPLAYING, Recompute};
 use removal::Removal;
 use succession::Lineage;
 use target::{Outcome, Target};
@@ -80,9 +83,13 @@ pub(crate) struct Archiver {
     connected: Option<Connected>,
     review_at: Instant,
     removal: Removal,
+    recompute: Recompute,
     /// The index of a pruned log block that has no copy left anywhere. It is remembered until the
     /// block is found or the operator accepts the loss, whatever becomes of the buckets and peers.
     lost_block: Option<u64>,
+    /// The length of the log at a cold start that some bucket has been found to continue. It is
+    /// remembered across cold starts, since whatever was logged after that one would hide it.
+    continued_from: Option<u64>,
     lineage: Lineage,
 }
 
@@ -110,6 +117,14 @@ struct Sources {
     store: Store,
 }
 
+/// The log from which the whole cluster started.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct ColdStart {
+    blocks: u64,
+    /// The hash of its last block. It is `None` if this is an earlier start that was remembered.
+    hash: Option<Hash>,
+}
+
 /// What the archiver needs to know of the rest of the replica.
 #[derive(Clone, Copy)]
 pub(crate) struct ReplicaContext<'a> {
@@ -127,7 +142,7 @@ pub(crate) struct ReplicaContext<'a> {
     /// How far the log has been applied, if the state machine is loaded.
     pub applied: Option<Head>,
     /// The log from which the cluster started, if the whole cluster started with this process.
-    pub cold_start: Option<Head>,
+    pub cold_start: Option<ColdStart>,
     /// Whether the prune floor would rise, if the next epoch had been rechecked.
     pub would_prune: bool,
     /// The rate limit for passes and for uploading a backlog, in bytes a second. There is no limit
@@ -155,10 +170,12 @@ fn marks(checkpoints: &CheckpointSet) -> ArchiveMarks {
 }
 
 /// The result of one of the archiver's jobs.
-pub(crate) struct ArchiveJob {
-    /// The index, in the configuration, of the bucket that the job used.
-    target: usize,
-    outcome: Outcome,
+pub(crate) struct ArchiveJob(JobResult);
+
+enum JobResult {
+    /// The job used the bucket with this index in the configuration.
+    Target(usize, Outcome),
+    Recompute(Attempt),
 }
 
 /// Something that an archive job found, and that the rest of the replica must act on.
@@ -179,7 +196,9 @@ impl Archiver {
             connected: None,
             review_at: Instant(0),
             removal: Removal::default(),
+            recompute: Recompute::default(),
             lost_block: None,
+            continued_from: None,
             lineage: Lineage::default(),
         }
     }
@@ -243,17 +262,35 @@ impl Archiver {
         self.lost_block = lost_block.filter(|_| self.is_configured());
     }
 
+    /// The length of the log at a cold start that some bucket continues, for the superblock.
+    pub fn continued_from(&self) -> Option<u64> {
+        self.continued_from
+    }
+
+    /// Takes up what the superblock records of [`Self::continued_from`]. It counts until this
+    /// replica joins a cluster that is running, or finds no such log in any bucket.
+    pub fn resume_continued_from(&mut self, blocks: Option<u64>) {
+        self.continued_from = blocks.filter(|_| self.is_configured());
+    }
+
+    /// What to compare the buckets with, given that the whole cluster is starting from `start`.
+    pub fn cold_start(&self, start: Head) -> ColdStart {
+        ColdStart {
+            blocks: self.continued_from.unwrap_or(start.blocks),
+            hash: self.continued_from.is_none().then_some(start.hash),
+        }
+    }
+
+    /// Whether some bucket holds entries that this cluster does not have.
+    pub fn has_other_log(&self) -> bool {
+        let mut audits = self.targets().iter().map(Target::audit);
+        self.continued_from.is_some() || audits.any(|it| it.outage().is_some())
+    }
+
     /// What to tell the operator about an archived index that has no intact copy.
     pub fn warning(&self) -> Option<String> {
-        let mut passes = self.targets().iter().map(|target| &target.passes);
-        let (epoch, address) = passes.find_map(|passes| passes.lost_table())?;
-        if !self.targets().iter().all(Target::is_shared) {
-            return None;
-        }
-        Some(format!(
-            "no store has an intact copy of {address}, so reads that need it fail; no entry is \
-             lost; run `mendlog archive repair --epoch {epoch}`, and then `mendlog scrub`"
-        ))
+        let is_shared = self.targets().iter().all(Target::is_shared);
+        self.recompute.warning().filter(|_| is_shared)
     }
 
     /// Whether some bucket can be read, and holds archived epochs.
@@ -276,8 +313,9 @@ impl Archiver {
     /// The name of a bucket that continues the log from which the cluster started, with entries
     /// that the cluster does not have. Writes are refused, since the disks may be old copies.
     pub fn continued_in(&self) -> Option<&str> {
-        let target = self.targets().iter().find(|it| it.audit().is_continued())?;
-        Some(target.archive().bucket().name())
+        let target = self.targets().iter().find(|it| it.audit().is_continued());
+        let name = target.map_or("the archive", |it| it.archive().bucket().name());
+        self.continued_from.map(|_| name)
     }
 
     /// The `Archived` entry that a primary should log, if more epochs have been verified in the
@@ -342,8 +380,33 @@ impl Archiver {
             target.lineage = self.lineage.get();
         }
         let lost_block = connected.review(cx, replica);
+        for target in &mut connected.targets {
+            for (epoch, block) in target.passes.take_lost_tables() {
+                self.recompute.add(epoch, block);
+            }
+        }
+        let mut targets = connected.targets.iter();
+        let can_upload = targets.all(|it| it.is_shared() && !it.is_failing());
+        let reader = &connected.sources.reader;
+        self.recompute
+            .poll(cx, replica, &self.config, reader, can_upload);
         self.review_loss(cx, replica, lost_block);
+        self.review_cold_start(replica);
         self.review_removal(cx, replica);
+    }
+
+    /// Records that a bucket continues the log of the cold start, or forgets that one did.
+    fn review_cold_start(&mut self, replica: ReplicaContext) {
+        let mut audits = self.targets().iter().map(Target::audit);
+        let Some(start) = replica.cold_start else {
+            self.continued_from.take_if(|_| replica.is_trusted);
+            return;
+        };
+        if audits.clone().any(|it| it.is_continued()) {
+            self.continued_from = Some(start.blocks);
+        } else if audits.all(|it| it.allows_uploads(replica)) {
+            self.continued_from = None;
+        }
     }
 
     /// Records the log block that the passes have `found` to be lost, if any, and forgets a loss
@@ -400,22 +463,35 @@ impl Archiver {
     /// Handles the result of one of the archiver's jobs.
     pub fn on_finished(&mut self, cx: &mut Context, job: ArchiveJob) -> Option<Discovery> {
         self.review_at = cx.now;
+        let (target, outcome) = match job.0 {
+            JobResult::Target(target, outcome) => (target, outcome),
+            JobResult::Recompute(attempt) => {
+                self.recompute.on_finished(cx, attempt);
+                return None;
+            }
+        };
         let part_blocks = mendlog_archive::part_blocks(cx.store.geometry());
         self.lost_block
-            .take_if(|&mut index| job.outcome.has_found(Address::Log(index), part_blocks));
-        self.connected.as_mut()?.targets[job.target].on_finished(cx, job.outcome)
+            .take_if(|&mut index| outcome.has_found(Address::Log(index), part_blocks));
+        self.connected.as_mut()?.targets[target].on_finished(cx, outcome)
     }
 
     /// The archive's part of this replica's gossip.
     pub fn gossip(&self, cx: &Context) -> ArchiveGossip {
+        let missing = self.connected.as_ref().and_then(Connected::missing);
+        // Just after a start, the epoch of a remembered loss is not known. Peers ignore this one.
+        let remembered = self.lost_block.map(|index| (u32::MAX, Address::Log(index)));
         let mut gossip = ArchiveGossip {
             configured: self.config.buckets.len() as u8,
             verified_epochs: self.verified_epochs(),
-            missing: self.connected.as_ref().and_then(Connected::missing),
+            missing: missing.or(remembered),
             ..ArchiveGossip::default()
         };
         for (slot, target) in gossip.buckets.iter_mut().zip(self.targets()) {
             *slot = target.gossip(cx);
+            if let Some(bucket) = slot.as_mut().filter(|_| self.recompute.is_replaying()) {
+                bucket.reading = REPLAYING;
+            }
         }
         gossip
     }
@@ -557,7 +633,8 @@ impl Connected {
         let missing = replica
             .peers
             .gossip(cx)
-            .find_map(|(_, gossip)| gossip.archive.missing);
+            .filter_map(|(_, gossip)| gossip.archive.missing)
+            .find(|&(epoch, _)| (epoch as usize) < replica.epochs().len());
         if cx.now >= self.inspect_at
             && let Some((epoch, address)) = self.suspect.take().or(self.lost).or(missing)
         {

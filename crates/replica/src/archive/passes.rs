@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use mendlog_base::{Instant, ReplicaSet};
 use mendlog_state::Epoch;
-use mendlog_store::{Address, Damage, Flaw};
+use mendlog_store::{Address, BlockRef, Damage, Flaw};
 
 use super::epoch_markers::EpochMarkers;
 use super::pass::{Obstacle, Pass};
@@ -45,9 +45,8 @@ pub(super) struct Passes {
     missing: Option<(u32, Address)>,
     /// The number of the epoch whose recheck has just ended.
     rechecked: Option<u32>,
-    /// The epoch number and address of a block of a segment index or an epoch table that a pass has
-    /// given up since the last requested scrub.
-    lost_table: Option<(u32, Address)>,
+    /// The blocks of tables that passes have just given up, each with the number of its epoch.
+    lost_tables: Vec<(u32, BlockRef)>,
 }
 
 #[derive(Default)]
@@ -98,7 +97,7 @@ impl Passes {
             to_patch: Vec::new(),
             missing: None,
             rechecked: None,
-            lost_table: None,
+            lost_tables: Vec::new(),
         }
     }
 
@@ -122,7 +121,6 @@ impl Passes {
     /// Starts a scrub of the whole archive, from the first epoch.
     pub fn request_scrub(&mut self) {
         self.is_scrub_requested = true;
-        self.lost_table = None;
         self.scrubbed = Some(0);
         self.slots[Goal::Scrub as usize]
             .pass
@@ -176,9 +174,9 @@ impl Passes {
         self.missing
     }
 
-    /// The epoch number and address of a block of a pruned table that no bucket has.
-    pub fn lost_table(&self) -> Option<(u32, Address)> {
-        self.lost_table
+    /// The blocks of pruned tables that no bucket has, and that were given up since the last call.
+    pub fn take_lost_tables(&mut self) -> Vec<(u32, BlockRef)> {
+        std::mem::take(&mut self.lost_tables)
     }
 
     /// The index of a log block that a pass has found to have no copy anywhere.
@@ -231,10 +229,10 @@ impl Passes {
                 let is_accepted = obstacle.epoch.number < replica.marks().loss_accepted_epochs;
                 if is_accepted || obstacle.log_block.is_none() && is_lost(cx, replica, &obstacle) {
                     if pass.skip(cx.now) {
-                        let address = obstacle.damage.block.address;
-                        cx.event(Event::ArchivedBlockGivenUp(address));
-                        if !is_accepted && replica.checkpoints.floor.covers(address) {
-                            self.lost_table = Some((obstacle.epoch.number, address));
+                        let block = obstacle.damage.block;
+                        cx.event(Event::ArchivedBlockGivenUp(block.address));
+                        if obstacle.log_block.is_none() {
+                            self.lost_tables.push((obstacle.epoch.number, block));
                         }
                     }
                 } else {

@@ -22,7 +22,9 @@ use super::passes::{BucketState, Passes, Step};
 use super::probe::{IfUnused, ProbeFailure, ProbeRequest, Probed};
 use super::task::{Failure, Goal, Progress, Tools, Work};
 use super::turns::{BucketIds, BucketPeers};
-use super::{ArchiveJob, Discovery, Pacer, ReplicaContext, Sources, draw, pruned_epochs};
+use super::{
+    ArchiveJob, Discovery, JobResult, Pacer, ReplicaContext, Sources, draw, pruned_epochs,
+};
 use crate::config::{
     BUCKET_FAILURES_TO_REPORT, BUCKET_HANG_TIMEOUT, BUCKET_PROBE_PERIOD, BUCKET_RETRY_STEP,
     EPOCH_MARKER_OMISSIONS_TO_RESET, MAX_BUCKET_RETRY_WAIT, UNSHARED_BUCKET_DELAY,
@@ -584,10 +586,8 @@ impl Target {
         let target = self.nth;
         let archive = self.archive.clone();
         cx.run(Lane::Archive, name, move |store| {
-            Finished::Archive(Payload::new(ArchiveJob {
-                target,
-                outcome: work(store, &archive),
-            }))
+            let result = JobResult::Target(target, work(store, &archive));
+            Finished::Archive(Payload::new(ArchiveJob(result)))
         });
     }
 

@@ -130,8 +130,17 @@ pub(crate) struct ArchiveGossip {
 impl ArchiveGossip {
     /// Whether the sender can use all of its buckets, and is not looking for any block in them.
     pub fn misses_nothing(&self) -> bool {
+        self.missing.is_none() && self.can_use_all()
+    }
+
+    /// Whether the sender misses a block, and could not tell if it had been put back.
+    pub fn has_unchecked_loss(&self) -> bool {
+        self.missing.is_some() && !self.can_use_all()
+    }
+
+    fn can_use_all(&self) -> bool {
         let fit = self.buckets.iter().flatten().filter(|it| it.is_fit).count();
-        self.missing.is_none() && fit >= self.configured.max(1).into()
+        fit >= self.configured.max(1).into()
     }
 }
 
@@ -148,7 +157,7 @@ pub(crate) struct BucketGossip {
     /// bucket will then hold. It is `None` if there is no such upload, or the upload has stalled.
     pub uploading_up_to: Option<u32>,
     /// If the sender is reading an uploaded epoch back to verify it, the number of epochs that will
-    /// then have been read back.
+    /// then have been read back. It is 0 while the sender recomputes an archived index.
     pub reading: Option<u32>,
     /// How many epoch markers and read-back statements the sender has written. A change tells its
     /// peers to list the bucket's epoch markers again.

@@ -242,9 +242,10 @@ impl Metadata {
             (Err(error), _) => return Err(error.into()),
         };
         let mut metadata = Self {
-            // A survey's file does not hold this field. Applying a plan keeps the disk's own value.
+            // A survey's file does not hold these fields. Applying a plan keeps the disk's own loss.
             state: State {
                 lost_in_archive: None,
+                continued_from: None,
                 ..superblock.state
             },
             has_superblock,

@@ -197,7 +197,7 @@ impl Replica {
             awaiting_archive: self.repairer.summary().awaiting_archive.is_some()
                 && self.peers.detector.has_majority(cx),
             archive_lost: self.archiver.lost_block().is_some()
-                || self.archiver.continued_in().is_some(),
+                || self.cold_start.and(self.archiver.continued_in()).is_some(),
             full,
             // If this replica's replay of the log is stuck, stop telling the peers that it is
             // recomputing a table. Otherwise they would keep waiting for it instead of recomputing
@@ -256,7 +256,8 @@ impl Replica {
     ///
     /// A replica that hears of a missing block looks for it too. So the alarm counts only if more
     /// replicas raise it than can use all their buckets and miss nothing. Otherwise one replica
-    /// with a bad view of the archive would stop a healthy cluster.
+    /// with a bad view of the archive would stop a healthy cluster. For the same reason, a loss
+    /// that is only remembered, and cannot be checked now, needs half of the replicas in reach.
     pub(super) fn archive_loss_halts(&self) -> bool {
         let alarmed = self.alarmed(|alarms| alarms.archive_lost);
         if !self.archiver.is_configured() || alarmed.is_empty() {
@@ -266,10 +267,22 @@ impl Replica {
             .peers
             .gossip(&self.cx)
             .map(|(peer, it)| (peer, it.archive));
-        let content = peers
-            .chain([(self.cx.me, self.archiver.gossip(&self.cx))])
-            .filter(|(replica, it)| !alarmed.contains(*replica) && it.misses_nothing());
+        let all = peers.chain([(self.cx.me, self.archiver.gossip(&self.cx))]);
+        let mut alarms = all.clone().filter(|it| alarmed.contains(it.0));
+        if alarms.all(|(_, it)| it.has_unchecked_loss()) && alarmed.len() * 2 < all.clone().count()
+        {
+            return false;
+        }
+        let content =
+            all.filter(|(replica, it)| !alarmed.contains(*replica) && it.misses_nothing());
         alarmed.len() > content.count()
+    }
+
+    /// Whether writes are halted because the disks may be old copies. Reads would then be wrong.
+    pub(super) fn may_be_on_old_disks(&self) -> bool {
+        self.archiver.has_other_log()
+            && (self.archiver.continued_in().is_some() || self.archiver.lost_block().is_none())
+            && self.archive_loss_halts()
     }
 
     /// Sends this replica's gossip, and updates the background I/O budget from the latest commit

@@ -27,7 +27,7 @@ use divergence::{Agreement, Check, Divergence, OwnLog};
 use unreadable::Unreadable;
 
 use crate::apply::{Applier, Need, ReloadAction, ReloadActions};
-use crate::archive::{Archiver, Pruner, ReplicaContext, removable};
+use crate::archive::{Archiver, ColdStart, Pruner, ReplicaContext, removable};
 use crate::budget::Budget;
 use crate::cluster::acks::AckMonitor;
 use crate::cluster::clock::Clocks;
@@ -91,7 +91,7 @@ pub struct Replica {
     scrubber: Scrubber,
     archiver: Archiver,
     /// The log from which the cluster started, if the whole cluster started with this process.
-    cold_start: Option<Head>,
+    cold_start: Option<ColdStart>,
     pruner: Pruner,
     notary: Notary,
     budget: Budget,
@@ -249,6 +249,7 @@ impl Replica {
         let state = *superblock_writer.state();
         let log = Log::open(&mut cx, &state, used);
         archiver.resume_loss(state.lost_in_archive);
+        archiver.resume_continued_from(state.continued_from);
         let mut repairer = Repairer::default();
         let mut scrubber = Scrubber::new(&cx, state.hints.scrubbed);
         if let Some(loss) = state.critical.loss {
@@ -665,7 +666,8 @@ impl Replica {
     fn begin_install(&mut self, view: View, start: Head, installed: bool) {
         let primary = self.cx.quorums.owner(view);
         if self.cx.counters.views == 0 || self.cold_start.is_some() && !self.node.is_caught_up() {
-            self.cold_start = self.is_nobody_serving().then_some(start);
+            let cold_start = self.archiver.cold_start(start);
+            self.cold_start = self.is_nobody_serving().then_some(cold_start);
         }
         let cx = &mut self.cx;
         self.applier.drop_uncommitted(self.log.commit());
@@ -719,7 +721,8 @@ impl Replica {
         let applied = self
             .applier
             .applied()
-            .filter(|_| self.node.is_caught_up() && self.log.is_anchored());
+            .filter(|_| self.node.is_caught_up() && self.log.is_anchored())
+            .filter(|_| !self.may_be_on_old_disks());
         self.tail_reader.poll(
             &mut self.cx,
             self.applier.checkpoints.state_machine().zip(applied),
@@ -1009,6 +1012,7 @@ impl Replica {
             head: self.log.recordable(),
             hints,
             lost_in_archive: self.archiver.lost_block(),
+            continued_from: self.archiver.continued_from(),
         }
     }
 }

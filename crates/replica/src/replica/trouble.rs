@@ -19,7 +19,7 @@ const CLOSED: &str =
     "the ledger has been restored, and is closed; check it, and then run `mendlog open`";
 const ARCHIVE_GOES_FURTHER: &str = "has later entries than the disks that the cluster started from; if those are old \
     copies, stop every replica and start on the current disks; if a copy of the cluster wrote those entries, stop the \
-    copy, and restart the replicas one at a time";
+    copy, and";
 const OWN_DISK_FULL: &str = "this replica's disk is full, and the others go on without it; it catches up when there is room";
 const DISK_STALLED: &str = "this replica acknowledges nothing, because writes to its disk fail or do not finish; its \
     log has any errors; repair or replace the disk";
@@ -135,7 +135,12 @@ impl Replica {
             .continued_in()
             .filter(|_| is_halted_by_archive)
         {
-            return Some(format!("{store} {ARCHIVE_GOES_FURTHER}"));
+            // Every start of a lone replica is a cold start.
+            let way_out = match self.cx.peers().is_empty() {
+                true => "start once without --archive to make a write",
+                false => "restart the replicas one at a time",
+            };
+            return Some(format!("{store} {ARCHIVE_GOES_FURTHER} {way_out}"));
         }
         if let Some(loss) = self
             .archiver

@@ -126,6 +126,12 @@ impl Plan {
         // The newest checkpoint may be a copy's. Begin before the fork, so that it is seen.
         let forked_from = source.forked_from()?;
         checkpoints.retain(|it| forked_from.is_none_or(|from| it.head.blocks <= from));
+        // Both logs reach that far, but they may have forked earlier.
+        while let Some(last) = checkpoints.last().filter(|_| forked_from.is_some())
+            && source.has_other_block(last.head)?
+        {
+            checkpoints.pop();
+        }
         let (earlier, later) =
             checkpoints.split_at(checkpoints.partition_point(|it| target.keeps(it.head)));
         // Require the base checkpoint to be complete in the archive alone, since the other machines

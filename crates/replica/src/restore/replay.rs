@@ -110,9 +110,9 @@ impl<'a> Replay<'a> {
         Ok(())
     }
 
-    /// Recomputes the table and the segment indexes of the epoch numbered `number`, and uploads the
-    /// blocks of them that any bucket lacks. Returns how many blocks were uploaded. `scratch` must
-    /// be empty, and also needs room for those tables.
+    /// Recomputes the table, the segment indexes and the index run of the epoch numbered `number`,
+    /// and uploads the blocks of them that any bucket lacks. Returns how many blocks were uploaded.
+    /// `scratch` must be empty, and also needs room for those tables.
     pub fn repair_epoch(
         check: &'a ArchiveCheck,
         number: usize,
@@ -120,7 +120,14 @@ impl<'a> Replay<'a> {
         seed: u64,
         host: &dyn Host,
     ) -> Result<u64, RestoreError> {
-        let epochs = &check.epochs()[..=number];
+        let epochs = check.epochs();
+        // The run is written some epochs later, so the replay goes that far only if it is lost.
+        let mut lost_run = epochs[number].run;
+        if let Some(run) = lost_run
+            && check.is_intact(run, host)?
+        {
+            lost_run = None;
+        }
         let bases: Vec<Checkpoint> = epochs[..number].iter().map(|it| it.base).collect();
         // Not every base checkpoint is in the archive, and those that are may be damaged too.
         let base = newest_usable(&check.source, host, &bases)?;
@@ -129,11 +136,17 @@ impl<'a> Replay<'a> {
         let mut replay = Self::start(check, first, scratch, seed, host)?;
         let mut uploaded = 0;
         for epoch in &epochs[first..] {
+            if epoch.number as usize > number && lost_run.is_none() {
+                break;
+            }
             replay.replay_without_tables(epoch, host)?;
             let segments = epoch.segments(&replay.store);
             let segments = segments.map_err(|it| check.source.explain(it))?;
             for table in segments.iter().map(|it| it.table).chain([epoch.table]) {
                 uploaded += replay.upload_lacking(table)?;
+            }
+            if let Some(run) = lost_run.take_if(|run| replay.state.tables().1.contains(run)) {
+                uploaded += replay.upload_lacking(run)?;
             }
             replay.store.set_floor(epoch.floor_after());
             replay.remove_unneeded()?;

@@ -342,9 +342,22 @@ impl Source {
     pub fn forked_from(&self) -> Result<Option<u64>, Outage> {
         let mut recorded = Vec::new();
         for archive in self.archives() {
-            recorded.extend(archive.forked_from()?);
+            recorded.extend(archive.forked_from_with_ancestors()?);
         }
         Ok(recorded.into_iter().min())
+    }
+
+    /// Whether some bucket has another log block in the place of the last block of `head`.
+    pub fn has_other_block(&self, head: Head) -> Result<bool, Outage> {
+        let index = head.blocks.saturating_sub(1);
+        let is_other = |it: &Block| it.address().index() == index && it.hash() != head.hash;
+        for archive in (0..ATTEMPTS).flat_map(|_| self.archives()) {
+            let blocks = archive.log_part(index / self.part_blocks())?;
+            if blocks.iter().any(is_other) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// A block store that reads through to all the sources.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use mendlog_archive::Bucket;
 use mendlog_base::Head;
 use mendlog_state::{Epoch, Manifest};
-use mendlog_store::Address;
+use mendlog_store::{Address, Geometry, Table};
 
 use super::chain::{Chain, Target};
 use super::extent::Extent;
@@ -101,6 +101,29 @@ impl ArchiveCheck {
         })
     }
 
+    /// Like [`open`](Self::open), for a replica, which knows its own incarnation and epochs.
+    pub(crate) fn of(
+        buckets: &[Arc<dyn Bucket>],
+        founding: Founding,
+        geometry: Geometry,
+        epochs: Vec<Epoch>,
+    ) -> Result<Self, RestoreError> {
+        let sources = Sources {
+            buckets: buckets.to_vec(),
+            ..Sources::default()
+        };
+        Ok(Self {
+            source: Source::new(&sources, founding.ledger, geometry, &[founding.incarnation])?,
+            founding,
+            epochs: Epochs {
+                readable: epochs,
+                ..Epochs::default()
+            },
+            sources,
+            rivals: Vec::new(),
+        })
+    }
+
     /// The ledger and incarnation that are being checked.
     pub fn founding(&self) -> Founding {
         self.founding
@@ -166,6 +189,14 @@ impl ArchiveCheck {
             });
         }
         Ok((checked, end))
+    }
+
+    /// Whether every block of `table` is intact in some bucket.
+    pub(super) fn is_intact(&self, table: Table, host: &dyn Host) -> Result<bool, RestoreError> {
+        let mut checked = Checked::default();
+        let extents = Extent::of_tables(&self.source, [table]);
+        self.read(&extents, host, &mut checked)?;
+        Ok(checked.is_intact())
     }
 
     /// Follows the log after the newest base checkpoint. Returns the same pair as

@@ -208,6 +208,7 @@ impl SuperblockWriter {
         let have = self.state();
         if wanted.critical != have.critical
             || wanted.lost_in_archive != have.lost_in_archive
+            || wanted.continued_from != have.continued_from
             || self.forced_writes == 2
         {
             Some(Change::Critical)

@@ -63,6 +63,7 @@ impl Host {
             archive: ArchiveConfig {
                 buckets: vec![bucket.clone()],
                 keep: Duration::MAX,
+                scratch: None,
             },
             key_seed: KeySeed([7; 32]),
             hash_seed: mendlog_replica::HashSeed(1),

@@ -221,6 +221,23 @@ impl Machine {
     }
 }
 
+/// The scratch disk for a replay, which has no faults.
+#[derive(Debug)]
+struct MemoryScratch {
+    has_room: bool,
+}
+
+impl mendlog_replica::Scratch for MemoryScratch {
+    fn open(&self) -> std::io::Result<Arc<dyn mendlog_store::Disk>> {
+        match self.has_room {
+            true => Ok(Arc::new(mendlog_store::MemoryDisk::default())),
+            false => Err(std::io::ErrorKind::OutOfMemory.into()),
+        }
+    }
+
+    fn clear(&self) {}
+}
+
 impl World {
     /// A replica's machine.
     pub fn machine(&mut self, replica: ReplicaId) -> &mut Machine {
@@ -252,6 +269,9 @@ impl World {
         let archive = ArchiveConfig {
             buckets,
             keep: self.setup.keep,
+            scratch: Some(Arc::new(MemoryScratch {
+                has_room: !self.lacks_spare_memory,
+            })),
         };
         let release = self.machine(me).release;
         let seed = self.rng.any();

@@ -95,6 +95,8 @@ pub struct World {
     pub buckets: Vec<Arc<SimulatedBucket>>,
     /// Whether replicas that start from now on are given no archive.
     pub omits_archive: bool,
+    /// Whether replicas that start from now on lack the memory to replay an archived epoch.
+    pub lacks_spare_memory: bool,
     /// The source of the world's delays and of scripted tests' random choices.
     pub rng: Rng,
     /// Counts of the faults injected and of the code paths reached so far.
@@ -144,6 +146,7 @@ impl World {
             machines,
             network: Network::default(),
             omits_archive: false,
+            lacks_spare_memory: false,
             buckets: (0..setup.buckets)
                 .map(|number| Arc::new(SimulatedBucket::new(number, setup.seed)))
                 .collect(),

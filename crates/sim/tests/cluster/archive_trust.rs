@@ -316,10 +316,17 @@ fn a_new_store_gets_the_log_of_an_epoch_whose_table_is_lost() {
         let (mut cluster, _) = pruned(1);
         assert!(!cluster.bucket(0).remove(table).is_empty());
 
+        // Otherwise the table would soon be recomputed.
+        cluster.world.lacks_spare_memory = true;
+        let epochs = cluster.archive_status(A).archived_epochs;
+
         cluster.crash(ALL).add_bucket().start(ALL);
         cluster.bucket(1).service().is_harmed = true;
-        while cluster.archive_status(A).buckets[1].verified_epochs == 0 {
+        let mut verified = 0;
+        while verified < epochs {
             assert!(cluster.run_for(seconds(1)).world.now() < seconds(200));
+            verified = cluster.archive_status(A).buckets[1].verified_epochs;
+            assert!(cluster.world.archived_blocks(1) >= verified as usize * 16);
         }
 
         assert!(has_whole_log(&cluster, 1));
@@ -440,6 +447,7 @@ fn read_is_answered(cluster: &mut Cluster, paid: Paid) -> bool {
 fn the_operator_can_recompute_an_archived_table_that_is_lost() {
     for (table, epoch) in [("/segment-00000000-", 0), ("/epoch-00000008-", 1)] {
         let (mut cluster, paid) = pruned(2);
+        cluster.world.lacks_spare_memory = true;
         // Empty the caches, from which a replica could put the table back.
         cluster.reboot(ALL).assert_archived();
         assert!(cluster.bucket(0).corrupt(table) > 0);
@@ -463,9 +471,31 @@ fn the_operator_can_recompute_an_archived_table_that_is_lost() {
 }
 
 #[test]
+fn a_lost_archived_index_is_recomputed_without_the_operator() {
+    for (buckets, table) in [(1, "/segment-00000000-"), (2, "/epoch-00000000-")] {
+        let (mut cluster, paid) = pruned(buckets);
+        cluster.reboot(ALL).assert_archived();
+        for nth in 0..buckets.into() {
+            assert!(cluster.bucket(nth).corrupt(table) > 0);
+        }
+
+        assert!(!read_is_answered(&mut cluster, paid));
+
+        for _ in 0..15 {
+            assert_eq!(pay(cluster.run_for(seconds(2))), Ok(()));
+        }
+        assert!(read_is_answered(&mut cluster, paid));
+        assert!(ALL.iter().all(|&it| cluster.status(it).warnings.is_empty()));
+        assert!((0..buckets.into()).all(|nth| cluster.verify_archive(nth).is_empty()));
+    }
+}
+
+#[test]
 #[should_panic(expected = "the index was not recomputed")]
-fn known_bug_e9_a_lost_archived_index_is_recomputed_without_the_operator() {
+fn known_bug_e9_a_lost_archived_index_is_recomputed_without_spare_memory() {
     let (mut cluster, paid) = pruned(1);
+    cluster.world.lacks_spare_memory = true;
+    cluster.reboot(ALL).assert_archived();
     assert!(!cluster.bucket(0).remove("/segment-00000000-").is_empty());
 
     cluster.scrub(C);
@@ -514,4 +544,204 @@ fn a_power_cut_does_not_make_the_cluster_forget_a_lost_archived_entry() {
     assert!(cluster.status(B).trouble.contains("accept-loss --epochs 1"));
     add_objects(cluster.crash(ALL), 0, objects);
     cluster.start(ALL).assert_serves().assert_holds(paid);
+}
+
+#[test]
+fn a_loss_that_one_replica_remembers_stops_no_payment_during_an_outage() {
+    let (mut cluster, _) = pruned(1);
+    let objects = cluster.bucket(0).remove("/log/0000000000/000/");
+    cluster.scrub(C);
+    assert_eq!(pay(cluster.run_for(seconds(20))), Err(Rejection::DataLoss));
+    add_objects(cluster.crash([F]), 0, objects);
+    assert_eq!(pay(cluster.run_for(seconds(20))), Ok(()));
+    cluster.bucket(0).service().outage = Some(OutageCause::Refused);
+
+    cluster.run_for(seconds(5)).start([F]);
+
+    for _ in 0..5 {
+        assert_eq!(pay(cluster.run_for(seconds(2))), Ok(()));
+    }
+}
+
+#[test]
+fn a_wrong_url_on_every_replica_is_mended_by_the_right_one() {
+    let (mut cluster, paid) = pruned(1);
+    let real = cluster.crash(ALL).bucket(0).remove("");
+    assert_eq!(
+        pay(cluster.start(ALL).run_for(seconds(30))),
+        Err(Rejection::DataLoss)
+    );
+    assert!(cluster.status(B).trouble.contains("check that --archive"));
+
+    cluster.crash(ALL).bucket(0).remove("");
+    add_objects(&cluster, 0, real);
+
+    assert_eq!(pay(cluster.start(ALL).run_for(seconds(10))), Ok(()));
+    cluster.assert_holds(paid);
+}
+
+#[test]
+fn old_disks_are_noticed_however_the_starts_are_staggered() {
+    for gap in [3, 40, 300, 2500] {
+        let (mut cluster, later) = cluster_and_copys_objects(one_bucket(), 20);
+        add_objects(cluster.crash(ALL), 0, later);
+
+        for replica in [D, A, F, B, E, C] {
+            cluster.start([replica]).run_for(millis(gap));
+        }
+
+        assert_eq!(pay(cluster.run_for(seconds(5))), Err(Rejection::DataLoss));
+    }
+}
+
+#[test]
+fn a_cluster_that_may_be_on_old_disks_answers_no_read() {
+    let (mut cluster, later) = cluster_and_copys_objects(one_bucket(), 20);
+    add_objects(cluster.crash(ALL), 0, later);
+
+    cluster.start([A, B, C, D]).run_for(seconds(10));
+    cluster.start([E, F]).run_for(seconds(10));
+
+    for replica in ALL {
+        let token = cluster.look_up(replica, transfer(1, 2, 1).id);
+        assert!(cluster.response(token).is_err(), "{replica} answered");
+    }
+}
+
+/// A hold that expires at the start has the same effect as this payment.
+#[test]
+fn old_disks_that_have_logged_something_still_refuse_payments_after_a_power_cut() {
+    let (mut cluster, later) = cluster_and_copys_objects(one_bucket(), 20);
+    add_objects(cluster.crash(ALL), 0, later);
+    cluster.bucket(0).service().outage = Some(OutageCause::Refused);
+    assert_eq!(pay(cluster.start(ALL).run_for(seconds(2))), Ok(()));
+    cluster.bucket(0).heal();
+    assert_eq!(pay(cluster.run_for(seconds(10))), Err(Rejection::DataLoss));
+
+    cluster.bucket(0).service().outage = Some(OutageCause::Refused);
+    cluster.reboot(ALL);
+
+    for _ in 0..4 {
+        assert_eq!(pay(cluster.run_for(seconds(3))), Err(Rejection::DataLoss));
+        cluster.bucket(0).heal();
+    }
+    for replica in ALL {
+        cluster.reboot([replica]).run_until_caught_up(replica);
+    }
+    assert_eq!(pay(cluster.run_for(seconds(5))), Ok(()));
+    assert_eq!(pay(cluster.reboot(ALL).run_for(seconds(10))), Ok(()));
+}
+
+#[test]
+fn old_disks_are_noticed_even_if_the_store_first_answers_after_several_checkpoints() {
+    let setup = Setup {
+        buckets: 1,
+        ..archived(6, Duration::MAX)
+    };
+    let (mut cluster, later) = cluster_and_copys_objects(setup, 20);
+    add_objects(cluster.crash(ALL), 0, later);
+    cluster.bucket(0).service().outage = Some(OutageCause::Refused);
+    pass_epochs(cluster.start(ALL), 2);
+
+    cluster.bucket(0).heal();
+
+    assert_eq!(pay(cluster.run_for(seconds(10))), Err(Rejection::DataLoss));
+}
+
+#[test]
+fn the_way_out_after_a_copys_upload_works_at_every_size() {
+    for size in [1, 2, 3] {
+        let setup = Setup {
+            buckets: 1,
+            ..Setup::of(size)
+        };
+        let (mut cluster, theirs) = cluster_and_copys_objects(setup, 20);
+        add_objects(cluster.crash(0..size), 0, theirs);
+        cluster.start(0..size).run_for(seconds(5));
+        let trouble = cluster.status(A).trouble;
+        assert!(trouble.contains("has later entries"));
+
+        if trouble.contains("without --archive") {
+            cluster.world.omits_archive = true;
+            cluster.reboot([A]).commit_blocks(1);
+            cluster.world.omits_archive = false;
+        }
+        for replica in 0..size {
+            cluster.reboot([replica]).run_for(seconds(3));
+        }
+
+        let token = cluster.run_for(seconds(5)).submit(A, transfer(1, 2, 7));
+        assert!(cluster.response(token).is_ok(), "{size} replicas");
+    }
+}
+
+/// No object of the copy's ends within the real log, so no key shows that the two differ.
+#[test]
+fn a_fork_inside_one_of_the_copys_objects_is_seen_by_a_restore() {
+    let setup = Setup {
+        buckets: 1,
+        ..archived(6, Duration::MAX)
+    };
+    let start = || {
+        let mut cluster = Cluster::led_by(A, setup.clone());
+        while cluster.world.truth.committed().len() % 16 != 4 {
+            cluster.commit_blocks(1);
+        }
+        cluster.assert_archived();
+        cluster
+    };
+    let mut copy = start();
+    copy.bucket(0).service().outage = Some(OutageCause::Refused);
+    copy.commit(transfer(2, 1, 9));
+    copy.commit_blocks(40).bucket(0).heal();
+    let mut cluster = start();
+    add_objects(&cluster, 0, objects(copy.assert_archived(), 0));
+
+    cluster.commit(transfer(1, 2, 100));
+
+    cluster.run_for(seconds(10)).destroy_all_disks();
+    let sources = cluster.restore_sources([]);
+    assert!(matches!(
+        Plan::new(&sources, &Settings::default(), &Sequential),
+        Err(RestoreError::TwoLogs(_))
+    ));
+}
+
+/// The fork is noticed only after the end of an epoch, whose only marker is the copy's.
+#[test]
+fn neither_a_first_nor_a_second_restore_begins_from_a_checkpoint_of_the_copy() {
+    let setup = Setup {
+        buckets: 1,
+        ..archived(6, Duration::MAX)
+    };
+    let (mut cluster, theirs) = cluster_and_copys_objects(setup, 20);
+    let fork = cluster.world.truth.committed().len();
+    add_objects(&cluster, 0, theirs.clone());
+    let last = cluster.commit_blocks(22).commit(transfer(1, 2, 5));
+    let real = cluster.world.truth.committed()[fork].block().hash();
+    cluster.run_for(seconds(10)).destroy_all_disks();
+    cluster.bucket(0).remove("/epochs/");
+    add_objects(&cluster, 0, theirs);
+    let mut sources = cluster.restore_sources([]);
+    assert!(matches!(
+        Plan::new(&sources, &Settings::default(), &Sequential),
+        Err(RestoreError::TwoLogs(_))
+    ));
+    sources.branches = vec![real];
+    let first = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+    assert!(first.kept.position >= last.position);
+    cluster
+        .carry_out_restore(&first, &sources, ALL, History::Recent)
+        .unwrap();
+    cluster.destroy_all_disks();
+
+    sources.branches.clear();
+    let plan = Plan::new(&sources, &Settings::default(), &Sequential).or_else(|error| {
+        assert!(matches!(error, RestoreError::TwoLogs(_)));
+        sources.branches = vec![real];
+        Plan::new(&sources, &Settings::default(), &Sequential)
+    });
+
+    let kept = plan.unwrap().kept.position;
+    assert!(kept >= last.position, "only {kept} entries were kept");
 }

@@ -100,6 +100,25 @@ fn after_the_window_only_an_undated_payment_in_a_new_request_is_paid_again() {
     cluster.assert_guarantees_hold();
 }
 
+#[test]
+fn an_index_run_that_has_left_the_window_and_is_lost_from_the_archive_is_recomputed() {
+    let mut cluster = Cluster::led_by(A, with_window());
+    let request = cluster.request(transfer(1, 2, 1));
+    let receipt = cluster.write(&request);
+    forget(&mut cluster);
+    cluster.reboot([A, B, C]).assert_archived();
+    for nth in 0..2 {
+        let lost = cluster.bucket(nth).remove("/run-00000000-00000008/");
+        assert!(!lost.is_empty());
+    }
+    let retry = Call::Write(request);
+    assert!(cluster.ask(C, retry.clone()).is_err());
+
+    cluster.run_for(seconds(30));
+
+    assert_eq!(cluster.ask(C, retry), Ok(Reply::Written(receipt)));
+}
+
 /// A cluster with a slow archive and a long history before the ID window, and a search of it that
 /// takes many calls. Also returns the positions that the search must find, in order.
 fn with_a_long_search() -> (Cluster, Call, Vec<Position>) {

@@ -1,0 +1,112 @@
+//! The directory in which a replica replays an archived epoch, and the check that it has the memory
+//! to do so.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use mendlog_replica::Scratch;
+use mendlog_store::Disk;
+
+use crate::FileDisk;
+
+/// What a replay may need beyond the replica's own memory, for a large compaction and its buffers.
+const REPLAY_EXTRA_BYTES: u64 = 1 << 30;
+
+/// A subdirectory of the data directory, which exists only during a replay.
+#[derive(Debug)]
+pub struct ScratchDirectory(PathBuf);
+
+impl ScratchDirectory {
+    /// The scratch directory of the replica in `data`. Whatever a crash left in it is deleted.
+    pub fn in_data_directory(data: &Path) -> Self {
+        let scratch = Self(data.join("replay"));
+        scratch.clear();
+        scratch
+    }
+}
+
+impl Scratch for ScratchDirectory {
+    fn open(&self) -> io::Result<Arc<dyn Disk>> {
+        let read = |path: &Path| fs::read_to_string(path).ok();
+        let needed = needed_bytes(&read).ok_or(io::ErrorKind::Unsupported)?;
+        let spare = spare_bytes(&read).ok_or(io::ErrorKind::Unsupported)?;
+        if spare < needed {
+            return Err(io::Error::other(format!(
+                "that takes {} MiB of spare memory, and there are {} MiB",
+                needed >> 20,
+                spare >> 20
+            )));
+        }
+        self.clear();
+        fs::create_dir(&self.0)?;
+        Ok(Arc::new(FileDisk::open(&self.0).map_err(io::Error::other)?))
+    }
+
+    fn clear(&self) {
+        // If this fails, the next `open` reports that the directory exists.
+        _ = fs::remove_dir_all(&self.0);
+    }
+}
+
+/// Reads a file of `/proc` or `/sys`.
+type ReadFile<'a> = &'a dyn Fn(&Path) -> Option<String>;
+
+/// The number after `name`, on the line of `text` that begins with it.
+fn field(text: &str, name: &str) -> Option<u64> {
+    let rest = text.lines().find_map(|line| line.strip_prefix(name))?;
+    rest.split_whitespace().next()?.parse().ok()
+}
+
+/// How much memory a replay may take.
+fn needed_bytes(read: ReadFile) -> Option<u64> {
+    let resident = field(&read("/proc/self/status".as_ref())?, "VmRSS:")? << 10;
+    Some(resident + REPLAY_EXTRA_BYTES)
+}
+
+/// How much more memory this process can take, on the machine and within each of its control
+/// groups. The page cache counts as spare.
+fn spare_bytes(read: ReadFile) -> Option<u64> {
+    let mut spare = field(&read("/proc/meminfo".as_ref())?, "MemAvailable:")? << 10;
+    for line in read("/proc/self/cgroup".as_ref())?.lines() {
+        let mut fields = line.splitn(3, ':').skip(1);
+        let (root, limit, used) = match fields.next() {
+            Some("") => ("/sys/fs/cgroup", "memory.max", "anon "),
+            Some("memory") => (
+                "/sys/fs/cgroup/memory",
+                "memory.limit_in_bytes",
+                "total_rss ",
+            ),
+            _ => continue,
+        };
+        for group in Path::new(fields.next()?.trim_start_matches('/')).ancestors() {
+            let number = |file, name| field(&read(&Path::new(root).join(group).join(file))?, name);
+            if let Some(limit) = number(limit, "") {
+                spare = spare.min(limit.saturating_sub(number("memory.stat", used)?));
+            }
+        }
+    }
+    Some(spare)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_limit_of_an_enclosing_control_group_bounds_the_spare_memory() {
+        let read = |path: &Path| {
+            let text = match path.to_str()? {
+                "/proc/meminfo" => "MemTotal: 9000 kB\nMemAvailable:    8000 kB\n",
+                "/proc/self/cgroup" => "0::/system.slice/mendlog.service\n",
+                "/sys/fs/cgroup/system.slice/mendlog.service/memory.max" => "max\n",
+                "/sys/fs/cgroup/system.slice/memory.max" => "5000\n",
+                "/sys/fs/cgroup/system.slice/memory.stat" => "anon 3000\nfile 1900\n",
+                _ => return None,
+            };
+            Some(text.to_owned())
+        };
+
+        assert_eq!(spare_bytes(&read), Some(2000));
+    }
+}
