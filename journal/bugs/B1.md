@@ -16,3 +16,5 @@ restore, see [B30](B30.md).
 
 **Cost.** Format: one new file name, which the previous release ignores. A replica whose disk takes no writes stays up,
 refusing everything, until it can write the file.
+
+**Review.** Both scripts pass. On real processes, `start` and `recover` refused a superseded disk, and the runbook for undoing the restore lost nothing.

@@ -15,3 +15,5 @@ the real one.
 **Test.** `a_restore_does_not_take_an_abandoned_recovery_for_the_ledger`
 
 **Cost.** After a recovery that gave up archived entries, the next restore needs `--confirm`.
+
+**Review.** The script passes, and an abandoned salvage draws the same warning. An interrupted restore could silence it: [B34](B34.md).

@@ -13,3 +13,5 @@ the new one.
 **Test.** `a_restore_soon_after_a_recovery_keeps_what_the_earlier_incarnation_archived`
 
 **Cost.** None.
+
+**Review.** The script passes. After a recovery that gave up entries, the fix made the ledger accept wrong cursors: [B32](B32.md).

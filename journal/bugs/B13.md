@@ -19,3 +19,5 @@ there is only the warning, since the entry's layout is frozen.
 
 **Cost.** Format: control 22 and its rows in a snapshot, at level 3. A bank may be told to reconcile a few entries that turn
 out to be the same.
+
+**Review.** The code was read, and the scripts were run again. Nothing was found.

@@ -14,3 +14,5 @@ first, so that a deposed primary's tail cannot hide the archive's.
 `a_deposed_primarys_entry_does_not_hide_the_archive_beyond_a_hole`
 
 **Cost.** None.
+
+**Review.** The code was read, and the scripts were run again. Nothing was found.

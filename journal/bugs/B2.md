@@ -10,9 +10,7 @@ positions.
 **Fix.** `recover` refuses a directory with B1's mark, and one whose incarnation the archive calls superseded.
 For disks that never saw the restore, each probe also checks the
 replica's lineage: the incarnation of the last `Restored` entry in its log.
-A recovery that may have given up entries logs such an entry too. Its own is skipped, but an earlier recovery's is not. So a
-cluster that is recovered without a proof, runs without ever reaching the store, and is recovered again, is not stopped.
-The
+A recovery that may have given up entries logs such an entry too, which is skipped: see [B31](B31.md). The
 lineage is trusted only once the whole log has been applied. Until then the replica writes no origin to a store that shows a
 restore.
 
@@ -23,3 +21,5 @@ restore.
 
 **Cost.** Availability: the first start after a recovery takes no write until each store has answered or is failing, for two
 seconds at most.
+
+**Review.** Tried for a false stop with two restores, each followed by four recoveries, with and without a proof, and by rebuilt disks. None came.

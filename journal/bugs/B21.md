@@ -14,3 +14,5 @@ back on that, and each probe mends either from the other. If both are lost the p
 `a_damaged_origin_hides_nothing_from_a_restore_and_is_mended_by_its_cluster`
 
 **Cost.** One more object, and two more requests in each probe of a restored or recovered cluster.
+
+**Review.** The code was read, and the scripts were run again. Nothing was found.

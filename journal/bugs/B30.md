@@ -18,3 +18,7 @@ between the two promises, perhaps by holding only after a long time down.
 **Test.** `known_bug_b30_a_cluster_that_was_replaced_while_it_was_down_acknowledges_nothing`
 
 **Cost.** None.
+
+**Review.** No fix keeps the rule that no payment waits for the archive. Take two runs that start from the same disks, with a store that is slow
+to answer. In one a restore was made meanwhile. Until the store answers, no replica can tell them apart. The rule requires the run without a
+restore to acknowledge a payment by then, so the other does too. A hold after a long time down breaks the rule for every long outage.

@@ -1,18 +1,21 @@
 # B31: replaced disks that are recovered twice without the archive are not stopped
 
-**Status:** open, partly fixed
+**Status:** fixed
 
 **How it showed.** Found while fixing B2. Disks that never saw a restore are recovered without a proof and without the
 archive. That cluster runs, never reaches the store, and is recovered again. It then reaches the store, and goes on beside
 the restored cluster.
 
-**Cause.** A recovery without a proof logs a `Restored` entry, and the ledger's state does not say which such entries are a
-recovery's. A replica can tell only for its own incarnation, from its view number.
+**Cause.** A recovery without a proof logs a `Restored` entry, and the ledger's state did not say which such entries are a
+recovery's. A replica could tell only for its own incarnation, from its view number.
 
-**Fix.** One such recovery is handled. Taking the newest ancestor that the store lists was considered and rejected: one lost
-origin object would then stop a rightly restored cluster for good. Next, give a recovery's entry a flag at level 3, and skip
-flagged entries when finding the lineage.
+**Fix.** From level 3 a recovery's entry says that it is one, and the lineage passes over all such entries. Below level 3 the
+entry's layout is frozen, so only one such recovery is seen through. Taking the newest ancestor that the store lists was
+rejected: one lost origin object would then stop a rightly restored cluster for good.
 
-**Test.** `known_bug_b31_replaced_disks_stop_even_after_two_recoveries_without_the_archive`
+**Test.** `replaced_disks_stop_even_after_several_recoveries_without_the_archive`,
+`a_restored_cluster_is_never_stopped_by_its_own_recoveries_or_rebuilds`
 
-**Cost.** None.
+**Cost.** Format: one bit in control 22, and its row in a snapshot, at level 3.
+
+**Review.** Finished in review, so nobody else has yet attacked the flag.

@@ -16,3 +16,5 @@ if the salvaged disks have gone on since.
 `a_published_plan_does_not_claim_to_lose_nothing_once_the_old_disks_have_gone_on`
 
 **Cost.** Resuming an unpublished restore needs its `--salvage` and its confirmation again.
+
+**Review.** The script passes. A directory that had run still brought back its old plan: [B35](B35.md).

@@ -15,3 +15,6 @@ now decides what a plan claims, and a salvage without a proof is a warning as we
 **Test.** `epochs_that_were_passed_over_are_damage_and_a_warning`, `too_few_disks_for_a_proof_are_a_warning`
 
 **Cost.** `--yes` refuses a salvage from too few disks.
+
+**Review.** The script passes. `verify` does not read older checkpoints' own tables, and a test now shows that no restore needs them. A plan did
+not look for lost history before its checkpoint: [B33](B33.md).

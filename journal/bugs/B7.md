@@ -11,3 +11,5 @@
 **Test.** `a_time_beyond_the_end_of_the_archive_is_a_warning_unless_disks_prove_the_end`
 
 **Cost.** A time after an idle ledger's last entry needs `--confirm`, also in a rehearsal.
+
+**Review.** The code was read, and the scripts were run again. Nothing was found.

@@ -14,3 +14,5 @@ is remembered, and turns any conclusion that a block is missing into an error.
 `a_restore_of_many_files_to_six_directories_needs_few_descriptors`
 
 **Cost.** None.
+
+**Review.** The code was read, and the scripts were run again. Nothing was found.

@@ -15,3 +15,5 @@ level 3, the feed says that it does not know, gives no position, and says to com
 `a_cursor_of_an_unknown_incarnation_is_given_no_position_to_go_back_to`
 
 **Cost.** Format: control 22 and its rows in a snapshot, at level 3.
+
+**Review.** The code was read, and the script passes. A cursor of a third abandoned restore is refused with no position, which is safe.

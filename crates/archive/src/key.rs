@@ -9,6 +9,7 @@
 //! incarnations/L-I-started                     the restored cluster has formed a view
 //! incarnations/L-I-call-N[-answered]           a restore's roll call, and a replica's answer
 //! L-I/origin                                   a copy of incarnations/L-I, if it names a parent
+//! L-I/filled-R                                 the restore has made a directory for replica R
 //! L-I/log/GROUP/PART/FIRST-END-HASH            log blocks FIRST..END
 //! L-I/tables/KIND/GROUP/NAME/FIRST-END-HASH    blocks FIRST..END of a table
 //! L-I/epochs/COUNT-ROOT                        the epoch marker of a base checkpoint
@@ -65,6 +66,11 @@ impl Prefix {
     /// The key of the copy of the origin. Only an incarnation that has a parent has one.
     pub fn origin_copy(self) -> String {
         format!("{}/origin", self.name())
+    }
+
+    /// The key of the object that says that a restore has filled a directory for this replica.
+    pub fn filled(self, replica: u8) -> String {
+        format!("{}/filled-{replica}", self.name())
     }
 
     /// The key of the plan of the restore that made this incarnation.

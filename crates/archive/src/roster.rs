@@ -1,12 +1,14 @@
 //! The objects through which a restore and a running cluster learn of each other.
 //!
-//! They all lie under `incarnations/`, which every replica lists in each probe, so they cost a
+//! The first two lie under `incarnations/`, which every replica lists in each probe, so they cost a
 //! cluster no extra requests until a restore is made.
 //!
 //! - A restore writes a *roll call* before it replaces a cluster. Any running replica of the ledger
 //!   answers it. This shows that a cluster is running even if it is idle, and needs no clock.
 //! - A restored cluster writes a *started* object as soon as it has formed a view. From then on
 //!   its plan must not be carried out on any more disks.
+//! - A restore writes a *filled* object for each directory that it makes. Until there are enough
+//!   for a view, the cluster cannot have started, even if it could not have said so.
 
 use crate::bucket::list_all;
 use crate::key::{self, Prefix};
@@ -75,6 +77,16 @@ impl Archive {
     /// Whether this incarnation's cluster has recorded that it has started.
     pub fn has_started(&self) -> Result<bool, Outage> {
         self.exists(&self.started_key())
+    }
+
+    /// Records that the restore to this incarnation is about to finish a directory for `replica`.
+    pub fn record_filled(&self, replica: u8) -> Result<(), Outage> {
+        metadata::write(self.bucket(), &self.prefix().filled(replica), &0u64).map(drop)
+    }
+
+    /// Whether [`record_filled`](Self::record_filled) has been called for `replica`.
+    pub fn is_filled(&self, replica: u8) -> Result<bool, Outage> {
+        self.exists(&self.prefix().filled(replica))
     }
 
     fn call_key(&self, number: u64) -> String {

@@ -97,7 +97,8 @@ impl Operation {
                 varint::put(out, restored.parent);
                 out.extend_from_slice(&restored.parent_hash.0);
                 if let Some(limits) = limits {
-                    varint::put(out, limits.unproven.into());
+                    let flag = u64::from(limits.is_recovery) << u32::BITS;
+                    varint::put(out, flag | u64::from(limits.unproven));
                     for (incarnation, shared_through) in limits.abandoned {
                         varint::put(out, incarnation);
                         varint::put(out, shared_through.0);
@@ -472,7 +473,9 @@ pub(crate) fn take_flag(bytes: &mut &[u8]) -> Option<bool> {
 /// Decodes limits that say something. Those that say nothing have the shorter encoding.
 fn take_cursor_limits(bytes: &mut &[u8]) -> Option<CursorLimits> {
     let mut limits = CursorLimits::NONE;
-    limits.unproven = take_u32(bytes)?;
+    let flagged = varint::take(bytes).filter(|it| it >> u32::BITS <= 1)?;
+    limits.unproven = flagged as u32;
+    limits.is_recovery = flagged >> u32::BITS == 1;
     for slot in &mut limits.abandoned {
         *slot = (varint::take(bytes)?, Position(varint::take(bytes)?));
     }

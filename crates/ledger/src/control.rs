@@ -188,6 +188,8 @@ pub struct CursorLimits {
     /// Incarnations that earlier restores began and that this log does not descend from, each with
     /// the last position that it shares with this log. Unused slots have incarnation 0.
     pub abandoned: [(u64, Position); 2],
+    /// Whether `mendlog recover` began the incarnation. Unlike a restore, it replaced no cluster.
+    pub is_recovery: bool,
 }
 
 impl CursorLimits {
@@ -195,6 +197,7 @@ impl CursorLimits {
     pub const NONE: Self = Self {
         unproven: 0,
         abandoned: [(0, Position(0)); 2],
+        is_recovery: false,
     };
 }
 

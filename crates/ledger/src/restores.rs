@@ -17,6 +17,8 @@ pub(crate) struct Fork {
     /// incarnation.
     pub position: Position,
     pub incarnation: u64,
+    /// The incarnation that was restored. It is `incarnation` itself if the entry says that a
+    /// recovery logged it, since a recovery's parent is always the incarnation before it.
     pub parent: u64,
 }
 
@@ -48,10 +50,11 @@ impl Restores {
         self.forks.last().map_or(0, |fork| fork.incarnation)
     }
 
-    /// The incarnation that the log was in before the last restore, or 0.
-    pub fn previous_incarnation(&self) -> u64 {
-        let previous = self.forks.iter().rev().nth(1);
-        previous.map_or(0, |fork| fork.incarnation)
+    /// The incarnations of the last two [`Restored`] entries, newest first, or 0 for want of one.
+    /// Entries which say that a recovery logged them are left out.
+    pub fn last_restores(&self) -> [u64; 2] {
+        let mut restores = self.forks.iter().rev().filter(|it| !it.is_recovery());
+        [(); 2].map(|()| restores.next().map_or(0, |fork| fork.incarnation))
     }
 
     /// The incarnation in which the entry at `position` was logged.
@@ -99,7 +102,7 @@ impl Restores {
             // Check both `previous` and `fork.parent`. They differ if this restore rewound the log
             // to before the `Restored` entry that began its parent incarnation, which removed that
             // entry from `forks`.
-            if incarnation == previous || incarnation == fork.parent {
+            if incarnation == previous || incarnation == fork.parent && !fork.is_recovery() {
                 return Some(Position(fork.position.0 - 1));
             }
             previous = fork.incarnation;
@@ -126,7 +129,10 @@ impl Restores {
         self.forks.push(Fork {
             position,
             incarnation: restored.incarnation,
-            parent: restored.parent,
+            parent: match restored.cursors.is_recovery {
+                true => restored.incarnation,
+                false => restored.parent,
+            },
         });
         self.closed = true;
     }
@@ -164,6 +170,10 @@ impl Restores {
 }
 
 impl Fork {
+    fn is_recovery(&self) -> bool {
+        self.parent == self.incarnation
+    }
+
     /// Decodes one restore from the front of a snapshot's bytes.
     pub(crate) fn take(bytes: &mut &[u8]) -> Option<Self> {
         Some(Self {
@@ -230,6 +240,27 @@ mod tests {
     fn a_cursor_of_an_unknown_incarnation_is_given_no_position_to_go_back_to() {
         let stale = restored(&[(91, 8, 0)]).check_cursor(7, Position(60));
         assert_eq!(stale.unwrap_err().shared_through, None);
+    }
+
+    #[test]
+    fn a_recovery_is_not_counted_as_a_restore_and_its_cursors_stand() {
+        let mut restores = restored(&[(101, 7, 0)]);
+        for (position, incarnation) in [(201, 8), (301, 9)] {
+            let mut cursors = crate::CursorLimits::NONE;
+            cursors.is_recovery = true;
+            let entry = Restored {
+                incarnation,
+                parent: incarnation - 1,
+                parent_hash: Hash::ZERO,
+                cursors,
+            };
+            restores.restore(Position(position), entry);
+        }
+        assert_eq!(restores.last_restores(), [7, 0]);
+        assert_eq!(
+            [0, 7, 8, 9].map(|it| accepted_through(&restores, it)),
+            [100, 200, 300, 1000]
+        );
     }
 
     #[test]

@@ -449,6 +449,7 @@ fn operations() -> Vec<(&'static str, Operation)> {
                 cursors: mendlog_ledger::CursorLimits {
                     unproven: 3,
                     abandoned: [(4, Position(5)), (6, Position(7))],
+                    is_recovery: false,
                 },
             }),
         ),

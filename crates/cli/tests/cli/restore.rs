@@ -127,3 +127,30 @@ async fn a_restore_of_many_files_to_six_directories_needs_few_descriptors() {
     limited.args("restore --salvage 0 --replicas 6 --yes --data a b c d e f".split(' '));
     Ran::of(&mut limited).assert_ok();
 }
+
+#[tokio::test]
+async fn a_directory_that_has_run_since_its_restore_does_not_bring_back_that_plan() {
+    let archive = tempfile::tempdir().unwrap();
+    let flag = format!("--archive=file://{}", archive.path().display());
+    let mut cluster = running(std::slice::from_ref(&flag)).await;
+    eventually(async || {
+        let ran = cluster.run(&format!("restore {flag}"));
+        let has_log = ran.stdout.contains("positions 1 to");
+        has_log.then_some(()).ok_or(format!("{ran:?}"))
+    })
+    .await;
+    cluster.stop([0]);
+    std::fs::rename(cluster.data(0), cluster.root().join("old")).unwrap();
+    let restore = format!("restore {flag} --data 0 --yes");
+    cluster.run(&format!("{restore} --salvage old")).assert_ok();
+    cluster.run(&restore).assert_ok();
+
+    cluster.start([0]);
+    eventually(async || match cluster.run("open") {
+        ran if ran.code == Some(0) => Ok(()),
+        ran => Err(format!("{ran:?}")),
+    })
+    .await;
+    cluster.stop([0]);
+    cluster.run(&restore).assert_fails(1, "overwrites nothing");
+}

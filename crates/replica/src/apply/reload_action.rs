@@ -430,9 +430,12 @@ fn own_before(checkpoints: &CheckpointSet, name: TableName) -> Option<Checkpoint
         .current
         .as_ref()
         .filter(|_| checkpoints.has_whole_checkpoint());
+    // A run that has left the ID window is in no manifest's list, but is older than the manifest.
+    let is_old_run = checkpoints.old_runs().any(|run| run.name == name);
     current
         .into_iter()
         .chain(&manifests.previous)
+        .filter(|manifest| !is_old_run || segments_in(Some(manifest.checkpoint)) < name.end)
         .find(|manifest| !lists(manifest, name))
         .map(|it| it.checkpoint)
 }

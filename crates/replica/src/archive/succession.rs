@@ -5,7 +5,8 @@
 //! from the replaced disks has no such object. It is recognized by its *lineage*: the incarnation
 //! of the last `Restored` entry in its log, or 0. Every restore logs such an entry, so a cluster
 //! whose lineage is superseded does not descend from the newest restore. If the recovery may have
-//! given up entries it logs such an entry too, and that one does not count.
+//! given up entries it logs such an entry too, and that one does not count. From level 3 the entry
+//! says so itself. Below it, a replica can tell only for its own incarnation, by its view.
 
 use mendlog_archive::{Archive, Outage, Roster};
 use mendlog_base::Instant;
@@ -35,16 +36,16 @@ impl Lineage {
             self.whole_at = Some(self.whole_at.map_or(head, |it| it.min(head)));
         }
         let state_machine = replica.checkpoints.state_machine();
-        let lineage = state_machine.map_or(0, |it| it.stats().incarnation);
+        let logged = state_machine.map_or(0, |it| it.stats().incarnation);
+        let [last, previous] = state_machine.map_or([0; 2], |it| it.stats().last_restores);
         let applied = replica.applied.filter(|_| state_machine.is_some());
         let is_whole = applied
             .zip(self.whole_at)
             .is_some_and(|(it, end)| it.blocks >= end);
-        if lineage == founding.incarnation && replica.follows_lossy_recovery {
-            let previous = state_machine.map_or(0, |it| it.stats().previous_incarnation);
+        if last == founding.incarnation && replica.follows_lossy_recovery {
             self.known = Some((previous, cx.now));
-        } else if lineage == founding.incarnation || is_whole {
-            self.known = Some((lineage, cx.now));
+        } else if logged == founding.incarnation || is_whole {
+            self.known = Some((last, cx.now));
         }
     }
 

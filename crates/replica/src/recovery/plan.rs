@@ -169,7 +169,7 @@ impl Plan {
                 ledger,
                 generation,
                 token.0,
-                previous.is_some_and(Founding::is_rehearsal),
+                previous.map_or(newest.metadata.is_marked_rehearsal, Founding::is_rehearsal),
             )
             .with_unproven(unproven),
             previous,

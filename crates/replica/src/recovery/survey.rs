@@ -102,6 +102,8 @@ pub(super) struct Metadata {
     /// See [`Founding::generation`]. The survey fills this field in only when the superblock names
     /// no founding, and otherwise leaves it 0.
     pub marked_generation: u64,
+    /// Whether the name of such a file shows that the disk is a rehearsal's.
+    pub is_marked_rehearsal: bool,
     /// The highest view among the last blocks of the log. The survey fills this field in only when
     /// the superblock names no founding, and otherwise leaves it 0. [`Evidence::scan`] could miss
     /// those blocks, since it does not scan the log before the checkpoint.
@@ -254,6 +256,7 @@ impl Metadata {
             found_checkpoint: None,
             floor: PruneFloor::default(),
             marked_generation: 0,
+            is_marked_rehearsal: false,
             logged_view: View(0),
             label: assignment
                 .filter(|_| !has_superblock)
@@ -267,6 +270,7 @@ impl Metadata {
             expect_offered(origin.ledger().founding_level(), Level::NEWEST)?;
             metadata.ledger = origin.ledger();
             metadata.marked_generation = origin.marked_generation();
+            metadata.is_marked_rehearsal = origin.is_marked_rehearsal();
             metadata.logged_view = origin.newest_view();
         }
         let store = metadata.store(disk, &superblock.cluster)?;

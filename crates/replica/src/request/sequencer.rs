@@ -547,6 +547,7 @@ impl Sequencer {
         let mut cursors = CursorLimits::NONE;
         if applied.level >= Level::SAFEGUARDS {
             cursors.unproven = founding.unproven();
+            cursors.is_recovery = true;
         }
         let restored = Control::Restored(Restored {
             incarnation,

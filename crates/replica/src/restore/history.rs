@@ -8,7 +8,7 @@ use mendlog_base::Head;
 use mendlog_state::{Checkpoint, Manifest, SegmentIndex};
 use mendlog_store::{Block, BlockRef, FileName, Table};
 
-use super::extent::Extent;
+use super::extent::{Extent, Needed};
 use super::source::Source;
 use super::{Host, RestoreError, Stage, map_in_waves};
 
@@ -54,6 +54,26 @@ pub(super) fn upload_lacking(
         },
     )?;
     Ok(())
+}
+
+/// Reads the whole log before `base`, and counts the blocks of which no source has an intact copy.
+pub(super) fn count_lost(
+    source: &Source,
+    host: &dyn Host,
+    base: Checkpoint,
+) -> Result<u64, RestoreError> {
+    let manifest = Manifest::read_listing(source.store(), base).map_err(|it| source.explain(it))?;
+    let extents = Extent::of_log(source, &Needed::of(source, &manifest, 0)?.segments);
+    let count = |extent: &Extent| {
+        let mut lost = 0;
+        for result in source.store().read_each(&extent.names(source)?) {
+            let block = unless_missing(result.map_err(|it| source.explain(it)))?;
+            lost += u64::from(block.is_none());
+        }
+        Ok(lost)
+    };
+    let counts = map_in_waves(host, Stage::Verifying, &extents, Extent::blocks, count)?;
+    Ok(counts.into_iter().sum())
 }
 
 /// The tables and log of each epoch before `base` of which some disk has a log file.

@@ -5,6 +5,10 @@
 //! the restore is finished. An interrupted restore can do no harm, because a replica that is
 //! started on a disk without a superblock counts as empty. Nothing is ever written to a disk that
 //! has other files and no marker for this plan.
+//!
+//! A disk that is filled after the new cluster has run would be an old disk. That cluster may have
+//! been unable to tell the archive, so the restore itself records there each disk that it finishes.
+//! Once those are enough for a view, a further disk counts as empty until it has caught up.
 
 use std::io;
 use std::sync::Arc;
@@ -17,7 +21,7 @@ use mendlog_store::superblock::{Change, DirectoryId, Writer};
 use mendlog_store::{
     Address, BLOCK_SIZE, Block, BlockRef, Disk, FORMAT_VERSION, FileName, PruneFloor, Store,
 };
-use mendlog_vsr::HardState;
+use mendlog_vsr::{HardState, Quorums};
 
 use super::chain::Run;
 use super::extent::{Extent, Needed};
@@ -30,6 +34,8 @@ use crate::superblock::{State, Superblock, read_own_superblock};
 /// The first bytes of the plan in the marker file, which is the first file that a restore writes to
 /// a disk. The same bytes are written to [`FLAG_BLOCK`] when the restore is finished.
 const MAGIC: &[u8] = b"mendlog restore\n";
+/// What [`FLAG_BLOCK`] holds from just before the archive is told of the disk, until it is finished.
+const FINISHING: &[u8] = b"finishing\n";
 /// The index of the block in the marker file that says that the restore is finished. The plan is in
 /// the blocks after it.
 const FLAG_BLOCK: u64 = 0;
@@ -46,6 +52,8 @@ pub struct Destination {
     pub replica: ReplicaId,
     /// A fresh random number, which becomes the ID of the data directory.
     pub seed: u64,
+    /// The operator's word that no replica of the new cluster has ever been started.
+    pub is_never_started: bool,
 }
 
 /// What [`Plan::install`] did.
@@ -53,6 +61,9 @@ pub struct Destination {
 pub struct Installed {
     /// The replicas whose disks an earlier run had finished, and which were left alone.
     pub already: Vec<ReplicaId>,
+    /// The replicas that will count as empty until they have caught up, because the new cluster
+    /// could have run without them.
+    pub late: Vec<ReplicaId>,
     /// The indexes of log blocks before the base checkpoint of which no source has an intact copy.
     /// The restore continues without them, since the checkpoint already has the balances. The new
     /// cluster treats their entries as lost.
@@ -157,6 +168,9 @@ impl Plan {
         if makes_disks && (is_any_used || self.has_run(sources)?) {
             return Err(RestoreError::HasRun);
         }
+        if !unclaimed.is_empty() {
+            self.find_late(sources, &unclaimed)?;
+        }
         for &Destination {
             ref disk, replica, ..
         } in unclaimed
@@ -234,11 +248,85 @@ impl Plan {
         let new_blocks: Vec<Block> = self.new_blocks().map(|it| it.block().clone()).collect();
         write_missing(&stores, &new_blocks)?;
 
+        installed.late = self.find_late(sources, &unfinished)?;
         for destination in unfinished {
-            self.write_superblock(destination, floor)?;
+            let is_late = installed.late.contains(&destination.replica);
+            if !is_late {
+                self.record_filled(sources, destination)?;
+            }
+            self.write_superblock(destination, floor, is_late)?;
             write_padded(&*destination.disk, self.marker_file(), FLAG_BLOCK, MAGIC)?;
         }
         Ok(installed)
+    }
+
+    /// Those of these unfinished disks that must count as empty, because enough other disks have
+    /// been filled for the new cluster to have run. Fails if one of those was for the same replica.
+    fn find_late(
+        &self,
+        sources: &Sources,
+        unfinished: &[&Destination],
+    ) -> Result<Vec<ReplicaId>, RestoreError> {
+        let mut doubtful = unfinished.to_vec();
+        doubtful.retain(|it| !it.is_never_started && !self.is_rehearsal);
+        if doubtful.is_empty() {
+            return Ok(Vec::new());
+        }
+        let archives = self.archives(sources, self.founding.incarnation);
+        let mut elsewhere = Vec::new();
+        for replica in (0..self.cluster.replicas).map(ReplicaId) {
+            let is_here = |it: &&Destination| it.replica == replica && self.has_flag(it, FINISHING);
+            let mut is_filled = false;
+            for archive in &archives {
+                is_filled = is_filled || archive.is_filled(replica.0)?;
+            }
+            if is_filled && !unfinished.iter().any(is_here) {
+                elsewhere.push(replica);
+            }
+        }
+        if elsewhere.len() < Quorums::of(self.cluster.replicas).majority() {
+            return Ok(Vec::new());
+        }
+        let late: Vec<_> = doubtful.iter().map(|it| it.replica).collect();
+        match late.iter().find(|it| elsewhere.contains(it)) {
+            Some(&replica) => Err(RestoreError::FilledBefore(replica)),
+            None => Ok(late),
+        }
+    }
+
+    /// Tells the archive that a disk is about to be finished. The disk is flagged first, so that an
+    /// interrupted run knows the record for its own.
+    fn record_filled(
+        &self,
+        sources: &Sources,
+        destination: &Destination,
+    ) -> Result<(), RestoreError> {
+        if self.has_archive && !self.is_rehearsal {
+            write_padded(
+                &*destination.disk,
+                self.marker_file(),
+                FLAG_BLOCK,
+                FINISHING,
+            )?;
+            for archive in self.archives(sources, self.founding.incarnation) {
+                archive.record_filled(destination.replica.0)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn has_flag(&self, destination: &Destination, flag: &[u8]) -> bool {
+        let block = destination.disk.read(self.marker_file(), FLAG_BLOCK, 1);
+        block.is_ok_and(|it| it.starts_with(flag))
+    }
+
+    /// Whether the cluster that this plan makes has run on any of these disks.
+    pub fn has_run_on(&self, destinations: &[Destination]) -> Result<bool, RestoreError> {
+        let mut has_run = false;
+        for destination in destinations {
+            has_run |= self.progress_on(destination)? == Progress::Used;
+        }
+        Ok(has_run)
     }
 
     /// The name of the restore's marker file. `mendlog recover` uses the same name for its backup
@@ -259,9 +347,7 @@ impl Plan {
         if marker.is_none_or(|marker| marker.replica != *replica) {
             return Err(RestoreError::NotEmpty(*replica));
         }
-        let is_marked_finished = disk
-            .read(file, FLAG_BLOCK, 1)
-            .is_ok_and(|flag| flag.starts_with(MAGIC));
+        let is_marked_finished = self.has_flag(destination, MAGIC);
         let reading = read_own_superblock(&**disk, Some((&self.cluster, *replica)))?;
         let Ok((Superblock { state, .. }, _)) = Superblock::decode(&reading) else {
             // The disk has no superblock. If its restore had finished, refuse to restore over it,
@@ -275,8 +361,9 @@ impl Plan {
         if state.critical.membership != Membership::Member(self.founding) {
             return Err(RestoreError::NotEmpty(*replica));
         }
-        let is_unused = state.critical.hard_state
-            == self.first_state(PruneFloor::default()).critical.hard_state;
+        let hard_state = state.critical.hard_state;
+        let first = self.first_state(PruneFloor::default(), hard_state.lost_state);
+        let is_unused = hard_state == first.critical.hard_state;
         Ok(if is_unused && !is_marked_finished {
             Progress::Begun
         } else if state.critical.hard_state.log_view > self.founding.first_view() {
@@ -288,7 +375,7 @@ impl Plan {
 
     /// The superblock state for a restored disk. It is the state that the replica would have if a
     /// view had started from the restored log and committed all of it.
-    fn first_state(&self, floor: PruneFloor) -> State {
+    fn first_state(&self, floor: PruneFloor, is_late: bool) -> State {
         let view = self.founding.first_view();
         let mut state = State {
             head: self.head(),
@@ -298,7 +385,7 @@ impl Plan {
         state.critical.hard_state = HardState {
             view,
             log_view: view,
-            lost_state: false,
+            lost_state: is_late,
             max_acked_blocks: None,
         };
         state.critical.membership = Membership::Member(self.founding);
@@ -308,16 +395,22 @@ impl Plan {
         state
     }
 
-    fn write_superblock(&self, destination: &Destination, floor: PruneFloor) -> io::Result<()> {
+    fn write_superblock(
+        &self,
+        destination: &Destination,
+        floor: PruneFloor,
+        is_late: bool,
+    ) -> io::Result<()> {
         let &Destination {
             ref disk,
             replica: me,
             seed,
+            ..
         } = destination;
         let superblock = Superblock {
             cluster: self.cluster.clone(),
             me,
-            state: self.first_state(floor),
+            state: self.first_state(floor, is_late),
         };
         let reading = read_own_superblock(&**disk, Some((&self.cluster, me)))?;
         let mut writer = Writer::resume(&reading, DirectoryId(seed));

@@ -38,6 +38,12 @@ pub enum Warning {
         /// How many blocks are known to follow it.
         blocks: u64,
     },
+    /// This many log blocks before the base checkpoint have no intact copy.
+    #[error(
+        "{0} blocks of history have no intact copy; the balances are right, but those entries are \
+         lost; give more disks with --salvage, or the archive, if you have them"
+    )]
+    LostHistory(u64),
     /// The newest epoch marker cannot be read, so it is not known how far the log went.
     #[error(
         "the archive's newest epoch marker cannot be read, so the log may have gone further; run \
@@ -138,6 +144,9 @@ impl Plan {
     fn doubts(&self, findings: &Findings) -> Vec<Warning> {
         let mut warnings = Vec::new();
         warnings.extend(findings.has_two_logs.then_some(Warning::TwoLogs));
+        if findings.lost_history > 0 {
+            warnings.push(Warning::LostHistory(findings.lost_history));
+        }
         let is_proven = findings.is_end_proven;
         if !is_proven && !findings.reaches_target {
             if findings.has_unreadable_marker {

@@ -169,6 +169,12 @@ pub enum RestoreError {
     /// The restored cluster has been started, so a directory restored now could be out of date.
     #[error("the restored cluster has been started, and may have already logged new entries")]
     HasRun,
+    /// Another directory was filled for this replica, and the restored cluster could have run on it.
+    #[error(
+        "another directory has been restored for replica {0}, and the restored cluster may have \
+         run on it"
+    )]
+    FilledBefore(ReplicaId),
     /// A plan that was begun and never published is not the plan that would be made now, which
     /// would keep the log up to this position.
     #[error(

@@ -14,7 +14,7 @@ use super::extent::{Extent, Needed};
 use super::salvage::{self, SalvageReport, Surveyed};
 use super::search::{Findings, Found, Search, has_block, other_logs};
 use super::source::{Contents, Epochs, Source, Sources, expect_no_later_log};
-use super::{History, Host, RestoreError, Stage, map_in_waves};
+use super::{History, Host, RestoreError, Stage, history, map_in_waves};
 use crate::{Cluster, Founding};
 
 /// What the operator asks of a restore.
@@ -155,7 +155,10 @@ impl Plan {
         // A restored incarnation gave up whatever its predecessors have beyond its fork.
         let is_restored = Self::read(sources, parent.founding, geometry)?.is_some();
         let predecessors = parent.predecessors.iter().filter(|_| !is_restored);
-        let open = |it: &Founding| Source::new(sources, ledger, geometry, &[it.incarnation]);
+        let open = |it: &Founding| {
+            let source = Source::new(sources, ledger, geometry, &[it.incarnation]);
+            source.map(|source| (it.incarnation, source))
+        };
         let search = Search {
             source: &source,
             host,
@@ -170,6 +173,7 @@ impl Plan {
             committed,
             listed_end,
             mut salvage,
+            ends_in,
         } = search.run(start)?;
         let end = chain.end();
         let stranded_blocks = if target.keeps(end) {
@@ -210,6 +214,10 @@ impl Plan {
             is_end_proven,
             has_two_logs: forked_from.is_some() || !sources.branches.is_empty(),
             committed,
+            lost_history: match base.filter(|_| !has_archive) {
+                Some(base) => history::count_lost(&source, host, base)?,
+                None => 0,
+            },
             has_unreadable_marker: !epochs.unreadable_markers.is_empty(),
             other_logs: others.iter().map(|it| it.incarnation).collect(),
         };
@@ -235,12 +243,16 @@ impl Plan {
         if cursors != CursorLimits::NONE {
             identity.extend(borsh::to_vec(&(cursors.unproven, cursors.abandoned))?);
         }
+        // A recovery may have given up the entries that were found under an earlier incarnation,
+        // and logged others there. So the entry must not vouch for the recovered cluster's cursors.
+        let ends_in = ends_in.filter(|_| kept.position > archived.position);
+        identity.extend(ends_in.iter().flat_map(|it| it.to_le_bytes()));
         let identity = Hash::of(&identity).short();
         let is_copy = settings.is_rehearsal || parent.founding.is_rehearsal();
         let founding = Founding::recovered(ledger, parent.next_generation, identity, is_copy);
         let restored = Restored {
             incarnation: founding.incarnation,
-            parent: incarnation,
+            parent: ends_in.unwrap_or(incarnation),
             parent_hash,
             cursors,
         };

@@ -25,7 +25,7 @@ pub(super) struct Search<'a> {
     pub limit: u64,
     pub disks: Option<&'a Surveyed>,
     /// The earlier incarnations that the log may have been recovered from.
-    pub earlier: Vec<Source>,
+    pub earlier: Vec<(u64, Source)>,
 }
 
 /// The log that a search found.
@@ -38,6 +38,8 @@ pub(super) struct Found {
     /// The end of the incarnation's last listed log object.
     pub listed_end: u64,
     pub salvage: Option<SalvageReport>,
+    /// The earlier incarnation whose log the chain ends in, if it does not end in the own one.
+    pub ends_in: Option<u64>,
 }
 
 /// What the search for the log found, besides the log. It is not stored with the plan.
@@ -51,6 +53,9 @@ pub(super) struct Findings {
     pub is_end_proven: bool,
     /// How far the log that was found is known to be committed.
     pub committed: Head,
+    /// How many log blocks before the base checkpoint are known to have no intact copy. They are
+    /// read only if there is no archive.
+    pub lost_history: u64,
     pub has_unreadable_marker: bool,
     /// The other incarnations that have entries which the log lacks.
     pub other_logs: Vec<u64>,
@@ -67,11 +72,14 @@ impl Search<'_> {
             chain,
             listed_end,
             salvage: None,
+            ends_in: None,
         };
         loop {
+            let end = found.chain.end();
             if let Some(disks) = self.disks {
                 self.salvage(&mut found, disks)?;
             }
+            found.ends_in.take_if(|_| found.chain.end() != end);
             let is_proven = found.salvage.is_some_and(|it| it.is_complete);
             if !self.follow_own(&mut found)? && (is_proven || !self.follow_earlier(&mut found)?) {
                 return Ok(found);
@@ -117,13 +125,14 @@ impl Search<'_> {
             return Ok(false);
         }
         let (more, _) = Chain::follow(self.source, self.host, end, self.target, self.limit)?;
+        found.ends_in.take_if(|_| more.end() != end);
         Ok(found.append(more))
     }
 
     /// Follows an earlier incarnation's archive. Returns whether the chain grew.
     fn follow_earlier(&self, found: &mut Found) -> Result<bool, RestoreError> {
         let end = found.chain.end();
-        for earlier in self.earlier.iter().filter(|_| self.target.keeps(end)) {
+        for (incarnation, earlier) in self.earlier.iter().filter(|_| self.target.keeps(end)) {
             let (more, _) = Chain::follow(earlier, self.host, end, self.target, self.limit)?;
             if more.end() == end {
                 continue;
@@ -134,6 +143,7 @@ impl Search<'_> {
             let agrees = own <= end.blocks || has_same_block(self.source, earlier, own - 1)?;
             let has_stranded = found.salvage.is_some_and(|it| it.stranded_blocks > 0);
             if agrees && !has_stranded {
+                found.ends_in = Some(*incarnation);
                 return Ok(found.append(more));
             }
         }

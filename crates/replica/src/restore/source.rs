@@ -118,6 +118,7 @@ impl Contents {
             incarnations.push(hidden);
         }
         incarnations.sort_by_key(|it| it.incarnation);
+        forget_unfinished_restore(buckets, &identity, &mut incarnations)?;
         Ok(Self {
             identity,
             incarnations,
@@ -222,6 +223,35 @@ fn unlisted_successor(
         }
     }
     Ok(None)
+}
+
+/// Clears `is_superseded` where it was set by a restore that never wrote its origin, and that no
+/// other has followed. Such a restore has given up no entry, so none may be passed over for it.
+fn forget_unfinished_restore(
+    buckets: &[Arc<dyn Bucket>],
+    identity: &Identity,
+    known: &mut [Incarnation],
+) -> Result<(), Outage> {
+    let ledger = identity.ledger;
+    let founding = |incarnation| Founding {
+        ledger,
+        incarnation,
+    };
+    let all: Vec<_> = known.iter().map(|it| founding(it.incarnation)).collect();
+    let is_finished = |by: Founding| {
+        all.iter()
+            .any(|it| it.is_rehearsal() == by.is_rehearsal() && it.generation() >= by.generation())
+    };
+    for it in known.iter_mut().filter(|it| it.is_superseded) {
+        let mut successors = Vec::new();
+        for bucket in buckets {
+            let archive = Archive::new(bucket.clone(), ledger, it.incarnation, identity.geometry);
+            successors.extend(MetadataError::allow_lost(archive.superseded_by())?.flatten());
+        }
+        it.is_superseded =
+            successors.is_empty() || successors.into_iter().map(founding).any(is_finished);
+    }
+    Ok(())
 }
 
 /// Fails if a bucket holds a log that was written by the cluster of a later generation than

@@ -135,6 +135,16 @@ impl LogOrigin {
         self.marked_generation
     }
 
+    /// Whether the latest recovery or restore that left a file on the disk was of a rehearsal.
+    pub fn is_marked_rehearsal(&self) -> bool {
+        let founding = |&incarnation: &u64| Founding {
+            ledger: LedgerId::NONE,
+            incarnation,
+        };
+        let latest = self.marks.iter().max().map(founding);
+        latest.is_some_and(Founding::is_rehearsal)
+    }
+
     /// Whether this disk must not join `founding`, because joining could overwrite entries that do
     /// not belong to it. That is so if the log is of another ledger, or if the disk was left out of
     /// the recovery that created the founding's incarnation, or has been through another one.

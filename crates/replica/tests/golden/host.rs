@@ -157,6 +157,7 @@ pub fn restore(bucket: &Arc<MemoryBucket>) -> (Plan, Arc<MemoryDisk>) {
         disk: disk.clone(),
         replica: ReplicaId(0),
         seed: 1,
+        is_never_started: false,
     }];
     let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
     plan.claim(&sources, &destinations).unwrap();

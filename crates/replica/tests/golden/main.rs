@@ -135,6 +135,9 @@ impl Golden {
                 .remove(mendlog_store::FileName::Table(run.name))
                 .unwrap();
         }
+        // Nor did they record which directories they had filled.
+        self.bucket
+            .with_objects(|objects| objects.retain(|key, _| !key.ends_with("/filled-0")));
         let written = dump::of_disk(&self.disk) + &dump::of_bucket(&self.bucket);
         Hash::of(written.as_bytes()).to_string()
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use mendlog_base::{Position, ReplicaId, ReplicaSet, Timestamp};
 use mendlog_ledger::{Control, Operation, Outcome};
+use mendlog_replica::Founding;
 use mendlog_replica::restore::{
     ArchiveCheck, Destination, History, Installed, MissingBlocks, Plan, Replay, RestoreError,
     Sequential, Settings, Sources, Target,
@@ -64,6 +65,7 @@ impl Cluster {
                 disk: machine.disk.clone(),
                 replica,
                 seed,
+                is_never_started: self.world.recovered != Some(plan.founding),
             }
         };
         let destinations: Vec<_> = replicas(whom).iter().map(destination).collect();
@@ -186,6 +188,15 @@ impl Cluster {
 }
 
 impl World {
+    /// Whether a restore to `incarnation` may have replaced this world's cluster. The restore
+    /// that made the cluster has not, and nor has any before it.
+    pub(crate) fn may_be_superseded(&self, incarnation: u64) -> bool {
+        let is_later =
+            |own: Founding| Founding { incarnation, ..own }.generation() > own.generation();
+        let mut keys = self.buckets.iter().flat_map(|it| it.keys("-superseded"));
+        keys.next().is_some() && self.restored.is_none_or(is_later)
+    }
+
     /// Checks a restore plan against what was really committed, and resets the checkers to the
     /// restored log. Returns the last position up to which the old and the restored log have the
     /// same entries.
@@ -232,6 +243,7 @@ impl World {
         );
 
         self.recovered = Some(plan.founding);
+        self.restored = Some(plan.founding);
         self.history.forget_from(unchanged + 1);
         self.real_time.forget_from(unchanged + 1);
         self.history.observe_restore(plan.head().position);

@@ -301,12 +301,7 @@ impl World {
                 self.observe_outdated(me, required);
                 return self.roll_outdated_forward();
             }
-            Err(OpenError::Superseded(by))
-                if self
-                    .buckets
-                    .iter()
-                    .any(|it| !it.keys("-superseded").is_empty()) =>
-            {
+            Err(OpenError::Superseded(by)) if self.may_be_superseded(by) => {
                 return self.trace(format_args!("r{me} refuses to start, replaced by {by}"));
             }
             Err(error) => panic!("replica {me} would not start on its own disk: {error}"),

@@ -116,6 +116,8 @@ pub struct World {
     cluster: ClusterId,
     /// The cluster's identity after the latest offline recovery or restore, if there has been one.
     pub(crate) recovered: Option<Founding>,
+    /// The founding that the last restore gave this world's own cluster.
+    pub(crate) restored: Option<Founding>,
     now: Duration,
     queue: BinaryHeap<Reverse<QueueKey>>,
     events: Vec<Option<(ReplicaId, WorldEvent)>>,
@@ -162,6 +164,7 @@ impl World {
             responses: BTreeMap::new(),
             cluster: cluster.id(),
             recovered: None,
+            restored: None,
             now: Duration::ZERO,
             queue: BinaryHeap::new(),
             events: Vec::new(),
@@ -525,6 +528,7 @@ impl World {
         if let Event::Pruned { epochs, .. } = event {
             self.check_floor(me, epochs);
         }
+        let is_rightly_superseded = matches!(event, Event::Stopped(StopReason::Superseded(by)) if self.may_be_superseded(by));
         let machine = &mut self.machines[me.index()];
         match event {
             Event::Rejoined(_) if machine.foreign => Guarantee::Wary.broken(format_args!(
@@ -542,11 +546,7 @@ impl World {
             Event::Recomputing(from) if from < self.truth.pruned() => {
                 self.buckets.iter().for_each(|bucket| bucket.on_needed());
             }
-            Event::Stopped(StopReason::Superseded(_))
-                if self
-                    .buckets
-                    .iter()
-                    .any(|it| !it.keys("-superseded").is_empty()) => {}
+            Event::Stopped(StopReason::Superseded(_)) if is_rightly_superseded => {}
             Event::Stopped(StopReason::LevelNotOffered { level, .. }) => {
                 self.observe_outdated(me, level)
             }

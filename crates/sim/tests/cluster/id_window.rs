@@ -335,3 +335,32 @@ fn a_ledger_restored_with_all_its_history_answers_late_retries_without_an_archiv
         );
     }
 }
+
+#[test]
+fn a_ledger_restored_with_all_its_history_can_drop_its_archive_later() {
+    use mendlog_replica::restore::{History, Plan, Sequential, Settings};
+
+    let mut cluster = Cluster::led_by(A, with_window());
+    let request = cluster.request(transfer(1, 2, 1));
+    let receipt = Reply::Written(cluster.write(&request));
+    forget(&mut cluster);
+    cluster.assert_archived().destroy_all_disks();
+    let sources = cluster.restore_sources([]);
+    let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+    (cluster.carry_out_restore(&plan, &sources, [A, B, C], History::All)).unwrap();
+    cluster.accept_restore(&plan, replicas([A, B, C]), &[]);
+    cluster.world.setup.keep = seconds(3600);
+    cluster.start([A, B, C]).open(&plan);
+    pay_for(&mut cluster, seconds(4));
+
+    cluster.stop([A, B, C]).world.omits_archive = true;
+    cluster
+        .start([A, B, C])
+        .assert_serves()
+        .run_for(seconds(10));
+    for replica in [A, B, C] {
+        let retry = Call::Write(request.clone());
+        let answer = cluster.call_until_answered(replicas([replica]), &retry);
+        assert_eq!(answer, receipt);
+    }
+}

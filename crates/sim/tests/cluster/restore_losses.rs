@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use mendlog_archive::{Bucket, OutageCause, PutMode};
-use mendlog_base::{Position, Timestamp};
+use mendlog_base::{Position, ReplicaId, Timestamp};
 use mendlog_replica::restore::{
-    ArchiveCheck, Assessment, Destination, History, Lost, Plan, RestoreError, RollCall, Sequential,
-    Settings, Sources, Target, Warning,
+    ArchiveCheck, Assessment, Destination, History, Installed, Lost, Plan, RestoreError, RollCall,
+    Sequential, Settings, Sources, Target, Warning,
 };
 use mendlog_replica::{Founding, ROLL_CALL_WAIT};
-use mendlog_sim::{Cluster, Image, Paid, Setup, millis, seconds, transfer};
+use mendlog_sim::{Cluster, CrashKind, Image, Paid, Setup, millis, replicas, seconds, transfer};
 use mendlog_state::{Found, Query};
 use mendlog_store::{Disk, FileName, MemoryDisk};
 
@@ -90,8 +90,9 @@ fn a_plan_that_was_begun_and_not_published_goes_stale_if_the_old_cluster_runs() 
     let sources = cluster.restore_sources([]);
     let destination = Destination {
         disk: Arc::new(MemoryDisk::default()),
-        replica: mendlog_base::ReplicaId(0),
+        replica: ReplicaId(0),
         seed: 1,
+        is_never_started: false,
     };
     plan.claim(&sources, std::slice::from_ref(&destination))
         .unwrap();
@@ -379,8 +380,7 @@ fn a_plan_fills_no_more_disks_once_its_cluster_has_started_even_if_no_log_is_arc
 }
 
 #[test]
-#[should_panic(expected = "the restore made an old disk")]
-fn known_bug_b12_a_plan_fills_no_more_disks_after_its_cluster_ran_cut_off_from_the_archive() {
+fn a_plan_fills_no_more_disks_after_its_cluster_ran_cut_off_from_the_archive() {
     let mut cluster = with_bucket();
     cluster.assert_archived().destroy_all_disks();
     let plan = cluster.restore(&Settings::default(), &[]);
@@ -390,7 +390,206 @@ fn known_bug_b12_a_plan_fills_no_more_disks_after_its_cluster_ran_cut_off_from_t
 
     let sources = cluster.restore_sources([]);
     let again = cluster.carry_out_restore(&plan, &sources, [A], History::Recent);
-    assert!(again.is_err(), "the restore made an old disk");
+    assert!(matches!(again, Err(RestoreError::FilledBefore(_))));
+    assert_eq!(cluster.files(A), []);
+}
+
+/// Restores one stopped replica's disk, with no word on whether the new cluster has been started.
+fn fill(cluster: &Cluster, plan: &Plan, replica: u8) -> Result<Installed, RestoreError> {
+    let sources = cluster.restore_sources([]);
+    let destinations = [Destination {
+        disk: cluster.world.machines[usize::from(replica)].disk.clone(),
+        replica: ReplicaId(replica),
+        seed: replica.into(),
+        is_never_started: false,
+    }];
+    plan.claim(&sources, &destinations)?;
+    plan.publish(&sources, &Sequential)?;
+    plan.install(&sources, &destinations, History::Recent, &Sequential)
+}
+
+#[test]
+fn a_disk_that_is_filled_after_a_majority_cannot_make_a_cut_off_cluster_lose_a_payment() {
+    let mut cluster = with_bucket();
+    cluster.assert_archived().destroy_all_disks();
+    let (plan, _) = assess(&cluster, Target::End, &[]);
+    for replica in [A, B, C, D] {
+        assert_eq!(fill(&cluster, &plan, replica).unwrap().late, []);
+    }
+    cluster.accept_restore(&plan, replicas([A, B, C, D]), &[]);
+    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+    cluster.start(ALL).open(&plan).assert_converges();
+    let paid = pay(cluster.crash([C, D]), 1)[0];
+    cluster.crash(ALL).wipe([E, F]).bucket(0).heal();
+
+    for replica in [E, F] {
+        fill(&cluster, &plan, replica).unwrap();
+    }
+    cluster.start([C, D, E, F]).assert_refuses_writes();
+    cluster.start([A, B]).assert_serves().assert_holds(paid);
+}
+
+#[test]
+fn a_cluster_of_any_size_starts_on_disks_filled_one_by_one_with_a_crash_at_each_step() {
+    for size in 1..=6 {
+        let setup = Setup {
+            buckets: 1,
+            ..Setup::of(size)
+        };
+        let mut cluster = Cluster::with(setup);
+        let paid = pay(&mut cluster, 1)[0];
+        cluster.assert_archived().destroy_all_disks();
+        let (plan, _) = assess(&cluster, Target::End, &[]);
+        for replica in 0..size {
+            let id = ReplicaId(replica);
+            for operations in 0.. {
+                cluster
+                    .wipe([replica])
+                    .bucket(0)
+                    .remove(&format!("/filled-{replica}"));
+                cluster.world.drive(id).crash_after_ops = Some(operations);
+                let is_finished = fill(&cluster, &plan, replica).is_ok();
+                cluster.world.end(id, CrashKind::PowerCut);
+                let again = fill(&cluster, &plan, replica).unwrap();
+                assert!(again.late.is_empty() || replica > size / 2);
+                if is_finished {
+                    break;
+                }
+            }
+        }
+        cluster.accept_restore(&plan, replicas(0..=size / 2), &[]);
+        cluster.start(0..size).open(&plan).assert_holds(paid);
+        cluster.assert_converges();
+    }
+}
+
+#[test]
+fn a_cursor_of_a_recovered_cluster_is_refused_among_entries_that_its_recovery_gave_up() {
+    // The checkers follow one log, so the recovery is made on a twin with the same seed.
+    let [mut cluster, mut twin] = [(); 2].map(|()| with_bucket());
+    for each in [&mut cluster, &mut twin] {
+        each.assert_archived();
+    }
+    let given_up = pay(&mut cluster, 6)[5];
+    cluster.assert_archived().destroy_all_disks();
+    let recovered = recover_and_run(twin.crash(ALL).wipe([A, B, C, D]), 0);
+    let read = pay(twin.start(ALL), 1)[0];
+    assert!(read.position < given_up.position);
+    twin.bucket(0).remove(&format!("{recovered:016x}/log/"));
+    let objects = twin.bucket(0).objects.with_objects(|it| it.clone());
+    (cluster.bucket(0).objects).with_objects(|it| it.extend(objects));
+
+    let plan = cluster.restore(&Settings::default(), &[]);
+    assert_eq!(plan.kept.position, given_up.position);
+    let restores = restores(cluster.start(ALL));
+    assert!(restores.check_cursor(recovered, read.position).is_err());
+    assert!(restores.check_cursor(0, given_up.position).is_ok());
+}
+
+#[test]
+fn a_restore_that_was_cut_short_as_it_published_hides_no_other_log_from_the_next() {
+    let [mut real, mut hasty] = [(); 2].map(|()| with_bucket());
+    for cluster in [&mut real, &mut hasty] {
+        cluster.assert_archived();
+    }
+    recover_and_run(hasty.stop(ALL), 1);
+    pay(real.run_for(seconds(60)), 5);
+    real.assert_archived().destroy_all_disks();
+    let abandoned = hasty.bucket(0).objects.with_objects(|it| it.clone());
+    (real.bucket(0).objects).with_objects(|objects| objects.extend(abandoned));
+    let sources = real.restore_sources([]);
+    let settings = Settings {
+        from: Some(0),
+        ..Settings::default()
+    };
+    let first = Plan::new(&sources, &settings, &Sequential).unwrap();
+    first.publish(&sources, &Sequential).unwrap();
+    let Founding {
+        ledger,
+        incarnation,
+    } = first.founding;
+    let origins = [
+        format!("incarnations/{ledger}-{incarnation:016x}"),
+        format!("{ledger}-{incarnation:016x}/origin"),
+    ];
+    (real.bucket(0).objects).with_objects(|it| it.retain(|key, _| !origins.contains(key)));
+
+    let (_, assessment) = assess(&real, Target::End, &[]);
+    assert_eq!(assessment.warnings, [Warning::OtherLog(0)]);
+}
+
+#[test]
+fn a_salvage_without_the_archive_that_was_abandoned_does_not_hide_the_real_log() {
+    let [mut real, mut hasty] = [(); 2].map(|()| with_bucket());
+    for cluster in [&mut real, &mut hasty] {
+        cluster.assert_archived();
+    }
+    let old = hasty.destroy_all_disks();
+    let mut sources = hasty.restore_sources(&old);
+    sources.buckets.clear();
+    let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+    (hasty.carry_out_restore(&plan, &sources, ALL, History::All)).unwrap();
+    hasty.accept_restore(&plan, replicas(ALL), &old);
+    hasty.start(ALL).open(&plan).assert_archived();
+    pay(real.run_for(seconds(60)), 5);
+    real.assert_archived().destroy_all_disks();
+    let abandoned = hasty.bucket(0).objects.with_objects(|it| it.clone());
+    (real.bucket(0).objects).with_objects(|objects| objects.extend(abandoned));
+
+    assert!(!is_intact(&real));
+    let (_, assessment) = assess(&real, Target::End, &[]);
+    assert_eq!(assessment.warnings, [Warning::OtherLog(0)]);
+}
+
+#[test]
+fn a_salvage_alone_warns_of_old_history_that_no_disk_has() {
+    let mut cluster = Cluster::led_by(A, Setup::of(6).tiny());
+    pay(&mut cluster, 60);
+    cluster.run_for(seconds(3)).stop(ALL);
+    let mut old = cluster.destroy_all_disks();
+    assert_eq!(assess(&cluster, Target::End, &old).1.lost, Lost::Nothing(6));
+    for image in &mut old {
+        image.medium.lose_file(FileName::LogFile(1));
+    }
+
+    let (_, assessment) = assess(&cluster, Target::End, &old);
+    assert_eq!(assessment.lost, Lost::Unknown);
+    assert!(matches!(assessment.warnings[..], [Warning::LostHistory(_)]));
+}
+
+#[test]
+#[should_panic(expected = "the plan does not warn of the lost history")]
+fn known_bug_b33_a_plan_warns_of_pruned_history_that_the_archive_has_lost() {
+    let mut cluster = with_epochs(0);
+    prune(&mut cluster, ALL, Position(64));
+    let old = cluster.assert_archived().destroy_all_disks();
+    assert!(!cluster.bucket(0).remove("/log/0000000000/000/").is_empty());
+
+    let warnings = assess(&cluster, Target::End, &old).1.warnings;
+    assert!(
+        !warnings.is_empty(),
+        "the plan does not warn of the lost history"
+    );
+}
+
+#[test]
+fn a_restore_to_an_early_position_needs_none_of_the_older_checkpoints_own_tables() {
+    let mut cluster = with_epochs(0);
+    let paid = pay(&mut cluster, 60);
+    cluster.assert_archived().destroy_all_disks();
+    let target = Target::Position(paid[30].position);
+    let (whole, _) = assess(&cluster, target, &[]);
+    let check = ArchiveCheck::open(&cluster.restore_sources([]).buckets, None).unwrap();
+    let older = &check.epochs()[..check.epochs().len() - 1];
+    for epoch in older {
+        let name = FileName::Table(epoch.base.manifest.name);
+        assert!(!cluster.bucket(0).remove(&format!("/{name}/")).is_empty());
+    }
+
+    assert_eq!(cluster.verify_archive(0), []);
+    let (plan, assessment) = assess(&cluster, target, &[]);
+    assert!(whole.base.is_some() && plan.base.is_none());
+    assert_eq!((plan.kept, assessment.warnings), (whole.kept, vec![]));
 }
 
 #[test]

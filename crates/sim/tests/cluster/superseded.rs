@@ -2,11 +2,12 @@
 
 use mendlog_archive::OutageCause;
 use mendlog_replica::recovery::RecoveryError;
-use mendlog_replica::restore::{History, Plan, Sequential, Settings};
-use mendlog_replica::{Call, OpenError, StopReason};
+use mendlog_replica::restore::{History, Plan, RollCall, Sequential, Settings};
+use mendlog_replica::{Call, OpenError, ROLL_CALL_WAIT, StopReason};
 use mendlog_sim::{Cluster, Fault, Files, Setup, millis, replicas, seconds, transfer};
 
 use crate::fixtures::*;
+use crate::pruning::pass_epochs;
 
 fn with_bucket() -> Cluster {
     let setup = Setup {
@@ -188,16 +189,76 @@ fn a_recovery_that_reads_the_archive_refuses_disks_that_were_replaced() {
 }
 
 #[test]
-#[should_panic(expected = "the replaced cluster runs on")]
-fn known_bug_b31_replaced_disks_stop_even_after_two_recoveries_without_the_archive() {
-    let mut cluster = with_bucket();
-    cluster.crash(ALL).wipe([C, D, E, F]).recover(ALL);
-    restore_elsewhere(&mut cluster);
-    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
-    cluster.start(ALL).assert_serves().assert_converges();
-    cluster.crash(ALL).recover(ALL);
+fn replaced_disks_stop_even_after_several_recoveries_without_the_archive() {
+    for recoveries in 2..=3 {
+        let mut cluster = with_bucket();
+        cluster.crash(ALL).wipe([C, D, E, F]).recover(ALL);
+        restore_elsewhere(&mut cluster);
+        cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+        for _ in 1..recoveries {
+            cluster.start(ALL).assert_serves().assert_converges();
+            cluster.crash(ALL).recover(ALL);
+        }
 
+        cluster.bucket(0).heal();
+        cluster.start(ALL).run_for(seconds(7));
+        assert!(is_superseded(&cluster, A), "the replaced cluster runs on");
+    }
+}
+
+#[test]
+fn a_restored_cluster_is_never_stopped_by_its_own_recoveries_or_rebuilds() {
+    let setup = Setup {
+        buckets: 1,
+        keep: seconds(0),
+        ..Setup::of(6).tiny()
+    };
+    let mut cluster = Cluster::led_by(A, setup);
+    for _ in 0..2 {
+        pass_epochs(&mut cluster, 1);
+        cluster.assert_archived().destroy_all_disks();
+        let plan = cluster.restore(&Settings::default(), &[]);
+        cluster.start(ALL).open(&plan).assert_converges();
+        for lost in [&[][..], &[C, D, E, F], &[], &[A, B, C, D]] {
+            cluster.crash(ALL).wipe(lost.iter().copied()).recover(ALL);
+            cluster.start(ALL).assert_serves().assert_converges();
+            cluster.crash([F]).wipe([F]).start([F]);
+            pass_epochs(&mut cluster, 1);
+            cluster.run_for(seconds(7)).assert_converges();
+            assert!(ALL.iter().all(|&it| !is_superseded(&cluster, it)));
+        }
+    }
+}
+
+#[test]
+fn a_rehearsal_stays_one_if_it_is_recovered_without_its_superblocks() {
+    let mut cluster = with_bucket();
+    cluster.destroy_all_disks();
+    let drill = Settings {
+        is_rehearsal: true,
+        ..Settings::default()
+    };
+    let plan = cluster.restore(&drill, &[]);
+    cluster.start(ALL).open(&plan).assert_converges();
+
+    let recovered = cluster.lose_superblocks(ALL).recover(ALL);
+    assert!(recovered.founding.is_rehearsal());
+}
+
+#[test]
+#[should_panic(expected = "the running cluster went unnoticed")]
+fn known_bug_b3_a_restore_notices_a_running_cluster_that_cannot_write_to_the_store() {
+    let mut cluster = with_bucket();
+    let sources = cluster.restore_sources([]);
+    let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+    let call = RollCall::begin(&plan, &sources, 1).unwrap();
+    cluster.bucket(0).service().outage = Some(OutageCause::Full);
+    cluster.assert_serves().run_for(ROLL_CALL_WAIT);
     cluster.bucket(0).heal();
-    cluster.start(ALL).run_for(seconds(7));
-    assert!(is_superseded(&cluster, A), "the replaced cluster runs on");
+
+    let has_warning = !plan.assess(&sources).unwrap().warnings.is_empty();
+    assert!(
+        has_warning || call.is_answered().unwrap(),
+        "the running cluster went unnoticed"
+    );
 }

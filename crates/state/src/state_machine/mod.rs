@@ -98,8 +98,8 @@ pub struct Stats {
     /// The log's current incarnation. Each restore from the archive begins a new incarnation, and a
     /// log that has never been restored has incarnation 0.
     pub incarnation: u64,
-    /// The incarnation that the log was in before its last `Restored` entry, or 0.
-    pub previous_incarnation: u64,
+    /// See [`Restores::last_restores`](mendlog_ledger::Restores::last_restores).
+    pub last_restores: [u64; 2],
     /// The position of the last `Restored` entry.
     pub restored_at: Option<Position>,
     /// Whether the ledger has been restored and the operator has not yet reopened it for writes.
@@ -127,7 +127,7 @@ impl Stats {
             hold_bytes: ledger.hold_bytes() as u64,
             next_deadline: ledger.next_deadline(),
             incarnation: ledger.restores().incarnation(),
-            previous_incarnation: ledger.restores().previous_incarnation(),
+            last_restores: ledger.restores().last_restores(),
             restored_at: ledger.restores().restored_at(),
             closed: ledger.restores().is_closed(),
             archive,

@@ -109,8 +109,8 @@ pub struct Args {
     /// it acknowledges until then are lost
     #[arg(long, conflicts_with_all = ["yes", "rehearsal"])]
     stop_old_cluster: bool,
-    /// State that the restored cluster has never been started. Without an archive nothing else can
-    /// show that, so it is needed to fill only some of the cluster's directories
+    /// State that the restored cluster has never been started. It is needed to fill a replica's
+    /// directory a second time, and without an archive to fill only some of the directories
     #[arg(long)]
     never_started: bool,
     #[command(flatten)]
@@ -224,7 +224,14 @@ pub fn run(args: Args) -> Result {
             disk: Arc::new(disk.keeping_open(OPEN_FILES_PER_DIRECTORY)),
             replica,
             seed: rand::random(),
+            is_never_started: args.never_started,
         });
+    }
+    // The plan stays in a directory for good. Do not answer a new disaster with the last restore.
+    if args.confirm.is_none() && plan.has_run_on(&destinations).map_err(explain)? {
+        return Err(not_empty(
+            "a replica has run in --data since the restore that is shown above".to_owned(),
+        ));
     }
     plan.claim(&sources, &destinations).map_err(explain)?;
     plan.publish(&sources, &progress).map_err(explain)?;

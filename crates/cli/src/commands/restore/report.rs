@@ -44,6 +44,12 @@ pub fn describe(plan: &Plan, lost: Lost, concerns: &[String]) -> String {
         format!("  Replayed from    {base}"),
         format!("  The old cluster  {old_cluster}"),
     ];
+    if plan.has_archive && plan.base.is_some() {
+        lines.push(
+            "  Older history    has not been read. `mendlog archive verify` shows if any before that checkpoint is lost"
+                .to_owned(),
+        );
+    }
     lines.extend(concerns.iter().map(|concern| format!("warning: {concern}")));
     lines.join("\n")
 }
@@ -91,6 +97,11 @@ pub fn describe_installed(
         lines.push(match installed.already.contains(replica) {
             true => format!(
                 "{} was restored earlier as replica {replica}, and was left alone.",
+                path.display()
+            ),
+            false if installed.late.contains(replica) => format!(
+                "Restored {} as replica {replica}. The cluster could have started without it, so it counts as \
+                 empty until it has caught up.",
                 path.display()
             ),
             false => format!("Restored {} as replica {replica}.", path.display()),
