@@ -262,6 +262,10 @@ impl Message {
                 0
             };
             self.has_long_string |= self.string_bytes > MAX_JSON_STRING;
+            if self.has_long_string {
+                // The message will be refused, so spend no more time on it.
+                break;
+            }
             match byte {
                 _ if self.escaped => self.escaped = false,
                 b'"' => self.in_string = !self.in_string,
