@@ -13,3 +13,5 @@ one's, or blocks of a later generation.
 **Test.** `a_disk_of_one_recovery_that_has_lost_its_superblock_does_not_join_another`
 
 **Cost.** None.
+
+**Review.** The change was read, and its script passes. Nothing was found.

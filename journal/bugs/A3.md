@@ -22,3 +22,6 @@ the lost block is the only one beyond the commit point.
 Availability at odd sizes. Unless a majority has stayed up, a view needs all of three replicas, or four of five, and so
 does the first view after `recover` or `restore`. Three replicas wait ten seconds for one whose superblock is unreadable. Nothing
 changes for six.
+
+**Review.** The scripts pass. Every threshold is unchanged for six replicas. The exception for when all have answered also loses an
+entry that is intact on a disk without a superblock: see A31.

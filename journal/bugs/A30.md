@@ -15,3 +15,6 @@ identity that is not copied with the disks, such as one that the operator gives 
 **Test.** `known_bug_a30_a_copy_that_extends_an_idle_clusters_log_does_not_win_a_cold_start`
 
 **Cost.** None.
+
+**Review.** It is impossible from the disks alone: the two cases are the same bytes, and with only four replicas answering, the real one
+needs just one old disk. With an identity for each site it is only hard, since that is a new setting and a new kind of entry.

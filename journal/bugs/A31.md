@@ -1,4 +1,4 @@
-# A31: with three or five replicas, an old disk beside the loss of every other copy loses payments with no error
+# A31: with three or five replicas, an old disk beside a fault on every other holder loses payments with no error
 
 **Status:** open, tried and failed
 
@@ -11,6 +11,10 @@ emptied, and all three start. They serve without the payment.
 one lost superblock, or one damaged entry that was never acknowledged, and `make evaluation` requires them to recover from both
 unaided. An empty replica that still has log blocks could report how far they go, which would narrow the case.
 
-**Test.** `known_bug_a31_three_replicas_wait_if_one_disk_is_old_and_another_is_empty`
+**Test.** `known_bug_a31_three_replicas_wait_if_one_disk_is_old_and_another_is_empty`,
+`known_bug_a31_three_replicas_wait_if_one_disk_is_old_and_another_has_lost_its_superblock`
 
 **Cost.** None.
+
+**Review.** It is hard, not impossible: waiting is always safe, and only costs availability. It is also wider than first written. If the
+holder has lost only its superblock, its log still has the payment intact, and is overwritten.

@@ -16,3 +16,6 @@ such witnesses: see [A30](A30.md).
 `rule_17_a_suspects_uncommitted_entries_do_not_outrank_three_caught_up_replicas`
 
 **Cost.** None.
+
+**Review.** Both scripts pass. By counting, a real disk can stop itself beside three caught-up peers only if the cluster has already
+lost an acknowledged entry.

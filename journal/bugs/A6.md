@@ -8,11 +8,16 @@ dropped nothing, although the archive had them all.
 **Cause.** It never read the archive.
 
 **Fix.** `Plan::verify` refuses a plan if a store has more than the kept log, or another branch, and points to `restore
---salvage`. A store that is empty or does not answer is a refusal too. A replica notes its stores in its directory, so a plan with
-no proof is checked even if `--archive` is left out. `--no-archive` is for stores that are gone for good. A third of the random
+--salvage`. A store that is empty or does not answer is a refusal too. A replica notes its stores in its directory, so a plan
+is checked even if `--archive` is left out. `--no-archive` is for stores that are gone for good. A third of the random
 disasters now have an archive.
 
 **Test.** `a_recovery_is_refused_if_the_archive_has_more_than_the_disks`,
-`a_recovery_reads_the_archive_that_the_replicas_ran_with_and_gives_up_nothing_in_it`
+`a_recovery_reads_the_archive_that_the_replicas_ran_with_and_gives_up_nothing_in_it`,
+`a_proof_from_old_disks_does_not_excuse_a_recovery_from_reading_the_archive`,
+`a_recovery_without_a_proof_asks_for_the_archive_if_an_older_release_may_have_run`
 
 **Cost.** A new file, `archive-urls`, which older releases ignore. A recovery needs the stores to answer, or a flag.
+
+**Review.** Two ways round it are now closed. A proof from old disks skipped the noted stores. Disks of an older release note none, and
+got only a warning. At level 3, if the file is gone from every disk, there is still only a warning.

@@ -16,3 +16,6 @@ archive. Otherwise the plan is refused. `--unchecked` overrides that for the dis
 `a_recovery_finds_a_commit_point_from_pruned_history_in_the_archive`
 
 **Cost.** A recovery with a disk that is far behind may need the archive, or the flag.
+
+**Review.** With a machine for each disk, a second disk of the copy, with the kept log but a lower commit point, took the plan
+unchecked. Now any holder must compare: `a_recovery_is_refused_on_the_machine_of_any_holder_that_has_pruned_the_others_commit_points`.

@@ -13,3 +13,5 @@ such a copy holds it.
 **Test.** `a_last_block_that_no_superblock_names_is_spliced_and_kept`
 
 **Cost.** None.
+
+**Review.** The change was read, and its script passes. Nothing was found.

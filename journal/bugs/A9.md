@@ -14,3 +14,5 @@ parent.
 **Test.** `a_deposed_primarys_stale_block_does_not_hide_that_the_committed_one_is_missing`
 
 **Cost.** Survey files from older releases must be made again.
+
+**Review.** The change was read, and its script passes. Nothing was found.

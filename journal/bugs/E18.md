@@ -13,3 +13,5 @@ nobody answers in five seconds, the error names both causes, and does not mentio
 **Test.** `a_disk_from_a_rehearsal_is_not_blamed_on_the_archive`
 
 **Cost.** A replica with a wrong store runs a little longer before it exits. It writes nothing to that store.
+
+**Review.** The change was read, and its script passes. Nothing was found.

@@ -18,9 +18,9 @@ impl Plan {
     /// Checks the plan against the archive's stores, and against those of its disks that are on
     /// this machine. It writes nothing. Call it before the plan is shown or applied.
     ///
-    /// Every disk's commit point must be found in the kept log. Only a disk that has the furthest
-    /// commit point can show that. If no such disk is here, this returns the disks that remain to
-    /// be compared on its machine.
+    /// Every disk's commit point must be found in the kept log. A disk that has the furthest commit
+    /// point must show that, and so must any that holds the kept log, since a view could start from
+    /// it. If no such disk is here, this returns the disks that remain to be compared elsewhere.
     pub fn verify(
         &self,
         disks: &[(ReplicaId, Arc<dyn Disk>)],
@@ -44,7 +44,11 @@ impl Plan {
             }
         }
         let mut local = disks.iter().map(|&(replica, _)| replica);
-        match local.find(|&replica| self.commit_of(replica) == self.report().committed) {
+        let report = self.report();
+        let must_show = |&replica: &ReplicaId| {
+            self.commit_of(replica) == report.committed || report.holders.contains(replica)
+        };
+        match local.find(must_show) {
             Some(furthest) if !unplaced.is_empty() => {
                 Err(RecoveryError::Unchecked(furthest, unplaced))
             }

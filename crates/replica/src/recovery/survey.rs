@@ -182,6 +182,14 @@ impl Survey {
         self.replica
     }
 
+    /// The highest level that the disk's superblock shows, if that names a founding.
+    pub fn level(&self) -> Option<Level> {
+        let metadata = &self.current.metadata;
+        let levels = metadata.state.critical.levels;
+        let founded_at = metadata.founding()?.ledger.founding_level();
+        Some(founded_at.max(levels.required).max(levels.in_force))
+    }
+
     /// The bytes of a survey file. They may include ledger entries, since the survey carries the
     /// raw bytes of damaged blocks.
     pub fn encode(&self) -> Vec<u8> {

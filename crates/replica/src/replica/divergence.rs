@@ -24,6 +24,7 @@ use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 use mendlog_store::{Address, BlockRef, Damage, Flaw, TableKind};
 use mendlog_vsr::{BootId, TrustLevel};
 
+use super::parting::PartingHashes;
 use crate::apply::CheckpointSet;
 use crate::archive::Archiver;
 use crate::cluster::failure_detector::is_recent;
@@ -133,6 +134,8 @@ pub(crate) struct Divergence {
     found_commit: u64,
     /// The disk's log view and the length of its log when this replica started.
     found_rank: (View, u64),
+    /// Stands in for the archive when that cannot give a pruned hash.
+    parting: PartingHashes,
 }
 
 /// The places where the hashes of the local committed log can be found.
@@ -151,7 +154,14 @@ impl Divergence {
             peers: Default::default(),
             found_commit: found.hints.commit.blocks,
             found_rank: (found.critical.hard_state.log_view, found.head.blocks),
+            parting: PartingHashes::default(),
         }
+    }
+
+    /// Remembers the hashes of newly committed blocks. Call it before they can leave the log's tail.
+    pub fn note_commits(&mut self, log: &Log) {
+        self.parting
+            .on_commit(log.commit().blocks, |index| log.name(index));
     }
 
     /// The peers that have recently replied that they cannot check this replica's commit point.
@@ -247,7 +257,9 @@ impl Divergence {
         comparison: Comparison,
         found: Result<BlockRef, Option<Damage>>,
     ) -> Option<Damage> {
-        let ours = found.ok();
+        let index = comparison.theirs.address.index();
+        let remembered = self.parting.name(comparison.peer, index);
+        let ours = found.ok().or(remembered.filter(|_| comparison.is_pruned));
         let damage = found.err().flatten();
         let peer = &mut self.peers[comparison.peer.index()];
         if comparison.is_pruned {
@@ -368,6 +380,7 @@ impl Divergence {
         self.peers[from.index()]
             .differs
             .take_if(|(index, _)| gossip.commit.blocks <= *index);
+        self.parting.on_peer_commit(from, gossip.commit.blocks);
         // Delayed gossip from before this replica started could lack entries that the cluster has
         // since committed. Gossip that echoes this process's ping was sent later.
         let echo = gossip.clock_sample.echoes[cx.me.index()];
@@ -440,8 +453,9 @@ impl Divergence {
     }
 
     /// Compares a block that has been pruned locally, by reading its hash from the archive. If the
-    /// read fails, the peer is told that this replica cannot tell. Only hashes from gossip are
-    /// compared this way, so a view change waits for the archive only if it needs that voter.
+    /// read fails and the hash is not remembered, the peer is told that this replica cannot tell.
+    /// Only hashes from gossip are compared this way, so a view change waits for the archive only
+    /// if it needs that voter.
     fn compare_pruned(&mut self, cx: &mut Context, comparison: Comparison, own: OwnLog) {
         let Source::Gossip { .. } = comparison.source else {
             return;
@@ -454,7 +468,12 @@ impl Divergence {
         let Some((epoch, archive)) = epoch.zip(own.archiver.reads().cloned()) else {
             self.peers[comparison.peer.index()].unarchived_at =
                 (!own.archiver.is_configured()).then_some(cx.now);
-            return reply(cx, comparison, None);
+            let ours = self.parting.name(comparison.peer, index);
+            if let Some(ours) = ours {
+                self.peers[comparison.peer.index()].matched = Some(ours);
+                self.conclude(cx, comparison, ours);
+            }
+            return reply(cx, comparison, ours);
         };
         if std::mem::replace(
             &mut self.peers[comparison.peer.index()].looking_up_pruned,

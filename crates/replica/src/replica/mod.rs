@@ -7,6 +7,7 @@ mod divergence;
 mod hash_seed_tests;
 mod inputs;
 mod invariants;
+mod parting;
 mod standby;
 mod trouble;
 #[cfg(test)]
@@ -344,6 +345,7 @@ impl Replica {
         self.poll_condition();
         self.poll_log();
         self.poll_protocol();
+        self.divergence.note_commits(&self.log);
         self.poll_requests();
         self.poll_receipts();
         self.poll_background();

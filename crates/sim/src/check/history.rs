@@ -392,6 +392,12 @@ impl Replay<'_> {
                     let rest = self.log[self.done..].iter();
                     let entries = rest.take_while(|entry| entry.request == id);
                     let operations: Vec<_> = entries.filter_map(|it| Some(it.result?.0)).collect();
+                    let incarnation = restored.incarnation;
+                    let open = Operation::Control(Control::Open { incarnation });
+                    assert!(
+                        operations[1..].is_empty() || operations[1..] == [open],
+                        "a recovery logged more than Restored and Open"
+                    );
                     self.run(Caller::Operator, &operations, coverage).len()
                 }
                 (Some(id), Some(_)) => self.run_request(id, coverage),

@@ -169,8 +169,9 @@ pub(super) fn heal_buckets_if_needed(cluster: &mut Cluster) {
     }
 }
 
-/// Heals the buckets if a replica of `core` has stopped in history that has since been pruned. Only
-/// the archive can show that its log has not forked, so it waits for the archive (rule 17).
+/// Heals the buckets if a replica of `core` has stopped in history that has since been pruned. If
+/// its peers have restarted too, only the archive can show that its log has not forked (rule 17), so
+/// it waits for the archive (known issue A32).
 pub(super) fn heal_buckets_for_laggards(cluster: &mut Cluster, core: ReplicaSet) {
     let pruned = cluster.world.truth.pruned();
     let is_below_floor = |status: Status| status.commit.0 > 0 && status.commit <= pruned;

@@ -291,7 +291,7 @@ impl Nemesis {
             _ => return,
         };
         // At an odd size, a rollback that meets the loss of an entry's other copies leaves nothing to
-        // show that the entry was committed. Durable assumes that one copy survives.
+        // show that the entry was committed. That is known issue A31.
         let could_hide_loss = self.may_lose_entries && world.machines.len() % 2 == 1;
         if !world.may_put_in_condition(victim, condition) || condition.old && could_hide_loss {
             return;

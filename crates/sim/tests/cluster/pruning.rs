@@ -366,13 +366,6 @@ fn a_replica_that_was_away_while_its_peers_pruned_past_it_removes_nothing_on_the
     cut_off_from_archive(&mut cluster, ALL)
         .run_for(seconds(15))
         .start([F])
-        .assert_stay_suspect([F], seconds(15));
-    // Only the archive can show that F's log has not forked. Let F's peers reach it, but not F.
-    assert!(cluster.status(F).trouble.contains("bring the archive back"));
-    cut_off_from_archive(&mut cluster, [F])
-        .crash([F])
-        .run_for(seconds(15))
-        .start([F])
         .assert_converges();
     assert!(cluster.status(F).pruned > left_at && has_first_file(&cluster, F));
     assert_nothing_was_taken_for_damage(&cluster);
@@ -380,6 +373,49 @@ fn a_replica_that_was_away_while_its_peers_pruned_past_it_removes_nothing_on_the
     cut_off_from_archive(&mut cluster, [])
         .run_until("F removes its old files", |it| !has_first_file(it, F));
     cluster.assert_holds(paid).assert_repairs();
+}
+
+/// A cluster that has pruned the history in which F stopped.
+fn pruned_past_f() -> (Cluster, Paid) {
+    let mut cluster = Cluster::led_by(A, archived(6, Duration::ZERO));
+    let paid = cluster.commit(transfer(1, 2, 100));
+    let left_at = cluster.commit_blocks(8).assert_converges().status(F).commit;
+    let position = left_at + 2 * EPOCH_BLOCKS as u64;
+    prune(cluster.crash([F]), [A, B, C, D, E], position);
+    (cluster, paid)
+}
+
+#[test]
+fn four_serve_without_the_archive_although_one_was_away_while_the_others_pruned() {
+    let (mut cluster, _) = pruned_past_f();
+
+    cut_off_from_archive(&mut cluster, ALL)
+        .crash([A, B])
+        .start([F])
+        .assert_served_by([C, D, E, F]);
+}
+
+#[test]
+fn a_replica_that_nobody_remembers_says_that_it_needs_the_archive_and_then_rejoins() {
+    let (mut cluster, paid) = pruned_past_f();
+
+    cut_off_from_archive(&mut cluster, ALL)
+        .reboot([A, B, C, D, E])
+        .start([F])
+        .assert_stay_suspect([F], seconds(15));
+    assert!(cluster.status(F).trouble.contains("bring the archive back"));
+    cut_off_from_archive(&mut cluster, [F]).assert_converges();
+    cut_off_from_archive(&mut cluster, []).assert_holds(paid);
+}
+
+#[test]
+#[should_panic(expected = "the replica that was away has not rejoined")]
+fn known_bug_a32_a_replica_that_was_away_rejoins_restarted_peers_without_the_archive() {
+    let (mut cluster, _) = pruned_past_f();
+
+    cut_off_from_archive(&mut cluster, ALL).reboot([A, B, C, D, E]);
+    let has_rejoined = cluster.start([F]).run_for(seconds(30)).is_caught_up(F);
+    assert!(has_rejoined, "the replica that was away has not rejoined");
 }
 
 #[test]
@@ -390,6 +426,8 @@ fn a_forked_copy_from_below_the_floor_is_found_out_through_the_archive() {
     copy.assert_converges().run_for(millis(200)).crash(ALL);
     let forked = ALL.map(|replica| copy.disk_image(replica));
     prune(&mut cluster, ALL, Position(2 * EPOCH_BLOCKS as u64));
+    // Restart the replicas, so that only the archive has the hash.
+    cluster.reboot(ALL).assert_converges();
 
     cluster.mount_foreign([E], &forked).start([E]);
     cluster.run_until("the forked replica stops", |it| {

@@ -774,6 +774,30 @@ fn a_recovery_is_refused_if_the_longest_log_has_pruned_the_others_commit_points(
 }
 
 #[test]
+fn a_recovery_is_refused_on_the_machine_of_any_holder_that_has_pruned_the_others_commit_points() {
+    let mut copy = six_archived();
+    copy.commit(transfer(2, 1, 7));
+    prune(&mut copy, ALL, Position(32)).run_for(seconds(10));
+    // E gets one more entry, but stops before its disk says that the entry is committed.
+    let last = copy.crash([B, C]).commit(transfer(2, 1, 7)).position;
+    copy.crash([E]).run_for(seconds(1)).crash(ALL);
+    let mut cluster = six_archived();
+    cluster.commit(transfer(1, 2, 100));
+    cluster.assert_converges().run_for(seconds(3)).crash(ALL);
+    cluster.mount_foreign([E, F], &ALL.map(|replica| copy.disk_image(replica)));
+
+    let plan = cluster.plan_recovery(ALL).unwrap();
+    let holder = &plan.report().disks[usize::from(E)];
+    assert!(holder.last == last && holder.committed < plan.report().committed.position);
+    let disk = cluster.restore_sources([&cluster.disk_image(E)]).disks[0].clone();
+    let verified = plan.verify(&[(ReplicaId(E), disk)], &[]);
+    assert!(
+        matches!(verified, Err(RecoveryError::Unchecked(ReplicaId(E), _))),
+        "{verified:?}"
+    );
+}
+
+#[test]
 fn a_recovery_finds_a_commit_point_from_pruned_history_in_the_archive() {
     let mut cluster = six_archived();
     cluster

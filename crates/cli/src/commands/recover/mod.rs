@@ -14,7 +14,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use mendlog_base::{Hash, ReplicaId};
+use mendlog_base::{Hash, Level, ReplicaId};
 use mendlog_replica::recovery::{Assignment, Plan, RecoveryError, Survey, Verdict};
 use mendlog_replica::{Cluster, OpenError};
 use mendlog_server::{DirectoryError, FileDisk};
@@ -90,6 +90,9 @@ pub struct Args {
 const NO_ARCHIVE: &str =
     "give --archive each store that still works; if all are gone for good, give --no-archive";
 
+const SKIPPED_STORE: &str = "A STORE COULD NOT BE READ. If one of these disks is old, the archive may hold entries that \
+                             they lack.";
+
 /// A data directory on this machine.
 struct Directory {
     path: PathBuf,
@@ -143,32 +146,53 @@ pub fn run(args: Args) -> Result {
 
 /// Checks the plan against the archive and the local disks. Returns what could not be checked here.
 fn verify(args: &Args, plan: &Plan, directories: &[Directory]) -> Result<Vec<String>> {
-    let is_proven = plan.report().verdict != Verdict::NotProven;
-    let mut flags = args.archive.clone();
-    if args.no_archive {
-        flags.archive.clear();
-    } else if flags.urls()?.is_empty() && !is_proven {
-        let mut remembered = directories
-            .iter()
-            .map(|it| ArchiveFlags::remembered(&it.path));
-        flags = remembered
-            .find(|it| !it.archive.is_empty())
-            .unwrap_or_default();
-    }
-    let buckets = flags
-        .open_with_retries()
-        .map_err(|error| error.help(NO_ARCHIVE))?;
     let mut disks = Vec::new();
     for Directory { path, survey, .. } in directories {
         let disk = FileDisk::open_stopped(path).map_err(|error| unusable(path, error))?;
         disks.push((survey.replica(), Arc::new(disk) as Arc<dyn Disk>));
     }
-    let unplaced = plan.verify(&disks, &buckets).map_err(explain)?;
+    let is_given = !args.archive.urls()?.is_empty();
+    let flags = match (args.no_archive, is_given) {
+        (true, _) => ArchiveFlags::default(),
+        (false, true) => args.archive.clone(),
+        (false, false) => directories
+            .iter()
+            .map(|it| ArchiveFlags::remembered(&it.path))
+            .find(|it| !it.archive.is_empty())
+            .unwrap_or_default(),
+    };
+    let is_proven = plan.report().verdict != Verdict::NotProven;
+    if flags.archive.is_empty() && !args.no_archive && !is_proven {
+        expect_stores_noted(directories)?;
+    }
+
+    // A proof holds only if the disks are not old, which the archive can disprove. But a proof is
+    // enough to go on without a store that the operator did not name.
+    let may_skip = is_proven && !is_given;
     let mut caveats = Vec::new();
+    let mut buckets = Vec::new();
+    for url in flags.archive {
+        let store = ArchiveFlags { archive: vec![url] };
+        let opened = store.open_with_retries();
+        let opened = opened.map_err(|error| error.help(NO_ARCHIVE));
+        let is_usable = |buckets: &Vec<_>| {
+            !matches!(
+                plan.verify(&[], buckets),
+                Err(RecoveryError::OtherArchive(_) | RecoveryError::ArchiveUnavailable(_))
+            )
+        };
+        if may_skip && !opened.as_ref().is_ok_and(is_usable) {
+            caveats.push(SKIPPED_STORE.into());
+        } else {
+            buckets.extend(opened?);
+        }
+    }
+    caveats.dedup();
+    let unplaced = plan.verify(&disks, &buckets).map_err(explain)?;
     if !unplaced.is_empty() {
         caveats.push(format!(
             "NOT COMPARED YET: the kept log is taken to continue those of replicas {unplaced:?}. That is checked on \
-             the machines that have the furthest commit point."
+             the machines that hold the kept log, so apply the plan on one of those first."
         ));
     }
     if buckets.is_empty() && !is_proven {
@@ -178,6 +202,20 @@ fn verify(args: &Args, plan: &Plan, directories: &[Directory]) -> Result<Vec<Str
         );
     }
     Ok(caveats)
+}
+
+/// Fails if a release that does not note its stores may have been the last to run on a directory.
+fn expect_stores_noted(directories: &[Directory]) -> Result {
+    let is_old = |it: &&Directory| it.survey.level().is_some_and(|it| it < Level::SAFEGUARDS);
+    match directories.iter().find(is_old) {
+        Some(Directory { path, .. }) => Err(Error::new(format!(
+            "the plan has no proof, and {} does not say whether the ledger has an archive",
+            path.display()
+        ))
+        .help("give --archive each store that still works; if there is none, give --no-archive")
+        .exit(Exit::Usage)),
+        None => Ok(()),
+    }
 }
 
 fn load(path: &Path) -> Result<Survey> {

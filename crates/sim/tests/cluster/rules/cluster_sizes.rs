@@ -162,3 +162,13 @@ fn a_holder_whose_last_block_is_lost_is_not_set_aside_beside_an_old_disk() {
     cluster.start(0..3).assert_refuses_writes();
     cluster.put_back([0], last).assert_serves();
 }
+
+#[test]
+#[should_panic(expected = "broke the guarantee Durable")]
+fn known_bug_a31_three_replicas_wait_if_one_disk_is_old_and_another_has_lost_its_superblock() {
+    let (mut cluster, holders) = bare_majority(3);
+    let (_, intact) = roll_one_back(&mut cluster, &holders);
+
+    cluster.lose_superblocks(intact);
+    cluster.start(0..3).assert_refuses_writes();
+}

@@ -417,12 +417,39 @@ fn rule_17_a_candidate_does_not_count_voters_whose_commit_points_it_has_pruned()
 }
 
 #[test]
-fn rule_17_a_forked_disk_from_below_the_floor_waits_while_the_archive_is_down() {
+#[should_panic(expected = "the five real replicas have no primary")]
+fn known_bug_a14_five_replicas_start_beside_a_pruned_copy_while_the_archive_is_down() {
+    let (mut cluster, _, staging) = pruned_fork();
+
+    set_outage(&mut cluster, Some(OutageCause::Refused)).crash(ALL);
+    cluster.mount_foreign([E], &staging).start(ALL);
+    let leader = cluster.run_for(seconds(30)).leader();
+    assert!(leader.is_some(), "the five real replicas have no primary");
+}
+
+/// A real cluster, and the disks of a copy that forked in history that the real one has pruned.
+fn fork_below_the_floor() -> (Cluster, [Image; 6]) {
     let mut copy = six_archived();
     copy.commit(transfer(2, 1, 7));
     let staging = disks_of(&mut copy);
     let mut cluster = six_archived();
     prune(&mut cluster, ALL, Position(32));
+    (cluster, staging)
+}
+
+#[test]
+fn rule_17_a_forked_disk_from_below_the_floor_stops_if_its_peers_remember_their_hash() {
+    let (mut cluster, staging) = fork_below_the_floor();
+
+    set_outage(&mut cluster, Some(OutageCause::Refused));
+    assert_stops(cluster.mount_foreign([E], &staging).start([E]), E);
+    assert_not_overwritten(&cluster, E, &staging);
+}
+
+#[test]
+fn rule_17_a_forked_disk_from_below_the_floor_waits_while_the_archive_is_down() {
+    let (mut cluster, staging) = fork_below_the_floor();
+    cluster.reboot(ALL).assert_converges();
 
     set_outage(&mut cluster, Some(OutageCause::Refused));
     cluster
