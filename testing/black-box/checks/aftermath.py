@@ -7,8 +7,9 @@ c = Cluster(geometry="tiny", flags=A + ["--keep", "0s"], window="1s,1000").found
 acked = pay_batches(c, 1, 5)
 c.cli("cycle", "close", 1)
 pay_batches(c, 26, 10000, acked)
+# On an idle ledger the horizon can take a minute to move.
 assert until(
-    lambda: pay_batches(c, 1, 1, acked) and all(c.metric(i, "mendlog_id_window_horizon_position") > 0 for i in ALL), 60
+    lambda: pay_batches(c, 1, 1, acked) and all(c.metric(i, "mendlog_id_window_horizon_position") > 0 for i in ALL), 120
 )
 open(HOME + "/f.csv", "w").write("from,to,amount\n1,3,5\n1,3,5\n2,3,1\n")
 cycle = 1

@@ -37,6 +37,7 @@ c = loop(
     Cluster(geometry="tiny", flags=["--archive", "file://" + HOME + "/A", "--keep", "0s"], window="1s,1000")
 ).found()
 acked = pay_batches(c, 10, 10000)
+newest = c.status(0)["offeredLevel"]
 stop = False
 
 
@@ -174,22 +175,23 @@ check(
 )
 f.kill(0)
 # levels
-g = Cluster("g", flags=["--max-level", "1"]).found()
+g = Cluster("g", flags=["--max-level", str(newest - 1)]).found()
 g.flags = []
 for i in range(5):
     g.kill(i, how=signal.SIGTERM)
     g.start(i)
     g.cli("status", "--wait", "30s")
-check("P109", "no raise while one is old", g.cli("level", "raise", 2)[0] == 1)
+check("P109", "no raise while one is old", g.cli("level", "raise", newest)[0] == 1)
 g.kill(5)
-check("P109", "no raise while one is down", g.cli("level", "raise", 2)[0] == 1)
+check("P109", "no raise while one is down", g.cli("level", "raise", newest)[0] == 1)
 g.start(5)
 g.cli("status", "--wait", "30s")
 time.sleep(1)
-check("P109", "raise", g.cli("level", "raise", 2)[0] == 0)
+check("P137", "the raises that were refused changed nothing", all(g.status(i).get("level") == newest - 1 for i in ALL))
+check("P109", "raise", g.cli("level", "raise", newest)[0] == 0)
 g.kill(5)
 shutil.rmtree(g.data[5])
-g.start(5, more=["--max-level", "1"])
+g.start(5, more=["--max-level", str(newest - 1)])
 until(lambda: g.process[5].poll() is not None, 15)
 check(
     "P110",

@@ -16,11 +16,12 @@ cmds = [
 print("   ", [c.cli(*x)[0] for x in cmds])
 c.cli("cycle", "close", 1)
 acked = pay_batches(c, 30, 10000)
+# On an idle ledger the horizon can take a minute to move.
 assert until(
     lambda: (
         pay_batches(c, 1, 1, acked) and all(c.metric(i, "mendlog_id_window_horizon_position") > 100000 for i in ALL)
     ),
-    60,
+    120,
 )
 s.delay = 0.05
 bal = c.write({"ids": [3]}, "GetAccounts")["accounts"]

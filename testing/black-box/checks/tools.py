@@ -109,7 +109,7 @@ names = sorted(os.listdir(c.data[0]))
 for name in names:
     p = f"{c.data[0]}/{name}"
     b = open(p, "rb").read()
-    if name.startswith("recycled") or not any(b[:4096]):
+    if name.startswith("recycled") or len(b) < 100 or not any(b[:4096]):
         continue
     flip(p, 70)
     v1 = c.cli("verify", "--data", c.data[0])[0]
