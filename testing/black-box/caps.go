@@ -82,9 +82,9 @@ func (r *Replay) isBeforeSafeguards(entry *api.Entry) bool {
 	return r.levelAt(entry.Position, r.foundingLevel()) < safeguardsLevel
 }
 
-func (b *Writer) sendControl(control *api.Control) *api.WriteResponse {
+func (b *Writer) sendControl(controls ...*api.Control) *api.WriteResponse {
 	name := b.nextName()
-	request := &api.ApplyControlsRequest{ClientId: name.Client, RequestNumber: name.Number, Controls: []*api.Control{control}}
+	request := &api.ApplyControlsRequest{ClientId: name.Client, RequestNumber: name.Number, Controls: controls}
 	return b.sendUntilAnswered(Call{Method: ApplyControls, Name: name}, request)
 }
 

@@ -68,6 +68,9 @@ func (l *Load) Run(cluster *Cluster) error {
 		return errors.New("the cluster opened no accounts; is it running at these addresses, with --insecure or the CA in MENDLOG_TLS_CA?")
 	}
 	early := l.newWriter().payEarly()
+	if l.Controls {
+		l.newWriter().provokeRefusals()
+	}
 	l.end = time.Now().Add(l.Duration)
 	if l.giveUp = l.end; l.Settles {
 		l.giveUp = l.end.Add(l.SettleTimeout)

@@ -60,7 +60,7 @@ sleep 2
 limit() { "$MENDLOG" limits set --addresses "$addresses" "$@" >/dev/null; }
 limit --bank 1 --open-holds 20
 limit --bank 2 --transfers-per-second 200
-limit --default --total-open-holds 150 --reserved-holds 40 --own-accounts 1
+limit --default --total-open-holds 150 --reserved-holds 40
 on 4 copy
 fault "$(primary)" kill 1 start
 fault "$(primary)" freeze 2 thaw

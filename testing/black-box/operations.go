@@ -41,9 +41,7 @@ func (b *Writer) openSpareAccount() {
 	case draw == 2:
 		account.Currency = "XBA"
 	}
-	name := b.nextName()
-	request := &api.CreateAccountsRequest{ClientId: name.Client, RequestNumber: name.Number, Accounts: []*api.Account{account}}
-	b.sendUntilAnswered(Call{Method: CreateAccounts, Name: name}, request)
+	b.openAccount(account)
 }
 
 // accountRange draws a control that gives a bank some of the spare numbers that are in use. It may overlap another's range.
@@ -131,9 +129,13 @@ func statusChanges(bank uint32) (controls []*api.Control) {
 		statuses = []api.BankStatus{releasing, active} // too soon, if it has any hold open
 	}
 	for _, status := range statuses {
-		controls = append(controls, &api.Control{Kind: &api.Control_SetBankStatus{SetBankStatus: &api.SetBankStatus{Bank: bank, Status: status}}})
+		controls = append(controls, setStatus(bank, status))
 	}
 	return controls
+}
+
+func setStatus(bank uint32, status api.BankStatus) *api.Control {
+	return &api.Control{Kind: &api.Control_SetBankStatus{SetBankStatus: &api.SetBankStatus{Bank: bank, Status: status}}}
 }
 
 // sometimes returns a value one time in three, and otherwise leaves the field unset.

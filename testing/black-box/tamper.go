@@ -315,13 +315,18 @@ func (e *Evidence) checkMutations() error {
 	for i, mutation := range mutations {
 		turns <- struct{}{}
 		all.Go(func() {
+			defer func() {
+				if lack := recover(); lack != nil {
+					missed[i] = fmt.Errorf("cannot try %q: %v", mutation.description, lack)
+				}
+				<-turns
+			}()
 			evidence := Evidence{calls: slices.Clone(e.calls), log: slices.Clone(e.log)}
 			if mutation.apply(&evidence); evidence.check().broken[mutation.breaks] == 0 {
 				missed[i] = fmt.Errorf("%q holds although %s", mutation.breaks, mutation.description)
 			} else {
 				fmt.Printf("caught by %-12s  %s\n", mutation.breaks, mutation.description)
 			}
-			<-turns
 		})
 	}
 	all.Wait()

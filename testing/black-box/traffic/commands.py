@@ -71,7 +71,7 @@ def pay_and_repeat():
             holds.append(hold)
         commands = [Command("pay", *ACCOUNTS, amount=random.randint(1, 1000))]
         if len(holds) > 1 and random.random() < 0.5:
-            commands.append(Command("post", holds.pop(0).id, amount=random.randint(1, 1000)))
+            commands.append(Command("post", holds.pop(0).id, "--sender", "own", amount=random.randint(1, 1000)))
         for command in commands:
             if command.finish() == 0:
                 command.run()
