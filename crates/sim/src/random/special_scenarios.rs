@@ -1,6 +1,8 @@
 //! Special scenarios: faults that the guarantees cover only when nothing else is wrong. Each is
 //! therefore staged on a healthy cluster, under the run's usual load.
 
+use std::time::Duration;
+
 use std::cell::Cell;
 
 use mendlog_base::ReplicaSet;
@@ -193,22 +195,30 @@ impl Nemesis {
         self.prepare_core(cluster, everyone);
     }
 
-    /// If more clocks are far off than the guarantee allows, the replicas may refuse holds until the
-    /// operator acts. This does what their status then asks: it corrects the clocks, and restarts the
-    /// replicas.
+    /// If more clocks are wrong than the guarantee allows, the replicas may refuse holds until the
+    /// operator acts. This does what their status then asks: it corrects the clocks, and restarts
+    /// those replicas that doubt the correction, and no others.
     pub(super) fn correct_too_many_wrong_clocks(&mut self, cluster: &mut Cluster) {
         let everyone = cluster.world.setup.everyone();
-        let far_off = cluster
-            .world
-            .those(|machine| machine.clock.skew.unsigned_abs() > 10_000_000_000);
-        if everyone.minus(far_off).len() >= cluster.world.setup.quorum() {
+        let off_by = |error: Duration| {
+            let is_off = |skew: i64| Duration::from_nanos(skew.unsigned_abs()) > error;
+            cluster.world.those(|machine| is_off(machine.clock.skew))
+        };
+        let wrong = off_by(millis(250));
+        // Smaller errors make no replica doubt a clock, so the cluster must serve in spite of them.
+        let is_any_far_off = !off_by(seconds(10)).is_empty();
+        if everyone.minus(wrong).len() >= cluster.world.setup.quorum() || !is_any_far_off {
             return;
         }
-        cluster.stop(numbers(far_off));
-        for replica in far_off.iter() {
+        for replica in wrong.iter() {
             cluster.world.machine(replica).clock.skew = 0;
         }
-        cluster.start(numbers(far_off));
+        cluster.run_for(RealTimeChecker::correction_delay(&cluster.world.setup));
+        let doubting = cluster.world.those(|machine| {
+            let warnings = machine.status().map(|it| it.warnings.concat());
+            warnings.is_some_and(|it| it.contains("jumped forward"))
+        });
+        cluster.stop(numbers(doubting)).start(numbers(doubting));
     }
 
     /// Commits writes on a subset of the replicas, often a bare quorum and sometimes in a new view,

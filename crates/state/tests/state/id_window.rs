@@ -613,3 +613,26 @@ fn holds_and_running_balances_are_still_known_after_they_have_left_the_window() 
         crate::enquiries::check_enquiries(rig, traffic);
     });
 }
+
+#[test]
+fn ids_that_were_looked_up_before_the_horizon_moved_are_judged_by_the_new_one() {
+    let mut archived = Archived::new(GEOMETRY);
+    archived.outcome(1, 1, transfer(1, 1, 2));
+    let horizon = archived.age();
+    let repeat = request(2, 1, [payment(1, 1, 2)]);
+    let known = archived.rig.state_machine.find_duplicates(&repeat).unwrap();
+    assert_eq!(archived.send(&repeat), Some(vec![Outcome::DuplicateId]));
+
+    // The backups have no such list, so the primary must free the ID when they do.
+    archived.commit_control(Control::MoveHorizon(horizon));
+    assert_eq!(archived.outcome(2, 2, transfer(1, 1, 2)), Outcome::Accepted);
+
+    // A list that was made while the ID was free does not hide its new owner.
+    archived.forget();
+    let stale = archived.rig.state_machine.find_duplicates(&repeat).unwrap();
+    assert_eq!(archived.outcome(2, 3, transfer(1, 1, 2)), Outcome::Accepted);
+    archived.age();
+    let outcome = archived.outcome(2, 4, transfer(1, 1, 2));
+    assert_eq!(outcome, Outcome::DuplicateId);
+    drop((known, stale));
+}

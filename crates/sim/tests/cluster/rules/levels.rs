@@ -199,6 +199,31 @@ fn rule_18_a_raise_that_is_in_the_log_is_not_refused_when_a_replica_goes_away() 
 }
 
 #[test]
+fn rule_18_an_earlier_primarys_refusal_of_a_raise_is_not_passed_on() {
+    let mut cluster = ready_to_raise(Setup::of(6));
+    let old = cluster.primary();
+    let [absent, frontend, new] = [1, 2, 3].map(|nth| (old + nth) % 6);
+    let call = raise_call(&mut cluster);
+    let answers = Messages::of("answer").from([old]);
+    cluster.stop([absent]).run_for(seconds(1));
+    let token = cluster.hold(answers.clone()).call(frontend, call);
+    let refusal = cluster.run_until_held(answers.clone()).take_held(answers);
+
+    // The frontend sends the raise to the next primary too, which gets it once everyone is back.
+    let forwards = Messages::of("forward").to([new]);
+    cluster.hold(forwards.clone()).nominate(new);
+    cluster.reboot([old]).start([absent]).run_until_leading(new);
+    cluster
+        .run_until_held(forwards.clone())
+        .run_for(millis(500));
+    cluster.deliver(refusal).run_for(millis(10));
+    let answer = cluster.release(forwards).heal().response(token);
+
+    assert!(matches!(answer, Ok(Reply::Written(_))), "{answer:?}");
+    assert_eq!(levels(&mut cluster), [NEW.level; 6]);
+}
+
+#[test]
 fn rule_18_a_late_copy_of_a_refused_raise_is_refused_too() {
     let mut cluster = ready_to_raise(Setup::of(6));
     let primary = cluster.primary();
