@@ -8,6 +8,7 @@
 //! also runs small non-blocking jobs [inline].
 
 mod abandoned;
+mod clock;
 mod events;
 
 mod inline;
@@ -17,9 +18,8 @@ mod waiters;
 
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
 
-use mendlog_base::{Instant, ReplicaSet, Timestamp};
+use mendlog_base::ReplicaSet;
 use mendlog_replica::{Call, Effect, Now, Replica};
 use tokio::runtime;
 use tokio::sync::oneshot;
@@ -31,38 +31,13 @@ use crate::metrics::Metrics;
 use crate::net::peers::Links;
 use crate::rpc::{BUFFERED_CALLS, Replies};
 use abandoned::OpenReads;
+pub use clock::Clock;
 use events::EventLog;
 
 use inline::InlineJobs;
 use pool::Pools;
 use timer::Timer;
 use waiters::Waiters;
-
-/// Converts between the system's clocks and the replica's time, which starts at zero.
-#[derive(Clone, Copy)]
-pub struct Clock(std::time::Instant);
-
-impl Clock {
-    /// A clock whose monotonic time starts now.
-    pub fn start() -> Self {
-        Self(std::time::Instant::now())
-    }
-
-    /// The current monotonic and wall-clock time.
-    pub fn now(self) -> Now {
-        let wall = SystemTime::now()
-            .duration_since(SystemTime::UNIX_EPOCH)
-            .unwrap_or_default();
-        Now {
-            instant: Instant(0) + self.0.elapsed(),
-            wall: Timestamp(0) + wall,
-        }
-    }
-
-    fn when(self, instant: Instant) -> std::time::Instant {
-        self.0 + Duration::from_nanos(instant.0)
-    }
-}
 
 /// The replica, and everything that performs its effects.
 pub struct Driver {
