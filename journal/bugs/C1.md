@@ -19,3 +19,5 @@ guarantee words it, without the rule (`crates/sim/src/check/caps.rs`).
 
 **Cost.** A new rule at level 3. A bank in net credit can no longer hold more than its cap, so some caps must be raised.
 Levels 1 and 2 keep the bug, because their logs must replay unchanged.
+
+**Review.** The rule was read against posts, returns, chains, lowered caps and the raise, and the script was run again. It held.

@@ -12,3 +12,5 @@ it skipped later operations while its list still looked complete.
 **Test.** `a_tracker_that_is_not_full_has_every_changed_account`
 
 **Cost.** None.
+
+**Review.** The change was read, and the script run again. It held.

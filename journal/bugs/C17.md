@@ -16,3 +16,6 @@ earlier primary, since it has sent the request to a later one.
 `rule_18_a_late_copy_of_a_refused_raise_is_refused_too`
 
 **Cost.** The very same request is refused for four seconds after the missing replica is back. A new request is not.
+
+**Review.** It held. A new test covers the earlier primary: `rule_18_an_earlier_primarys_refusal_of_a_raise_is_not_passed_on`. A refusal
+says nothing of an earlier call that got no answer, and the clients report that case as unknown.

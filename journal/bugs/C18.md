@@ -17,3 +17,6 @@ that are wrong at one time.
 
 **Cost.** A peer's clock counts one round of gossip later after a start. Clocks that are wrong within about 2 s of each other still count as wrong
 together, since no reading is instant.
+
+**Review.** It held with pairs of clocks wrong in turn, beside a stopped replica or a cut link. No test needed the remembered bound, so
+one was added: `a_new_primary_remembers_the_time_that_silent_peers_had_confirmed`.

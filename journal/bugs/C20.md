@@ -15,5 +15,8 @@ reported once the clocks are corrected.
 **Test.** `clocks_that_step_forward_together_do_not_move_the_logs_time`, `three_clocks_that_are_wrong_from_the_start_put_the_time_in_doubt`,
 `the_status_says_that_the_logs_time_is_ahead_of_the_clocks`
 
-**Cost.** Availability: if five or six clocks rightly step forward by over a minute, or their machines are suspended together for that long, holds are
+**Cost.** Availability: if five or six clocks rightly step forward by over a minute, or their virtual machines are paused together for that long, holds are
 refused and expire late until two replicas are restarted. If the step is over an hour, so are dated payments. `GetStatus` has a new field, `warnings`.
+
+**Review.** Right clocks on machines that slept were doubted for good ([D14](D14.md)), and the warning about the log's time blocked
+restarts ([D12](D12.md)). Both are fixed.

@@ -20,3 +20,5 @@ a look-up of a refused entry consults the bank index, as feeds and receipts do.
 **Cost.** A new control and a longer snapshot record at level 3. After the raise, banks cannot open accounts until they
 are given ranges. Below level 3 a bank can still open any number. A look-up of another sender's refused transfer reads
 about two more blocks.
+
+**Review.** The script was run again, and the test of look-ups fails with the check removed. It held.

@@ -16,3 +16,5 @@ separates go to an overflow list, which is searched only for their own tag.
 
 **Cost.** One more branch when a look-up misses. Whoever does learn the seed can still make look-ups of the colliding
 keys take linear time.
+
+**Review.** The script was run again. It held.

@@ -17,5 +17,7 @@ nobody stops ends in an equal share with any bank that sends over about 3 billio
 **Test.** `a_bank_that_fills_the_id_window_is_refused_until_it_moves_and_other_banks_are_not`,
 `the_planned_load_is_far_from_the_bound_and_a_flood_stops_within_the_spare_memory`
 
-**Cost.** A longer snapshot and a new rejection at level 3, and one search of a small map for each request. A cluster
-with no archive, or a whole day at the peak, now needs the flag as well as the memory. Levels 1 and 2 have no bound.
+**Cost.** A longer snapshot and a new rejection at level 3, and one search of a small map for each request. Levels 1 and 2 have no bound.
+
+**Review.** The default refused loads that the sizing guide supports ([D11](D11.md)), and the warning blocked restarts ([D12](D12.md)).
+Both are fixed. A flood that nobody stops still gets a bank with four fifths of the traffic refused, just before the flooder itself.

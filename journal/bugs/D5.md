@@ -19,3 +19,6 @@ it comes too late for the requests in flight, and would stop a bank that resends
 
 **Cost.** Sending a million old, scattered IDs again takes about 200 s. The backups still make the reads while they
 apply, so reads at a backup can wait for one such request. The primary tests one ID in 64 on its own thread.
+
+**Review.** It held. Both tests fail with their rules removed, and a new one moves the horizon under the results:
+`ids_that_were_looked_up_before_the_horizon_moved_are_judged_by_the_new_one`.

@@ -10,13 +10,16 @@ one way: after its first 2 million holds, the bank goes on at up to a million a 
 each is still logged, indexed and flushed by six replicas, which comes to as much as 20 GB in the run. When the flushes
 fall behind, applying stops for every bank, and nothing slowed the flood first.
 
-**Fix.** Bulk requests wait when the primary is about to stop applying, which leaves the rest of its open segment to
-smaller ones. And a bank's refused transfers have a rate of their own, 150,000 a second. Both are shown in the simulator.
+**Fix.** When the primary is about to stop applying, each bank may use only a share of what is left of its open
+segment. And a bank's refused transfers have a rate of their own, 150,000 a second. Both are shown in the simulator.
 **The row itself has not been run again,** because it needs an idle machine. If it still fails, record the backlog of
 flushes and the time of each heap trim in each second.
 
 **Test.** `a_flood_that_outruns_the_flushes_does_not_stop_another_banks_payments`,
 `a_bank_at_its_limit_of_holds_cannot_keep_the_replicas_busy_refusing_more`
 
-**Cost.** Bulk requests wait up to a quarter of a segment sooner when the disk cannot keep up. A bank with over 150,000
+**Cost.** A busy bank waits up to a quarter of a segment sooner when the disk cannot keep up. A bank with over 150,000
 refusals a second gets `RESOURCE_EXHAUSTED`.
+
+**Review.** The first fix held back requests of 1,000 or more. Requests of 999 went round it ([D13](D13.md)), and it cost throughput
+([D16](D16.md)). Both are fixed. The row was not timed.

@@ -15,3 +15,5 @@ cursor is past the epoch that has `since`.
 `a_feed_that_is_resumed_with_a_pruned_start_time_does_not_need_the_archive`
 
 **Cost.** One more search of the index for most retries. Inside the ID window the filters in memory answer it.
+
+**Review.** The change was read, and the script run again. It held.

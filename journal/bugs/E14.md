@@ -15,3 +15,6 @@ the primary.
 `a_backup_that_the_primary_does_not_hear_reports_trouble`, `no_replica_can_be_spared_unless_the_primary_gets_every_durable_ack`
 
 **Cost.** Such replicas are no longer ready, although they can answer reads. Under load `--wait` takes 200 ms longer.
+
+**Review.** Slow disks, a rebuild, a lost site and a primary that hears nobody gave no false trouble. One cut link gave the wrong
+advice ([D15](D15.md), fixed).

@@ -14,3 +14,5 @@ counts only ready replicas if there are any.
 **Test.** `every_replica_reports_trouble_while_the_fourth_is_rebuilding`, and a case in `deploy/alerts.test.yml`
 
 **Cost.** None.
+
+**Review.** Both scripts were run again, and a stalled rebuild among six gave no false trouble. It held.

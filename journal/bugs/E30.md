@@ -11,3 +11,5 @@
 **Test.** `a_json_request_may_have_ten_thousand_controls_and_no_more`
 
 **Cost.** None.
+
+**Review.** The script was run again. It held.

@@ -1,6 +1,7 @@
 //! The flags that tune a replica's timeouts and resources. No safety guarantee depends on them.
 
 use std::num::NonZero;
+use std::path::Path;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -45,7 +46,8 @@ pub struct TuningFlags {
     #[arg(default_value_t = ByteSize((Tuning::default().cache_blocks * BLOCK_SIZE) as u64))]
     cache: ByteSize,
     /// The most entries that the replicas have memory for in the ID window, at 2 bytes each. Banks'
-    /// writes are refused as it fills, the largest sender's first [default: 10000000000]
+    /// writes are refused as it fills, the largest sender's first [default: what the memory of this
+    /// machine or container has room for, and at least 10000000000]
     #[arg(long, value_name = "N", env = "MENDLOG_MAX_WINDOW_ENTRIES")]
     max_window_entries: Option<NonZero<u64>>,
     /// How to write the log
@@ -88,6 +90,7 @@ impl TuningFlags {
             reserve_bytes: self.reserve.0,
             cache_blocks: self.cache.0 as usize / BLOCK_SIZE,
             max_window_entries: self.max_window_entries.map(NonZero::get),
+            memory_bytes: memory_bytes(|path| std::fs::read_to_string(path).ok()).unwrap_or(0),
             ..Tuning::default().with_timeout(self.timeout)
         };
         tuning.validate().map_err(|invalid| {
@@ -110,5 +113,55 @@ fn parse_period(text: &str) -> Result<Duration, String> {
         Err("it must be at least 10ms".into())
     } else {
         Ok(time)
+    }
+}
+
+/// The machine's memory, or the lowest limit of this process's control groups if that is less.
+/// `read` returns a file's contents.
+fn memory_bytes(read: impl Fn(&Path) -> Option<String>) -> Option<u64> {
+    let meminfo = read(Path::new("/proc/meminfo"))?;
+    let total = meminfo
+        .lines()
+        .find_map(|it| it.strip_prefix("MemTotal:"))?;
+    let kib: u64 = total.split_whitespace().next()?.parse().ok()?;
+    let mut bytes = kib * 1024;
+
+    let groups = read(Path::new("/proc/self/cgroup")).unwrap_or_default();
+    for (controllers, group) in groups.lines().filter_map(|it| it.split_once(":/")) {
+        let (root, file) = match controllers {
+            "0:" => ("/sys/fs/cgroup", "memory.max"),
+            _ if controllers.contains("memory") => {
+                ("/sys/fs/cgroup/memory", "memory.limit_in_bytes")
+            }
+            _ => continue,
+        };
+        for group in Path::new(group).ancestors() {
+            let limit = read(&Path::new(root).join(group).join(file));
+            bytes = bytes.min(limit.and_then(|it| it.trim().parse().ok()).unwrap_or(bytes));
+        }
+    }
+    Some(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_memory_is_the_machines_unless_a_control_group_has_less() {
+        let with = |groups: &str, limit_file: &str, limit: &str| {
+            memory_bytes(|path| match path.to_str()? {
+                "/proc/meminfo" => Some("MemTotal:    1000 kB\nMemFree:    1 kB\n".into()),
+                "/proc/self/cgroup" => Some(groups.into()),
+                path => (path == limit_file).then(|| limit.into()),
+            })
+        };
+        let slice = "/sys/fs/cgroup/system.slice/memory.max";
+        let service = "0::/system.slice/mendlog.service\n";
+        assert_eq!(with(service, slice, "max\n"), Some(1_024_000));
+        assert_eq!(with(service, slice, "5000\n"), Some(5000));
+        assert_eq!(with("0::/\n", "/sys/fs/cgroup/memory.max", "7"), Some(7));
+        let old = "/sys/fs/cgroup/memory/memory.limit_in_bytes";
+        assert_eq!(with("4:memory:/docker/a1\n", old, "9"), Some(9));
     }
 }

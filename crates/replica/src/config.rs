@@ -161,6 +161,8 @@ pub struct Tuning {
     /// primary refuses banks' writes so as to stay below it. `None` for the default, which
     /// `window_capacity` gives.
     pub max_window_entries: Option<u64>,
+    /// How much memory the replica's machine or container has, or 0 if that is unknown.
+    pub memory_bytes: u64,
     /// How many old transfer IDs a second a bank may repeat, counting only those that cost a read
     /// of the index. It may repeat four seconds' worth at once. Every replica makes those reads
     /// before it applies any later payment, and 5,000 take it 10 to 150 ms.
@@ -201,6 +203,7 @@ impl Default for Tuning {
             stride_blocks: 252,
             cache_blocks: 12_288,
             max_window_entries: None,
+            memory_bytes: 0,
             duplicates_per_second: 5000,
             refusals_per_second: 150_000,
             scrub_period: Duration::from_secs(24 * 3600),
@@ -573,11 +576,17 @@ impl Tuning {
         (self.max_queue_delay + self.timeout).min(self.call_timeout / 3)
     }
 
-    /// The most entries that may be in an ID window whose minimum size is `policy`. The default, 10
-    /// billion, takes about 7 GiB more than the 5.9 billion that `docs/sizing.md` plans for. It is
-    /// higher for a wider policy, since a window that cannot outgrow its minimum never moves.
-    pub(crate) fn window_capacity(&self, policy: IdWindow) -> u64 {
-        let default = (policy.entries / 2).saturating_mul(5).max(10_000_000_000);
+    /// The most entries that may be in an ID window whose minimum size is `policy`, beside this many
+    /// accounts and open holds.
+    ///
+    /// By default it is what the memory has room for, by the budget in `docs/sizing.md`. It is at
+    /// least 10 billion, which is that figure for the planned 24 GiB. It is also well above the
+    /// policy, since a window that cannot outgrow its minimum never moves.
+    pub(crate) fn window_capacity(&self, policy: IdWindow, accounts_and_holds: u64) -> u64 {
+        let other_bytes = (512 << 20) + 128 * accounts_and_holds;
+        let affordable = self.memory_bytes.saturating_sub(other_bytes) / 2;
+        let least = (policy.entries / 2).saturating_mul(5).max(10_000_000_000);
+        let default = affordable.max(least);
         self.max_window_entries.unwrap_or(default)
     }
 
@@ -1118,8 +1127,9 @@ pub(crate) const MAX_INLINE_JOB_BLOCKS: usize = 8;
 /// The most log blocks whose IDs may have been looked up (resolved) but not yet applied. The limit
 /// saves memory, since a resolved batch takes several times its size in the log.
 pub(crate) const MAX_RESOLVE_AHEAD_BLOCKS: u64 = 1024;
-/// A request with at least this many items waits when applying is about to wait for a flush.
-pub(crate) const BULK_TRANSFERS: usize = 1000;
+/// When applying is about to wait for a flush, a tenant's requests wait once it has sent one part in
+/// this many of a segment, which is a quarter of the room that was left.
+pub(crate) const NEAR_STALL_SHARES: usize = 16;
 /// Applying waits while this many finished segments have yet to be flushed.
 pub(crate) const MAX_UNFLUSHED_SEGMENTS: usize = 2;
 /// About how many blocks one step of a flush, compaction or checkpoint reads or writes, unless a

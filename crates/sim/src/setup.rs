@@ -121,6 +121,7 @@ impl Setup {
         let heartbeat = millis(rng.of(&[25, 50, 50, 100]));
         let tuning = Tuning {
             max_window_entries: None,
+            memory_bytes: 0,
             duplicates_per_second: Tuning::default().duplicates_per_second,
             refusals_per_second: Tuning::default().refusals_per_second,
             heartbeat,

@@ -466,7 +466,7 @@ fn remarks(status: &GetStatusResponse) -> Vec<String> {
     catch_up
         .into_iter()
         .chain(trouble)
-        .chain(status.warnings.iter().cloned())
+        .chain(status.warnings.iter().chain(&status.notices).cloned())
         .chain(key_error)
         .map(|remark| format!("replica {}: {remark}", status.replica))
         .collect()

@@ -135,21 +135,23 @@ impl Clocks {
         Timestamp(self.own.wall.0.saturating_sub(step.as_nanos() as u64))
     }
 
-    /// What the operator must be told about the clocks, if anything. `logged` is the timestamp at
-    /// the end of the log.
-    pub fn warning(
+    /// What to tell the operator if a step of the own clock is in doubt.
+    pub fn step_warning(&self) -> Option<String> {
+        Some(format!(
+            "its clock has jumped forward by {} s, which no other clocks confirm; set it right, or \
+             if it is right, restart this replica",
+            self.doubted_step()?.as_secs()
+        ))
+    }
+
+    /// What to tell the operator if `logged`, the timestamp at the end of the log, is far ahead of
+    /// the clocks.
+    pub fn lead_warning(
         &self,
         cx: &Context,
         reachable: ReplicaSet,
         logged: Timestamp,
     ) -> Option<String> {
-        if let Some(step) = self.doubted_step() {
-            return Some(format!(
-                "its clock has jumped forward by {} s, which no other clocks confirm; set it right, or if it is right, \
-                 restart this replica",
-                step.as_secs()
-            ));
-        }
         let lead = logged - self.time(cx, reachable, Timestamp(0))?.latest?;
         (lead > MAX_CLOCK_STEP).then(|| {
             format!(

@@ -50,6 +50,7 @@ impl Replica {
             missing_blocks: self.missing_blocks(),
             trouble: self.trouble().unwrap_or_default(),
             warnings: self.warnings(),
+            notices: self.notices(),
             maintenance: self.applier.maintenance(),
             catch_up: self.applier.catch_up(&self.cx),
             scrub_progress: self.scrubber.progress(checkpoints),

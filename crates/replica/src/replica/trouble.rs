@@ -6,10 +6,10 @@ use mendlog_store::{BLOCK_SIZE, BlockRef};
 use mendlog_vsr::TrustLevel;
 
 use super::Replica;
-use crate::Rejection;
 use crate::cluster::acks::AckFailure;
 use crate::message::Alarms;
 use crate::request::WindowRoom;
+use crate::{Rejection, Role};
 
 const BRING_BACK: &str = "start a replica that has it, or put the bytes back from a backup";
 const LAST_RESORT: &str = "if what it needs is lost for good, see `mendlog recover --help`";
@@ -25,6 +25,8 @@ const DISK_STALLED: &str = "this replica acknowledges nothing, because writes to
     log has any errors; repair or replace the disk";
 const UNHEARD: &str = "this replica acknowledges nothing, because the primary does not hear it; check its connections \
     to its peers";
+const PRIMARY_UNHEARD: &str = "this replica does not hear the primary, and the others go on \
+    without it; check its connections to its peers";
 
 impl Replica {
     /// The text for the status's `trouble` field, or `None` if nothing is wrong.
@@ -63,6 +65,7 @@ impl Replica {
                     "replicas {loaders:?} are loading the ledger; the first to finish will lead"
                 )
             }
+            None if self.misses_the_primary() => return Some(PRIMARY_UNHEARD.into()),
             None if self.founder.has_only_a_log() => {
                 format!("{}; {SUPERBLOCK_LOST}", self.why_no_view()?)
             }
@@ -74,14 +77,19 @@ impl Replica {
 
     /// What the operator must put right, although this replica may still serve.
     pub(super) fn warnings(&self) -> Vec<String> {
+        let warnings = [self.clocks.step_warning(), self.archiver.warning()];
+        warnings.into_iter().flatten().collect()
+    }
+
+    /// What the operator must know about the ledger, which makes no restart less safe.
+    pub(super) fn notices(&self) -> Vec<String> {
         let reachable = self.peers.detector.reachable(&self.cx);
         let logged = self.log.head().time;
-        let clocks = self.clocks.warning(&self.cx, reachable, logged);
+        let clocks = self.clocks.lead_warning(&self.cx, reachable, logged);
         let state_machine = self.applier.checkpoints.state_machine();
         let room = state_machine.and_then(|it| WindowRoom::of(it, &self.cx.tuning));
         let id_window = room.and_then(|room| room.warning());
-        let warnings = [clocks, self.archiver.warning(), id_window];
-        warnings.into_iter().flatten().collect()
+        clocks.into_iter().chain(id_window).collect()
     }
 
     /// Why this replica cannot take part, if its peers cannot compare its log with theirs (rule 17).
@@ -99,6 +107,18 @@ impl Replica {
                  may be from a copy of the cluster, so check which disks are mounted, and erase none of them"
             )
         })
+    }
+
+    /// Whether this replica is in no view only because it cannot hear the primary of a majority.
+    fn misses_the_primary(&self) -> bool {
+        let count = |role| {
+            let gossip = self.peers.gossip(&self.cx);
+            gossip.filter(|(_, it)| it.role == role).count()
+        };
+        count(Role::Primary) == 0
+            && count(Role::Backup) + 1 >= self.cx.quorums.majority()
+            && count(Role::Backup) > 0
+            && self.why_no_view().is_some()
     }
 
     fn is_closed(&self) -> bool {

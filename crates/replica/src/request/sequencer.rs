@@ -6,7 +6,7 @@
 //! bank's backlog cannot delay the other banks' payments. The sequencer also logs the expiry of
 //! holds.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use mendlog_ledger::{
     Transfer, TransferKind,
 };
 use mendlog_state::{KnownDuplicates, RequestResult, StateMachine, seal_control, seal_with_seed};
-use mendlog_store::Batch;
+use mendlog_store::{BLOCK_SIZE, Batch};
 use mendlog_vsr::BootId;
 
 use super::batch_timer::{BatchTimer, DiskActivity};
@@ -31,7 +31,7 @@ use crate::apply::Applied;
 use crate::cluster::clock::{Clocks, Time};
 use crate::cluster::gossip::Peers;
 use crate::config::{
-    BULK_TRANSFERS, EXPIRY_BATCH_INTERVAL, FULL_BATCH_TRANSFERS, MAX_BATCH_TRANSFERS,
+    EXPIRY_BATCH_INTERVAL, FULL_BATCH_TRANSFERS, MAX_BATCH_TRANSFERS, NEAR_STALL_SHARES,
 };
 use crate::context::Context;
 use crate::job::Finished;
@@ -63,8 +63,10 @@ pub(crate) struct Sequencer {
     screening: Screening,
     /// Whether the state machine is about to stop applying, until it has flushed a segment.
     is_near_stall: bool,
-    /// The bulk requests that have arrived since then. They wait apart from `queue`, where they
-    /// would in time block the requests behind them.
+    /// How many bytes of requests each tenant has had queued since then.
+    sent_near_stall: BTreeMap<Tenant, usize>,
+    /// The requests that are held back meanwhile. They wait apart from `queue`, where they would in
+    /// time block the requests behind them.
     parked: FairQueue<(Origin, Request)>,
     timer: BatchTimer,
     expiries: Expiries,
@@ -171,6 +173,7 @@ impl Sequencer {
             rate_limits: RateLimits::default(),
             screening: Screening::default(),
             is_near_stall: false,
+            sent_near_stall: BTreeMap::new(),
             parked: FairQueue::default(),
             timer: BatchTimer::default(),
             expiries: Expiries::NotBefore(Instant(0)),
@@ -259,7 +262,7 @@ impl Sequencer {
                 }
                 Ok(_) => {
                     self.duplicates.expect(&request);
-                    self.enqueue(cx.now, origin, request);
+                    self.enqueue(cx, origin, request);
                 }
                 Err(over) if over.may_have_run => {
                     lookups.push(Lookup::OverLimit(origin, request, over.rejection))
@@ -333,32 +336,34 @@ impl Sequencer {
     /// Queues the request whose IDs have just been looked up.
     pub fn on_screened(&mut self, cx: &Context, known: Option<Arc<KnownDuplicates>>) {
         if let Some((origin, request)) = self.screening.finish(cx.now, known) {
-            self.enqueue(cx.now, origin, request);
+            self.enqueue(cx, origin, request);
         }
     }
 
-    fn enqueue(&mut self, now: Instant, origin: Origin, request: Request) {
-        let queue = if self.is_near_stall && request.count() >= BULK_TRANSFERS {
-            &mut self.parked
-        } else {
-            &mut self.queue
-        };
-        queue.push(
-            now,
-            Tenant::of(&request),
-            request.count(),
-            (origin, request),
-        );
+    fn enqueue(&mut self, cx: &Context, origin: Origin, request: Request) {
+        let tenant = Tenant::of(&request);
+        let mut queue = &mut self.queue;
+        if self.is_near_stall {
+            let segment_bytes = cx.store.geometry().segment_blocks as usize * BLOCK_SIZE;
+            let sent = self.sent_near_stall.entry(tenant).or_default();
+            if *sent >= segment_bytes / NEAR_STALL_SHARES {
+                queue = &mut self.parked;
+            } else {
+                *sent += request.size();
+            }
+        }
+        queue.push(cx.now, tenant, request.count(), (origin, request));
     }
 
-    /// Holds bulk requests back while the state machine is about to stall, which leaves the rest of
-    /// its open segment to smaller ones. Otherwise one bank's flood could outrun the flushes, and
-    /// every bank would wait for them.
+    /// While the state machine is about to stall, each tenant may use only a share of what is left
+    /// of its open segment. Otherwise one bank's flood could outrun the flushes, and every bank
+    /// would wait for them.
     fn update_near_stall(&mut self, cx: &Context, primary: &PrimaryState) {
         self.is_near_stall = primary.state_machine.is_near_stall(primary.head);
-        if !self.is_near_stall && !self.parked.is_empty() {
+        if !self.is_near_stall && !self.sent_near_stall.is_empty() {
+            self.sent_near_stall.clear();
             for (origin, request) in self.parked.drain(cx.now) {
-                self.enqueue(cx.now, origin, request);
+                self.enqueue(cx, origin, request);
             }
         }
     }

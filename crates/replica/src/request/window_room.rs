@@ -30,7 +30,8 @@ impl WindowRoom {
         let stats = state_machine.stats();
         (stats.level >= Level::SAFEGUARDS).then(|| Self {
             used: state_machine.window_use(),
-            capacity: tuning.window_capacity(stats.window.policy),
+            capacity: tuning
+                .window_capacity(stats.window.policy, stats.accounts + stats.open_holds),
         })
     }
 
@@ -58,8 +59,8 @@ impl WindowRoom {
         };
         Some(format!(
             "the ID window has {} entries of at most {}, so {effect}; lower the rate of any bank \
-             that floods it, check that the archive keeps up, or add memory and raise \
-             --max-window-entries",
+             that floods it, check that the archive keeps up, or add memory (and raise \
+             --max-window-entries, if it is set)",
             self.used.entries, self.capacity
         ))
     }
@@ -71,6 +72,32 @@ mod tests {
 
     use super::*;
 
+    /// The default capacity on a machine with this much memory, and 40 million accounts.
+    fn capacity(gib: u64) -> u64 {
+        let tuning = Tuning {
+            memory_bytes: gib << 30,
+            ..Tuning::default()
+        };
+        tuning.window_capacity(WindowState::default().policy, 40_000_000)
+    }
+
+    #[test]
+    fn no_bank_is_refused_at_a_load_that_the_memory_was_sized_for() {
+        // From `docs/sizing.md`: a whole day at the peak, and a full disk with no archive.
+        for (gib, billions) in [(40, 14), (48, 16), (64, 24)] {
+            let entries = billions * 1_000_000_000;
+            let room = WindowRoom {
+                used: Arc::new(WindowUse {
+                    entries,
+                    by_bank: [(BankId(1), entries / 5 * 4)].into(),
+                }),
+                capacity: capacity(gib),
+            };
+            assert!(room.admits(BankId(1)), "{gib} GiB");
+            assert_eq!(room.warning(), None, "{gib} GiB");
+        }
+    }
+
     /// The window at the planned load, with four fifths of it from bank 1, and with `flood` more
     /// entries from bank 2.
     fn planned_load_with(flood: u64) -> WindowRoom {
@@ -81,7 +108,7 @@ mod tests {
                 entries: 5_900_000_000 + flood,
                 by_bank: small_banks.chain(large_banks).collect(),
             }),
-            capacity: Tuning::default().window_capacity(WindowState::default().policy),
+            capacity: capacity(24),
         }
     }
 

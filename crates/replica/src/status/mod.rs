@@ -71,6 +71,9 @@ pub struct Status {
     pub trouble: String,
     /// What the operator must put right, although it does not keep this replica from serving.
     pub warnings: Vec<String>,
+    /// Like `warnings`, but about the ledger as a whole. They can last for days, and a bank can
+    /// cause one, so they do not keep the operator from restarting a replica.
+    pub notices: Vec<String>,
     /// How many maintenance tasks are running: flushes, compactions and checkpoints.
     pub maintenance: usize,
     /// The progress of a state transfer, if one is under way.

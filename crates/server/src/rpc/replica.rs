@@ -95,6 +95,7 @@ impl api::ReplicaService for Replica {
 /// quote an address or a path.
 fn redact(status: &mut Status) {
     status.warnings.clear();
+    status.notices.clear();
     for bucket in status.archive.iter_mut().flat_map(|it| &mut it.buckets) {
         bucket.name.clear();
         if let BucketHealth::Failing(outage) = &mut bucket.health {
@@ -130,6 +131,7 @@ fn status(shared: &Shared, status: Status) -> api::GetStatusResponse {
         catch_up_bytes: status.counters.catch_up_bytes,
         trouble: status.trouble,
         warnings: status.warnings,
+        notices: status.notices,
         incarnation: status.incarnation,
         restored_position: status.restored_at.unwrap_or_default().0,
         closed: status.closed,

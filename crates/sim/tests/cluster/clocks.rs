@@ -388,6 +388,13 @@ fn case_13_two_fast_clocks_among_four_expire_no_hold() {
 
 const DAY: i64 = 86_400;
 
+#[track_caller]
+fn assert_nothing_to_tell(cluster: &Cluster) {
+    for status in ALL.map(|it| cluster.status(it)) {
+        assert_eq!([status.warnings, status.notices].concat(), [""; 0]);
+    }
+}
+
 #[test]
 fn a_silent_peers_clock_that_was_wrong_does_not_count_beside_one_that_is_wrong_now() {
     // The smaller error is below the size of step that a replica doubts by itself.
@@ -404,6 +411,19 @@ fn a_silent_peers_clock_that_was_wrong_does_not_count_beside_one_that_is_wrong_n
         cluster.run_for(seconds(3)).commit(transfer(1, 2, 1));
         assert_eq!(cluster.status(B).open_holds, 1, "the hold expired early");
     }
+}
+
+#[test]
+fn a_new_primary_remembers_the_time_that_silent_peers_had_confirmed() {
+    // The log is a day old, so it cannot show that C and D are slow.
+    let mut cluster = six();
+    cluster.stop(ALL).jump_clock(ALL, DAY);
+    cluster.jump_clock([C, D], -3600).nominate(A).start(ALL);
+    cluster.run_until_leading(A).run_for(seconds(2));
+    cluster.stop([E, F]).run_for(seconds(10));
+    cluster.nominate(B).reboot([A]).run_until_leading(B).heal();
+
+    assert_a_hold_lasts(&mut cluster);
 }
 
 #[test]
@@ -435,7 +455,7 @@ fn clocks_that_step_forward_together_do_not_move_the_logs_time() {
         cluster.jump_clock(wrong.to_vec(), -40 * DAY);
         cluster.run_for(seconds(1)).commit(hold(1, 2, 100, 2));
         assert_eq!(cluster.run_for(seconds(4)).status(B).open_holds, 1);
-        assert!(ALL.iter().all(|&it| cluster.status(it).warnings.is_empty()));
+        assert_nothing_to_tell(&cluster);
     }
 }
 
@@ -466,7 +486,7 @@ fn a_step_that_corrects_a_clock_is_believed_if_others_confirm_it_or_after_a_rest
     );
     cluster.reboot([E, F]).write(&request);
     cluster.run_for(seconds(1));
-    assert!(ALL.iter().all(|&it| cluster.status(it).warnings.is_empty()));
+    assert_nothing_to_tell(&cluster);
 }
 
 #[test]
@@ -476,7 +496,8 @@ fn the_status_says_that_the_logs_time_is_ahead_of_the_clocks() {
     cluster.run_for(seconds(2)).commit(transfer(1, 2, 1));
 
     cluster.jump_clock(ALL, -DAY).run_for(seconds(3));
-    assert!(cluster.status(C).warnings[0].contains("ahead of the clocks"));
+    assert!(cluster.status(C).notices[0].contains("ahead of the clocks"));
+    assert!(cluster.status(C).warnings.is_empty(), "restarts must wait");
 }
 
 /// One site is down, so the primary cannot be replaced while its machine is suspended. Both its

@@ -253,8 +253,9 @@ fn a_bank_that_fills_the_id_window_is_refused_until_it_moves_and_other_banks_are
     };
     let refusal = (0..CAPACITY / 20).find_map(|_| flood(&mut cluster).err());
     assert_eq!(refusal, Some(Rejection::IdWindowFull));
-    let warnings = cluster.status(A).warnings.concat();
-    assert!(warnings.contains("the most are refused"), "{warnings}");
+    let notices = cluster.status(A).notices.concat();
+    assert!(notices.contains("the most are refused"), "{notices}");
+    assert!(cluster.status(A).warnings.is_empty(), "restarts must wait");
     assert!((CAPACITY * 7 / 8..CAPACITY).contains(&cluster.status(A).commit.0));
     assert!(pay(&mut cluster, 2, 1, 1).is_ok());
     assert_eq!(
@@ -269,7 +270,7 @@ fn a_bank_that_fills_the_id_window_is_refused_until_it_moves_and_other_banks_are
 
     cut_off_from_archive(&mut cluster, []).run_for(seconds(60));
     assert!(flood(&mut cluster).is_ok());
-    assert!(cluster.status(A).warnings.is_empty());
+    assert!(cluster.status(A).notices.is_empty());
     cluster.assert_guarantees_hold();
 }
 
@@ -387,4 +388,22 @@ fn a_flood_that_outruns_the_flushes_does_not_stop_another_banks_payments() {
     }
     cluster.unstall([A], Lane::Background);
     assert!(pay(&mut cluster, 1, 1, 1000).is_ok());
+}
+
+#[test]
+fn a_flood_of_smaller_requests_does_not_stop_another_banks_payments_either() {
+    for size in [999, 300] {
+        let mut setup = Setup::of(6);
+        setup.geometry.segment_blocks = 256;
+        let mut cluster = with_two_banks(Cluster::led_by(A, setup));
+        cluster.stall([A], Lane::Background);
+        let refusal = (0..400).find_map(|_| pay(&mut cluster, 1, 1, size).err());
+        assert!(refusal.is_some(), "the flood was never held back");
+
+        let began = cluster.world.now();
+        assert!(pay(&mut cluster, 2, 1, 1).is_ok(), "applying has stalled");
+        assert!(cluster.world.now() - began < millis(50));
+        cluster.unstall([A], Lane::Background);
+        assert!(pay(&mut cluster, 1, 1, size).is_ok());
+    }
 }

@@ -50,6 +50,15 @@ fn a_backup_that_the_primary_does_not_hear_reports_trouble() {
 }
 
 #[test]
+fn a_backup_that_hears_all_but_the_primary_does_not_advise_recovery() {
+    let mut cluster = six();
+    cluster.cut([A], [F]).cut([F], [A]).run_for(seconds(5));
+
+    assert_trouble(&cluster, &[F], "does not hear the primary");
+    assert_trouble(cluster.heal().run_for(seconds(1)), &[], "");
+}
+
+#[test]
 fn every_replica_reports_trouble_while_the_fourth_is_rebuilding() {
     let mut cluster = with_checkpoints();
     cluster.lose(Messages::of("blocks").to([D]));
