@@ -17,3 +17,7 @@ disk has the very bytes of an earlier moment, or of a power cut at that moment.
 `newer_copy_beyond_head_loses_no_entry`, `unfinished_batch_loses_no_entry`
 
 **Cost.** A start reads up to 6 MiB more. A replica that may have acknowledged half a batch is unsure.
+
+Three faults can still make a disk old, above all two lost writes of one superblock and a fault on the batch that it recorded. The log
+does not show where one append ends and the next begins. If it did, and if a superblock always came between two appends, a later
+append would betray the loss. That is what to try next.
