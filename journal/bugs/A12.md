@@ -12,6 +12,9 @@ another replica is dropped if it is one update's pair, or if the rightful owner 
 superblock that has no entries, beside another ledger's log. Three or more slots of a peer, with none of the replica's own, are still
 refused: that is what the peer's own damaged directory looks like.
 
+One or two slots of a peer beside unreadable slots, with none of the replica's own, look like that too. The replica then waits for the
+unreadable slots, and `recover` refuses the directory.
+
 **Test.** `strays_in_a_few_slots_do_not_outweigh_the_log`, `strays_in_two_slots_are_not_believed_on_a_disk_that_has_no_log`,
 `a_lone_replica_does_not_overwrite_its_log_on_the_word_of_stray_sectors`,
 `stray_slots_of_peers_do_not_make_a_replica_refuse_its_own_directory`

@@ -128,6 +128,10 @@ pub struct Medium {
     /// Whether a power cut may destroy the blocks that are being written. Otherwise it only keeps,
     /// drops or tears them.
     pub destroys_writes: bool,
+    /// Whether another disk's sectors have replaced the superblock, and it has not been written
+    /// since. A power cut then garbles a slot, but never leaves it unreadable: that could be a
+    /// peer's directory with bad sectors, and "a replica refuses the wrong data directory".
+    pub(crate) has_only_strays: bool,
     /// Whether a fault has ever damaged this disk, even if the damage has since been repaired.
     /// Losing or tearing unflushed writes in a power cut does not count.
     pub(crate) tampered: bool,
@@ -210,6 +214,7 @@ impl Medium {
         // reverted to an older superblock.
         if let (FileName::Superblock, Some(index)) = (name, in_flight.first()) {
             self.flushed_superblock = Some(file.slots[index].intended.clone());
+            self.has_only_strays = false;
         }
         file.durable_length = file.length;
         if !std::mem::replace(&mut file.name_is_durable, true) {
@@ -330,7 +335,12 @@ impl Medium {
                 .remove(&index)
                 .expect("it is unflushed")
                 .swap_remove(0);
-            file.slots.insert(index, before.into_destroyed(rng));
+            let mut slot = before.into_destroyed(rng);
+            if self.has_only_strays && is_superblock(name) && slot.unreadable {
+                slot.unreadable = false;
+                slot.actual = vec![0xa5; BLOCK_SIZE].into();
+            }
+            file.slots.insert(index, slot);
             file.durable_length = file.durable_length.max((index + 1) * BLOCK);
             self.tampered = true;
             self.struck.push((Fault::DestroyedWrite, name));

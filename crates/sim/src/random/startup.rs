@@ -249,6 +249,7 @@ impl Nemesis {
             format_args!("r{victim}, in place of its own"),
         );
         let medium = &mut world.drive(victim).medium;
+        medium.has_only_strays = true;
         let files = [FileName::Superblock, FileName::SpareSuperblock];
         let slots_of = |file| medium.written(file).into_iter().map(move |it| (file, it));
         let slots: Vec<_> = files.into_iter().flat_map(slots_of).collect();
