@@ -16,5 +16,5 @@ the floor rose for another reason, that comes before the files are removed. A re
 **Cost.** Each replica downloads each epoch from each store once more. Pruning goes one epoch at a time, and waits for that download, also
 when the disk is short of room.
 
-**Review.** The fix was read, and its script was run again. An epoch's merged run is not rechecked before it leaves the disk, but it can now be
+**Review.** Pruning kept up through a soak of twenty 5 s windows. An epoch's merged run is not rechecked before it leaves the disk, but it can now be
 recomputed ([E9](E9.md)).

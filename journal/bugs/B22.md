@@ -12,4 +12,5 @@
 
 **Cost.** Eight bytes of the superblock that were zero. An earlier release ignores them, and clears them when it writes.
 
-**Review.** The first reproduction passes. A loss that is remembered after it was mended could stop a healthy cluster: [B45](B45.md).
+**Review.** The first reproduction passes. Beside the last release, the halt outlasts a cold start, and that release starts on the new bytes.
+A loss that is remembered after it was mended could stop a healthy cluster: [B45](B45.md).
