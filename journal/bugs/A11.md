@@ -19,3 +19,6 @@ are refused too. The plan puts that count in the low bits of the incarnation.
 
 **Cost.** Two positions. Consumers of feeds see a new incarnation. The recovered replicas must run this release for the entry to
 come first.
+
+**Review.** The script passes. A level 2 ledger was recovered, run mixed, upgraded and rolled back, with equal state hashes. Under a
+primary of the older release the entry comes late, so cursors below it are accepted, and this release's replicas start no feed until then.

@@ -9,7 +9,11 @@ emptied, and all three start. They serve without the payment.
 
 **Fix.** Always demanding one more than a majority was tried. Three replicas then needed `mendlog recover` after any restart with
 one lost superblock, or one damaged entry that was never acknowledged, and `make evaluation` requires them to recover from both
-unaided. An empty replica that still has log blocks could report how far they go, which would narrow the case.
+unaided.
+
+A narrower rule was tried too: a replica without a superblock did not join while its log went beyond those of its restarted peers.
+That saved the payment whose bytes were intact, with `mendlog recover`. But 2 of 500 random runs at three replicas then stalled,
+because an entry that was never acknowledged looks the same. Either rule needs a decision that three replicas may stop for one damaged disk.
 
 **Test.** `known_bug_a31_three_replicas_wait_if_one_disk_is_old_and_another_is_empty`,
 `known_bug_a31_three_replicas_wait_if_one_disk_is_old_and_another_has_lost_its_superblock`
