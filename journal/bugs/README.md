@@ -1,4 +1,148 @@
 # Bugs
 
 A page for each bug that the reviews of the level 2 release (2245b39e) and of its fixes found: how it showed, what caused it, how it was fixed,
-which test shows it, and what the fix costs.
+which test shows it, and what the fix costs. The first reviews found A1 to A16, B1 to B22, C1 to C20, D1 to D7 and E1 to E31. Higher numbers were
+found while those were being fixed, and some were caused by a fix. The numbering has gaps.
+
+| Bug | Disks, forks and `recover` | Status |
+|---|---|---|
+| [A1](A1.md) | Two misdirected superblock writes lose a payment | fixed |
+| [A2](A2.md) | Zeroed sectors on two disks lose payments | fixed |
+| [A3](A3.md) | With three or five replicas, one old disk loses payments | fixed |
+| [A4](A4.md) | One disk from a copy that has pruned replaces the real ledger | fixed |
+| [A5](A5.md) | One staging disk commits its test payment in an idle cluster | fixed |
+| [A6](A6.md) | `recover` gives up payments that the archive holds | fixed |
+| [A7](A7.md) | `recover` keeps a pruned staging disk's log against five real disks | fixed |
+| [A8](A8.md) | `recover` drops a payment whose bytes are intact on all six disks | fixed |
+| [A9](A9.md) | `recover` does not report a lost entry if a deposed primary has a stale block there | fixed |
+| [A10](A10.md) | A second recovery overwrites a disk of the first | fixed |
+| [A11](A11.md) | After a recovery that gave up entries, feeds skip payments and a lost payment can be returned | fixed |
+| [A12](A12.md) | Stray sectors in two slots give a replica another identity | fixed |
+| [A13](A13.md) | Replicas with every entry intact become unsure, and no view forms | fixed |
+| [A14](A14.md) | One staging disk keeps five healthy replicas from forming a view | **open, partly fixed** |
+| [A15](A15.md) | A replica that joined after a recovery exits when its superblock is damaged | fixed |
+| [A16](A16.md) | One stale slot loses a payment, and a lost log write with a power cut stops the cluster | fixed |
+| [A20](A20.md) | An empty replica joins a founding that a recovery has replaced | fixed |
+| [A21](A21.md) | Two power cuts make a replica with no log give up its disk | fixed |
+| [A30](A30.md) | In a cold start, a copy that extends an idle cluster's log wins the view change | **open, tried and failed** |
+| [A31](A31.md) | With three or five replicas, an old disk beside a fault on every other holder loses payments with no error | **open, tried and failed** |
+| [A32](A32.md) | After the fix for A4, a replica that was merely away waits for the archive | **open, partly fixed** |
+
+| Bug | The archive and restoring | Status |
+|---|---|---|
+| [B1](B1.md) | A superseded cluster acknowledges payments each time it is restarted | fixed |
+| [B2](B2.md) | `recover` revives a superseded cluster beside the restored one | fixed |
+| [B3](B3.md) | `restore --yes` stops a running cluster with no warning | **open, partly fixed** |
+| [B4](B4.md) | A replica never compares the store's log with its own | fixed |
+| [B5](B5.md) | A restore that once failed leaves a plan that is later carried out unasked | fixed |
+| [B6](B6.md) | `archive verify` passes a damaged store, and `restore --yes` drops whole epochs | fixed |
+| [B7](B7.md) | `--to-time` beyond a lagging archive's end drops earlier payments | fixed |
+| [B8](B8.md) | The time that `mendlog log` prints for an entry misses that entry | fixed |
+| [B9](B9.md) | A restore runs out of descriptors, and takes files that it cannot open for lost data | fixed |
+| [B10](B10.md) | A restore takes an abandoned recovery for the ledger | fixed |
+| [B11](B11.md) | A restore soon after `recover` drops archived entries | fixed |
+| [B12](B12.md) | A restore that is run again makes old disks | fixed |
+| [B13](B13.md) | A salvage restores a payment that was never committed, in an acknowledged one's position | fixed |
+| [B14](B14.md) | A salvage fills a hole, and then drops the archived log after it | fixed |
+| [B15](B15.md) | History is deleted on the strength of an old read-back | fixed |
+| [B16](B16.md) | A store that is emptied at the end of a read-back counts as verified | fixed |
+| [B17](B17.md) | A new store is called verified without an epoch's log | fixed |
+| [B18](B18.md) | Six private directories are reported as one healthy store | fixed |
+| [B19](B19.md) | A store that began as a copy is credited with the other's log | fixed |
+| [B20](B20.md) | `--history all` leaves out old ID indexes | fixed |
+| [B21](B21.md) | One lost origin object hides intact history | fixed |
+| [B22](B22.md) | A restart forgets that an archived entry is lost | fixed |
+| [B30](B30.md) | A cluster that was replaced while it was down takes payments until its first probe | **open, tried and failed** |
+| [B31](B31.md) | Replaced disks that are recovered twice without the archive are not stopped | fixed |
+| [B32](B32.md) | A restore accepts a recovered cluster's cursors among entries that the recovery gave up | fixed |
+| [B33](B33.md) | A plan says that nothing is lost although old history has no copy | **open, partly fixed** |
+| [B34](B34.md) | An interrupted restore hides the real log from the next plan | fixed |
+| [B35](B35.md) | A directory that has run brings back the plan that once restored it | fixed |
+| [B36](B36.md) | A rehearsal that is recovered without its superblocks becomes a real incarnation | fixed |
+| [B40](B40.md) | Old disks take payments until the store first answers | **open, partly fixed** |
+| [B41](B41.md) | A fork inside one of a copy's objects is hidden from a restore | fixed |
+| [B42](B42.md) | A restore begins from a copy's checkpoint | fixed |
+| [B43](B43.md) | A cluster on old disks goes on taking payments | fixed |
+| [B44](B44.md) | A cluster that knows that its disks may be old answers reads | fixed |
+| [B45](B45.md) | One replica's memory of a mended loss stops a healthy cluster | fixed |
+| [B46](B46.md) | The way out of the halt on old disks does not work for a lone replica | fixed |
+
+| Bug | Wrong answers | Status |
+|---|---|---|
+| [C1](C1.md) | A hold carries a bank past its net debit cap | fixed |
+| [C2](C2.md) | Python's `close()` reports payments that moved money as never sent | fixed |
+| [C3](C3.md) | `import` pays one of two identical lines twice, and never runs some new lines | fixed |
+| [C4](C4.md) | `import` pays a line that was cut short, and an unclosed quote swallows lines | fixed |
+| [C5](C5.md) | After the ID window, `import`'s advice pays the whole file again | **open, partly fixed** |
+| [C6](C6.md) | A time with a fraction and an offset is read as UTC | fixed |
+| [C7](C7.md) | `post` settles an intermediary's outgoing hold instead of asking which | fixed |
+| [C8](C8.md) | `post`, `void` and `return` with `--id`, run again, say that there is nothing to act on | fixed |
+| [C9](C9.md) | `resubmit`, `--id` and `import` report a paid payment as refused | fixed |
+| [C10](C10.md) | Exit codes 1 and 3 say that nothing moved, after it did | fixed |
+| [C11](C11.md) | The Rust client takes a broken TLS session for proof that a control did not run | fixed |
+| [C12](C12.md) | After a restore, `return --position` returns another bank's payment | fixed |
+| [C13](C13.md) | The advice to send every payment again after a restore pays an invoice twice | fixed |
+| [C14](C14.md) | After a restore is redone, banks are told to undo everything that they have ever read | fixed |
+| [C15](C15.md) | `log --follow` advises going on from a position that was given up | fixed |
+| [C16](C16.md) | A large read of accounts shows half a request | fixed |
+| [C17](C17.md) | A raise of the level is reported as not logged, and takes effect | fixed |
+| [C18](C18.md) | A stopped replica's old clock reading counted for ever | fixed |
+| [C19](C19.md) | A hold expires early after the primary is suspended | fixed |
+| [C20](C20.md) | Three clocks that were wrong for four seconds stopped the ledger's time for weeks | fixed |
+| [C30](C30.md) | Python says that nothing ran after a final error, although an earlier attempt may have | fixed |
+
+| Bug | One bank against the others | Status |
+|---|---|---|
+| [D1](D1.md) | Errors that are not read use up a replica's memory | fixed |
+| [D2](D2.md) | A bank opens another bank's account numbers | fixed |
+| [D3](D3.md) | The hash seed follows from the logged boot ID | fixed |
+| [D4](D4.md) | One bank's transfers outgrow every replica's memory | fixed |
+| [D5](D5.md) | One bank's old transfer IDs delay every payment | fixed |
+| [D6](D6.md) | One dishonest replica can collect a quorum of receipt keys | fixed |
+| [D7](D7.md) | A flood of holds raises an honest bank's p99 | fixed |
+| [D8](D8.md) | `GetStatus` shows banks the archive's addresses and errors | fixed |
+| [D11](D11.md) | The bound on the ID window refused loads that the sizing guide supports | fixed |
+| [D12](D12.md) | One bank could block rolling restarts for a day | fixed |
+| [D13](D13.md) | A flood of requests with 999 transfers still stalled every bank | fixed |
+| [D14](D14.md) | Machines that slept together refused holds until they were restarted | fixed |
+| [D15](D15.md) | One broken link made a replica point to `recover` | fixed |
+| [D16](D16.md) | Holding back bulk requests cost throughput under overload | fixed |
+
+| Bug | Outages, and what the operator is told | Status |
+|---|---|---|
+| [E1](E1.md) | One replica with an unmounted store stops all payments | fixed |
+| [E2](E2.md) | Abandoned searches of the archive block all old reads | fixed |
+| [E3](E3.md) | Disks that filled during an outage of the archive stayed full after it ended | fixed |
+| [E4](E4.md) | After a restart on full disks, reads stopped | fixed |
+| [E5](E5.md) | Reads stop with two full disks and a dead primary, or when three restart on full disks | **open, untouched** |
+| [E6](E6.md) | Running out of inodes stops reads | fixed |
+| [E7](E7.md) | A restored cluster refuses writes for good after one bad archived block | fixed |
+| [E8](E8.md) | Lost manifests beside one empty or dead store keep the cluster down | fixed |
+| [E9](E9.md) | One bad archived index block hides intact entries | **open, partly fixed** |
+| [E10](E10.md) | A store that refuses writes is never read | fixed |
+| [E11](E11.md) | Two answers that are on the local disk wait for the archive | fixed |
+| [E12](E12.md) | Four replicas never serve if one is behind on a slow link | fixed |
+| [E13](E13.md) | With io_uring on ext4, a stalled device blocks the driver | fixed |
+| [E14](E14.md) | `status --wait` said that a replica could be spared when two could not acknowledge | fixed |
+| [E15](E15.md) | An outage during a rebuild paged nobody, and an idle replica silenced the page for a lagging archive | fixed |
+| [E16](E16.md) | An unreadable receipt key, or a typo in the deny list, keeps a replica down | fixed |
+| [E17](E17.md) | A disk that is mounted under a running replica is not noticed | fixed |
+| [E18](E18.md) | A wrong disk is blamed on the archive, and the advice is to restore | fixed |
+| [E19](E19.md) | With four replicas and two slow clocks, dated payments are refused and holds do not expire | **open, untouched** |
+| [E20](E20.md) | With a low limit on open files, all six replicas hang | fixed |
+| [E21](E21.md) | A long `--linger` makes every read depose the primary | fixed |
+| [E22](E22.md) | At the limit on threads, one request aborts replicas | fixed |
+| [E23](E23.md) | One stray object stops pruning, or exhausts the memory of a restore | fixed |
+| [E24](E24.md) | The Java client can get a second thread, and then stops for good | fixed |
+| [E25](E25.md) | One mistyped address stops the Java client's failover | fixed |
+| [E26](E26.md) | Two ordinary Python programs hang | fixed |
+| [E27](E27.md) | A stalled name server outlasts Python's deadline | fixed |
+| [E28](E28.md) | `resolve` never ends once an ID has left the window | fixed |
+| [E29](E29.md) | In Rust, one caller's malformed return fails other callers' payments | fixed |
+| [E30](E30.md) | As JSON, 10,000 controls or returns are refused as too many | fixed |
+| [E31](E31.md) | `bench` cannot finish its closing look-ups, and calls correct refusals a bug | fixed |
+| [E40](E40.md) | A read of the log that is refused slowly outlasts its deadline | fixed |
+
+| Bug | Found by checking the promises | Status |
+|---|---|---|
+| [F1](F1.md) | Ordinary reads of old history overload a replica, although the archive is healthy | fixed |
