@@ -1,20 +1,26 @@
-//! A real S3 server for the tests: `s3s-fs`, which checks signatures and keeps objects as files.
+//! An S3 server for the tests. `s3s` speaks the protocol and checks signatures, and the objects are
+//! kept in memory.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::TcpListener;
+use std::ops::Bound;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
+use bytes::Bytes;
+use futures::TryStreamExt;
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use s3s::auth::SimpleAuth;
 use s3s::dto::{
-    GetObjectInput, GetObjectOutput, ListObjectsV2Input, ListObjectsV2Output, Object,
+    ETag, GetObjectInput, GetObjectOutput, ListObjectsV2Input, ListObjectsV2Output, Object,
     PutObjectInput, PutObjectOutput,
 };
 use s3s::service::S3ServiceBuilder;
-use s3s::{S3, S3Request, S3Response, S3Result};
+use s3s::{Body, S3, S3Request, S3Response, S3Result, s3_error};
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
 
@@ -37,12 +43,10 @@ impl S3Server {
         let parent =
             std::env::var_os("TEST_CLUSTERS_DIR").unwrap_or(env!("CARGO_TARGET_TMPDIR").into());
         let root = TempDir::new_in(parent).unwrap();
-        fs::create_dir_all(root.path().join("buckets/ledger")).unwrap();
         let read_delay_millis = Arc::<AtomicU64>::default();
         let mut service = S3ServiceBuilder::new(Objects {
             read_delay_millis: read_delay_millis.clone(),
-            files: s3s_fs::FileSystem::new(root.path().join("buckets")).unwrap(),
-            bucket: root.path().join("buckets/ledger"),
+            by_key: Mutex::default(),
         });
         service.set_auth(SimpleAuth::from_single(ACCESS_KEY, SECRET_KEY));
         let service = service.build();
@@ -126,13 +130,24 @@ impl Drop for S3Server {
     }
 }
 
-/// The server's objects. Gets and puts go to `s3s-fs`, but listings do not. To answer any listing,
-/// `s3s-fs` walks the whole bucket and switches threads for each directory, which on an overloaded
-/// machine takes longer than a client waits.
+/// The server's objects. No call touches a disk or waits for another thread: on an overloaded machine,
+/// a server that reads files in small pieces takes longer to send one object than a client waits.
 struct Objects {
-    files: s3s_fs::FileSystem,
-    bucket: PathBuf,
+    by_key: Mutex<BTreeMap<String, Stored>>,
     read_delay_millis: Arc<AtomicU64>,
+}
+
+#[derive(Clone)]
+struct Stored {
+    bytes: Bytes,
+    written_at: SystemTime,
+}
+
+impl Stored {
+    fn e_tag(&self) -> ETag {
+        let age = self.written_at.duration_since(SystemTime::UNIX_EPOCH);
+        ETag::Strong(age.unwrap().as_nanos().to_string())
+    }
 }
 
 #[async_trait::async_trait]
@@ -144,14 +159,49 @@ impl S3 for Objects {
         if let millis @ 1.. = self.read_delay_millis.load(Relaxed) {
             tokio::time::sleep(Duration::from_millis(millis)).await;
         }
-        self.files.get_object(request).await
+        let input = request.input;
+        let stored = self.by_key.lock().get(&input.key).cloned();
+        let stored = stored.ok_or_else(|| s3_error!(NoSuchKey))?;
+        let size = stored.bytes.len() as u64;
+        let range = input.range.map(|it| it.check(size)).transpose()?;
+        let bytes = match &range {
+            Some(range) => stored.bytes.slice(range.start as usize..range.end as usize),
+            None => stored.bytes.clone(),
+        };
+        Ok(S3Response::new(GetObjectOutput {
+            content_length: Some(bytes.len() as i64),
+            content_range: range.map(|it| format!("bytes {}-{}/{size}", it.start, it.end - 1)),
+            body: Some(Body::from(bytes).into()),
+            e_tag: Some(stored.e_tag()),
+            last_modified: Some(stored.written_at.into()),
+            ..GetObjectOutput::default()
+        }))
     }
 
+    /// As in S3, only one of several create-only puts of a key succeeds. The body is read even if the
+    /// put is refused, since the connection would otherwise close before the client has its answer.
     async fn put_object(
         &self,
         request: S3Request<PutObjectInput>,
     ) -> S3Result<S3Response<PutObjectOutput>> {
-        self.files.put_object(request).await
+        let input = request.input;
+        let body = input.body.ok_or_else(|| s3_error!(IncompleteBody))?;
+        let chunks = body.try_collect::<Vec<Bytes>>().await;
+        let chunks = chunks.map_err(|_| s3_error!(IncompleteBody))?;
+        let stored = Stored {
+            bytes: chunks.concat().into(),
+            written_at: SystemTime::now(),
+        };
+        let e_tag = Some(stored.e_tag());
+        let mut by_key = self.by_key.lock();
+        if input.if_none_match.is_some_and(|it| it.is_any()) && by_key.contains_key(&input.key) {
+            return Err(s3_error!(PreconditionFailed));
+        }
+        by_key.insert(input.key, stored);
+        Ok(S3Response::new(PutObjectOutput {
+            e_tag,
+            ..PutObjectOutput::default()
+        }))
     }
 
     async fn list_objects_v2(
@@ -164,34 +214,28 @@ impl S3 for Objects {
             prefix.is_empty() || prefix.ends_with('/'),
             "only directories can be listed"
         );
-        let after = input.continuation_token.max(input.start_after);
-        let directory = self.bucket.join(prefix);
-        let paths = directory.is_dir().then(|| paths_under(&directory));
-        let key_of = |path: PathBuf| {
-            path.strip_prefix(&self.bucket)
-                .unwrap()
-                .display()
-                .to_string()
+        let start = match input.continuation_token.max(input.start_after) {
+            Some(after) if after >= prefix => Bound::Excluded(after),
+            _ => Bound::Included(prefix.clone()),
         };
-        let mut keys: Vec<String> = paths.into_iter().flatten().map(key_of).collect();
-        keys.retain(|key| Some(key) > after.as_ref());
-        keys.sort();
-        let page_size = input.max_keys.unwrap_or(1000) as usize;
-        let is_truncated = keys.len() > page_size;
-        keys.truncate(page_size);
-        let object = |key: &String| {
-            let file = fs::metadata(self.bucket.join(key)).unwrap();
-            Object {
+        let by_key = self.by_key.lock();
+        let mut listed = by_key
+            .range((start, Bound::Unbounded))
+            .take_while(|(key, _)| key.starts_with(&prefix))
+            .map(|(key, stored)| Object {
                 key: Some(key.clone()),
-                last_modified: Some(file.modified().unwrap().into()),
-                size: Some(file.len() as i64),
+                last_modified: Some(stored.written_at.into()),
+                size: Some(stored.bytes.len() as i64),
                 ..Object::default()
-            }
-        };
+            });
+        let page_size = input.max_keys.unwrap_or(1000) as usize;
+        let page: Vec<Object> = listed.by_ref().take(page_size).collect();
+        let is_truncated = listed.next().is_some();
+        let last = page.last().filter(|_| is_truncated);
         Ok(S3Response::new(ListObjectsV2Output {
-            contents: Some(keys.iter().map(object).collect()),
+            next_continuation_token: last.and_then(|it| it.key.clone()),
+            contents: Some(page),
             is_truncated: Some(is_truncated),
-            next_continuation_token: keys.pop().filter(|_| is_truncated),
             ..ListObjectsV2Output::default()
         }))
     }
