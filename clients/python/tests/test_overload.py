@@ -29,6 +29,11 @@ class OverloadTest(unittest.TestCase):
             before_answer(context)
             return api.WriteResponse(first_position=1, outcomes=[api.OUTCOME_ACCEPTED]).SerializeToString()
 
+        def read_log(_: bytes, context: grpc.ServicerContext) -> bytes:
+            self.heard.append(index)
+            before_answer(context)
+            return b""
+
         def handler(
             service: str, method: str, serve: Callable[[bytes, grpc.ServicerContext], bytes]
         ) -> grpc.GenericRpcHandler:
@@ -40,6 +45,8 @@ class OverloadTest(unittest.TestCase):
         handlers = [
             handler("ReplicaService", "GetStatus", status),
             handler("LedgerService", "CreateTransfers", write),
+            handler("LedgerService", "GetTransfers", lambda *_: b""),
+            handler("LedgerService", "ReadLog", read_log),
         ]
         server = grpc.server(ThreadPoolExecutor(4), handlers)
         port = server.add_insecure_port("127.0.0.1:0")
@@ -67,6 +74,16 @@ class OverloadTest(unittest.TestCase):
 
         self.pay(refuse_six_times)
         self.assertEqual(self.heard, [0] * 7)
+
+    def test_a_read_of_the_log_that_a_healthy_replica_keeps_refusing_slowly_ends_at_its_deadline(self) -> None:
+        def refuse_slowly(context: grpc.ServicerContext) -> None:
+            # The fourth refusal comes over two seconds after the first. A client that asks again is given an end.
+            if len(self.heard) <= 4:
+                time.sleep(0.9)
+                context.abort(grpc.StatusCode.UNAVAILABLE, "the archive is slow")
+
+        with Client([self.replica(0, refuse_slowly)], deadline=2) as client, self.assertRaises(mendlog.Unavailable):
+            list(client.read_log())
 
     def test_without_a_quorum_the_error_has_a_replicas_reason(self) -> None:
         with Cluster() as cluster, Client(cluster.addresses, deadline=2) as client:

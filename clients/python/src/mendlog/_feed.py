@@ -4,6 +4,7 @@ An idle log and a frozen replica are both silent. So a silent replica is sent a 
 answer only if it is up to date and can reach a quorum.
 """
 
+import time
 from collections.abc import Callable, Generator
 from concurrent.futures import wait
 from uuid import uuid4
@@ -26,6 +27,7 @@ def read_log(
 ) -> Generator[api.Entry, None, None]:
     """Reads the feed that `request` describes, and keeps the cursor in it up to date."""
     attempts = Attempts(route)
+    first_failure: float | None = None
     while True:
         link = route.link
         try:
@@ -61,6 +63,7 @@ def read_log(
                     if on_progress:
                         on_progress(page.through_position)
                 attempts.restart()
+                first_failure = None
             if not request.follow:
                 return
             code, details = grpc.StatusCode.UNAVAILABLE, "it ended the feed"
@@ -70,4 +73,9 @@ def read_log(
             stream.cancel()
         if code == grpc.StatusCode.FAILED_PRECONDITION:
             raise StaleCursor(details)
+        # A healthy replica can refuse the feed slowly, as when its archive hangs. Only a feed that follows the log
+        # has a reason to wait on that replica's health alone.
+        if not request.follow:
+            first_failure = first_failure or time.monotonic()
+            attempts.due = min(attempts.due, first_failure + route.deadline)
         attempts.failed(link, code, details)

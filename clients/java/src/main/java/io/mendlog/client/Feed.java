@@ -173,12 +173,14 @@ public final class Feed implements Iterable<Feed.Page>, AutoCloseable {
    *
    * @return the page, or empty at the end of the feed or once it is closed
    * @throws MendlogException {@code Unavailable} once no replica has been healthy for the client's
-   *     deadline, or {@code StaleCursor} if a restore has given up entries that were read
+   *     deadline, or a feed that does not follow has been refused for that long, or {@code
+   *     StaleCursor} if a restore has given up entries that were read
    * @throws InterruptedException if the thread is interrupted
    */
   public Optional<Page> next() throws InterruptedException {
     var retries = new Retries(route, 0);
     long due = System.nanoTime() + deadline;
+    Long firstFailure = null;
     for (Subscription stream = subscribe(); stream != null; stream = subscribe()) {
       Object event = nextEvent(stream, retries, due);
       if (hasEnded) {
@@ -198,6 +200,12 @@ public final class Feed implements Iterable<Feed.Page>, AutoCloseable {
                 : Failure.of(Status.UNAVAILABLE.withDescription("it ended the feed"));
         if (failure.status().getCode() == Status.Code.FAILED_PRECONDITION) {
           throw new MendlogException.StaleCursor(failure.describe());
+        }
+        // A healthy replica can refuse the feed slowly, as when its archive hangs. Only a feed that
+        // follows the log has a reason to wait on that replica's health alone.
+        if (!request.getFollow()) {
+          firstFailure = firstFailure == null ? System.nanoTime() : firstFailure;
+          due += Math.min(0, firstFailure + deadline - due);
         }
         TimeUnit.NANOSECONDS.sleep(
             Math.min(retries.after(failure, stream.link), due - System.nanoTime()));

@@ -10,6 +10,8 @@ import io.mendlog.v1.GetStatusResponse;
 import io.mendlog.v1.GetTransfersRequest;
 import io.mendlog.v1.GetTransfersResponse;
 import io.mendlog.v1.LedgerServiceGrpc;
+import io.mendlog.v1.ReadLogRequest;
+import io.mendlog.v1.ReadLogResponse;
 import io.mendlog.v1.ReplicaServiceGrpc;
 import io.mendlog.v1.Role;
 import io.mendlog.v1.WriteResponse;
@@ -20,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -63,6 +66,10 @@ final class FakeReplica implements AutoCloseable {
   volatile Function<GetTransfersRequest, GetTransfersResponse> found =
       request -> GetTransfersResponse.getDefaultInstance();
 
+  /** Answers a read of the log. */
+  volatile Consumer<StreamObserver<ReadLogResponse>> feeds =
+      reply -> reply.onError(Status.UNIMPLEMENTED.asException());
+
   private final Server server;
 
   FakeReplica() {
@@ -80,6 +87,11 @@ final class FakeReplica implements AutoCloseable {
           public void createTransfers(
               CreateTransfersRequest request, StreamObserver<WriteResponse> reply) {
             writes.add(new Pending(request, reply));
+          }
+
+          @Override
+          public void readLog(ReadLogRequest request, StreamObserver<ReadLogResponse> reply) {
+            feeds.accept(reply);
           }
 
           @Override

@@ -9,9 +9,11 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.grpc.InsecureChannelCredentials;
+import io.grpc.Status;
 import io.mendlog.v1.GetTransfersResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -57,6 +59,26 @@ class StallsTest {
     long end = System.nanoTime() + nanos;
     while (System.nanoTime() - end < 0) {
       Thread.onSpinWait();
+    }
+  }
+
+  /** The fourth refusal comes over two seconds after the first. A fifth read would succeed. */
+  @Test
+  void aReadOfTheLogThatAHealthyReplicaKeepsRefusingSlowlyEndsAtItsDeadline() {
+    try (var replica = new FakeReplica();
+        var client = Client.builder(replica.address()).deadline(Duration.ofSeconds(2)).build()) {
+      var reads = new AtomicInteger();
+      replica.feeds =
+          reply -> {
+            if (reads.incrementAndGet() > 4) {
+              reply.onCompleted();
+            } else {
+              CompletableFuture.delayedExecutor(900, TimeUnit.MILLISECONDS)
+                  .execute(() -> reply.onError(Status.UNAVAILABLE.asException()));
+            }
+          };
+      var feed = client.feed(Feed.Query.after(Feed.Cursor.START));
+      assertThrows(MendlogException.Unavailable.class, feed::next);
     }
   }
 
