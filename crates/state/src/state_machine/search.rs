@@ -3,10 +3,12 @@
 //! Such a *search* makes a few round trips for each ID in each epoch before the ID window, which
 //! can take far longer than one call may wait. Those epochs never change, so what a step has found
 //! stays true, and a later call with the same query can go on from there. The ID window does
-//! change, so it is searched last and in one piece, and the answer has that step's position.
+//! change, so its index is searched last and in one piece, and the answer has that step's position.
+//! The entries to which that index points may have been pruned. They never change either, so they
+//! are read in the order of the log, and a later step skips those that an earlier one has read.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use mendlog_base::{Hash, Position, Timestamp};
@@ -16,12 +18,15 @@ use mendlog_store::Damage;
 use super::lookup::{candidates_in, epochs_during, in_order_asked};
 use crate::{Answer, Entry, Found, Query, StateMachine};
 
-/// The most entries that a search may find before the ID window. An ID can be used again in every
-/// window, so without a limit one answer could fill a replica's memory.
+/// The most entries that a search may find. An ID can be used again in every window, and by every
+/// bank, so without a limit one answer could fill a replica's memory.
 pub const MAX_SEARCH_ENTRIES: usize = 4 * MAX_ITEMS;
 
 /// How many times one step looks for an ID in an epoch.
 const STEP_PROBES: usize = 32;
+
+/// How many entries of the ID window are read together.
+const WINDOW_READ_ENTRIES: usize = 256;
 
 /// The next thing for a search to do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,6 +40,9 @@ struct Probe {
 #[derive(Clone, Debug, Default)]
 pub struct SearchProgress {
     next: Probe,
+    /// Every match in the ID window up to this position has been found. That stays true when the
+    /// window moves, since it only loses old entries and gains later ones.
+    window_read: Position,
     found: Arc<BTreeMap<Position, Entry>>,
 }
 
@@ -43,6 +51,8 @@ pub struct SearchProgress {
 pub struct SearchStep {
     from: Probe,
     to: Probe,
+    /// The search's `window_read` before and after the step.
+    window_read: Range<Position>,
     found: Vec<Entry>,
 }
 
@@ -50,8 +60,15 @@ impl SearchProgress {
     /// Records a step. Two calls may run the same search at once, so steps may overlap. A step
     /// that began beyond this progress is ignored, since it would leave part of the history out.
     pub fn advance(&mut self, step: SearchStep) {
-        if step.from <= self.next && self.next < step.to {
+        let has_probed = (step.from..step.to).contains(&self.next);
+        let has_read = step.window_read.contains(&self.window_read);
+        if has_probed {
             self.next = step.to;
+        }
+        if has_read {
+            self.window_read = step.window_read.end;
+        }
+        if has_probed || has_read {
             for entry in step.found {
                 Arc::make_mut(&mut self.found).insert(entry.position, entry);
             }
@@ -111,6 +128,7 @@ impl StateMachine {
         let mut step = SearchStep {
             from: progress.next,
             to: progress.next,
+            window_read: progress.window_read..progress.window_read,
             found: Vec::new(),
         };
         let answer = self.step(&search, progress, &mut step);
@@ -124,10 +142,12 @@ impl StateMachine {
         step: &mut SearchStep,
     ) -> Result<Option<Answer>, Damage> {
         let (position, horizon) = self.with_ledger(|ledger| ledger.window().horizon);
-        let find = |epochs: &std::ops::Range<u32>, ids: &[TransferId]| {
-            let candidates = self.read(position, |reader| {
+        let candidates = |epochs: &Range<u32>, ids: &[TransferId]| {
+            self.read(position, |reader| {
                 candidates_in(reader, epochs.clone(), search.sender, ids)
-            })?;
+            })
+        };
+        let matches = |candidates: Vec<Position>| {
             let mut found = self.visible_at(position, search.caller, search.sender, candidates)?;
             found.retain(|entry| search.times.contains(&entry.time));
             Ok::<_, Damage>(found)
@@ -138,6 +158,10 @@ impl StateMachine {
         let window = ranges.pop_if(|epochs| epochs.start == horizon.epochs);
         ranges.retain(|epochs| epochs.start >= progress.next.epoch);
 
+        let too_many = || {
+            let found = Found::TooMany;
+            Ok(Some(Answer { position, found }))
+        };
         let mut probes = 0;
         for epochs in &ranges {
             step.to = step.to.max(Probe {
@@ -146,23 +170,33 @@ impl StateMachine {
             });
             while let Some(&id) = search.ids.get(step.to.id) {
                 if progress.found.len() > MAX_SEARCH_ENTRIES {
-                    let found = Found::TooMany;
-                    return Ok(Some(Answer { position, found }));
+                    return too_many();
                 }
                 if probes == STEP_PROBES {
                     return Ok(None);
                 }
-                step.found.extend(find(epochs, &[id])?);
+                step.found.extend(matches(candidates(epochs, &[id])?)?);
                 step.to.id += 1;
                 probes += 1;
             }
         }
 
-        let mut entries = match window {
-            Some(window) => find(&window, search.ids)?,
+        let mut unread = match window {
+            Some(window) => candidates(&window, search.ids)?,
             None => Vec::new(),
         };
-        entries.extend(progress.found.values().chain(&step.found).cloned());
+        unread.retain(|&it| it > progress.window_read);
+        unread.sort_unstable();
+        unread.dedup();
+        for chunk in unread.chunks(WINDOW_READ_ENTRIES) {
+            if progress.found.len().max(step.found.len()) > MAX_SEARCH_ENTRIES {
+                return too_many();
+            }
+            step.found.extend(matches(chunk.to_vec())?);
+            step.window_read.end = chunk[chunk.len() - 1];
+        }
+
+        let mut entries = Vec::from_iter(progress.found.values().chain(&step.found).cloned());
         entries.sort_unstable_by_key(|entry| entry.position);
         entries.dedup_by_key(|entry| entry.position);
         let found = Found::Transfers(in_order_asked(entries, search.ids), horizon);

@@ -1,6 +1,7 @@
 //! The ID window: what is forgotten, what is still found in the archive, and what never runs twice.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -9,7 +10,10 @@ use mendlog_ledger::{
     Caller, ClientId, Control, Horizon, IdWindow, Operation, Outcome, Request, RequestId, Transfer,
     TransferId, TransferKind,
 };
-use mendlog_state::{Found, Query, RequestResult, RetryLookup, StateMachine, seal_control};
+use mendlog_state::{
+    Answer, Found, Query, RequestResult, RetryLookup, SearchProgress, SearchStep, StateMachine,
+    seal_control,
+};
 use mendlog_store::{
     Batch, Block, BlockRef, BlockSource, Disk, FileName, Flaw, Geometry, MemoryDisk, Store,
     TableKind,
@@ -635,4 +639,119 @@ fn ids_that_were_looked_up_before_the_horizon_moved_are_judged_by_the_new_one() 
     let outcome = archived.outcome(2, 4, transfer(1, 1, 2));
     assert_eq!(outcome, Outcome::DuplicateId);
     drop((known, stale));
+}
+
+/// A source of every block, which stops answering after some number of log blocks.
+struct FailingSource {
+    stores: [Store; 2],
+    log_blocks_left: AtomicIsize,
+}
+
+impl BlockSource for FailingSource {
+    fn fetch(&self, names: &[BlockRef]) -> Vec<Result<Block, Flaw>> {
+        let read = |&name: &BlockRef| {
+            let is_log = matches!(name.address, mendlog_store::Address::Log(_));
+            if is_log && self.log_blocks_left.fetch_sub(1, Relaxed) <= 0 {
+                return Err(Flaw::Unreachable);
+            }
+            let [local, archive] = &self.stores;
+            let block = local.read(name).or_else(|_| archive.read(name));
+            block.map_err(|damage| damage.flaw)
+        };
+        names.iter().map(read).collect()
+    }
+}
+
+impl Archived {
+    /// Does one step of the operator's search, with no disk, no cache, and a source that gives only
+    /// so many `log_blocks`.
+    fn search_step(
+        &self,
+        query: &Query,
+        progress: &SearchProgress,
+        log_blocks: isize,
+    ) -> (SearchStep, Option<Answer>) {
+        let source = Arc::new(FailingSource {
+            stores: [self.rig.store.clone(), self.archive.clone()],
+            log_blocks_left: log_blocks.into(),
+        });
+        let disk = Arc::new(MemoryDisk::default());
+        let empty = Store::new(disk, self.rig.store.ledger(), self.rig.store.geometry(), 0);
+        let store = empty.read_through(source, 0);
+        let reading = self.rig.state_machine.reading_through(store);
+        let (step, answer) = reading.continue_search(Caller::Operator, query, progress);
+        (step, answer.ok().flatten())
+    }
+
+    /// Pays with this transfer ID, in a batch of its own.
+    fn pay_with(&mut self, id: u128) {
+        self.filler += 1;
+        self.rig
+            .commit(&[request(FILLER, self.filler, [payment(id, 1, 2)])]);
+        self.rig.finish_maintenance();
+    }
+}
+
+fn search_for(ids: u128) -> Query {
+    Query::TransfersDuring {
+        sender: None,
+        ids: (1..=ids).map(TransferId).collect(),
+        times: Timestamp(0)..=Timestamp(u64::MAX),
+    }
+}
+
+#[test]
+fn a_search_finishes_although_no_call_can_read_all_its_pruned_entries_in_the_window() {
+    let mut archived = Archived::new(GEOMETRY);
+    (1..=700).for_each(|id| archived.pay_with(id));
+    let query = search_for(701);
+
+    let mut progress = SearchProgress::default();
+    let (step, answer) = archived.search_step(&query, &progress, 300);
+    assert_eq!(answer, None);
+    progress.advance(step);
+    archived.pay_with(701);
+    let answer = (0..5).find_map(|_| {
+        let (step, answer) = archived.search_step(&query, &progress, 300);
+        progress.advance(step);
+        answer
+    });
+
+    let whole = archived.reading_archive().query(Caller::Operator, &query);
+    assert_eq!(answer.expect("the search never finishes"), whole.unwrap());
+}
+
+/// Steps fail at random, overlap, and are recorded late or never. Meanwhile IDs are used again, the
+/// window moves, and the progress is sometimes forgotten.
+#[test]
+fn a_resumed_search_gives_the_answer_that_a_whole_one_would_give_now() {
+    for seed in 0..6 {
+        let mut rng = Rng::with_seed(seed);
+        let mut archived = Archived::new(GEOMETRY);
+        let query = search_for(5);
+        let mut progress = SearchProgress::default();
+        let mut unrecorded = Vec::new();
+        let mut answers = 0;
+        for _ in 0..300 {
+            match rng.u8(..100) {
+                0..3 => archived.forget(),
+                3..6 => progress = SearchProgress::default(),
+                6..20 => archived.pay_with(rng.u128(1..=5)),
+                20..60 if !unrecorded.is_empty() => {
+                    let nth = unrecorded.len() - 1 - rng.usize(..unrecorded.len().min(3));
+                    progress.advance(unrecorded.remove(nth));
+                }
+                _ => {
+                    let (step, answer) = archived.search_step(&query, &progress, rng.isize(0..6));
+                    unrecorded.push(step);
+                    if let Some(answer) = answer {
+                        let whole = archived.reading_archive().query(Caller::Operator, &query);
+                        assert_eq!(answer, whole.unwrap(), "seed {seed}");
+                        answers += usize::from(archived.rig.model.horizon().epochs > 0);
+                    }
+                }
+            }
+        }
+        assert!(answers > 3, "seed {seed} shows too little");
+    }
 }
