@@ -20,3 +20,6 @@ Those rows have run only with a debug build on an overloaded machine. Memory sta
 honest bank's p99 was over 50 ms, as it then was in an older row too. They need a run on a quiet machine.
 
 **Cost.** None.
+
+**Review.** The script passes. Thirty oversized strings, numbers and headers, in Connect, gRPC and gRPC-Web, drew no error over 31 KB. No string of a valid
+request comes near 2 KiB. A flood of invalid calls was not slowed: [E42](E42.md).

@@ -319,6 +319,7 @@ impl BankLimits {
 pub(super) struct OpenCall {
     limits: Arc<BankLimits>,
     charge: Reservation,
+    is_refused: bool,
 }
 
 impl OpenCall {
@@ -332,6 +333,7 @@ impl OpenCall {
         let mut call = Self {
             limits: caller_context.limits.clone(),
             charge: caller_context.quota.overdraw(0),
+            is_refused: false,
         };
         if !caller_context.is_bank() {
             return (call, Ok(()));
@@ -360,10 +362,17 @@ impl OpenCall {
             encode::refusal(Rejection::Overloaded(Overload::Memory))
         };
         call.charge.set(bytes);
-        caller_context
-            .limits
-            .spend_control_frames(REFUSED_CALL_FRAMES, Instant::now());
+        call.count_as_refused();
         (call, Err(refusal))
+    }
+
+    /// Charges the call to its caller's rate of control frames, once. A refusal waits for nothing,
+    /// so a bank could otherwise keep a thread busy with calls that are all refused.
+    pub fn count_as_refused(&mut self) {
+        if !std::mem::replace(&mut self.is_refused, true) {
+            self.limits
+                .spend_control_frames(REFUSED_CALL_FRAMES, Instant::now());
+        }
     }
 }
 

@@ -36,7 +36,7 @@ pub(super) struct ChargedResponseBody<B> {
     /// Whether a frame of data has been charged. Its [`FRAME_OVERHEAD`] covers the usual headers
     /// and trailers.
     has_data: bool,
-    _call: OpenCall,
+    call: OpenCall,
 }
 
 /// A chunk of a response, with its memory reservation. The reservation is stored with the chunk,
@@ -52,11 +52,12 @@ impl<B: Body> ChargedResponseBody<B> {
     pub fn of(
         mut response: Response<B>,
         quota: Arc<MemoryQuota>,
-        call: OpenCall,
+        mut call: OpenCall,
     ) -> Response<Self> {
         let refusal = http_error(response.status()).or_else(|| grpc_error(response.headers()));
         if let Some(reason) = refusal {
             quota.metrics().refused(reason);
+            call.count_as_refused();
         }
         let is_alone = response.body().is_end_stream();
         bound_and_charge(response.headers_mut(), is_alone, &quota);
@@ -65,7 +66,7 @@ impl<B: Body> ChargedResponseBody<B> {
             body,
             quota,
             is_counted: refusal.is_some(),
-            _call: call,
+            call,
         })
     }
 }
@@ -183,6 +184,7 @@ impl<B: Body<Data = Bytes> + Unpin> Body for ChargedResponseBody<B> {
             && let Some(reason) = frame.trailers_ref().and_then(grpc_error)
         {
             self.quota.metrics().refused(reason);
+            self.call.count_as_refused();
         }
         match frame.trailers_mut() {
             Some(trailers) => bound_and_charge(trailers, !self.has_data, &self.quota),
@@ -203,6 +205,8 @@ impl<B: Body<Data = Bytes> + Unpin> Body for ChargedResponseBody<B> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::{Duration, Instant};
+
     use connectrpc::ConnectError;
     use futures::executor::block_on;
     use http_body_util::{BodyExt, Empty};
@@ -212,6 +216,7 @@ mod tests {
 
     use super::super::CallerContext;
     use super::*;
+    use crate::config::{BANK_CONTROL_FRAME_RATE, REFUSED_CALL_FRAMES};
 
     /// Returns the headers and trailers that the HTTP library would queue for `response`.
     fn queued<B>(response: Response<B>, bank: &CallerContext) -> Vec<HeaderMap>
@@ -244,6 +249,25 @@ mod tests {
             }
             drop(queued);
             assert_eq!(bank.quota.used(), 0);
+        }
+    }
+
+    #[test]
+    fn a_bank_whose_calls_keep_failing_is_read_more_slowly() {
+        let grpc = HeaderMap::from_iter([(CONTENT_TYPE, "application/grpc".parse().unwrap())]);
+        // The allowance does not refill before this time, however slowly the test runs.
+        let later = Instant::now() + Duration::from_secs(3600);
+        for protocol in [grpc, HeaderMap::new()] {
+            let bank = CallerContext::alone(Caller::Bank(BankId(1)));
+            let is_paused = || bank.limits.spend_control_frames(0, later).is_some();
+            let calls = BANK_CONTROL_FRAME_RATE.burst / u64::from(REFUSED_CALL_FRAMES);
+            for _ in 0..=calls {
+                assert!(!is_paused());
+                queued(Response::new(Empty::new()), &bank);
+                let error = ConnectError::unimplemented("no such method");
+                queued(error.into_http_response(&protocol), &bank);
+            }
+            assert!(is_paused());
         }
     }
 

@@ -1,0 +1,15 @@
+# E42: a flood of invalid calls is read at full speed
+
+**Status:** fixed
+
+**How it showed.** In the row `unread_errors_of_unknown_methods` of `make attacks`, both client threads were busy for the whole ten seconds, and the
+honest bank's p99 was three times that of `status_flood`.
+
+**Cause.** Only a call that was refused on arrival counted against its bank's rate of control frames. One that was admitted, and then
+found invalid or unknown, cost the bank nothing.
+
+**Fix.** Every call that the metrics count as the caller's mistake is charged in the same way.
+
+**Test.** `a_bank_whose_calls_keep_failing_is_read_more_slowly`. The row's p99 has not been measured on a quiet machine.
+
+**Cost.** A bank with over 2,000 invalid calls a second at one replica is read more slowly there.
