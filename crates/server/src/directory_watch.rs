@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use crate::config::DIRECTORY_CHECK_PERIOD;
 use crate::disk::{AtPath, FileDisk};
 use crate::inbox::Handle;
-use crate::net::security::Security;
+use crate::net::security::{Security, last_deny_list};
 
 /// What the thread has found. Clones share it.
 #[derive(Clone)]
@@ -32,8 +32,8 @@ impl DirectoryWatch {
         let watch = Self(Arc::new(Mutex::new(AtPath::Same)));
         let found = watch.0.clone();
         let directory = disk.directory()?;
-        let mut saved = None;
-        let mut is_own = false;
+        let mut saved = last_deny_list::read(&path).map(Arc::new);
+        let mut is_own = saved.is_some();
         let watch_forever = move || loop {
             thread::sleep(DIRECTORY_CHECK_PERIOD);
             if let Ok(now) = disk.at_path(&path)
@@ -42,8 +42,8 @@ impl DirectoryWatch {
             {
                 tracing::warn!(event = "DataDirectoryMoved", "{MOVED}");
             }
-            // Write nothing until the replica has joined a view. The disk may be another ledger's,
-            // or an empty one that is about to be formatted.
+            // Make no first copy until the replica has joined a view. The disk may be another
+            // ledger's, or an empty one that is about to be formatted.
             is_own = is_own
                 || matches!(
                     block_on(replica.status()).role,

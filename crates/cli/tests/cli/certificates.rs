@@ -412,3 +412,60 @@ async fn a_replica_restarts_with_an_unusable_deny_list_and_lets_nobody_back_in()
     std::fs::remove_file(copy).unwrap();
     crate::cluster::Ran::of(&mut cluster.start_command(0)).assert_fails(1, "line 1");
 }
+
+/// Puts `list` in force at replica 0, and waits until its copy in the data directory has it.
+async fn save_deny_list(cluster: &mut Cluster, list: &str) {
+    cluster.set_deny_list(list);
+    eventually(async || {
+        let text = std::fs::read_to_string(cluster.data(0).join("last-deny-list"));
+        let text = text.unwrap_or_default();
+        text.starts_with(list).then_some(()).ok_or(text)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_copy_of_the_deny_list_is_kept_current_during_an_outage() {
+    let mut cluster = Cluster::secure(3).await;
+    save_deny_list(&mut cluster, "bank-1\n").await;
+
+    cluster.kill([0, 1, 2]).start([0]);
+    save_deny_list(&mut cluster, "bank-1\nbank-2\n").await;
+}
+
+#[tokio::test]
+async fn a_copy_of_the_deny_list_that_cannot_be_replaced_is_removed() {
+    let mut cluster = Cluster::secure(1).await;
+    save_deny_list(&mut cluster, "bank-1\n").await;
+    let copy = cluster.data(0).join("last-deny-list");
+
+    // This makes the next write fail, as a full disk would.
+    std::os::unix::fs::symlink("/dev/full", copy.with_extension("new")).unwrap();
+    cluster.set_deny_list("bank-1\nbank-2\n");
+    let is_gone = async || (!copy.exists()).then_some(()).ok_or("it is stale".into());
+    eventually(is_gone).await;
+
+    std::fs::remove_file(copy.with_extension("new")).unwrap();
+    save_deny_list(&mut cluster, "bank-1\nbank-2\n").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "a denied bank is let back in")]
+async fn known_bug_e44_a_denied_bank_stays_out_of_a_rolled_back_replica_with_an_unusable_list() {
+    let mut cluster = Cluster::secure(1).await;
+    let copy = cluster.data(0).join("last-deny-list");
+    save_deny_list(&mut cluster, "bank-1\n").await;
+    let old = std::fs::read(&copy).unwrap();
+    save_deny_list(&mut cluster, "bank-1\nbank-2\n").await;
+
+    cluster.kill([0]).set_deny_list("bank-1\nbnak-2\n");
+    std::fs::write(copy, old).unwrap();
+    cluster.start([0]).settle().await;
+
+    let options = cluster.options_of("certs/bank-2");
+    let replica = mendlog_client::Replica::new(&cluster.address(0), &options).unwrap();
+    assert!(
+        replica.status().await.is_err(),
+        "a denied bank is let back in"
+    );
+}

@@ -9,7 +9,7 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use mendlog_base::Hash;
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{AtFlags, Mode, OFlags};
 
 use super::deny_list::DenyList;
 
@@ -33,6 +33,12 @@ pub fn write(directory: &File, list: &DenyList) -> io::Result<()> {
     file.write_all(encode(list).as_bytes())?;
     file.sync_all()?;
     rustix::fs::renameat(directory, new, directory, name)?;
+    directory.sync_all()
+}
+
+/// Removes the copy from an open data directory, durably.
+pub fn remove(directory: &File) -> io::Result<()> {
+    rustix::fs::unlinkat(directory, LAST_DENY_LIST_FILES[0], AtFlags::empty())?;
     directory.sync_all()
 }
 

@@ -8,7 +8,7 @@
 mod cert_reloader;
 mod deny_list;
 mod identity;
-mod last_deny_list;
+pub(crate) mod last_deny_list;
 mod socket;
 mod trust;
 
@@ -96,7 +96,8 @@ impl Security {
     }
 
     /// Copies the deny list that is in force into the data directory, unless it is the same as
-    /// `saved`, which is then updated.
+    /// `saved`, which is then updated. If that fails, the old copy is removed, since a restart from
+    /// it could let a denied caller back in.
     pub(crate) fn save_deny_list(
         &self,
         directory: &std::fs::File,
@@ -105,7 +106,9 @@ impl Security {
         if let Some(list) = self.0.as_ref().and_then(|it| it.deny_list())
             && saved.as_ref() != Some(&list)
         {
-            last_deny_list::write(directory, &list)?;
+            *saved = None;
+            last_deny_list::write(directory, &list)
+                .inspect_err(|_| drop(last_deny_list::remove(directory)))?;
             *saved = Some(list);
         }
         Ok(())
