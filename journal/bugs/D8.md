@@ -12,3 +12,5 @@ and the lag are still shown.
 **Test.** `the_status_shows_only_the_operator_the_archives_addresses_and_errors`
 
 **Cost.** None.
+
+**Review.** Read only. A bank is not shown the warnings either.

@@ -16,4 +16,8 @@ answer. Using an earlier view's answers would have needed a new safety argument.
 **Test.** `four_replicas_serve_once_the_one_that_is_behind_has_caught_up_over_a_slow_link`
 
 **Cost.** No change of format. Catching up still takes several times as long as the link needs, because the first few views are
-short and their copies must drain. After a slow answer, a lost pull is repeated later.
+short and their copies must drain. After a slow answer, a lost pull is repeated later. If such an outage
+ends with replicas that only the backups can reach, the primary first waits out its longer timeout, up to 50 s.
+
+**Review.** The script passes. In the simulator, after outages of 3 to 400 s, two returning replicas were served within 30 ms. When they could not reach the
+primary, it took 2 to 22 s, which is now under Cost.

@@ -11,3 +11,5 @@
 **Test.** `the_submitting_thread_does_none_of_the_writing`. Stalling a real device needs root.
 
 **Cost.** Each of a commit's two writes now wakes a kernel thread. This was not measured.
+
+**Review.** The script passes. Nothing else was tried.

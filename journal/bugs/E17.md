@@ -18,3 +18,5 @@ case.
 `an_intact_key_that_is_put_in_place_is_used_and_not_overwritten`
 
 **Cost.** One more thread.
+
+**Review.** Both scripts pass. By reading, a replica exits only if the path names another inode that holds a replica's files; an error or an empty directory does not stop it.

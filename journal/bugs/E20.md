@@ -12,3 +12,5 @@ idle files are closed and it is tried again. A replica does not start with a lim
 **Test.** `a_replica_serves_with_more_files_than_it_may_have_open`
 
 **Cost.** With a limit under 4,096, files are opened more often.
+
+**Review.** The script passes. Nothing else was tried.

@@ -11,3 +11,5 @@
 **Test.** `a_long_linger_does_not_hold_back_heartbeats_while_a_read_waits`
 
 **Cost.** None.
+
+**Review.** The script passes. Nothing else was tried.

@@ -13,3 +13,5 @@ worker, the replica writes on its own thread from then on.
 **Test.** `every_kind_of_job_has_a_thread_from_the_start`. It does not set the limit, which does not bind root.
 
 **Cost.** About ten more idle threads.
+
+**Review.** The script, which sets a real limit, passes. Nothing else was tried.

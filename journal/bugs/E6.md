@@ -14,3 +14,5 @@ holds four inodes, for a batch that is under way when another program takes the 
 `a_disk_that_is_over_a_quota_is_full_until_a_file_can_be_made`
 
 **Cost.** Four descriptors.
+
+**Review.** The script passes. A file system that reports no inodes, or under three, is never taken to be full. A real quota was not tried.

@@ -14,3 +14,5 @@ finite, and a read that waits 750 ms for a job is still refused as `UNAVAILABLE`
 **Test.** `a_burst_of_small_reads_of_a_healthy_archive_is_served`
 
 **Cost.** Up to 200 threads that mostly sleep, and more connections to the stores.
+
+**Review.** Read only. The tests that pin `old_read_jobs = 8` run with the number that they were written for.

@@ -176,7 +176,10 @@ async fn measure(attack: &Attack, banks: u32, seconds: u32) -> Row {
     let failed_old_reads = async {
         let Some(history) = &history else { return 0 };
         let read = |_| history.is_served(Attacker::new(&cluster, primary, 1));
-        Waits::measure(1, seconds, read).await.failed
+        let reads = Waits::measure(1, seconds, read).await;
+        let waits = Vec::from_iter(reads.p99_by_second.iter().map(Duration::as_millis));
+        eprintln!("{} old reads failed; in ms: {waits:?}", reads.failed);
+        reads.failed
     };
     let (failed_old_reads, mut payments, connections, probes) = tokio::join!(
         failed_old_reads,
