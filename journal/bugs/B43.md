@@ -15,3 +15,6 @@ forgotten on joining a running cluster, or once no store has such a log. The aud
 `old_disks_are_noticed_even_if_the_store_first_answers_after_several_checkpoints`
 
 **Cost.** Eight more bytes of the superblock that were zero. An earlier release ignores them, and clears them when it writes.
+
+**Review.** A replica that is down during the way out, and next starts with all the others, brings the halt back until it is restarted alone. The others
+cannot tell that from a halt which only it had seen. `a_replica_that_missed_the_way_out_takes_it_after_the_next_cold_start`

@@ -18,4 +18,5 @@ the backup close its own state machine for the duration, while the others can sp
 **Cost.** While it replays, a backup uses that memory, and up to half of its disk's free space. It gossips a read-back of zero epochs, which
 earlier releases ignore. The replay has not been run at full size.
 
-**Review.** The reviewer added the replay by a backup, and the merged run. That part has had no review of its own.
+**Review.** The reviewer added the replay by a backup, and the merged run. A second review ran it in a real process, and under restarts with every
+segment index lost. The uploaded bytes were the lost ones. It found [B50](B50.md) and [B51](B51.md).

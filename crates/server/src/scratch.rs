@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use mendlog_replica::Scratch;
-use mendlog_store::Disk;
+use mendlog_store::{Disk, FileName};
 
-use crate::FileDisk;
+use crate::disk::{FileDisk, RecycledFiles};
 
 /// What a replay may need beyond the replica's own memory, for a large compaction and its buffers.
 const REPLAY_EXTRA_BYTES: u64 = 1 << 30;
@@ -18,11 +18,9 @@ const REPLAY_EXTRA_BYTES: u64 = 1 << 30;
 pub struct ScratchDirectory(PathBuf);
 
 impl ScratchDirectory {
-    /// The scratch directory of the replica in `data`. Whatever a crash left in it is deleted.
+    /// The scratch directory of the replica in `data`.
     pub fn in_data_directory(data: &Path) -> Self {
-        let scratch = Self(data.join("replay"));
-        scratch.clear();
-        scratch
+        Self(data.join("replay"))
     }
 }
 
@@ -39,13 +37,28 @@ impl Scratch for ScratchDirectory {
             )));
         }
         self.clear();
-        fs::create_dir(&self.0)?;
+        fs::create_dir(&self.0).map_err(|error| {
+            io::Error::other(format!("cannot create {}: {error}", self.0.display()))
+        })?;
         Ok(Arc::new(FileDisk::open(&self.0).map_err(io::Error::other)?))
     }
 
     fn clear(&self) {
-        // If this fails, the next `open` reports that the directory exists.
-        _ = fs::remove_dir_all(&self.0);
+        // Leave whatever a replay cannot have written. If anything remains, the next `open` reports
+        // that the directory exists.
+        if self.0.is_symlink() {
+            return;
+        }
+        for entry in fs::read_dir(&self.0).into_iter().flatten().flatten() {
+            let name = entry.file_name();
+            let name = name.to_string_lossy();
+            if matches!(name.parse(), Ok(FileName::Table(_)))
+                || RecycledFiles::table(&name).is_some()
+            {
+                _ = fs::remove_file(entry.path());
+            }
+        }
+        _ = fs::remove_dir(&self.0);
     }
 }
 

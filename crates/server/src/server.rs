@@ -141,6 +141,10 @@ impl Server {
         let seed = getrandom::u64().map_err(io::Error::from)?;
         let replica = Replica::open(config.clone(), disk.clone(), seed, clock.now())?;
         let boot_id = replica.boot_id();
+        // Only now is the directory known to be this replica's, and in use by no other process.
+        if let Some(scratch) = &config.archive.scratch {
+            scratch.clear();
+        }
 
         let handle = Handle::default();
         let watch = DirectoryWatch::start(disk.clone(), data, security.clone(), handle.clone())?;

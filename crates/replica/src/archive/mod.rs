@@ -287,10 +287,12 @@ impl Archiver {
         self.continued_from.is_some() || audits.any(|it| it.outage().is_some())
     }
 
-    /// What to tell the operator about an archived index that has no intact copy.
+    /// What to tell the operator about an archived index that has no intact copy. A loss of entries
+    /// is reported instead, if there is one.
     pub fn warning(&self) -> Option<String> {
         let is_shared = self.targets().iter().all(Target::is_shared);
-        self.recompute.warning().filter(|_| is_shared)
+        let warning = self.recompute.warning();
+        warning.filter(|_| is_shared && self.lost_block.is_none())
     }
 
     /// Whether some bucket can be read, and holds archived epochs.
@@ -385,6 +387,7 @@ impl Archiver {
                 self.recompute.add(epoch, block);
             }
         }
+        self.recompute.forget(replica.marks().loss_accepted_epochs);
         let mut targets = connected.targets.iter();
         let can_upload = targets.all(|it| it.is_shared() && !it.is_failing());
         let reader = &connected.sources.reader;

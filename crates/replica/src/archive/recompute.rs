@@ -56,6 +56,17 @@ impl Recompute {
         self.lost.insert(epoch, block);
     }
 
+    /// Gives up the first `epochs` epochs, whose losses the operator has accepted. Their entries may
+    /// be lost too, so the attempts and the warning would never end.
+    pub fn forget(&mut self, epochs: u32) {
+        if self.lost.keys().next().is_some_and(|&it| it < epochs) {
+            self.lost = self.lost.split_off(&epochs);
+            self.replay_at = Instant(0);
+            self.failures = 0;
+            self.failure = None;
+        }
+    }
+
     /// Whether this replica is replaying an epoch.
     pub fn is_replaying(&self) -> bool {
         self.is_replaying

@@ -31,7 +31,7 @@ use ballast::Ballast;
 use directory::Directory;
 pub use directory::DirectoryError;
 use file::{Access, OpenFile, RingFile};
-use recycled_files::RecycledFiles;
+pub(crate) use recycled_files::RecycledFiles;
 use space::Space;
 use unflushed::Unflushed;
 

@@ -745,3 +745,47 @@ fn neither_a_first_nor_a_second_restore_begins_from_a_checkpoint_of_the_copy() {
     let kept = plan.unwrap().kept.position;
     assert!(kept >= last.position, "only {kept} entries were kept");
 }
+
+#[test]
+fn an_index_whose_entries_are_lost_too_gives_no_warning_once_that_is_accepted() {
+    let (mut cluster, _) = pruned(1);
+    cluster.reboot(ALL).assert_archived();
+    for lost in ["/log/0000000000/000/", "/segment-00000000-"] {
+        assert!(cluster.bucket(0).corrupt(lost) > 0);
+    }
+    let warnings = |cluster: &Cluster| ALL.map(|it| cluster.status(it).warnings.concat()).concat();
+    cluster.scrub(C);
+    while pay(cluster.run_for(seconds(10))) != Err(Rejection::DataLoss) {
+        assert!(cluster.world.now() < seconds(300));
+    }
+    let before = warnings(cluster.run_for(seconds(20)));
+
+    cluster.commit_all([Operation::Control(Control::AcceptArchiveLoss { epochs: 1 })]);
+
+    for _ in 0..2 {
+        assert_eq!(pay(cluster.run_for(seconds(30))), Ok(()));
+        assert_eq!(warnings(&cluster), "");
+        cluster.scrub(C);
+    }
+    assert!(!before.contains("no entry is lost"), "{before}");
+}
+
+/// Replica F is down while the others take the way out, so only it remembers the halt.
+#[test]
+fn a_replica_that_missed_the_way_out_takes_it_after_the_next_cold_start() {
+    let (mut cluster, theirs) = cluster_and_copys_objects(one_bucket(), 20);
+    add_objects(cluster.crash(ALL), 0, theirs);
+    cluster.start(ALL).run_for(seconds(5)).crash([F]);
+    for replica in [A, B, C, D, E] {
+        cluster.reboot([replica]).run_until_caught_up(replica);
+    }
+    assert_eq!(pay(cluster.run_for(seconds(5))), Ok(()));
+    cluster.crash([A, B, C, D, E]).start(ALL);
+    assert_eq!(pay(cluster.run_for(seconds(10))), Err(Rejection::DataLoss));
+    assert!(cluster.status(A).trouble.contains("replicas {5}"));
+
+    cluster.reboot([F]).run_until_caught_up(F);
+
+    assert_eq!(pay(cluster.run_for(seconds(5))), Ok(()));
+    assert_eq!(pay(cluster.reboot(ALL).run_for(seconds(10))), Ok(()));
+}
