@@ -21,6 +21,7 @@ operator's word, and nothing can check it.
 `without_an_archive_only_the_operators_word_fills_some_of_the_directories`
 
 **Cost.** One more object in the archive, and one for each directory. Availability: the first view needs the first four
-directories that were finished, unless the others were filled with `--never-started`.
+directories that were finished, unless the others were filled with `--never-started`. If one of the four is lost, `mendlog recover` starts the rest.
 
 **Review.** The first fix left out a cluster that never reached its store. The records of filled directories were added in review.
+A second review found [B60](B60.md). Restores that the previous release began, published or not, were finished on real processes, and that release ran on new ones.

@@ -12,3 +12,5 @@ new payment in their place. The disks were lost before the new log was uploaded.
 **Test.** `a_cursor_of_a_recovered_cluster_is_refused_among_entries_that_its_recovery_gave_up`
 
 **Cost.** None.
+
+**Review.** Read, and its test rerun. Nothing was found.

@@ -12,3 +12,5 @@ The next plan, without that flag, chose an abandoned recovery, and no longer war
 **Test.** `a_restore_that_was_cut_short_as_it_published_hides_no_other_log_from_the_next`
 
 **Cost.** None.
+
+**Review.** Held when a restore of the previous release was cut short before its origin, and finished by this one.

@@ -12,3 +12,5 @@ plan, told the operator to start the replicas, and exited with 0, having restore
 **Test.** `a_directory_that_has_run_since_its_restore_does_not_bring_back_that_plan`
 
 **Cost.** None.
+
+**Review.** Read. A directory that was filled and never ran still brings back its plan, and is left alone.

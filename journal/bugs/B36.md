@@ -12,3 +12,5 @@ real store and a key that can write, it would have been the newest incarnation t
 **Test.** `a_rehearsal_stays_one_if_it_is_recovered_without_its_superblocks`
 
 **Cost.** Format: one more field in a survey's file.
+
+**Review.** A salvage of a drill's disks without any superblock, and without the archive, is refused.

@@ -251,9 +251,10 @@ pub fn explain(error: RestoreError) -> Error {
         RestoreError::HasRun => failure
             .help("to add a replica to it, start that on an empty directory, and it rebuilds from its peers")
             .help("to restore again, give only empty directories, and no --confirm"),
-        RestoreError::FilledBefore(_) => failure
-            .help("start this replica on an empty directory, and it rebuilds from its peers")
-            .help("only if no replica of the restored cluster has ever been started, add --never-started"),
+        RestoreError::FilledBefore(_) | RestoreError::LeftUnfinished(_) => failure
+            .help("if no replica of the restored cluster has ever been started, add --never-started")
+            .help("if one has, start this replica on an empty directory, and it rebuilds from its peers")
+            .help("if no view then forms, stop the replicas and run `mendlog recover`"),
         RestoreError::StalePlan(_) => failure
             .help("nothing was changed; to go on with that plan, give the flags that it was made with")
             .help("if the old cluster has run since, give empty directories and no --confirm, to make a new plan"),

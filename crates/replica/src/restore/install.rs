@@ -262,6 +262,10 @@ impl Plan {
 
     /// Those of these unfinished disks that must count as empty, because enough other disks have
     /// been filled for the new cluster to have run. Fails if one of those was for the same replica.
+    ///
+    /// Restores that ran at once may each have been recorded, and then cut short. If each counted as
+    /// empty because of the others, no view could form. So the lowest-numbered majority of the
+    /// recorded disks never do, and this fails instead.
     fn find_late(
         &self,
         sources: &Sources,
@@ -273,19 +277,25 @@ impl Plan {
             return Ok(Vec::new());
         }
         let archives = self.archives(sources, self.founding.incarnation);
-        let mut elsewhere = Vec::new();
+        let (mut here, mut elsewhere) = (Vec::new(), Vec::new());
         for replica in (0..self.cluster.replicas).map(ReplicaId) {
             let is_here = |it: &&Destination| it.replica == replica && self.has_flag(it, FINISHING);
             let mut is_filled = false;
             for archive in &archives {
                 is_filled = is_filled || archive.is_filled(replica.0)?;
             }
-            if is_filled && !unfinished.iter().any(is_here) {
+            if is_filled && unfinished.iter().any(is_here) {
+                here.push(replica);
+            } else if is_filled {
                 elsewhere.push(replica);
             }
         }
-        if elsewhere.len() < Quorums::of(self.cluster.replicas).majority() {
+        let majority = Quorums::of(self.cluster.replicas).majority();
+        let Some(&last_needed) = elsewhere.get(majority - 1) else {
             return Ok(Vec::new());
+        };
+        if let Some(&replica) = here.iter().find(|&&it| it < last_needed) {
+            return Err(RestoreError::LeftUnfinished(replica));
         }
         let late: Vec<_> = doubtful.iter().map(|it| it.replica).collect();
         match late.iter().find(|it| elsewhere.contains(it)) {

@@ -175,6 +175,13 @@ pub enum RestoreError {
          run on it"
     )]
     FilledBefore(ReplicaId),
+    /// A directory was recorded and not finished. The restored cluster may need it to form its first
+    /// view, or may have run without it.
+    #[error(
+        "the directory for replica {0} was left unfinished, and the restored cluster may have run \
+         without it"
+    )]
+    LeftUnfinished(ReplicaId),
     /// A plan that was begun and never published is not the plan that would be made now, which
     /// would keep the log up to this position.
     #[error(

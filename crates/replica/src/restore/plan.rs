@@ -12,7 +12,7 @@ use mendlog_store::{Batch, Geometry, LogBlock};
 use super::chain::{Chain, Run, Target};
 use super::extent::{Extent, Needed};
 use super::salvage::{self, SalvageReport, Surveyed};
-use super::search::{Findings, Found, Search, has_block, other_logs};
+use super::search::{Cut, Findings, Found, Search, disks_differ, has_block, other_logs};
 use super::source::{Contents, Epochs, Source, Sources, expect_no_later_log};
 use super::{History, Host, RestoreError, Stage, history, map_in_waves};
 use crate::{Cluster, Founding};
@@ -194,16 +194,18 @@ impl Plan {
 
         let level = level_at_end(&source, base, &cut)?;
         let reaches_target = !target.keeps(end) || target == Target::Position(end.position);
-        let wanted = if reaches_target { &cut } else { &chain };
+        let at_target = reaches_target.then(|| Cut {
+            target,
+            end: cut.end(),
+        });
+        let disks_differ = match parent.disks.as_ref().zip(at_target) {
+            Some((disks, at_target)) if has_archive => {
+                disks_differ(&source, disks, &chain, at_target)?
+            }
+            _ => false,
+        };
         let added = |other| Self::blocks_added_by(sources, other, geometry);
-        let others = other_logs(
-            sources,
-            &source,
-            wanted,
-            reaches_target,
-            parent.rivals,
-            added,
-        )?;
+        let others = other_logs(sources, &source, &chain, at_target, parent.rivals, added)?;
         let is_end_proven = salvage.is_some_and(|it| it.is_complete);
         // Only this flag is stored with the plan, so it must not be set if there is any doubt.
         if let Some(salvage) = &mut salvage {
@@ -212,7 +214,7 @@ impl Plan {
         let findings = Findings {
             reaches_target,
             is_end_proven,
-            has_two_logs: forked_from.is_some() || !sources.branches.is_empty(),
+            has_two_logs: forked_from.is_some() || !sources.branches.is_empty() || disks_differ,
             committed,
             lost_history: match base.filter(|_| !has_archive) {
                 Some(base) => history::count_lost(&source, host, base)?,

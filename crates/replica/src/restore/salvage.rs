@@ -46,6 +46,23 @@ pub(super) struct Surveyed {
     commits: Vec<Position>,
 }
 
+impl Surveyed {
+    /// The head of the log at block `index`, from each disk that knows its copy to be committed.
+    pub fn committed_at(&self, source: &Source, index: u64) -> Vec<Head> {
+        let mut heads = Vec::new();
+        for (disk, &committed) in source.disks().iter().zip(&self.commits) {
+            let copies = disk.survey(Address::Log(index), 1);
+            let blocks = copies.into_iter().flatten().filter_map(LogBlock::parse);
+            heads.extend(
+                blocks
+                    .filter(|it| it.last() <= committed)
+                    .map(|it| it.head()),
+            );
+        }
+        heads
+    }
+}
+
 /// Surveys the disks, and chooses the log to keep. A disk that has lost its superblock is assumed
 /// to belong to the same cluster as the other disks, or to `cluster` if no disk has a superblock.
 pub(super) fn survey(

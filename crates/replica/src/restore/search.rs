@@ -172,14 +172,32 @@ pub struct OtherLog {
     pub end: Option<Head>,
 }
 
-/// Those of `others` whose archived logs are not part of the log that ends with `chain`. If
-/// `is_cut`, what they have beyond the chain's end is not wanted. `added` gives the blocks that the
+/// Where a log that was followed past a target is cut.
+#[derive(Clone, Copy)]
+pub(super) struct Cut {
+    pub target: Target,
+    /// The end of the last whole batch that is kept.
+    pub end: Head,
+}
+
+impl Cut {
+    /// Whether the target keeps an entry of a block that follows the cut and ends at `next`.
+    fn wants(self, next: Head) -> bool {
+        match self.target {
+            Target::Position(position) => self.end.position < position,
+            target => target.keeps(next),
+        }
+    }
+}
+
+/// Those of `others` whose archived logs are not part of the log that ends with `chain`. If there
+/// is a `cut`, what they have beyond its target is not wanted. `added` gives the blocks that the
 /// restore which made an incarnation added itself, if a restore made it.
 pub(super) fn other_logs(
     sources: &Sources,
     source: &Source,
     chain: &Chain,
-    is_cut: bool,
+    cut: Option<Cut>,
     others: impl IntoIterator<Item = Founding>,
     added: impl Fn(Founding) -> Result<Option<Range<u64>>, RestoreError>,
 ) -> Result<Vec<OtherLog>, RestoreError> {
@@ -194,8 +212,12 @@ pub(super) fn other_logs(
         {
             end = end.min(added.start);
         }
-        let ours = chain.end().blocks;
-        let Some(last) = (if is_cut { end.min(ours) } else { end }).checked_sub(1) else {
+        if let Some(cut) = cut.filter(|it| it.end.blocks < end) {
+            // The logs may part just at the cut, and theirs may still be within the target there.
+            let next = blocks_at(&theirs, cut.end.blocks)?;
+            end = cut.end.blocks + u64::from(next.into_iter().any(|it| cut.wants(it)));
+        }
+        let Some(last) = end.checked_sub(1) else {
             continue;
         };
         let their_blocks = blocks_at(&theirs, last)?;
@@ -208,6 +230,29 @@ pub(super) fn other_logs(
         }
     }
     Ok(found)
+}
+
+/// Whether the disks have committed another log than `chain` within the target. A search that
+/// passes its target in the archive takes nothing from the disks, and so has not compared them.
+pub(super) fn disks_differ(
+    source: &Source,
+    disks: &Surveyed,
+    chain: &Chain,
+    cut: Cut,
+) -> Result<bool, RestoreError> {
+    let end = disks.report.committed.blocks.min(cut.end.blocks + 1);
+    for index in end.saturating_sub(2)..end {
+        let ours = hashes_at(source, chain, index)?;
+        let theirs = disks.committed_at(source, index);
+        let is_wanted = theirs
+            .iter()
+            .any(|&it| index < cut.end.blocks || cut.wants(it));
+        // One disk may have a stale block, so the logs differ only if none has ours.
+        if is_wanted && !ours.is_empty() && !theirs.iter().any(|it| ours.contains(&it.hash)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Whether the log that ends with `chain` is known to begin with the log that ends at `head`.

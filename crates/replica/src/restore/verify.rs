@@ -178,7 +178,7 @@ impl ArchiveCheck {
         let geometry = source.store().geometry();
         let added = |other| Plan::blocks_added_by(&self.sources, other, geometry);
         let rivals = self.rivals.clone();
-        checked.later_logs = other_logs(&self.sources, source, &chain, false, rivals, added)?;
+        checked.later_logs = other_logs(&self.sources, source, &chain, None, rivals, added)?;
         (checked.later_logs).retain(|it| it.end.is_some_and(|theirs| theirs.time > end.time));
         let listed_end = listed_end.max(self.epochs.marked_end());
         if listed_end > end.blocks {

@@ -185,6 +185,21 @@ fn a_restore_of_a_golden_archive_writes_the_same_bytes_and_starts() {
     }
 }
 
+/// The golden hash leaves out what earlier releases did not write. Here nothing is left out.
+#[test]
+fn a_restore_of_a_golden_archive_verifies_and_starts_with_all_that_it_wrote() {
+    for golden in Golden::all() {
+        let (plan, disk) = host::restore(&golden.bucket);
+        let (ledger, incarnation) = (plan.founding.ledger, plan.founding.incarnation);
+        let record = format!("{ledger}-{incarnation:016x}/filled-0");
+        assert!(golden.bucket.with_objects(|it| it.contains_key(&record)));
+        let verification = mendlog_replica::verify(disk.clone()).unwrap();
+        assert!(verification.damage.is_empty(), "{verification:?}");
+        let mut host = Host::start(&disk, &golden.bucket, Release::NEWEST, FOUNDED_AT);
+        golden.expect("restored state:", &host.state());
+    }
+}
+
 #[test]
 fn a_golden_ledger_keeps_its_promises_and_its_level_as_it_grows() {
     for golden in Golden::all() {

@@ -1,17 +1,20 @@
 //! Random sequences of an operator's steps: restore, recover, interrupt a restore, run it again,
-//! and start the old cluster again, while the store lags or loses objects.
+//! start the old cluster again, abandon a recovery, and start a copy with the real store, while the
+//! store lags or loses objects.
 //!
 //! Two things are checked against the truth. A plan with no warning keeps every acknowledged entry
 //! within its target that the store or a given disk holds. And a replica that has seen itself
 //! superseded never starts again.
 //!
-//! The simulator runs one cluster at a time, so no step yet starts a copy beside the real cluster,
-//! or goes back to disks that a recovery left out. `OPERATOR_SEEDS=FIRST..END` runs other seeds.
+//! The checkers follow one log. So the copy, or the recovery that is abandoned, runs in a twin with
+//! the same seed, whose uploads are added to the real store. That comes last in each sequence, and
+//! the plans after it are checked but not carried out. `OPERATOR_SEEDS=FIRST..END` runs other seeds.
 
 use std::sync::Arc;
 
 use mendlog_archive::OutageCause;
 use mendlog_base::{Position, ReplicaId};
+use mendlog_replica::Reply;
 use mendlog_replica::restore::{
     Destination, History, Lost, Plan, RestoreError, Sequential, Settings, Sources, Target,
 };
@@ -28,9 +31,69 @@ struct Operator {
     acknowledged: Vec<Position>,
     /// A plan that was written to a new disk and never published, and the disks that it read.
     begun: Option<(Plan, Vec<u8>)>,
+    /// The last position that the log shared with a twin's, once the twin has written to the store.
+    forked_at: Option<Position>,
 }
 
 impl Operator {
+    /// An operator who has taken this many steps. The same arguments give the same cluster.
+    fn after(seed: u64, steps: u64) -> Self {
+        let setup = Setup {
+            seed,
+            buckets: 1,
+            keep: seconds(0),
+            ..Setup::of(6).tiny()
+        };
+        let mut operator = Self {
+            cluster: Cluster::with(setup),
+            rng: Rng::new(seed),
+            acknowledged: Vec::new(),
+            begun: None,
+            forked_at: None,
+        };
+        operator.cluster.commit(transfer(1, 2, 1));
+        operator.cluster.assert_archived().stop(ALL);
+        (0..steps).for_each(|_| operator.step());
+        operator
+    }
+
+    /// Runs `twin`, a copy of the stopped cluster, with the real store, and perhaps after a
+    /// recovery. The real cluster goes on from its own disks before that, after it, or both.
+    fn fork(&mut self, mut twin: Cluster) {
+        self.forked_at = Some(self.cluster.world.truth.commit_position());
+        for _ in 0..self.rng.below(3) {
+            self.run_cluster();
+        }
+        // Two clusters that run at once see each other's uploads only after a while.
+        let is_at_once = self.rng.one_in(3);
+        if !is_at_once {
+            add_uploads(&self.cluster, &twin);
+        }
+        let recoveries = self.rng.of(&[0, 0, 1, 1, 2]);
+        for nth in 0..recoveries.max(1) {
+            if nth < recoveries {
+                twin.recover(ALL);
+            }
+            run_beside_another(&mut twin, &mut self.rng, 9);
+        }
+        add_uploads(&twin, &self.cluster);
+        if is_at_once {
+            self.cluster.start(ALL).run_for(seconds(7)).stop(ALL);
+        }
+        for _ in 0..self.rng.below(3) {
+            let outage = self.rng.of(&[
+                None,
+                None,
+                Some(OutageCause::Full),
+                Some(OutageCause::Unreachable),
+            ]);
+            self.cluster.bucket(0).service().outage = outage;
+            let paid = run_beside_another(&mut self.cluster, &mut self.rng, 1);
+            self.acknowledged.extend(paid);
+            self.cluster.bucket(0).heal();
+        }
+    }
+
     /// Starts the cluster, makes some payments, and stops it.
     fn run_cluster(&mut self) {
         let cluster = &mut self.cluster;
@@ -80,6 +143,12 @@ impl Operator {
                 Some((plan, salvaged))
             }
             Err(RestoreError::BeyondEnd(_)) => None,
+            Err(
+                RestoreError::TwoLogs(_)
+                | RestoreError::Forked(_)
+                | RestoreError::Ambiguous(_)
+                | RestoreError::StaleDisks(_),
+            ) if self.forked_at.is_some() => None,
             Err(error) => panic!("no plan for {settings:?} from {salvaged:?}: {error}"),
         }
     }
@@ -95,11 +164,10 @@ impl Operator {
         let last_archived = log
             .iter()
             .rfind(|it| is_archived(it.block().hash().to_string()));
-        for &position in self
-            .acknowledged
-            .iter()
-            .filter(|&&it| it > plan.kept.position)
-        {
+        let is_real = log.iter().any(|it| it.head() == plan.kept);
+        let shared = self.forked_at.filter(|_| !is_real);
+        let kept = shared.map_or(plan.kept.position, |it| it.min(plan.kept.position));
+        for &position in self.acknowledged.iter().filter(|&&it| it > kept) {
             let block = log.iter().find(|it| it.last() >= position).unwrap();
             let is_wanted = match plan.target {
                 Target::End => true,
@@ -109,6 +177,10 @@ impl Operator {
             let is_on = |&disk: &u8| self.cluster.inspect(disk, position).is_some();
             let is_held =
                 last_archived.is_some_and(|it| it.last() >= position) || salvaged.iter().any(is_on);
+            // Nothing can show that the only log in the sources is the twin's.
+            if !is_held && self.forked_at.is_some() {
+                continue;
+            }
             assert!(
                 !is_wanted || !is_held && assessment.lost == Lost::Unarchived,
                 "{assessment:?} for {:?} from {salvaged:?} lacks position {position}",
@@ -207,26 +279,50 @@ impl Operator {
     }
 }
 
+/// Adds to one cluster's store the objects that only another's has.
+fn add_uploads(from: &Cluster, to: &Cluster) {
+    let mut all = from.bucket(0).objects.with_objects(|it| it.clone());
+    to.bucket(0).service().is_harmed = true;
+    to.bucket(0).objects.with_objects(|objects| {
+        all.append(objects);
+        *objects = all;
+    });
+}
+
+/// Runs a cluster that may refuse payments because of what its store holds. Returns the positions of
+/// those that it acknowledges.
+fn run_beside_another(cluster: &mut Cluster, rng: &mut Rng, amount: u64) -> Vec<Position> {
+    cluster.start(ALL).run_for(seconds(2));
+    let mut paid = Vec::new();
+    for _ in 0..rng.of(&[0, 1, 5, 40]) {
+        let token = cluster.submit(A, transfer(1, 2, amount));
+        match cluster.response(token) {
+            Ok(Reply::Written(receipt)) => paid.push(receipt.first),
+            _ => break,
+        }
+    }
+    cluster.run_for(rng.span(millis(1), seconds(5))).stop(ALL);
+    paid
+}
+
+fn seeds(default: &str) -> impl Iterator<Item = u64> {
+    let range = std::env::var("OPERATOR_SEEDS").unwrap_or(default.into());
+    let (first, end) = range.split_once("..").unwrap();
+    (first.parse().unwrap()..end.parse().unwrap()).inspect(|seed| println!("seed {seed}"))
+}
+
 #[test]
 fn no_sequence_of_an_operators_steps_loses_an_entry_without_a_warning() {
-    let range = std::env::var("OPERATOR_SEEDS").unwrap_or("0..25".into());
-    let (first, end) = range.split_once("..").unwrap();
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
-        println!("seed {seed}");
-        let setup = Setup {
-            seed,
-            buckets: 1,
-            keep: seconds(0),
-            ..Setup::of(6).tiny()
-        };
-        let mut operator = Operator {
-            cluster: Cluster::with(setup),
-            rng: Rng::new(seed),
-            acknowledged: Vec::new(),
-            begun: None,
-        };
-        operator.cluster.commit(transfer(1, 2, 1));
-        operator.cluster.assert_archived().stop(ALL);
-        (0..10).for_each(|_| operator.step());
+    for seed in seeds("0..25") {
+        Operator::after(seed, 10);
+    }
+}
+
+#[test]
+fn no_copy_or_abandoned_recovery_makes_a_plan_lose_an_entry_without_a_warning() {
+    for seed in seeds("0..25") {
+        let [mut operator, twin] = [(); 2].map(|()| Operator::after(seed, seed % 5));
+        operator.fork(twin.cluster);
+        (0..12).for_each(|_| _ = operator.plan());
     }
 }

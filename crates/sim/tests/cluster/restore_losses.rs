@@ -396,12 +396,21 @@ fn a_plan_fills_no_more_disks_after_its_cluster_ran_cut_off_from_the_archive() {
 
 /// Restores one stopped replica's disk, with no word on whether the new cluster has been started.
 fn fill(cluster: &Cluster, plan: &Plan, replica: u8) -> Result<Installed, RestoreError> {
+    fill_with_word(cluster, plan, replica, false)
+}
+
+fn fill_with_word(
+    cluster: &Cluster,
+    plan: &Plan,
+    replica: u8,
+    is_never_started: bool,
+) -> Result<Installed, RestoreError> {
     let sources = cluster.restore_sources([]);
     let destinations = [Destination {
         disk: cluster.world.machines[usize::from(replica)].disk.clone(),
         replica: ReplicaId(replica),
         seed: replica.into(),
-        is_never_started: false,
+        is_never_started,
     }];
     plan.claim(&sources, &destinations)?;
     plan.publish(&sources, &Sequential)?;
@@ -463,6 +472,73 @@ fn a_cluster_of_any_size_starts_on_disks_filled_one_by_one_with_a_crash_at_each_
     }
 }
 
+/// Cuts a machine's power just after its restore has recorded the directory in the archive.
+fn record_and_crash(cluster: &mut Cluster, plan: &Plan, replica: u8) {
+    let id = ReplicaId(replica);
+    let key = format!("/filled-{replica}");
+    let mut operations = 0..;
+    while cluster.bucket(0).keys(&key).is_empty() {
+        cluster.wipe([replica]).world.drive(id).crash_after_ops = operations.next();
+        assert!(fill(cluster, plan, replica).is_err());
+        cluster.world.end(id, CrashKind::PowerCut);
+    }
+}
+
+#[test]
+fn restores_that_ran_at_once_and_were_cut_short_still_make_a_cluster() {
+    for interrupted in [&ALL[..], &[A, B, C], &[D, E, F], &[A, D, F]] {
+        let mut cluster = with_bucket();
+        let paid = pay(&mut cluster, 1)[0];
+        cluster.assert_archived().destroy_all_disks();
+        let (plan, _) = assess(&cluster, Target::End, &[]);
+        // Each machine looks at the records before any other has written its own.
+        let objects = cluster.bucket(0).objects.clone();
+        let mut records = Vec::new();
+        for replica in ALL {
+            if interrupted.contains(&replica) {
+                record_and_crash(&mut cluster, &plan, replica);
+            } else {
+                fill(&cluster, &plan, replica).unwrap();
+            }
+            let key = cluster.bucket(0).keys("/filled-").remove(0);
+            records.extend(objects.with_objects(|it| it.remove_entry(&key)));
+        }
+        objects.with_objects(|it| it.extend(records));
+
+        let mut counted = ALL.to_vec();
+        for &replica in interrupted {
+            let again = match fill(&cluster, &plan, replica) {
+                Err(RestoreError::LeftUnfinished(_)) => {
+                    fill_with_word(&cluster, &plan, replica, true)
+                }
+                again => again,
+            };
+            if !again.unwrap().late.is_empty() {
+                counted.retain(|&it| it != replica);
+            }
+        }
+        cluster.accept_restore(&plan, replicas(counted), &[]);
+        cluster.start(ALL).open(&plan).assert_holds(paid);
+    }
+}
+
+#[test]
+fn a_restore_whose_first_directories_are_not_all_there_can_be_recovered_with_a_proof() {
+    let mut cluster = with_bucket();
+    let paid = pay(&mut cluster, 1)[0];
+    cluster.assert_archived().destroy_all_disks();
+    let (plan, _) = assess(&cluster, Target::End, &[]);
+    for replica in ALL {
+        fill(&cluster, &plan, replica).unwrap();
+    }
+    cluster.accept_restore(&plan, replicas([A, B, C, D]), &[]);
+    let left = [B, C, D, E, F];
+    cluster.start(left).assert_refuses_writes().stop(left);
+
+    assert!(!cluster.wipe([A]).recover(left).refuses_old_cursors);
+    cluster.start(left).open(&plan).assert_holds(paid);
+}
+
 #[test]
 fn a_cursor_of_a_recovered_cluster_is_refused_among_entries_that_its_recovery_gave_up() {
     // The checkers follow one log, so the recovery is made on a twin with the same seed.
@@ -484,6 +560,51 @@ fn a_cursor_of_a_recovered_cluster_is_refused_among_entries_that_its_recovery_ga
     let restores = restores(cluster.start(ALL));
     assert!(restores.check_cursor(recovered, read.position).is_err());
     assert!(restores.check_cursor(0, given_up.position).is_ok());
+}
+
+#[test]
+fn a_restore_to_a_time_warns_of_earlier_entries_that_an_abandoned_recovery_lacks() {
+    let [mut real, mut hasty] = [(); 2].map(|()| with_bucket());
+    for cluster in [&mut real, &mut hasty] {
+        cluster.assert_archived();
+    }
+    let shared = real.world.truth.commit_position();
+    recover_and_run(hasty.run_for(seconds(60)).stop(ALL), 1);
+    pay(&mut real, 5);
+    real.assert_archived().destroy_all_disks();
+    let abandoned = hasty.bucket(0).objects.with_objects(|it| it.clone());
+    (real.bucket(0).objects).with_objects(|objects| objects.extend(abandoned));
+
+    let time = real.world.truth.committed().last().unwrap().stamp().time;
+    let (_, assessment) = assess(&real, Target::Time(time), &[]);
+    assert_eq!(assessment.warnings, [Warning::OtherLog(0)]);
+    assert_eq!(assess(&real, Target::Position(shared), &[]).1.warnings, []);
+}
+
+#[test]
+fn a_restore_to_a_point_warns_if_the_salvaged_disks_have_another_log_than_the_store() {
+    let [mut real, mut copy] = [(); 2].map(|()| with_bucket());
+    for cluster in [&mut real, &mut copy] {
+        cluster.assert_archived();
+    }
+    let shared = real.world.truth.commit_position();
+    pay(copy.run_for(seconds(60)), 9);
+    real.bucket(0).service().outage = Some(OutageCause::Unreachable);
+    let last = pay(&mut real, 5)[4].position;
+    let time = real.world.truth.committed().last().unwrap().stamp().time;
+    let old = real.run_for(seconds(1)).destroy_all_disks();
+    let uploads = copy
+        .assert_archived()
+        .bucket(0)
+        .objects
+        .with_objects(|it| it.clone());
+    real.bucket(0).heal();
+    (real.bucket(0).objects).with_objects(|objects| objects.extend(uploads));
+
+    for target in [Target::Position(last), Target::Time(time)] {
+        assert_eq!(assess(&real, target, &old).1.warnings, [Warning::TwoLogs]);
+    }
+    assert_eq!(assess(&real, Target::Position(shared), &old).1.warnings, []);
 }
 
 #[test]
