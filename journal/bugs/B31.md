@@ -18,4 +18,4 @@ rejected: one lost origin object would then stop a rightly restored cluster for 
 
 **Cost.** Format: one bit in control 22, and its row in a snapshot, at level 3.
 
-**Review.** Finished in review. A second reviewer read the flag's uses, in the lineage, cursors and snapshots, and found nothing.
+**Review.** Finished in review. A second reviewer read the flag's uses, in the lineage, cursors and snapshots, and found it sound. A salvage in place of the recovery gave [B63](B63.md) and [B64](B64.md).

@@ -66,6 +66,11 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [B44](B44.md) | A cluster that knows that its disks may be old answers reads | fixed |
 | [B45](B45.md) | One replica's memory of a mended loss stops a healthy cluster | fixed |
 | [B46](B46.md) | The way out of the halt on old disks does not work for a lone replica | fixed |
+| [B60](B60.md) | Restores that run at once and are cut short make a cluster that never forms a view | fixed |
+| [B61](B61.md) | A restore to a point takes an abandoned recovery for the ledger, with no warning | fixed |
+| [B62](B62.md) | A restore to a point keeps a copy's log, although the real disks were given | fixed |
+| [B63](B63.md) | A salvage of replaced disks says that nothing is lost | fixed |
+| [B64](B64.md) | Disks that missed a restore make a second cluster if they are salvaged without the archive | **open, untouched** |
 
 | Bug | Wrong answers | Status |
 |---|---|---|

@@ -4,6 +4,7 @@
 //! and turns everything that was passed over or could not be read into a [`Warning`].
 
 use mendlog_base::Position;
+use mendlog_store::FileName;
 
 use super::search::Findings;
 use super::source::Sources;
@@ -81,6 +82,13 @@ pub enum Warning {
          keeps the real log; blocks that seem to follow a hole may be the other log's"
     )]
     TwoLogs,
+    /// A salvaged disk records that the restore to this incarnation replaced its cluster, and there
+    /// is no archive in which to find that one's log.
+    #[error(
+        "a restore has replaced the cluster of these disks with incarnation {0}, whose entries this \
+         plan lacks and which it cannot stop; give the archive, or that cluster's disks"
+    )]
+    ReplacedDisks(u64),
     /// A store holds nothing.
     #[error(
         "one of the stores is empty; if it should not be, check its URL, and that it is mounted"
@@ -118,6 +126,15 @@ impl Plan {
         match &self.findings {
             Some(findings) => warnings.extend(self.doubts(findings)),
             None => warnings.extend(self.overtaken_by_disks(sources)?),
+        }
+        for disk in sources.disks.iter().filter(|_| !self.has_archive) {
+            for file in disk.list()? {
+                if let FileName::Superseded(by) = file
+                    && !warnings.contains(&Warning::ReplacedDisks(by))
+                {
+                    warnings.push(Warning::ReplacedDisks(by));
+                }
+            }
         }
         if sources.without_unused_stores()?.buckets.len() < sources.buckets.len() {
             warnings.push(Warning::EmptyStore);

@@ -2,7 +2,7 @@
 
 use mendlog_archive::OutageCause;
 use mendlog_replica::recovery::RecoveryError;
-use mendlog_replica::restore::{History, Plan, RollCall, Sequential, Settings};
+use mendlog_replica::restore::{History, Plan, RollCall, Sequential, Settings, Warning};
 use mendlog_replica::{Call, OpenError, ROLL_CALL_WAIT, StopReason};
 use mendlog_sim::{Cluster, Fault, Files, Setup, millis, replicas, seconds, transfer};
 
@@ -110,6 +110,40 @@ fn a_superseded_disk_cannot_be_recovered_but_can_be_salvaged() {
     let plan = cluster.restore(&settings, &old[..3]);
     assert!(plan.salvage.unwrap().is_complete);
     cluster.start(ALL).open(&plan).assert_serves();
+}
+
+#[test]
+fn a_salvage_without_the_archive_warns_that_its_disks_were_replaced() {
+    let mut cluster = with_bucket();
+    supersede_and_crash(&mut cluster);
+    let old = cluster.destroy_all_disks();
+    let mut sources = cluster.restore_sources(&old);
+    sources.buckets.clear();
+
+    let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+    let warnings = plan.assess(&sources).unwrap().warnings;
+    assert!(matches!(warnings[..], [Warning::ReplacedDisks(_)]));
+}
+
+#[test]
+#[should_panic(expected = "a second restored cluster runs beside the first")]
+fn known_bug_b64_disks_that_missed_a_restore_are_not_revived_by_salvaging_them() {
+    let mut cluster = with_bucket();
+    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+    cluster.assert_serves().crash(ALL).bucket(0).heal();
+    restore_elsewhere(&mut cluster);
+    let old = cluster.destroy_all_disks();
+    let mut sources = cluster.restore_sources(&old);
+    sources.buckets.clear();
+    let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+    (cluster.carry_out_restore(&plan, &sources, ALL, History::All)).unwrap();
+    cluster.accept_restore(&plan, replicas(ALL), &old);
+
+    cluster.start(ALL).run_for(seconds(7));
+    assert!(
+        is_superseded(&cluster, A),
+        "a second restored cluster runs beside the first"
+    );
 }
 
 #[test]
