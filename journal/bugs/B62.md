@@ -9,7 +9,7 @@ payments in place of the real ones, with no warning.
 **Cause.** A search that passed its target in the archive never compared the disks' log with it.
 
 **Fix.** The disks' committed blocks on each side of the cut are compared with the plan's, and a difference is a warning. To keep the disks' log,
-restore without `--archive`.
+restore without `--archive`, if they have all the history.
 
 **Test.** `a_restore_to_a_point_warns_if_the_salvaged_disks_have_another_log_than_the_store`,
 `no_copy_or_abandoned_recovery_makes_a_plan_lose_an_entry_without_a_warning`
