@@ -215,7 +215,12 @@ impl Passes {
 
     /// Ends each pass that has finished, has been completed by another replica, or cannot succeed.
     /// Makes a pass skip a missing block if the block's loss can be tolerated.
-    fn retire(&mut self, cx: &mut Context, replica: ReplicaContext, epoch_markers: &EpochMarkers) {
+    pub fn retire(
+        &mut self,
+        cx: &mut Context,
+        replica: ReplicaContext,
+        epoch_markers: &EpochMarkers,
+    ) {
         self.missing = None;
         for (goal, slot) in GOALS.into_iter().zip(&mut self.slots) {
             let Some(pass) = &mut slot.pass else { continue };
@@ -469,11 +474,12 @@ impl Passes {
         )
     }
 
-    /// The next step of any pass that may start now. The step is counted as running, so the caller
-    /// must start it.
+    /// The next step of any pass that may start now, or of the pass for `only`. The step is counted as
+    /// running, so the caller must start it.
     pub fn next_step(
         &mut self,
         cx: &Context,
+        only: Option<Goal>,
         pacer: &mut Pacer,
         rate: Option<f64>,
     ) -> Option<Step> {
@@ -481,7 +487,10 @@ impl Passes {
         let free_steps = MAX_PASS_STEPS - upload.jobs - read_back.jobs - recheck.jobs;
         let is_shared = upload.pass.is_some() && read_back.pass.is_some();
         for (goal, slot) in GOALS.into_iter().zip(&mut self.slots) {
-            let Some(pass) = &mut slot.pass else { continue };
+            let is_wanted = only.is_none_or(|only| only == goal);
+            let Some(pass) = slot.pass.as_mut().filter(|_| is_wanted) else {
+                continue;
+            };
             let (width, pacer, rate) = match goal {
                 Goal::Scrub => (
                     1,

@@ -330,6 +330,12 @@ impl Target {
         if may_write && self.audit.allows_uploads(replica) {
             self.poll_log(cx, replica, backlog, id, &bucket_peers);
             self.poll_passes(cx, replica, sources, id, &bucket_peers);
+        } else if self.health == BucketHealth::Healthy {
+            // A replica with a full disk may have to prune before it can rejoin, and pruning needs
+            // the recheck. That needs no trust, since it covers only an epoch whose marker in the
+            // bucket has the hash of this replica's own checkpoint.
+            self.passes.retire(cx, replica, &self.epoch_markers);
+            self.start_steps(cx, replica, sources, id, Some(Goal::Recheck));
         }
     }
 
@@ -555,7 +561,22 @@ impl Target {
             is_stale,
         };
         self.passes.plan(cx, replica, bucket_state);
-        while let Some(step) = self.passes.next_step(cx, &mut self.pacer, replica.rate) {
+        self.start_steps(cx, replica, sources, id, None);
+    }
+
+    /// Starts the steps that are due, of every pass or of the pass for `only`.
+    fn start_steps(
+        &mut self,
+        cx: &mut Context,
+        replica: ReplicaContext,
+        sources: &Sources,
+        id: BucketId,
+        only: Option<Goal>,
+    ) {
+        while let Some(step) = self
+            .passes
+            .next_step(cx, only, &mut self.pacer, replica.rate)
+        {
             let tools = Tools {
                 store: sources.store.clone(),
                 reader: sources.reader.clone(),

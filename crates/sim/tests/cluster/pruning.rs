@@ -819,3 +819,17 @@ fn a_newest_snapshot_that_is_lost_everywhere_is_recomputed_without_the_archive()
     cluster.start(ALL).assert_serves().assert_repairs();
     assert!(cluster.has_event(|event| matches!(event, Event::Recomputing(_))));
 }
+
+#[test]
+fn a_backup_that_restarts_with_no_room_at_all_makes_room_when_the_archive_returns() {
+    let mut setup = archived(6, Duration::MAX);
+    setup.tuning.reserve_bytes = 256 << 10;
+    let mut cluster = Cluster::led_by(A, setup);
+    pass_epochs(cut_off_from_archive(&mut cluster, ALL), 8);
+    cluster.stop([F]).leave_room([F], 0).commit_blocks(20);
+    cluster.start([F]).run_for(seconds(2));
+
+    cut_off_from_archive(&mut cluster, []).run_for(seconds(30));
+    assert!(cluster.status(F).pruned > Position(0), "nothing was pruned");
+    cluster.assert_converges();
+}

@@ -4,12 +4,14 @@ import io.grpc.ChannelCredentials;
 import io.grpc.ConnectivityState;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
+import io.grpc.ManagedChannelBuilder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /**
  * Chooses the replica that a client uses, and keeps its connections. All of a client's calls and
@@ -33,7 +35,12 @@ final class Route {
   final List<String> addresses;
   final long attemptTimeout;
 
-  private final ChannelCredentials credentials;
+  /**
+   * A builder of channels for each address. Making one sets up TLS, which is slow. On the client's
+   * thread that would delay every call's deadline, so they are all made in advance.
+   */
+  private final Map<String, ManagedChannelBuilder<?>> builders = new HashMap<>();
+
   private final long returnCheckInterval;
   private final Map<String, Connection> connections = new HashMap<>();
   private Link link;
@@ -51,8 +58,16 @@ final class Route {
       ChannelCredentials credentials,
       long attemptTimeout,
       long returnAfter) {
+    this(addresses, address -> newBuilder(address, credentials), attemptTimeout, returnAfter);
+  }
+
+  Route(
+      List<String> addresses,
+      Function<String, ManagedChannelBuilder<?>> newBuilder,
+      long attemptTimeout,
+      long returnAfter) {
     this.addresses = addresses;
-    this.credentials = credentials;
+    addresses.forEach(address -> builders.computeIfAbsent(address, newBuilder));
     this.attemptTimeout = attemptTimeout;
     returnCheckInterval = returnAfter / Config.RETURN_CHECKS;
     loop =
@@ -150,6 +165,10 @@ final class Route {
   }
 
   private ManagedChannel dial(String address) {
+    return builders.get(address).build();
+  }
+
+  static ManagedChannelBuilder<?> newBuilder(String address, ChannelCredentials credentials) {
     return Grpc.newChannelBuilder(
             "dns:///" + address.replace("[", "%5B").replace("]", "%5D"), credentials)
         .directExecutor()
@@ -157,8 +176,7 @@ final class Route {
         .disableServiceConfigLookUp()
         .keepAliveTime(Config.PING_INTERVAL, TimeUnit.NANOSECONDS)
         .keepAliveTimeout(Config.PING_INTERVAL, TimeUnit.NANOSECONDS)
-        .maxInboundMessageSize(Config.MAX_ANSWER_BYTES)
-        .build();
+        .maxInboundMessageSize(Config.MAX_ANSWER_BYTES);
   }
 
   boolean isClosed() {
