@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use mendlog_base::{Instant, View};
 use mendlog_ledger::Request;
-use mendlog_state::{KnownDuplicates, StateMachine};
+use mendlog_state::{KnownDuplicates, RetryLookup, StateMachine};
 
 use super::Origin;
 use super::fair_queue::{FairQueue, Tenant};
@@ -51,7 +51,13 @@ impl Screening {
             let state_machine = state_machine.clone();
             // If a block is damaged, the apply pipeline will find that too, and have it repaired.
             cx.run(Lane::Read, "screen", move |_| {
-                Finished::Screened(view, state_machine.find_duplicates(&request).ok())
+                // A request that has run is not known as such on admission if its client is only on
+                // the disk. Its IDs will not be used, so do not make its caller wait for them.
+                let known = match state_machine.look_up_retry(&request) {
+                    Ok(RetryLookup::NeverRan) => state_machine.find_duplicates(&request).ok(),
+                    _ => None,
+                };
+                Finished::Screened(view, known)
             });
         }
     }

@@ -349,6 +349,42 @@ fn a_payment_does_not_wait_while_another_banks_old_ids_are_looked_up() {
 }
 
 #[test]
+fn a_retry_from_a_client_that_is_only_on_disk_does_not_look_its_old_ids_up_again() {
+    let mut setup = Setup::of(6);
+    setup.geometry.clients = 1;
+    setup.geometry.segment_blocks = 64;
+    setup.tuning.cache_blocks = 0;
+    let mut cluster = with_two_banks(Cluster::led_by(A, setup));
+    let write_ids = |cluster: &mut Cluster, client, ids: std::ops::Range<u128>| {
+        let Call::Write(request) = with_ids(cluster, ids) else {
+            unreachable!()
+        };
+        let id = RequestId {
+            client: ClientId(client),
+            ..request.id()
+        };
+        let call =
+            Call::Write(Request::new(id, &request.operations().collect::<Vec<_>>()).unwrap());
+        let answer = cluster.ask(A, call.clone()).unwrap();
+        cluster.run_for(seconds(2));
+        (call, answer)
+    };
+    write_ids(&mut cluster, 101, 1..10_001);
+    write_ids(&mut cluster, 102, 10_001..20_001);
+    let (call, answer) = write_ids(&mut cluster, 103, 1..2001);
+    // Other clients push that one out of memory.
+    write_ids(&mut cluster, 104, 20_001..30_001);
+    write_ids(&mut cluster, 105, 30_001..40_001);
+
+    let blocks_read =
+        |cluster: &mut Cluster| cluster.world.machine(ReplicaId(A)).disk.drive().blocks_read;
+    let before = blocks_read(&mut cluster);
+    assert_eq!(cluster.ask(A, call), Ok(answer));
+    let read = blocks_read(&mut cluster) - before;
+    assert!(read < 100, "the retry took {read} reads");
+}
+
+#[test]
 fn a_bank_at_its_limit_of_holds_cannot_keep_the_replicas_busy_refusing_more() {
     let mut setup = Setup::of(6);
     setup.tuning.refusals_per_second = 1500;
