@@ -11,7 +11,7 @@ log block in the wrong place, set no ceiling.
 **Fix.** An intact copy of the directory's superblock is a true version in any slot, between the slots, or in the log from 256 blocks
 before the head to the end of the longest possible write. Its own pair is rewritten first, so that a power cut cannot take the only
 copy. Any intact block or end mark (A2) of the log view shows how far the log reached. The enumeration now excuses a loss only if the
-disk has the very bytes of an earlier moment, or of a power cut at that moment.
+disk has the very bytes of an earlier moment, or of a power cut at that moment, apart from damage to its log.
 
 **Test.** `no_two_faults_make_a_replica_forget_or_doubt_without_need`, `newer_copy_in_wrong_slot_loses_no_log_view`,
 `newer_copy_beyond_head_loses_no_entry`, `unfinished_batch_loses_no_entry`

@@ -16,5 +16,5 @@ below, for one more write in each commit.
 `a_lost_log_write_and_a_power_cut_stop_nothing`
 
 **Cost.** Availability. One destroyed slot of the next pair, together with a torn or erased end of the log, now leaves a replica unsure
-or empty, because the same bytes can mean an acknowledged batch. Three such disks in one cold start need `recover`.
+or empty, because the same bytes can mean an acknowledged batch. Three such disks in one cold start need `recover` ([A22](A22.md)).
 One such slot beside a destroyed spare pair leaves a replica empty, because a promise may be lost.

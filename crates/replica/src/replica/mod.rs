@@ -979,6 +979,9 @@ impl Replica {
             .superblock_writer
             .critical()
             .filter(|_| !self.superblock_writer.is_writing())
+            // Record a view before writing any of its blocks. Startup takes an end mark of a later
+            // view as a sign that a superblock is lost (rule 14).
+            .filter(|critical| critical.hard_state.view >= wanted.critical.hard_state.view)
             // Write an entry that raises the level to the log only after the superblock says that
             // the disk requires that level (rule 18). Otherwise an older release could start on
             // this disk after a crash, find the entry, and acknowledge it.

@@ -3,8 +3,8 @@
 //! `docs/design/start.md`. The test `start_enumeration` tries many more combinations on one disk.
 
 use mendlog_base::ReplicaId;
-use mendlog_replica::Event;
 use mendlog_replica::recovery::{Assignment, Survey, Verdict};
+use mendlog_replica::{Call, Event, Lane};
 use mendlog_sim::{Cluster, Corruption, Files, Messages, Outage, Paid, Rng, Setup, is_superblock};
 use mendlog_sim::{millis, seconds, transfer};
 use mendlog_store::{BLOCK_SIZE, FileName};
@@ -112,6 +112,37 @@ fn a_power_cut_does_not_empty_a_replica_whose_log_has_no_end_marks() {
     assert!(!cluster.has_event(|event| *event == Event::Empty));
 }
 
+#[test]
+fn power_cuts_after_a_view_change_during_a_check_of_the_superblock_do_not_empty_a_replica() {
+    let mut cluster = six();
+    // A scrub reads the superblock back, and the new view cannot be recorded until it has finished.
+    cluster.run_for(millis(200)).stall([F], Lane::Superblock);
+    cluster.call(F, Call::Scrub);
+    let before = cluster.settle().disk_image(F).medium.written_in_log();
+    cluster.nominate(B).stop([A]).run_until_leading(B).heal();
+    let x = cluster.commit(transfer(1, 2, 100));
+
+    // One power cut destroys any blocks that F is appending, but not their end marks. The next
+    // destroys the first write of its restart.
+    let after = cluster
+        .settle()
+        .crash([F])
+        .disk_image(F)
+        .medium
+        .written_in_log();
+    for &block in &after[before.len() - 2..after.len() - 2] {
+        cluster.damage_block([F], block, Corruption::Zero);
+    }
+    for &slot in &SLOTS[4..] {
+        cluster.damage_block([F], slot, Corruption::Zero);
+    }
+    cluster
+        .unstall([F], Lane::Superblock)
+        .start([F])
+        .assert_repairs()
+        .assert_holds(x);
+}
+
 /// Zeroes all six slots of a stopped replica's superblock.
 fn zero_slots(cluster: &mut Cluster, replica: u8) -> &mut Cluster {
     for slot in SLOTS {
@@ -207,26 +238,50 @@ fn a_lone_replica_does_not_overwrite_its_log_on_the_word_of_stray_sectors() {
     }
 }
 
-#[test]
-fn stray_slots_of_peers_do_not_make_a_replica_refuse_its_own_directory() {
-    // For each slot: the peer whose copy is there, x for zeros, or . for the replica's own.
-    for case in ["11xxx.", "1x2xxx", "11xxxx", "1122xx", "111xx."] {
-        let mut cluster = six();
-        let x = cluster.commit(transfer(1, 2, 100));
-        cluster.assert_converges().crash([F]).may_be_empty([F]);
-        for (slot, what) in SLOTS.into_iter().zip(case.bytes()) {
-            match what {
-                b'.' => {}
-                b'x' => _ = cluster.damage_block([F], slot, Corruption::Zero),
-                peer => {
-                    let peers = cluster.disk_image(peer - b'0').medium;
-                    cluster.tamper([F], |it| copy_sectors(&peers, &mut it.medium, slot, 8));
-                }
+/// Damages F's superblock, and asserts that F repairs it. `case` gives for each slot the peer whose
+/// copy is there, x for zeros, u if it is unreadable, or . for the replica's own.
+fn assert_repairs_slots(case: &str) {
+    let mut cluster = six();
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster.assert_converges().crash([F]).may_be_empty([F]);
+    for (slot, what) in SLOTS.into_iter().zip(case.bytes()) {
+        match what {
+            b'.' => {}
+            b'x' => _ = cluster.damage_block([F], slot, Corruption::Zero),
+            b'u' => _ = cluster.damage_block([F], slot, Corruption::Unreadable),
+            peer => {
+                let peers = cluster.disk_image(peer - b'0').medium;
+                cluster.tamper([F], |it| copy_sectors(&peers, &mut it.medium, slot, 8));
             }
         }
-
-        cluster.start([F]).assert_repairs().assert_holds(x);
     }
+
+    cluster.start([F]);
+    if case.contains('u') {
+        // Startup retries unreadable sectors for ten seconds.
+        let applied = cluster.run_for(seconds(15)).status(F).applied;
+        assert!(applied >= x.position, "F does not rejoin");
+    }
+    cluster.assert_repairs().assert_holds(x);
+}
+
+#[test]
+fn stray_slots_of_peers_do_not_make_a_replica_refuse_its_own_directory() {
+    for case in ["11xxx.", "1x2xxx", "11xxxx", "1122xx", "111xx."] {
+        assert_repairs_slots(case);
+    }
+}
+
+#[test]
+#[should_panic(expected = "would not start on its own disk")]
+fn known_bug_a12_three_stray_slots_do_not_make_a_replica_refuse_its_own_directory() {
+    assert_repairs_slots("111xxx");
+}
+
+#[test]
+#[should_panic(expected = "F does not rejoin")]
+fn known_bug_a12_stray_slots_beside_unreadable_ones_do_not_keep_a_replica_waiting() {
+    assert_repairs_slots("11xxuu");
 }
 
 #[test]
