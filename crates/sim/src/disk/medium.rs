@@ -11,6 +11,8 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
+use mendlog_replica::RecordedLog;
+use mendlog_store::superblock::{SuperblockCopy, decode_first_copy};
 use mendlog_store::{BLOCK_SIZE, Block, EndMark, FileName, TableKind};
 
 use crate::{Fault, Rng};
@@ -19,8 +21,6 @@ use crate::{Fault, Rng};
 /// version, but different sectors may have different versions.
 pub const SECTOR_SIZE: usize = 512;
 const BLOCK: u64 = BLOCK_SIZE as u64;
-/// More blocks than one write to the log ever has.
-const LONGEST_APPEND: usize = 800;
 static ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
 
 /// Where a block is stored: a file, and the block's index in it.
@@ -130,7 +130,8 @@ pub struct Medium {
     pub destroys_writes: bool,
     /// Whether another disk's sectors have replaced the superblock, and it has not been written
     /// since. A power cut then garbles a slot, but never leaves it unreadable: that could be a
-    /// peer's directory with bad sectors, and "a replica refuses the wrong data directory".
+    /// peer's directory with bad sectors, and "a replica refuses the wrong data directory". That
+    /// the two look alike is the open part of bug A12.
     pub(crate) has_only_strays: bool,
     /// Whether a fault has ever damaged this disk, even if the damage has since been repaired.
     /// Losing or tearing unflushed writes in a power cut does not count.
@@ -585,27 +586,56 @@ impl Medium {
         }
     }
 
-    /// Whether the log ends in two end marks, with no damage and no hole among the blocks that its
-    /// last write can have covered.
-    pub(crate) fn log_ends_cleanly(&self) -> bool {
-        let read = |&(file, index): &BlockLocation| {
+    /// Whether neither the superblock nor the log shows where the log ends: a slot for the next
+    /// superblock has no intact copy, and the log is torn or damaged beyond the last one's head.
+    pub(crate) fn hides_end_of_log(&self) -> bool {
+        let files = [FileName::Superblock, FileName::SpareSuperblock];
+        let slots_of = |file| self.written(file).into_iter().map(move |it| (file, it));
+        let slots = files.into_iter().flat_map(slots_of);
+        let copies = slots.filter_map(|it| self.own_copy(it));
+        let Some(newest) = copies.max_by_key(|it| it.sequence) else {
+            return false;
+        };
+        let next = (newest.sequence + 1) % 2;
+        let is_bad = |index| self.own_copy((FileName::Superblock, index)).is_none();
+        let recorded = RecordedLog::from_contents(&newest.contents);
+        (is_bad(next) || is_bad(next + 256))
+            && !recorded.is_some_and(|it| self.log_is_clean_from(it.head.blocks))
+    }
+
+    /// The newest intact copy in a slot of the superblock, among those that were written to it.
+    fn own_copy(&self, (file, index): BlockLocation) -> Option<SuperblockCopy> {
+        /// The byte of a copy that names its slot.
+        const SLOT: usize = 40;
+        let intended = self.intended((file, index))?;
+        let owner = (decode_first_copy(intended)?.directory, intended[SLOT]);
+        let bytes = self.read(file, index, 1).ok()?;
+        let own =
+            |sector| decode_first_copy(sector).filter(|it| (it.directory, sector[SLOT]) == owner);
+        let copies = bytes.chunks_exact(SECTOR_SIZE).filter_map(own);
+        copies.max_by_key(|it| it.sequence)
+    }
+
+    /// Whether the log ends in two end marks, with no damage and no hole from block `first` on.
+    fn log_is_clean_from(&self, first: u64) -> bool {
+        let read = |(file, index): BlockLocation| {
             let bytes = self.read(file, index, 1).ok()?;
             let is_intended = self.intended((file, index)) == Some(&bytes);
             Block::verify_block_or_mark(bytes)
                 .ok()
                 .filter(|_| is_intended)
         };
-        let written = self.written_in_log();
-        let end = written.iter().rev().take(LONGEST_APPEND).map(read);
-        let Some(blocks) = end.collect::<Option<Vec<_>>>() else {
+        let mut backwards = self.written_in_log().into_iter().rev().map(read);
+        let last = backwards.next().flatten();
+        let Some(mark) = last.as_ref().and_then(EndMark::parse) else {
             return false;
         };
-        let marks = blocks.iter().map(EndMark::parse).enumerate();
-        let is_next = |it: &[Block]| it[0].address().index() == it[1].address().index() + 1;
-        blocks.windows(2).all(is_next)
-            && blocks.len() > 2
-            && EndMark::parse(&blocks[0]) == EndMark::parse(&blocks[1])
-            && marks.into_iter().all(|(nth, it)| it.is_some() == (nth < 2))
+        let is_next = |index| {
+            let expected = (index == mark.blocks).then_some(mark);
+            let block = backwards.next().flatten();
+            block.is_some_and(|it| it.address().index() == index && EndMark::parse(&it) == expected)
+        };
+        first <= mark.blocks && (first..=mark.blocks).rev().all(is_next)
     }
 
     /// Undoes the damage to the main superblock file, apart from writes that a power cut destroyed.

@@ -236,7 +236,7 @@ impl Nemesis {
 
     /// Kills the victim, zeroes all of its superblock but perhaps one slot, and fills two slots
     /// from `source`. Three slots of a peer would be what that peer's own directory may look like,
-    /// and "a replica refuses the wrong data directory".
+    /// and "a replica refuses the wrong data directory". That is the open part of bug A12.
     fn replace_superblock_with_strays(
         &mut self,
         world: &mut World,

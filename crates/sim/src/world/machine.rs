@@ -12,7 +12,6 @@ use mendlog_replica::{
     ArchiveConfig, CallToken, Config, Job, Lane, Now, OpenError, Rejection, Release, Replica,
     Status, Unavailability,
 };
-use mendlog_store::FileName;
 use parking_lot::MutexGuard;
 
 use super::{Input, World, WorldEvent};
@@ -182,9 +181,10 @@ impl Machine {
     /// replicas. So unless this disk is already counted as empty, the destroyed superblock slot is
     /// restored to its previous contents.
     ///
-    /// A damaged slot beside a log whose end is damaged or torn leaves a replica unsure or empty
-    /// too (rule 14), so random faults are kept from that combination in the same way. The nemesis
-    /// draws both combinations on purpose, on as many disks as the guarantees allow to be empty.
+    /// A destroyed slot of the next pair, beside a log that is torn or damaged beyond its recorded
+    /// head, leaves a replica unsure or empty too (rule 14). On three disks that stops the cluster,
+    /// which is the open bug A22. So random faults are kept from that combination in the same way.
+    /// The nemesis draws both on purpose, on as many disks as the guarantees allow to be empty.
     pub(super) fn limit_destroyed_writes(&mut self) {
         let medium = &mut self.disk.drive().medium;
         if medium.destroys_writes
@@ -193,11 +193,7 @@ impl Machine {
         {
             medium.undo_destroyed_superblock_writes();
         }
-        if self.has_random_faults
-            && !self.condition.empty
-            && !medium.is_whole(FileName::Superblock)
-            && !medium.log_ends_cleanly()
-        {
+        if self.has_random_faults && !self.condition.empty && medium.hides_end_of_log() {
             medium.undo_damage_to_main_slots();
         }
     }
