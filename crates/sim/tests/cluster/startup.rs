@@ -687,18 +687,35 @@ fn a_stray_sector_is_not_believed_while_the_rest_of_the_superblock_cannot_be_rea
 
 #[test]
 fn a_slot_from_an_earlier_founding_is_not_believed_while_it_is_the_only_one_that_can_be_read() {
+    assert_readable_strays_are_not_believed(&[5]);
+}
+
+/// Three slots can include the whole next pair, and so seem to show that no superblock is lost.
+#[test]
+fn three_slots_from_an_earlier_founding_are_not_believed_while_no_other_can_be_read() {
+    for strays in [[0, 1, 2], [0, 1, 3], [0, 2, 3], [1, 2, 3]] {
+        assert_readable_strays_are_not_believed(&strays);
+    }
+}
+
+/// Puts an earlier founding's sectors in these slots, and makes the others unreadable for a while.
+fn assert_readable_strays_are_not_believed(strays: &[usize]) {
+    let others = (0..SLOTS.len()).filter(|nth| !strays.contains(nth));
+    let others: Vec<_> = others.map(|nth| SLOTS[nth]).collect();
     // Use small segments, so that the earlier cluster takes checkpoints. Each checkpoint updates
     // the spare superblock, which then records a log that is not empty.
     let mut setup = Setup::of(6);
     setup.geometry.segment_blocks = 16;
     let mut cluster = Cluster::led_by(A, setup);
     let earlier = cluster.earlier_founding(40).remove(usize::from(F)).medium;
-    // Give F a newly formatted disk, with one superblock slot from the earlier cluster. The disk
-    // has no log blocks, so none can reveal that the slot belongs to another ledger.
+    // Give F a newly formatted disk, with superblock slots from the earlier cluster. The disk has
+    // no log blocks, so none can reveal that the slots belong to another ledger.
     cluster.crash([F]).format([F]).tamper([F], |drive| {
-        copy_sectors(&earlier, &mut drive.medium, SLOTS[5], 8)
+        for &nth in strays {
+            copy_sectors(&earlier, &mut drive.medium, SLOTS[nth], 8);
+        }
     });
-    for &slot in &SLOTS[..5] {
+    for &slot in &others {
         cluster.damage_block([F], slot, Corruption::Unreadable);
     }
     let outage = Outage::Reads {
@@ -712,7 +729,7 @@ fn a_slot_from_an_earlier_founding_is_not_believed_while_it_is_the_only_one_that
         .start([F])
         .run_for(millis(500));
     cluster.outage([F], None).tamper([F], |drive| {
-        for &slot in &SLOTS[..5] {
+        for &slot in &others {
             drive.medium.put_back(slot, 0..0);
         }
     });
