@@ -21,3 +21,6 @@ disk has the very bytes of an earlier moment, or of a power cut at that moment, 
 Three faults can still make a disk old, above all two lost writes of one superblock and a fault on the batch that it recorded. The log
 does not show where one append ends and the next begins. If it did, and if a superblock always came between two appends, a later
 append would betray the loss. That is what to try next.
+
+**Review.** The enumeration no longer excuses a disk that holds a later superblock, and a test shows that appends can follow each other unrecorded.
+Of 20.9 million combinations, 2,190 forget. Each takes three faults and leaves an old disk. The simulator's new restraint was too wide, and is narrowed.

@@ -26,3 +26,5 @@ would: a file whose *name* gives the replica's number. That is what to try next.
 
 **Cost.** A disk with no log and three destroyed slots is empty. A peer's directory that has four destroyed slots and is started under
 the wrong number is rebuilt, and not refused.
+
+**Review.** The two remainders are bugs, not proved limits, and now have expected failures. One planted bug was no longer caught, and has a new test.

@@ -14,3 +14,5 @@ Misplaced copies count (A1).
 `newer_copies_in_the_spare_slots_stop_nothing`
 
 **Cost.** None.
+
+**Review.** Each of the four tests fails when its part of the fix is taken out.

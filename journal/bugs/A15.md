@@ -13,3 +13,5 @@ joining, and at every start.
 **Test.** `a_replica_that_joined_after_a_recovery_survives_the_loss_of_its_superblock`
 
 **Cost.** One file of 4 KiB.
+
+**Review.** Its scripts pass, and the code was read. Nothing was found.

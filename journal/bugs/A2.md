@@ -18,3 +18,6 @@ the log was considered. It would cost less, but would not show how far a lost wr
 **Cost.** Speed: 8 KiB and one write more in each append, under the same flush: [about a tenth more bytes](../../results/2027-01-02-cost-of-the-first-fixes.md) at the peak. Format: the marks and one byte of the
 superblock, at every level; the level 2 release ignores both. Availability: a disk that has had no append since an earlier release, a
 restore or a state transfer wrote it is empty if it loses the next pair of slots.
+
+**Review.** Six processes under load were killed together nine times, mostly with garbled marks, between this release, the last and a mixture. Nothing was lost.
+The last release's `verify`, `recover` and `restore --salvage` accept the disks, though its `recover` lists the marks as two damaged blocks.

@@ -12,3 +12,5 @@ stopped as foreign.
 **Test.** `an_empty_replica_does_not_join_a_founding_on_the_word_of_delayed_messages`
 
 **Cost.** Joining takes one round trip more.
+
+**Review.** The code was read. Nothing was found.

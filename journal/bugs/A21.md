@@ -12,3 +12,5 @@ destroyed another pair. The replica started as empty.
 **Test.** `no_series_of_power_cuts_that_spare_some_slots_damages_more_than_one_pair`
 
 **Cost.** None.
+
+**Review.** The seed that showed it fails on the commit of that time, and passes there with this fix alone.
