@@ -28,3 +28,4 @@ would: a file whose *name* gives the replica's number. That is what to try next.
 the wrong number is rebuilt, and not refused.
 
 **Review.** The two remainders are bugs, not proved limits, and now have expected failures. One planted bug was no longer caught, and has a new test.
+A random simulation reached the second through lost superblock writes, so its restraint now lasts until the superblock is whole again.

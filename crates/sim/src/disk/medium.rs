@@ -128,7 +128,7 @@ pub struct Medium {
     /// Whether a power cut may destroy the blocks that are being written. Otherwise it only keeps,
     /// drops or tears them.
     pub destroys_writes: bool,
-    /// Whether another disk's sectors have replaced the superblock, and it has not been written
+    /// Whether another disk's sectors have replaced the superblock, and it has not been whole
     /// since. A power cut then garbles a slot, but never leaves it unreadable: that could be a
     /// peer's directory with bad sectors, and "a replica refuses the wrong data directory". That
     /// the two look alike is the open part of bug A12.
@@ -215,12 +215,13 @@ impl Medium {
         // reverted to an older superblock.
         if let (FileName::Superblock, Some(index)) = (name, in_flight.first()) {
             self.flushed_superblock = Some(file.slots[index].intended.clone());
-            self.has_only_strays = false;
         }
         file.durable_length = file.length;
         if !std::mem::replace(&mut file.name_is_durable, true) {
             self.removed.clear();
         }
+        // A flush does not show that the strays are gone, since its writes may have been lost.
+        self.has_only_strays = self.has_only_strays && !self.superblock_is_whole();
     }
 
     pub(crate) fn remove(&mut self, name: FileName) {
