@@ -24,3 +24,4 @@ by each replica, so a client that moves between six may need six times as long. 
 
 **Review.** The three scripts pass, and both planted bugs are caught. Steps that fail, overlap or are recorded late, while IDs are reused and the window moves, give the
 answer of a whole search (`a_resumed_search_gives_the_answer_that_a_whole_one_would_give_now`). The part inside the window could not resume: [E41](E41.md).
+One script's set-up needs a million payments in 20 s, which a debug build on a busy machine does not always make.

@@ -167,6 +167,10 @@ pub const BANK_CONTROL_FRAME_RATE: Rate = Rate::per_second(20_000, 2 * MAX_BANK_
 /// server reads more slowly from a bank whose calls keep being refused.
 pub const REFUSED_CALL_FRAMES: u32 = 10;
 
+/// A refused call counts as one more frame for every this many bytes of its headers, which take
+/// time to parse.
+pub const REFUSED_HEADER_BYTES: usize = 512;
+
 /// Each header of a call beyond this number counts against [`BANK_CONTROL_FRAME_RATE`] as one
 /// frame. Without this, headers would be a cheap way to waste processor time: with HPACK, one byte
 /// can encode a whole header, which takes as long to decode as a ping.

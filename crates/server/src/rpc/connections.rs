@@ -24,7 +24,7 @@ use super::{CallerContext, encode};
 use crate::config::{
     BANK_CONNECTION_RATE, BANK_CONTROL_FRAME_RATE, BANKS_POOL_BYTES, MAX_BANK_CALLS,
     MAX_BANK_CONNECTIONS, MAX_CONNECTIONS, MAX_HEADER_BYTES, NEVER_RECLAIMED, OPERATOR_POOL_BYTES,
-    RECLAIM_PERIOD, RECONNECT_DELAY, REFUSED_CALL_FRAMES, USUAL_CONNECTIONS,
+    RECLAIM_PERIOD, RECONNECT_DELAY, REFUSED_CALL_FRAMES, REFUSED_HEADER_BYTES, USUAL_CONNECTIONS,
 };
 use crate::metrics::CallerMetrics;
 use crate::quota::{MemoryPool, MemoryQuota, Reservation};
@@ -319,7 +319,8 @@ impl BankLimits {
 pub(super) struct OpenCall {
     limits: Arc<BankLimits>,
     charge: Reservation,
-    is_refused: bool,
+    /// What a refusal of this call costs, in control frames. It is 0 once that has been charged.
+    refusal_frames: u32,
 }
 
 impl OpenCall {
@@ -333,7 +334,7 @@ impl OpenCall {
         let mut call = Self {
             limits: caller_context.limits.clone(),
             charge: caller_context.quota.overdraw(0),
-            is_refused: false,
+            refusal_frames: 0,
         };
         if !caller_context.is_bank() {
             return (call, Ok(()));
@@ -345,6 +346,7 @@ impl OpenCall {
             .path_and_query()
             .map_or(0, |path| path.as_str().len());
         let header_bytes = path_bytes + request.headers().iter().map(field_size).sum::<usize>();
+        call.refusal_frames = REFUSED_CALL_FRAMES + (header_bytes / REFUSED_HEADER_BYTES) as u32;
         let bytes = CALL_BYTES + HEADER_COST * header_bytes;
         let refusal = if header_bytes > MAX_HEADER_BYTES {
             call.charge.metrics().refused("headers_too_large");
@@ -369,9 +371,8 @@ impl OpenCall {
     /// Charges the call to its caller's rate of control frames, once. A refusal waits for nothing,
     /// so a bank could otherwise keep a thread busy with calls that are all refused.
     pub fn count_as_refused(&mut self) {
-        if !std::mem::replace(&mut self.is_refused, true) {
-            self.limits
-                .spend_control_frames(REFUSED_CALL_FRAMES, Instant::now());
+        if let frames @ 1.. = std::mem::take(&mut self.refusal_frames) {
+            self.limits.spend_control_frames(frames, Instant::now());
         }
     }
 }
@@ -416,6 +417,24 @@ mod tests {
         assert!(is_open(&mut early) && is_open(&mut late));
         drop((flood, early, late));
         assert_eq!(connections.count(), 0);
+    }
+
+    #[test]
+    fn a_refused_call_is_charged_once_and_by_the_size_of_its_headers() {
+        let bank = CallerContext::alone(GREEDY);
+        // The allowance does not refill before this time, however slowly the test runs.
+        let later = Instant::now() + Duration::from_secs(3600);
+        let path = "/".repeat(10 * REFUSED_HEADER_BYTES);
+        let request = Request::post(path).body(()).unwrap();
+        let mut calls = 0;
+        while calls < 5000 && bank.limits.spend_control_frames(0, later).is_none() {
+            let (mut call, _) = OpenCall::begin(&bank, &request);
+            call.count_as_refused();
+            call.count_as_refused();
+            calls += 1;
+        }
+        let frames = u64::from(REFUSED_CALL_FRAMES) + 10;
+        assert_eq!(calls, BANK_CONTROL_FRAME_RATE.burst / frames + 1);
     }
 
     #[test]
