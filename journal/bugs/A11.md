@@ -12,13 +12,17 @@ reached. A primary in such a view logs `Restored` before anything else, with `Op
 feed starts.
 
 From level 3 the entry also says how many of the last kept entries may never have been committed, so that cursors among those
-are refused too. The plan puts that count in the low bits of the incarnation.
+are refused too. The plan puts that count in the low bits of the incarnation. What remains below level 3 is [A40](A40.md).
+
+An older primary would not log the entry, and once it had logged anything else, lost cursors were accepted for good. So the recovered
+disks require level 3 until the entry has been applied, and then take the older release again.
 
 **Test.** `a_recovery_that_keeps_an_abandoned_entry_refuses_cursors_from_its_position`,
-`a_recovery_that_gives_up_entries_refuses_cursors_from_beyond_the_kept_log`
+`a_recovery_that_gives_up_entries_refuses_cursors_from_beyond_the_kept_log`,
+`rule_18_an_old_release_does_not_start_until_a_recovery_that_gave_up_entries_is_in_the_log`
 
-**Cost.** Two positions. Consumers of feeds see a new incarnation. The recovered replicas must run this release for the entry to
-come first.
+**Cost.** Two positions. Consumers of feeds see a new incarnation. The first start after such a recovery needs this release, without
+`--max-level`.
 
-**Review.** The script passes. A level 2 ledger was recovered, run mixed, upgraded and rolled back, with equal state hashes. Under a
-primary of the older release the entry comes late, so cursors below it are accepted, and this release's replicas start no feed until then.
+**Review.** The script passes. A level 2 ledger was recovered, run mixed, upgraded and rolled back, with equal state hashes. That showed the
+fault under an older primary, and a second review fixed it.

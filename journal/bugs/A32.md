@@ -16,3 +16,6 @@ write those hashes to a file before pruning.
 `known_bug_a32_a_replica_that_was_away_rejoins_restarted_peers_without_the_archive`
 
 **Cost.** About 1 MB of memory for each absent peer.
+
+**Review.** It held with a store that hangs or refuses, when only one of the four still remembered. A remembered hash is the one that
+the archive would give, so it lets no other disk in.

@@ -10,7 +10,7 @@ the restored cluster.
 recovery's. A replica could tell only for its own incarnation, from its view number.
 
 **Fix.** From level 3 a recovery's entry says that it is one, and the lineage passes over all such entries. Below level 3 the
-entry's layout is frozen, so only one such recovery is seen through. Taking the newest ancestor that the store lists was
+entry's layout is frozen, so only one such recovery is seen through ([A40](A40.md)). Taking the newest ancestor that the store lists was
 rejected: one lost origin object would then stop a rightly restored cluster for good.
 
 **Test.** `replaced_disks_stop_even_after_several_recoveries_without_the_archive`,

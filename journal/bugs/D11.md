@@ -14,4 +14,6 @@ at least 10 billion.
 **Test.** `no_bank_is_refused_at_a_load_that_the_memory_was_sized_for`,
 `the_memory_is_the_machines_unless_a_control_group_has_less`
 
-**Cost.** Replicas that share a machine's memory, or differ in memory, need `--max-window-entries`.
+**Cost.** Replicas that share a machine's memory need `--max-window-entries`.
+
+**Review.** The bound only refuses requests before they are logged, so it changes no outcome. But it was the primary's alone: [D21](D21.md).

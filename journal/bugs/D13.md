@@ -7,8 +7,8 @@ and another bank's payment failed.
 
 **Cause.** The primary held back only requests of 1,000 or more, and a bank chooses the size.
 
-**Fix.** Near a stall, each bank may use only a quarter of the room that was left, in requests of any size. Three or four banks
-that flood together can still use all of it.
+**Fix.** Near a stall, each bank may use only a quarter of the room that was left, in requests of any size. Several banks
+that flooded together could still use all of it: [D22](D22.md).
 
 **Test.** `a_flood_of_smaller_requests_does_not_stop_another_banks_payments_either`
 

@@ -14,3 +14,6 @@ suspended to check this: the test replaces the system's clocks.
 **Test.** `the_replicas_time_passes_while_the_machine_is_suspended`
 
 **Cost.** Two more readings of a clock each time the driver sleeps.
+
+**Review.** The timer is set from a difference on that clock, for a second at most, and nothing else mixes the two clocks. libfaketime
+treats both alike.

@@ -11,7 +11,7 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [A3](A3.md) | With three or five replicas, one old disk loses payments | fixed |
 | [A4](A4.md) | One disk from a copy that has pruned replaces the real ledger | fixed |
 | [A5](A5.md) | One staging disk commits its test payment in an idle cluster | fixed |
-| [A6](A6.md) | `recover` gives up payments that the archive holds | fixed |
+| [A6](A6.md) | `recover` gives up payments that the archive holds | **open, partly fixed** |
 | [A7](A7.md) | `recover` keeps a pruned staging disk's log against five real disks | fixed |
 | [A8](A8.md) | `recover` drops a payment whose bytes are intact on all six disks | fixed |
 | [A9](A9.md) | `recover` does not report a lost entry if a deposed primary has a stale block there | fixed |
@@ -27,6 +27,7 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [A30](A30.md) | In a cold start, a copy that extends an idle cluster's log wins the view change | **open, tried and failed** |
 | [A31](A31.md) | With three or five replicas, an old disk beside a fault on every other holder loses payments with no error | **open, tried and failed** |
 | [A32](A32.md) | After the fix for A4, a replica that was merely away waits for the archive | **open, partly fixed** |
+| [A40](A40.md) | Below level 3, the `Restored` entry says too little | **open, untouched** |
 
 | Bug | The archive and restoring | Status |
 |---|---|---|
@@ -112,6 +113,9 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [D14](D14.md) | Machines that slept together refused holds until they were restarted | fixed |
 | [D15](D15.md) | One broken link made a replica point to `recover` | fixed |
 | [D16](D16.md) | Holding back bulk requests cost throughput under overload | fixed |
+| [D20](D20.md) | One bank's flood gets the busiest honest bank refused | **open, untouched** |
+| [D21](D21.md) | A primary with more memory let banks outgrow the other replicas' | fixed |
+| [D22](D22.md) | Floods from several banks still stalled every bank | fixed |
 
 | Bug | Outages, and what the operator is told | Status |
 |---|---|---|

@@ -28,6 +28,9 @@ pub(crate) struct Context {
     pub levels: Levels,
     pub quorums: Quorums,
     pub tuning: Tuning,
+    /// How many entries each peer last said that it has memory for in the ID window. That of a peer
+    /// which is down still counts, since it must be able to come back.
+    pub window_capacities: [Option<u64>; ReplicaId::LIMIT as usize],
     pub key_seed: KeySeed,
     pub hash_seed: HashSeed,
     pub store: Store,

@@ -747,6 +747,7 @@ fn bodies() -> Vec<Body> {
             sample: Box::new(gossip().clock_sample),
             wants_reply: true,
         },
+        Body::WindowCapacity { entries: 1 },
     ];
     bodies.extend(protocol_messages().into_iter().map(Body::Protocol));
     bodies

@@ -19,7 +19,8 @@ use mendlog_store::Batch;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RecordedLevels {
     /// The level that a process must offer in order to use this disk. It is above `in_force` while
-    /// the log may hold an entry that raises the level, and that has not been applied.
+    /// the log may hold an entry that raises the level, and that has not been applied. It is also
+    /// above it from a recovery that may have given up entries until the log says so.
     pub required: Level,
     /// The highest level that the replica knows the ledger to have reached.
     pub in_force: Level,

@@ -270,7 +270,9 @@ fn level(reports: &[Report]) -> Option<String> {
         .all(|it| it.replicas as usize == replicas.len());
     let raising = members.map(|it| it.required_level).max()?;
     Some(if raising > level {
-        format!("level: {level}; a raise to {raising} is in a log, and has not taken effect")
+        format!(
+            "level: {level}; a raise to {raising} is in a log, and has not taken effect, or a recovery has yet to be logged"
+        )
     } else if have_all_answered && offered > level {
         format!(
             "level: {level}; every replica offers {offered}, so `mendlog level raise {offered}` would finish the upgrade"

@@ -128,6 +128,9 @@ pub(crate) enum Body {
         /// Whether the receiver should send its own reading back at once.
         wants_reply: bool,
     } = 16,
+
+    /// The most entries that the sender has memory for in the ID window.
+    WindowCapacity { entries: u64 } = 17,
 }
 
 impl Body {
@@ -149,7 +152,9 @@ impl Body {
             | Self::Announce(_)
             | Self::CommitHash(_) => WireVersion::FIRST,
             Self::TreeRoot(_) => WireVersion::RECEIPTS,
-            Self::Clock { .. } | Self::Archived { .. } => WireVersion::SAFEGUARDS,
+            Self::Clock { .. } | Self::Archived { .. } | Self::WindowCapacity { .. } => {
+                WireVersion::SAFEGUARDS
+            }
         }
     }
 
@@ -317,6 +322,7 @@ impl Message {
             Body::TreeRoot(_) => "tree-root",
             Body::Archived { .. } => "archived",
             Body::Clock { .. } => "clock",
+            Body::WindowCapacity { .. } => "window-capacity",
         }
     }
 }

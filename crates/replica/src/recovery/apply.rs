@@ -13,7 +13,7 @@
 use std::io;
 use std::sync::Arc;
 
-use mendlog_base::{Hash, View};
+use mendlog_base::{Hash, Level, View};
 use mendlog_store::superblock::{self, Change, DirectoryId, Writer};
 use mendlog_store::{Address, BlockRef, Disk, FileName, Store};
 use mendlog_vsr::HardState;
@@ -199,6 +199,10 @@ impl Plan {
         let founding_level = report.founding.ledger.founding_level();
         let disks = self.steps.values().map(|step| &step.evidence.metadata);
         let required = disks.map(|disk| disk.state.critical.levels.required);
+        // An older release would not log the entry by which old cursors are refused. It is kept out
+        // until that entry has been applied.
+        let to_log_the_loss = report.refuses_old_cursors.then_some(Level::SAFEGUARDS);
+        let required = required.chain(to_log_the_loss);
         state.critical.levels = RecordedLevels {
             required: required.fold(founding_level, Ord::max),
             in_force: founding_level,

@@ -14,6 +14,7 @@ use crate::archive::Conditions;
 use crate::cluster::acks::Written;
 use crate::cluster::fitness::Condition;
 use crate::message::{Alarms, Body, Gossip};
+use crate::request::WindowRoom;
 use crate::{Event, FlowStatus, MemoryStatus, PruneReason, Rejection, Role, Status};
 
 impl Replica {
@@ -146,7 +147,8 @@ impl Replica {
     }
 
     /// Learns the ledger's level from the checkpoint and the state machine. Also lowers the level
-    /// that the disk requires, once the log can hold no unapplied raise.
+    /// that the disk requires, once the log can hold no unapplied raise, and lacks no entry that a
+    /// recovery has called for.
     fn track_level(&mut self) {
         if let Some(manifest) = self.applier.checkpoints.manifest() {
             self.learn_level(manifest.level);
@@ -156,7 +158,7 @@ impl Replica {
         let applied = self.applier.applied();
         if let Some(state_machine) = self.applier.checkpoints.state_machine() {
             self.learn_level(state_machine.stats().level);
-            if let Some(applied) = applied {
+            if let Some(applied) = applied.filter(|_| !self.has_unlogged_recovery()) {
                 let durable = self.superblock_writer.durable().head;
                 self.cx
                     .levels
@@ -343,6 +345,7 @@ impl Replica {
         self.adjust_extra_timeout();
         self.observe_acks();
         self.report_archived_epochs();
+        self.report_window_capacity();
         self.prune();
         if self.has_working_state_machine()
             && let Some(account_table) = self
@@ -435,6 +438,19 @@ impl Replica {
         if epochs > 0 && self.role() == Role::Primary {
             self.cx
                 .broadcast(self.cx.peers(), Body::Archived { epochs });
+        }
+    }
+
+    /// Tells the peers how large an ID window this replica has memory for, if it knows.
+    fn report_window_capacity(&mut self) {
+        let tuning = &self.cx.tuning;
+        let is_known = tuning.max_window_entries.is_some() || tuning.memory_bytes > 0;
+        if let Some(state_machine) = self.applier.checkpoints.state_machine()
+            && is_known
+        {
+            let entries = WindowRoom::own_capacity(state_machine, tuning);
+            self.cx
+                .broadcast(self.cx.peers(), Body::WindowCapacity { entries });
         }
     }
 

@@ -338,6 +338,7 @@ impl Replica {
                 self.notary.on_root(cx, from, *root, state_machine);
             }
             Body::Archived { epochs } => self.applier.checkpoints.archived_at_primary = epochs,
+            Body::WindowCapacity { entries } => cx.window_capacities[from.index()] = Some(entries),
             Body::RequestBlocks(request) => self.on_request_blocks(from, request),
             Body::Blocks(response) if response.asker == cx.boot => {
                 self.repairer

@@ -198,6 +198,7 @@ impl Replica {
             levels: Levels::new(release.level, state.critical.levels, state.head),
             quorums: Quorums::of(cluster.replicas),
             tuning,
+            window_capacities: Default::default(),
             key_seed,
             hash_seed,
             store,

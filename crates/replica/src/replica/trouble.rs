@@ -87,7 +87,7 @@ impl Replica {
         let logged = self.log.head().time;
         let clocks = self.clocks.lead_warning(&self.cx, reachable, logged);
         let state_machine = self.applier.checkpoints.state_machine();
-        let room = state_machine.and_then(|it| WindowRoom::of(it, &self.cx.tuning));
+        let room = state_machine.and_then(|it| WindowRoom::of(it, &self.cx));
         let id_window = room.and_then(|room| room.warning());
         clocks.into_iter().chain(id_window).collect()
     }

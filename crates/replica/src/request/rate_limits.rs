@@ -113,7 +113,7 @@ impl RateLimits {
         self.sampled += 1;
         let first = sampler.tag([self.sampled]) as usize % stride;
         let id_reads = state_machine.estimate_id_reads(request, first, stride) as u64;
-        let room = WindowRoom::of(state_machine, &cx.tuning);
+        let room = WindowRoom::of(state_machine, cx);
 
         let rejection = if room.is_some_and(|room| !room.admits(bank)) {
             Rejection::IdWindowFull

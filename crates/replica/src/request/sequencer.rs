@@ -61,8 +61,9 @@ pub(crate) struct Sequencer {
     duplicates: InflightDedup,
     rate_limits: RateLimits,
     screening: Screening,
-    /// Whether the state machine is about to stop applying, until it has flushed a segment.
-    is_near_stall: bool,
+    /// If the state machine is about to stop applying until it has flushed a segment, how many more
+    /// bytes of requests it can take, beyond those that have been queued since then.
+    room_before_stall: Option<usize>,
     /// How many bytes of requests each tenant has had queued since then.
     sent_near_stall: BTreeMap<Tenant, usize>,
     /// The requests that are held back meanwhile. They wait apart from `queue`, where they would in
@@ -172,7 +173,7 @@ impl Sequencer {
             duplicates: InflightDedup::default(),
             rate_limits: RateLimits::default(),
             screening: Screening::default(),
-            is_near_stall: false,
+            room_before_stall: None,
             sent_near_stall: BTreeMap::new(),
             parked: FairQueue::default(),
             timer: BatchTimer::default(),
@@ -343,13 +344,16 @@ impl Sequencer {
     fn enqueue(&mut self, cx: &Context, origin: Origin, request: Request) {
         let tenant = Tenant::of(&request);
         let mut queue = &mut self.queue;
-        if self.is_near_stall {
+        if let Some(room) = &mut self.room_before_stall {
             let segment_bytes = cx.store.geometry().segment_blocks as usize * BLOCK_SIZE;
             let sent = self.sent_near_stall.entry(tenant).or_default();
-            if *sent >= segment_bytes / NEAR_STALL_SHARES {
+            // Fixed shares alone would let a few tenants use all the room between them.
+            let leaves_too_little = *sent > 0 && *sent + 2 * request.size() > *room;
+            if *sent >= segment_bytes / NEAR_STALL_SHARES || leaves_too_little {
                 queue = &mut self.parked;
             } else {
                 *sent += request.size();
+                *room = room.saturating_sub(request.size());
             }
         }
         queue.push(cx.now, tenant, request.count(), (origin, request));
@@ -359,8 +363,10 @@ impl Sequencer {
     /// of its open segment. Otherwise one bank's flood could outrun the flushes, and every bank
     /// would wait for them.
     fn update_near_stall(&mut self, cx: &Context, primary: &PrimaryState) {
-        self.is_near_stall = primary.state_machine.is_near_stall(primary.head);
-        if !self.is_near_stall && !self.sent_near_stall.is_empty() {
+        let blocks = primary.state_machine.blocks_before_stall(primary.head);
+        let room = blocks.map(|blocks| blocks as usize * BLOCK_SIZE);
+        self.room_before_stall = room.map(|it| it.min(self.room_before_stall.unwrap_or(it)));
+        if room.is_none() && !self.sent_near_stall.is_empty() {
             self.sent_near_stall.clear();
             for (origin, request) in self.parked.drain(cx.now) {
                 self.enqueue(cx, origin, request);

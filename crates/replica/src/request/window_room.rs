@@ -14,6 +14,7 @@ use mendlog_ledger::BankId;
 use mendlog_state::{StateMachine, WindowUse};
 
 use crate::Tuning;
+use crate::context::Context;
 
 /// How many entries a bank may have in the window, for each entry that the window has room for.
 const SHARE_PER_FREE_ENTRY: u64 = 8;
@@ -25,14 +26,24 @@ pub(crate) struct WindowRoom {
 }
 
 impl WindowRoom {
-    /// Returns `None` below level 3, where banks' entries are not counted.
-    pub fn of(state_machine: &StateMachine, tuning: &Tuning) -> Option<Self> {
-        let stats = state_machine.stats();
-        (stats.level >= Level::SAFEGUARDS).then(|| Self {
+    /// Returns `None` below level 3, where banks' entries are not counted. Every replica holds the
+    /// whole window, so the lowest of their capacities applies.
+    pub fn of(state_machine: &StateMachine, cx: &Context) -> Option<Self> {
+        let own = Self::own_capacity(state_machine, &cx.tuning);
+        (state_machine.stats().level >= Level::SAFEGUARDS).then(|| Self {
             used: state_machine.window_use(),
-            capacity: tuning
-                .window_capacity(stats.window.policy, stats.accounts + stats.open_holds),
+            capacity: cx
+                .window_capacities
+                .into_iter()
+                .flatten()
+                .fold(own, u64::min),
         })
+    }
+
+    /// The most entries that this replica has memory for.
+    pub fn own_capacity(state_machine: &StateMachine, tuning: &Tuning) -> u64 {
+        let stats = state_machine.stats();
+        tuning.window_capacity(stats.window.policy, stats.accounts + stats.open_holds)
     }
 
     /// The number of entries at which a bank is refused.

@@ -1,7 +1,8 @@
 //! Names and starting points that many test files share.
 
 use mendlog_ledger::Operation;
-use mendlog_sim::{Cluster, Paid, Setup, seconds, transfer};
+use mendlog_replica::Release;
+use mendlog_sim::{Cluster, Paid, Setup, account, seconds, transfer};
 use mendlog_store::{FileName, TableKind};
 
 /// The number of the first of six replicas, `A` to `F`. The clusters that this module builds start
@@ -91,4 +92,16 @@ pub fn newest(cluster: &Cluster, replica: u8, kind: TableKind) -> FileName {
             .max_by_key(|name| (name.end, name.end - name.first))
             .expect("it has one"),
     )
+}
+
+/// Starts six replicas of the newest release, on a ledger that is still at the level before.
+pub fn before_the_raise(setup: Setup) -> Cluster {
+    let mut cluster = Cluster::formatted(setup);
+    cluster.install(ALL, Release::ALL[Release::ALL.len() - 2]);
+    let accounts = (1..=4).map(|id| Operation::Account(account(id)));
+    cluster.start(ALL).commit_all(accounts);
+    cluster.assert_converges().stop(ALL);
+    cluster.install(ALL, Release::NEWEST).nominate(A).start(ALL);
+    cluster.run_until_leading(A).heal().assert_converges();
+    cluster
 }

@@ -443,3 +443,62 @@ fn a_flood_of_smaller_requests_does_not_stop_another_banks_payments_either() {
         assert!(pay(&mut cluster, 1, 1, size).is_ok());
     }
 }
+
+#[test]
+fn floods_from_eight_banks_do_not_stop_another_banks_payments() {
+    for size in [200, 50] {
+        let mut setup = Setup::of(6);
+        setup.geometry.segment_blocks = 256;
+        let mut cluster = with_two_banks(Cluster::led_by(A, setup));
+        cluster.stall(ALL, Lane::Background);
+        let mut flooders: Vec<u32> = (3..11).collect();
+        for _ in 0..150 {
+            flooders.retain(|&bank| pay(&mut cluster, bank, 1, size).is_ok());
+        }
+        assert!(flooders.is_empty(), "the floods were never held back");
+
+        let began = cluster.world.now();
+        assert!(pay(&mut cluster, 2, 1, 1).is_ok(), "applying has stalled");
+        assert!(cluster.world.now() - began < millis(50));
+        cluster.unstall(ALL, Lane::Background);
+        assert!(pay(&mut cluster, 3, 1, size).is_ok());
+    }
+}
+
+/// A cluster with no archive, so that its ID window never moves.
+fn with_window_capacity(entries: u64) -> Cluster {
+    let mut setup = Setup::of(6).tiny();
+    setup.tuning.max_window_entries = Some(entries);
+    with_two_banks(Cluster::led_by(A, setup))
+}
+
+#[test]
+fn the_id_window_is_bounded_by_the_replica_with_the_least_memory() {
+    let mut cluster = with_window_capacity(1_000_000);
+    cluster.world.setup.tuning.max_window_entries = Some(2000);
+    cluster.reboot([E]).assert_converges().run_for(seconds(1));
+    // It must still be able to come back.
+    cluster.stop([E]).run_for(seconds(5));
+
+    let refusal = (0..100).find_map(|_| pay(&mut cluster, 1, 1, 20).err());
+    assert_eq!(refusal, Some(Rejection::IdWindowFull));
+
+    cluster.world.setup.tuning.max_window_entries = Some(1_000_000);
+    cluster.start([E]).assert_converges().run_for(seconds(1));
+    assert!(pay(&mut cluster, 1, 1, 20).is_ok());
+}
+
+#[test]
+#[should_panic(expected = "the busiest honest bank is refused")]
+fn known_bug_d20_one_banks_flood_does_not_get_the_busiest_bank_refused() {
+    // The planned load, to scale: the window is 59% full, and bank 1 has sent four fifths of it.
+    let mut cluster = with_window_capacity(10_000);
+    for (bank, requests) in [(1, 236), (3, 59)] {
+        (0..requests).for_each(|_| assert!(pay(&mut cluster, bank, 1, 20).is_ok()));
+    }
+
+    let refusal = (0..250).find_map(|_| pay(&mut cluster, 2, 1, 20).err());
+    assert_eq!(refusal, Some(Rejection::IdWindowFull));
+    let paid = pay(&mut cluster, 1, 1, 1);
+    assert!(paid.is_ok(), "the busiest honest bank is refused: {paid:?}");
+}

@@ -396,6 +396,20 @@ fn four_serve_without_the_archive_although_one_was_away_while_the_others_pruned(
 }
 
 #[test]
+fn four_serve_although_one_was_away_and_only_one_remembers_it_whatever_the_outage() {
+    for outage in [None, Some(mendlog_archive::OutageCause::Refused)] {
+        let (mut cluster, _) = pruned_past_f();
+        cut_off_from_archive(&mut cluster, ALL)
+            .bucket(0)
+            .service()
+            .outage = outage;
+
+        cluster.reboot([C, D]).run_for(seconds(10)).crash([A, B]);
+        cluster.start([F]).assert_served_by([C, D, E, F]);
+    }
+}
+
+#[test]
 fn a_replica_that_nobody_remembers_says_that_it_needs_the_archive_and_then_rejoins() {
     let (mut cluster, paid) = pruned_past_f();
 

@@ -914,9 +914,9 @@ fn a_recovery_that_gives_up_entries_refuses_cursors_from_beyond_the_kept_log() {
     assert_eq!(cluster.status(A).restored_at, Some(lost.position));
 }
 
-#[test]
-fn a_recovery_that_keeps_an_abandoned_entry_refuses_cursors_from_its_position() {
-    let mut cluster = six();
+/// Recovers from a deposed primary's disk alone, and asserts that a cursor is refused at the
+/// position where that disk has another entry than the one that was committed.
+fn assert_refuses_cursor_at_abandoned_entry(mut cluster: Cluster) {
     cluster.assert_converges().run_for(millis(200));
     cluster.write_uncommitted(A, [], transfer(2, 1, 7));
     let lost = cluster.crash([A]).heal().commit(transfer(1, 2, 100));
@@ -927,7 +927,19 @@ fn a_recovery_that_keeps_an_abandoned_entry_refuses_cursors_from_its_position() 
         panic!("that is not the list of restores");
     };
     assert!(restores.check_cursor(0, report.committed.position).is_ok());
-    assert!(restores.check_cursor(0, lost.position).is_err());
+    let checked = restores.check_cursor(0, lost.position);
+    assert!(checked.is_err(), "a cursor at a replaced entry is accepted");
+}
+
+#[test]
+fn a_recovery_that_keeps_an_abandoned_entry_refuses_cursors_from_its_position() {
+    assert_refuses_cursor_at_abandoned_entry(six());
+}
+
+#[test]
+#[should_panic(expected = "a cursor at a replaced entry is accepted")]
+fn known_bug_a40_a_recovery_at_level_2_refuses_a_cursor_at_an_entry_that_was_never_committed() {
+    assert_refuses_cursor_at_abandoned_entry(before_the_raise(Setup::of(6)));
 }
 
 #[test]

@@ -753,8 +753,7 @@ fn restores(cluster: &mut Cluster) -> Arc<mendlog_ledger::Restores> {
 
 /// Restores from a deposed primary's disk alone, and returns whether the restored ledger accepts a
 /// cursor from the position where that disk has another entry than the one that was committed.
-fn accepts_cursor_at_uncommitted_entry(setup: Setup) -> bool {
-    let mut cluster = Cluster::led_by(A, setup);
+fn accepts_cursor_at_uncommitted_entry(mut cluster: Cluster) -> bool {
     let replaced = depose_primary(&mut cluster)[0].position;
     let old = cluster.destroy_all_disks();
 
@@ -767,7 +766,14 @@ fn accepts_cursor_at_uncommitted_entry(setup: Setup) -> bool {
 
 #[test]
 fn a_cursor_is_refused_among_restored_entries_that_may_never_have_been_committed() {
-    assert!(!accepts_cursor_at_uncommitted_entry(Setup::of(6)));
+    assert!(!accepts_cursor_at_uncommitted_entry(six()));
+}
+
+#[test]
+#[should_panic(expected = "a cursor at a replaced entry is accepted")]
+fn known_bug_a40_a_salvage_at_level_2_refuses_a_cursor_at_an_entry_that_was_never_committed() {
+    let is_accepted = accepts_cursor_at_uncommitted_entry(before_the_raise(Setup::of(6)));
+    assert!(!is_accepted, "a cursor at a replaced entry is accepted");
 }
 
 #[test]

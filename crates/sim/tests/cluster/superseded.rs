@@ -222,22 +222,38 @@ fn a_recovery_that_reads_the_archive_refuses_disks_that_were_replaced() {
     ));
 }
 
+/// Replaces the cluster, recovers its disks several times while the store is down, and asserts that
+/// they stop once it is back.
+fn assert_stops_after_recoveries(mut cluster: Cluster, recoveries: u8) {
+    cluster.crash(ALL).wipe([C, D, E, F]).recover(ALL);
+    restore_elsewhere(&mut cluster);
+    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+    for _ in 1..recoveries {
+        cluster.start(ALL).assert_serves().assert_converges();
+        cluster.crash(ALL).recover(ALL);
+    }
+
+    cluster.bucket(0).heal();
+    cluster.start(ALL).run_for(seconds(7));
+    assert!(is_superseded(&cluster, A), "the replaced cluster runs on");
+}
+
 #[test]
 fn replaced_disks_stop_even_after_several_recoveries_without_the_archive() {
     for recoveries in 2..=3 {
-        let mut cluster = with_bucket();
-        cluster.crash(ALL).wipe([C, D, E, F]).recover(ALL);
-        restore_elsewhere(&mut cluster);
-        cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
-        for _ in 1..recoveries {
-            cluster.start(ALL).assert_serves().assert_converges();
-            cluster.crash(ALL).recover(ALL);
-        }
-
-        cluster.bucket(0).heal();
-        cluster.start(ALL).run_for(seconds(7));
-        assert!(is_superseded(&cluster, A), "the replaced cluster runs on");
+        assert_stops_after_recoveries(with_bucket(), recoveries);
     }
+}
+
+#[test]
+#[should_panic(expected = "the replaced cluster runs on")]
+fn known_bug_a40_replaced_disks_at_level_2_stop_after_two_recoveries_without_the_archive() {
+    let mut cluster = before_the_raise(Setup {
+        buckets: 1,
+        ..Setup::of(6)
+    });
+    cluster.assert_archived();
+    assert_stops_after_recoveries(cluster, 2);
 }
 
 #[test]

@@ -202,16 +202,18 @@ impl StateMachine {
             .max(usize::from(late) + usize::from(must_wait))
     }
 
-    /// Whether applying will stop at the end of the open segment unless a flush finishes first, and
-    /// a log that ends at `head` has used three quarters of that segment. This does not block.
-    pub fn is_near_stall(&self, head: Head) -> bool {
+    /// How many blocks of the open segment a log that ends at `head` leaves, if that is at most a
+    /// quarter, and applying will stop at its end unless a flush finishes first. This does not block.
+    pub fn blocks_before_stall(&self, head: Head) -> Option<u64> {
         let maintenance = self.0.maintenance.lock();
         let is_large = |output: &Span| output.len() >= LARGE_COMPACTION;
         let has_large_compaction = maintenance.compacting.iter().any(is_large);
         let unflushed = maintenance.catalog.finished().len();
         let open = maintenance.catalog.open();
-        unflushed + usize::from(has_large_compaction) >= 2
-            && head.blocks.saturating_sub(open.start.blocks) >= self.segment_blocks(open) * 3 / 4
+        let used = head.blocks.saturating_sub(open.start.blocks);
+        let size = self.segment_blocks(open);
+        (unflushed + usize::from(has_large_compaction) >= 2 && used >= size * 3 / 4)
+            .then(|| size.saturating_sub(used))
     }
 
     /// Returns the segments, and separately the runs, account tables and client tables, that are
