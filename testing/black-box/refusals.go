@@ -21,7 +21,7 @@ func (b *Writer) pay(from, to uint64) *api.WriteResponse {
 	return b.send(b.request(&api.Transfer{Id: newID(), DebitAccount: from, CreditAccount: to, Amount: 1}))
 }
 
-// provokeRefusals pays a closed account, closes one that has money, and pays from a bank that is being released.
+// provokeRefusals closes an account that has money, and pays with a closed one, a frozen one, and those of a bank that is being released.
 func (b *Writer) provokeRefusals() {
 	payer, payee, closed := b.firstAccount+accountRange-3, b.firstAccount+accountRange-4, b.firstAccount+accountRange-5
 	for _, id := range []uint64{payer, payee, closed} {
@@ -35,6 +35,8 @@ func (b *Writer) provokeRefusals() {
 		b.sendControl(&api.Control{Kind: &api.Control_CloseAccount{CloseAccount: &api.CloseAccount{Account: id}}})
 	}
 	b.pay(payer, closed)
+	b.sendControl(&api.Control{Kind: &api.Control_FreezeAccount{FreezeAccount: &api.FreezeAccount{Account: payee, Debits: true}}})
+	b.pay(payee, payer)
 	b.sendControl(setStatus(refusedBank, releasing), setStatus(refusedBank, active))
 	b.pay(payer, payee)
 	if b.members != nil {

@@ -4,7 +4,6 @@ package main
 
 import (
 	"slices"
-	"time"
 
 	"google.golang.org/grpc/codes"
 
@@ -59,8 +58,15 @@ var serviceMutations = []mutation{
 		e.calls = append(e.calls, &Call{Method: CreateTransfers, Name: Name{newID(), 1}, Code: codes.AlreadyExists})
 	}},
 	{"a hold expires late, though before the end", Expiry, func(e *Evidence) {
-		late := e.log[len(e.log)-1].Time - uint64(30*time.Second)
-		expiry := e.entry(func(entry *api.Entry) bool { return endsHold(entry) && entry.Time < late })
+		// Pick an early expiry of a hold that nothing else names, so that the hold stays open without it.
+		uses := map[string]int{}
+		for _, entry := range e.log {
+			uses[entry.GetTransfer().GetId()]++
+			uses[entry.GetTransfer().GetHoldId()]++
+		}
+		expiry := e.entry(func(entry *api.Entry) bool {
+			return entry.Position < uint64(len(e.log)/3) && endsHold(entry) && uses[entry.GetTransfer().HoldId] == 2
+		})
 		moved := e.extend(func(entry *api.Entry) bool { return entry == expiry })
 		e.log[expiry.Position-1].Operation, moved.Outcome = nil, accepted
 	}},

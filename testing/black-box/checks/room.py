@@ -51,6 +51,7 @@ for round in range(2):
         not a,
         c.cli("status")[1],
     )
+    check("P90 P91", "every replica makes room for itself, and catches up", c.await_spare(), c.cli("status")[1])
 check("P51", "nothing lost", not (l := missing(c, acked[::10])), l)
 B = HOME + "/B"
 
