@@ -17,13 +17,15 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [A9](A9.md) | `recover` does not report a lost entry if a deposed primary has a stale block there | fixed |
 | [A10](A10.md) | A second recovery overwrites a disk of the first | fixed |
 | [A11](A11.md) | After a recovery that gave up entries, feeds skip payments and a lost payment can be returned | fixed |
-| [A12](A12.md) | Stray sectors in two slots give a replica another identity | fixed |
+| [A12](A12.md) | Stray sectors in two slots give a replica another identity | open, partly fixed |
 | [A13](A13.md) | Replicas with every entry intact become unsure, and no view forms | fixed |
 | [A14](A14.md) | One staging disk keeps five healthy replicas from forming a view | **open, partly fixed** |
 | [A15](A15.md) | A replica that joined after a recovery exits when its superblock is damaged | fixed |
 | [A16](A16.md) | One stale slot loses a payment, and a lost log write with a power cut stops the cluster | fixed |
 | [A20](A20.md) | An empty replica joins a founding that a recovery has replaced | fixed |
 | [A21](A21.md) | Two power cuts make a replica with no log give up its disk | fixed |
+| [A22](A22.md) | One bad slot and a power cut, on three disks, stop the cluster | open, untouched |
+| [A23](A23.md) | Two power cuts empty a replica that changed view while it checked its superblock | fixed |
 | [A30](A30.md) | In a cold start, a copy that extends an idle cluster's log wins the view change | **open, tried and failed** |
 | [A31](A31.md) | With three or five replicas, an old disk beside a fault on every other holder loses payments with no error | **open, tried and failed** |
 | [A32](A32.md) | After the fix for A4, a replica that was merely away waits for the archive | **open, partly fixed** |
