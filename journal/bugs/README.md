@@ -17,14 +17,14 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [A9](A9.md) | `recover` does not report a lost entry if a deposed primary has a stale block there | fixed |
 | [A10](A10.md) | A second recovery overwrites a disk of the first | fixed |
 | [A11](A11.md) | After a recovery that gave up entries, feeds skip payments and a lost payment can be returned | fixed |
-| [A12](A12.md) | Stray sectors in two slots give a replica another identity | open, partly fixed |
+| [A12](A12.md) | Stray sectors in two slots give a replica another identity | **open, partly fixed** |
 | [A13](A13.md) | Replicas with every entry intact become unsure, and no view forms | fixed |
 | [A14](A14.md) | One staging disk keeps five healthy replicas from forming a view | **open, partly fixed** |
 | [A15](A15.md) | A replica that joined after a recovery exits when its superblock is damaged | fixed |
 | [A16](A16.md) | One stale slot loses a payment, and a lost log write with a power cut stops the cluster | fixed |
 | [A20](A20.md) | An empty replica joins a founding that a recovery has replaced | fixed |
 | [A21](A21.md) | Two power cuts make a replica with no log give up its disk | fixed |
-| [A22](A22.md) | One bad slot and a power cut, on three disks, stop the cluster | open, untouched |
+| [A22](A22.md) | One bad slot and a power cut, on three disks, stop the cluster | **open, untouched** |
 | [A23](A23.md) | Two power cuts empty a replica that changed view while it checked its superblock | fixed |
 | [A30](A30.md) | In a cold start, a copy that extends an idle cluster's log wins the view change | **open, tried and failed** |
 | [A31](A31.md) | With three or five replicas, an old disk beside a fault on every other holder loses payments with no error | **open, tried and failed** |
@@ -69,6 +69,9 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [B44](B44.md) | A cluster that knows that its disks may be old answers reads | fixed |
 | [B45](B45.md) | One replica's memory of a mended loss stops a healthy cluster | fixed |
 | [B46](B46.md) | The way out of the halt on old disks does not work for a lone replica | fixed |
+| [B50](B50.md) | A start deletes a directory named `replay`, wherever `--data` points | fixed |
+| [B51](B51.md) | A warning about a lost index never ends, and says that no entry is lost | fixed |
+| [B52](B52.md) | Two tests of the archive fail on an overloaded machine | fixed |
 | [B60](B60.md) | Restores that run at once and are cut short make a cluster that never forms a view | fixed |
 | [B61](B61.md) | A restore to a point takes an abandoned recovery for the ledger, with no warning | fixed |
 | [B62](B62.md) | A restore to a point keeps a copy's log, although the real disks were given | fixed |
@@ -107,7 +110,7 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [D4](D4.md) | One bank's transfers outgrow every replica's memory | fixed |
 | [D5](D5.md) | One bank's old transfer IDs delay every payment | fixed |
 | [D6](D6.md) | One dishonest replica can collect a quorum of receipt keys | fixed |
-| [D7](D7.md) | A flood of holds raises an honest bank's p99 | fixed |
+| [D7](D7.md) | A flood of holds raises an honest bank's p99 | **open, tried and failed** |
 | [D8](D8.md) | `GetStatus` shows banks the archive's addresses and errors | fixed |
 | [D11](D11.md) | The bound on the ID window refused loads that the sizing guide supports | fixed |
 | [D12](D12.md) | One bank could block rolling restarts for a day | fixed |
@@ -115,9 +118,11 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [D14](D14.md) | Machines that slept together refused holds until they were restarted | fixed |
 | [D15](D15.md) | One broken link made a replica point to `recover` | fixed |
 | [D16](D16.md) | Holding back bulk requests cost throughput under overload | fixed |
+| [D17](D17.md) | A retry waited while all its old IDs were looked up again | fixed |
 | [D20](D20.md) | One bank's flood gets the busiest honest bank refused | **open, untouched** |
 | [D21](D21.md) | A primary with more memory let banks outgrow the other replicas' | fixed |
 | [D22](D22.md) | Floods from several banks still stalled every bank | fixed |
+| [D23](D23.md) | Five more attacks raise an honest bank's p99 above 50 ms | **open, untouched** |
 
 | Bug | Outages, and what the operator is told | Status |
 |---|---|---|
@@ -153,7 +158,13 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [E30](E30.md) | As JSON, 10,000 controls or returns are refused as too many | fixed |
 | [E31](E31.md) | `bench` cannot finish its closing look-ups, and calls correct refusals a bug | fixed |
 | [E40](E40.md) | A read of the log that is refused slowly outlasts its deadline | fixed |
+| [E41](E41.md) | A search that finds many pruned entries inside the ID window never finishes | fixed |
+| [E42](E42.md) | A flood of invalid calls is read at full speed | fixed |
+| [E43](E43.md) | A stale copy of the deny list lets a denied bank back in | fixed |
+| [E44](E44.md) | A rolled-back disk and an unusable deny list let a denied bank back in | **open, untouched** |
 
 | Bug | Found by checking the promises | Status |
 |---|---|---|
 | [F1](F1.md) | Ordinary reads of old history overload a replica, although the archive is healthy | fixed |
+| [F2](F2.md) | With TLS, the Java client's failover delayed its own deadlines | fixed |
+| [F3](F3.md) | A replica that restarted with no room at all never pruned | fixed |
