@@ -12,3 +12,6 @@
 **Test.** `a_retry_from_a_client_that_is_only_on_disk_does_not_look_its_old_ids_up_again`
 
 **Cost.** None.
+
+**Review.** By reading: the first fix also skipped the IDs if the look-up needed a pruned block, which a bank could use to get round D5. Such a request
+is now screened as before. That case has no test.

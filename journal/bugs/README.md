@@ -162,6 +162,7 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [E42](E42.md) | A flood of invalid calls is read at full speed | fixed |
 | [E43](E43.md) | A stale copy of the deny list lets a denied bank back in | fixed |
 | [E44](E44.md) | A rolled-back disk and an unusable deny list let a denied bank back in | **open, untouched** |
+| [E45](E45.md) | A replica overwrites the copy of the deny list in another ledger's directory | **open, untouched** |
 
 | Bug | Found by checking the promises | Status |
 |---|---|---|

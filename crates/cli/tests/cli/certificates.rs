@@ -469,3 +469,26 @@ async fn known_bug_e44_a_denied_bank_stays_out_of_a_rolled_back_replica_with_an_
         "a denied bank is let back in"
     );
 }
+
+#[tokio::test]
+#[should_panic(expected = "another ledger's directory was changed")]
+async fn known_bug_e45_another_ledgers_copy_of_the_deny_list_is_left_as_it_was() {
+    let mut other = Cluster::secure(3).await;
+    save_deny_list(&mut other, "bank-1\n").await;
+    other.kill(0..3);
+    let mut cluster = Cluster::secure(3).await;
+    cluster.kill(0..3).set_deny_list("bank-2\n");
+    fs::remove_dir_all(cluster.data(0)).unwrap();
+    fs::rename(other.data(0), cluster.data(0)).unwrap();
+    let copy = cluster.data(0).join("last-deny-list");
+    let before = fs::read(&copy).unwrap();
+
+    // With its peers down, the replica cannot tell that the disk is the wrong one.
+    cluster.start([0]);
+    let began = Instant::now();
+    while began.elapsed() < crate::cluster::TEST_TIMEOUT {
+        let is_unchanged = fs::read(&copy).is_ok_and(|now| now == before);
+        assert!(is_unchanged, "another ledger's directory was changed");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}

@@ -54,8 +54,11 @@ impl Screening {
                 // A request that has run is not known as such on admission if its client is only on
                 // the disk. Its IDs will not be used, so do not make its caller wait for them.
                 let known = match state_machine.look_up_retry(&request) {
-                    Ok(RetryLookup::NeverRan) => state_machine.find_duplicates(&request).ok(),
-                    _ => None,
+                    Ok(RetryLookup::Same(_) | RetryLookup::OtherContents) => None,
+                    // A look-up that fails proves nothing, and a bank could cause one on purpose.
+                    Ok(RetryLookup::NeverRan) | Err(_) => {
+                        state_machine.find_duplicates(&request).ok()
+                    }
                 };
                 Finished::Screened(view, known)
             });
