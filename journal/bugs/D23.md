@@ -8,7 +8,7 @@ and no replica passed 510 MiB.
 
 **Cause.** Not known. In most of these rows only a few seconds were slow.
 
-**Fix.** None yet. First run all of `make attacks` on both releases, built alike, to see which rows the fixes have made worse.
+**Fix.** None yet. The same page compares three rows with the previous release. Do that for all of `make attacks`, to see which rows the fixes have made worse.
 
 **Test.** `known_bug_d23_unread_errors_do_not_delay_an_honest_bank`. It needs an idle machine, so CI does not run it.
 
