@@ -6,7 +6,7 @@
 `stalled_connections`, `unread_errors_of_health_checks`, `unread_errors_of_unknown_methods`, `expiry_flood` and `duplicate_flood`. No honest call failed,
 and no replica passed 510 MiB.
 
-**Cause.** Not known. In most of these rows only a few seconds were slow.
+**Cause.** Not known, and it may be the machine. In most of these rows only a few seconds were slow. `stalled_connections`, the only one that was run again, then passed.
 
 **Fix.** None yet. The same page compares three rows with the previous release. Do that for all of `make attacks`, to see which rows the fixes have made worse.
 

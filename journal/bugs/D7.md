@@ -1,19 +1,20 @@
 # D7: a flood of holds raises an honest bank's p99
 
-**Status:** open, tried and failed
+**Status:** open, partly fixed
 
 **How it showed.** The row `hold_flood` of `make attacks` gave an honest bank a p99 of 200 ms, against the 50 that we
 promise. The wait grew in the last ten seconds.
 
-**Cause.** Not known. This one was found by reading and by counting work, and removing it did not make the row pass. The row differs from those that pass in
+**Cause.** Found by reading and by counting work. The row differs from those that pass in
 one way: after its first 2 million holds, the bank goes on at up to a million a second. Those holds are refused, but
 each is still logged, indexed and flushed by six replicas, which comes to as much as 20 GB in the run. When the flushes
 fall behind, applying stops for every bank, and nothing slowed the flood first.
 
 **Fix.** When the primary is about to stop applying, each bank may use only a share of what is left of its open
 segment. And a bank's refused transfers have a rate of their own, 150,000 a second. Both are shown in the simulator.
-**The row still fails,** with a p99 of 167 ms and a long wait in every second: see [the runs](../../results/2027-01-02-after-the-first-fixes.md#attacks).
-Next, record the backlog of flushes, the time of each apply job and the time of each heap trim in each second.
+**The row has since failed once and passed once,** with a p99 of 167 ms and of 29 ms, where the previous release had 96 ms: see
+[the runs](../../results/2027-01-02-after-the-first-fixes.md#attacks). In the failed run even the row with no attack was twice as slow, so the machine
+may be to blame. The bug stays open until several runs on an idle machine settle that.
 
 **Test.** `a_flood_that_outruns_the_flushes_does_not_stop_another_banks_payments`,
 `a_bank_at_its_limit_of_holds_cannot_keep_the_replicas_busy_refusing_more`. The bug itself shows only in

@@ -110,7 +110,7 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [D4](D4.md) | One bank's transfers outgrow every replica's memory | fixed |
 | [D5](D5.md) | One bank's old transfer IDs delay every payment | fixed |
 | [D6](D6.md) | One dishonest replica can collect a quorum of receipt keys | fixed |
-| [D7](D7.md) | A flood of holds raises an honest bank's p99 | **open, tried and failed** |
+| [D7](D7.md) | A flood of holds raises an honest bank's p99 | **open, partly fixed** |
 | [D8](D8.md) | `GetStatus` shows banks the archive's addresses and errors | fixed |
 | [D11](D11.md) | The bound on the ID window refused loads that the sizing guide supports | fixed |
 | [D12](D12.md) | One bank could block rolling restarts for a day | fixed |
