@@ -43,7 +43,7 @@ tell() { echo "$(date +%s%N) $2 $1 ${3:-}" >>"$home/faults"; }
 
 # act REPLICA ACTION...: runs replica.sh in that replica's network namespace.
 act() {
-    NOTES=$home/notes-$1 MENDLOG_DATA=$home/disk-$1/${directory:-data} MENDLOG_REPLICA=$1 MENDLOG_LISTEN=10.0.$1.2:${port:-7400} \
+    MENDLOG=$home/mendlog-$1 NOTES=$home/notes-$1 MENDLOG_DATA=$home/disk-$1/${directory:-data} MENDLOG_REPLICA=$1 MENDLOG_LISTEN=10.0.$1.2:${port:-7400} \
         PRELOAD=${faketime:-} FAKETIME_TIMESTAMP_FILE=$home/clock-$1 FAKETIME_CACHE_DURATION=1 DONT_FAKE_MONOTONIC=1 \
         MENDLOG_TLS_CERT=$home/certs/replica-$1.pem MENDLOG_TLS_KEY=$home/certs/replica-$1.key \
         FAKETIME_DISABLE_SHM=1 nsenter --net="$home/net-$1" "$here/replica.sh" "${@:2}"
@@ -56,6 +56,7 @@ build() {
     ip address add "10.0.$1.1/24" dev "to-$1" && ip link set "to-$1" up
     nsenter --net="$home/net-$1" sh -c "ip address add 10.0.$1.2/24 dev wire; ip link set wire up; ip route add default via 10.0.$1.1"
     set_clock "$1" 0
+    ln -s "$(realpath "${PREVIOUS:-$MENDLOG}")" "$home/mendlog-$1"
     truncate -s "${DISK:-4G}" "$home/image-$1" && mkfs.ext4 -q -m 0 "$home/image-$1" && mkdir "$home/disk-$1" && plug "$1"
 }
 
@@ -119,7 +120,7 @@ strand() {
 
 # Each store has an image of its own, so that it can be made to hang.
 build_store() {
-    truncate -s "${DISK:-4G}" "$home/image-$1" && mkfs.ext4 -q -m 0 -i 4096 "$home/image-$1" && mkdir "$home/disk-$1" && plug "$1" &&
+    truncate -s "${STORE_DISK:-${DISK:-4G}}" "$home/image-$1" && mkfs.ext4 -q -m 0 -i 4096 "$home/image-$1" && mkdir "$home/disk-$1" && plug "$1" &&
         mkdir "$home/disk-$1/store"
 }
 
@@ -182,6 +183,26 @@ primary() {
 
 # Gives the cluster time to become whole, so that a fault which uses all its margin does not add to an earlier one.
 await_spare() { "$MENDLOG" status --addresses "$addresses" --wait 30s >/dev/null 2>&1 || true; }
+
+# Restarts each replica with the new binary in turn, and raises the level.
+upgrade() {
+    local replica
+    for replica in $all; do
+        await_spare
+        echo "$(date -u +%T.%3N) upgrade of $replica"
+        tell "$replica" struck && act "$replica" stop && ln -sf "$MENDLOG" "$home/mendlog-$replica" &&
+            act "$replica" start && tell "$replica" spared || return
+    done
+    await_spare
+    "$MENDLOG" level raise --addresses "$addresses" "$("$MENDLOG" status --addresses "$addresses" --json | grep -om 1 '"offeredLevel":[0-9]*' | cut -d: -f2)"
+}
+
+# Waits until the other faults are over and every disk is sound, as a restore that must lose nothing needs.
+mend() {
+    wait "$network_job"
+    await_spare
+    "$MENDLOG" scrub --addresses "$addresses" >/dev/null || "$MENDLOG" scrub --addresses "$addresses"
+}
 
 # backups COUNT: prints that many replicas, at random, but not the primary.
 backups() { shuf -n "$1" -e $(all_but "$(primary)") | xargs; }
@@ -284,13 +305,13 @@ fault() {
     old) who=$(((seed + 3) % 6)) ;;
     damage | restore | revive) who=$all ;;
     astray | fork) who=$(backups 1) ;;
-    zeroed | misdirected | brim | crowd | relay) who=$all ;;
+    zeroed | misdirected | brim | crowd | relay | mend) who=$all ;;
     mislead) who=$misled ;;
     shun | strand) who=$(shuf -n 2 -e $(all_but "$misled") | xargs) ;;
     esac
     local struck=$who
     # These last longer, and each says for itself whom it strikes and when.
-    local staged='astray|fork|zeroed|misdirected|brim|crowd|relay'
+    local staged='astray|fork|zeroed|misdirected|brim|crowd|relay|mend'
     [[ ! $kind =~ skew|mislead|damage|fill|$staged ]] || struck=
     [[ ! $kind =~ $staged ]] || await_spare
     others=$(all_but "$who")
@@ -317,7 +338,7 @@ fault() {
     revive) restore "$(shuf -n 3 -e $all)" revive ;;
     astray | fork) "$kind" "$who" ;;
     zeroed | misdirected) mangle "$kind" && await_spare ;;
-    brim | crowd | relay) "$kind" ;;
+    brim | crowd | relay | mend) "$kind" ;;
     fill) each "$who" tell full && each "$who" act fill && sleep "$time" && each "$who" act make-room && each "$who" tell roomy ;;
     wipe) act "$who" wipe && act "$who" start ;;
     old) act "$who" copy && sleep "$time" && act "$who" put-back && act "$who" start ;;
@@ -425,8 +446,10 @@ if [ -n "${TLS:-}" ]; then
 fi
 each "$all" act found 6 && sync -f "$home"/disk-? || exit 2
 
+# The checker's controls would hit the banks of `mendlog bench`, unless it is given others.
+[[ $singles = 0 || ${BENCH:-} = *--first-bank* ]] && controls=true || controls=false
 "$BLACKBOX" record --addresses "$addresses" --record "$home/record" --duration "${seconds}s" --rate "$rate" \
-    --clients 900 --accounts "${ACCOUNTS:-5000}" --settle-timeout "${SETTLE_TIMEOUT:-120}s" --controls=$((singles == 0)) \
+    --clients 900 --accounts "${ACCOUNTS:-5000}" --settle-timeout "${SETTLE_TIMEOUT:-120}s" --controls=$controls \
     --abandon="${ABANDON:-1}" "${as_banks[@]}" &
 work=($!) end=$((SECONDS + seconds - 10))
 if [ "$singles" != 0 ]; then
@@ -447,21 +470,24 @@ for client in ${CLIENTS:-}; do
     work+=($!)
 done
 sleep 3
-harm_stores $store_faults &
+[ -z "${PREVIOUS:-}" ] || upgrade || echo "error: the upgrade failed" | tee -a "$home/errors"
+random_end=$((end - 20 * $(wc -w <<<"${LAST:-}")))
+end=$random_end harm_stores $store_faults &
 work+=($!)
 if [ -n "${IN_TURN:-}" ]; then
     in_turn $machine_faults $network_faults
 else
-    at_random $((seed + 1)) $network_faults &
+    end=$random_end at_random $((seed + 1)) $network_faults &
+    network_job=$!
     work+=($!)
     once_each $first_faults
-    end=$((end - 20 * $(wc -w <<<"${LAST:-}"))) at_random "$seed" $machine_faults
+    end=$random_end at_random "$seed" $machine_faults
     once_each ${LAST:-}
 fi
 wait "${work[@]}"
 [ -z "${CLIENTS:-}" ] || cat "$home"/reports-* >"$home/reports"
 "$BLACKBOX" check --addresses "$addresses" --record "$home/record" --faults "$home/faults" --clock-slack 50ms ${skewed:-} \
-    ${CLIENTS:+--reports "$home/reports"} || failed=1
+    ${PREVIOUS:+--upgrade} ${CLIENTS:+--reports "$home/reports"} || failed=1
 [[ ! $store_faults =~ empty|rot ]] || await_repair || failed=1
 judge verified each "$all" act finish || failed=1
 [ -z "${ARCHIVE:-}" ] || judge archived replay_archive || failed=1

@@ -44,6 +44,7 @@ class Run:
     command: list
     settings: dict = dataclasses.field(default_factory=dict)
     evidence: tuple = ()
+    is_alone: bool = False  # it judges short times or takes the whole machine, so no other run may be beside it
 
     def rows_of(self, verdict):
         return {row for rows in self.evidence for row in rows.get(verdict, "").split()}
@@ -74,8 +75,9 @@ def runs(new, old, rate):
         usual = dict(TLS=1, ARCHIVE=1, RATE=rate, DURATION=120, NETWORK="", STORE="")
         return Run(name, [HERE / "lab.sh", new], usual | settings, (ALWAYS, IN_LAB, *evidence))
 
-    def script(name, *arguments):
-        return Run("-".join([name, *arguments]), [sys.executable, HERE / "checks" / f"{name}.py", *arguments])
+    def script(name, *arguments, is_alone=False):
+        command = [sys.executable, HERE / "checks" / f"{name}.py", *arguments]
+        return Run("-".join([name, *arguments]), command, is_alone=is_alone)
 
     everything = lab(
         "lab-faults",
@@ -157,6 +159,8 @@ def runs(new, old, rate):
             script,
             "room aftermath machines archive searches starts inputs hangs restore growth disks banks outage tools clocks ports".split(),
         ),
+        *map(script, "followers monitoring recovery recipe".split()),
+        *(script(name, is_alone=True) for name in ("hostile", "figures", "readme")),
     ]
 
 
@@ -214,12 +218,14 @@ def main():
     all_runs = runs(options.mendlog, options.previous, options.rate)
     if unknown := set(options.only or ()) - {run.name for run in all_runs}:
         parser.error(f"no such run: {', '.join(unknown)}")
-    with concurrent.futures.ThreadPoolExecutor(options.jobs) as pool:
-        started = {
-            run.name: pool.submit(perform, run, options.logs, options.seed + number)
-            for number, run in enumerate(all_runs)
-            if not options.only or run.name in options.only
-        }
+    started = {}
+    for is_alone, jobs in ((False, options.jobs), (True, 1)):
+        with concurrent.futures.ThreadPoolExecutor(jobs) as pool:
+            started |= {
+                run.name: pool.submit(perform, run, options.logs, options.seed + number)
+                for number, run in enumerate(all_runs)
+                if run.is_alone == is_alone and (not options.only or run.name in options.only)
+            }
     report(all_runs, {name: future.result()[1] for name, future in started.items()})
     return 1 if any(future.result()[0] for future in started.values()) else 0
 

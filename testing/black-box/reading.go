@@ -6,6 +6,7 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -19,9 +20,6 @@ const (
 	oldReadGap    = 200 * time.Millisecond // between one replica's late retries, and between its reads of old entries
 	abandonGap    = 500 * time.Millisecond // between one replica's abandoned searches
 	abandonedIDs  = 250                    // just few enough to share a queue with small reads
-
-	// The other readers sometimes fill a replica's queue for the archive, so not every refusal counts as a failure.
-	mostRefusedPercent = 50
 )
 
 // payEarly sends the requests that readOld retries, and returns those that were answered.
@@ -115,33 +113,39 @@ func checkReadsServed(h *History, given Given, v *Verdict) {
 		for what, method := range map[string]Method{"late retries": CreateTransfers, "reads of old entries": ReadLog} {
 			counts := func(call *Call) bool { return call.Replica == replica && call.Old && call.Method == method }
 			check(OldReads, what, where, counts, hasArchive)
-			refused := faults.shareRefused(h, counts, hasArchive)
-			if v.Peak("percent of one replica's "+what+" refused with no excuse, at most", refused); refused > mostRefusedPercent {
-				v.Break(OldReads, "%d%% of %s were refused%s while no fault excused it", refused, what, where)
+			for _, call := range faults.unexcused(h, counts, hasArchive) {
+				v.Count(what+" that had to be answered", 1)
+				if !call.ok() {
+					v.Break(OldReads, "%v, one of the %s, ended with %v, and no fault excuses it: %s", call, what, call.Code, call.Message)
+				}
 			}
+		}
+		isOtherRefusal := func(call *Call) bool { return call.Replica == replica && !call.Old && isTurnedAway(call) }
+		for _, call := range faults.unexcused(h, isOtherRefusal, hasArchive) {
+			v.Break(OldReads, "%v ended with %v, and no fault excuses it: %s", call, call.Code, call.Message)
 		}
 	}
 }
 
-// shareRefused returns the highest percentage of a kind of call that failed, among any hundred in a row that the faults
-// do not excuse.
-func (f Faults) shareRefused(h *History, counts func(*Call) bool, mustServe func(ClusterState) bool) (most int) {
+// isTurnedAway reports whether a call got an UNAVAILABLE that blames the archive. It leaves out searches for transfers
+// or for the end of a hold, which are documented to run out of time.
+func isTurnedAway(call *Call) bool {
+	if call.Code != codes.Unavailable || call.Closing || call.Method == GetTransfers || call.Method == GetHolds {
+		return false
+	}
+	return strings.Contains(call.Message, "the answer is in the archive")
+}
+
+// unexcused returns the calls of one kind that had to be answered, since no fault excuses them.
+func (f Faults) unexcused(h *History, counts func(*Call) bool, mustServe func(ClusterState) bool) (calls []*Call) {
 	isExcused := func(s ClusterState) bool { return !mustServe(s) }
-	refusedSoFar := []int{0}
 	for _, call := range h.calls {
 		// A replica is given as long to recover from a fault as a call is given to be answered.
-		if !counts(call) || f.longest(h.replicas, Pause{call.Sent - int64(answerLimit), call.Done}, isExcused) > 0 {
-			continue
-		}
-		refused := refusedSoFar[len(refusedSoFar)-1]
-		if !call.ok() {
-			refused++
-		}
-		if refusedSoFar = append(refusedSoFar, refused); len(refusedSoFar) > 100 {
-			most = max(most, refused-refusedSoFar[len(refusedSoFar)-101])
+		if counts(call) && f.longest(h.replicas, Pause{call.Sent - int64(answerLimit), call.Done}, isExcused) == 0 {
+			calls = append(calls, call)
 		}
 	}
-	return most
+	return calls
 }
 
 // checkLosses checks that each DATA_LOSS came while the faults say that some entry may have had no intact copy in reach.

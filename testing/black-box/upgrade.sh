@@ -114,7 +114,8 @@ roll "$new"
 ((rounds == 3)) || fail "a round of restarts was cut short"
 level=$(highest offeredLevel)
 (($(highest level) < level)) || fail "the new binary offers no higher level"
-say "$("$new" level raise "$level")"
+raised=$("$new" level raise "$level") || { echo "BROKEN  levels" && fail "the raise failed, although every replica offered the level"; }
+say "$raised"
 await_spare
 expect_refusal
 [ "$(highest level)" = "$level" ] || fail "the level was not raised"

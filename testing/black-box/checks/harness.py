@@ -239,8 +239,42 @@ class Cluster:
             if line.startswith(name)
         )
 
+    def peak_mib(self):
+        """The most memory that any running replica has had."""
+        statuses = [open(f"/proc/{self.process[i].pid}/status").read() for i in self.live()]
+        return max(int(re.search(r"VmHWM:\s*(\d+)", status)[1]) for status in statuses) // 1024
+
     def log(self, i):
         return open(f"{self.dir}/{i}.log").read()
+
+
+class Feed:
+    """One call of ReadLog that follows the log, as JSON over HTTP/1. Unlike our clients, it never connects again."""
+
+    def __init__(self, c, i, who="operator", **query):
+        body = json.dumps({"follow": True, **query}).encode()
+        self.connection = c.connect(i, who, timeout=30)
+        self.connection.request(
+            "POST",
+            "/mendlog.v1.LedgerService/ReadLog",
+            b"\0" + len(body).to_bytes(4, "big") + body,
+            {"content-type": "application/connect+json"},
+        )
+        self.answer = self.connection.getresponse()
+
+    def read(self, size, pace):
+        parts = []
+        while size:
+            pace()
+            parts.append(self.answer.read(min(size, 1024)))
+            if not parts[-1]:
+                raise EOFError
+            size -= len(parts[-1])
+        return b"".join(parts)
+
+    def next(self, pace=lambda: None):
+        """Returns the next message, and calls `pace` before each KiB of it. The last has the key "error", or none."""
+        return json.loads(self.read(int.from_bytes(self.read(5, pace)[1:], "big"), pace))
 
 
 RESULTS = []

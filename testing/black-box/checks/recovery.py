@@ -1,0 +1,142 @@
+"""Each line of the plan of `recover`, compared with what was acknowledged and with what the recovery then does."""
+
+from harness import *
+
+
+def recover(c, replicas, *more):
+    disks = ["--data", *(c.data[i] for i in replicas), "--replica", ",".join(map(str, replicas))]
+    return c.cli("recover", *disks, "--no-archive", "--json", *more)
+
+
+def plan_of(c, replicas):
+    text = recover(c, replicas)[1]
+    plans = [json.loads(line) for line in text.splitlines() if line.startswith('{"') and '"kept"' in line]
+    return plans[0] if plans else set_up_failed(text)
+
+
+def apply(c, replicas, plan):
+    code, text = recover(c, replicas, "--confirm", plan["token"])
+    if code:
+        set_up_failed(text)
+
+
+def wipe(c, *replicas):
+    for i in replicas:
+        shutil.rmtree(c.data[i])
+        os.mkdir(c.data[i])
+
+
+def last_position(acked):
+    body, answer = acked[-1]
+    return int(answer["firstPosition"]) + len(body["transfers"]) - 1
+
+
+def bytes_of(c, i, position):
+    place = locate(c, i, position)
+    with open(f"{c.data[i]}/{place['file']}", "rb") as file:
+        file.seek(place["offset"])
+        return file.read(place["length"])
+
+
+# Two replicas miss the last payments, and all four that have them are lost or left out.
+c = Cluster("unproven", geometry="tiny").found()
+early = pay_batches(c, 3, 10)
+c.await_spare()
+c.kill(4, 5, how=signal.SIGTERM)
+late = pay_batches(c, 3, 10)
+c.kill(0, 1, 2, 3)
+wipe(c, 0, 1, 2)
+plan = plan_of(c, [0, 1, 2, 3, 4, 5])
+is_whole = plan["kept"]["position"] == last_position(late) and plan["holders"] == [3] and not plan["left_out"]
+check("P126", "KEPT names the last position, and the one disk that has it", is_whole, plan)
+plan = plan_of(c, [0, 1, 2, 4, 5])
+check("P126", "LEFT OUT names that disk if it is not given", plan["left_out"] == [3], plan)
+is_short = plan["kept"]["position"] == last_position(early) and plan["verdict"] == "not_proven"
+check("P126", "KEPT is then shorter, and NOT PROVEN", is_short, plan)
+apply(c, [0, 1, 2, 4, 5], plan)
+c.start(0, 1, 2, 4, 5)
+pay_batches(c, 1, 1)
+log = json.dumps(log_of(c)[1])
+check("P126", "the log is as KEPT said", not missing(c, early) and late[0][0]["transfers"][0]["id"] not in log)
+
+# A primary writes payments that nobody else gets. The others form a later view, and may commit others in their place.
+for later in (0, 2):
+    c.kill(*c.live())
+    c = Cluster(f"dropped-{later}", geometry="tiny").found()
+    acked = pay_batches(c, 3, 10)
+    c.await_spare()
+    primary, alone = c.primary(), request([transfer() for _ in range(5)])
+    others = [i for i in ALL if i != primary]
+    connection = c.connect(primary)
+    connection.connect()
+    c.kill(*others, how=signal.SIGSTOP)
+    connection.request(
+        "POST", "/mendlog.v1.LedgerService/CreateTransfers", json.dumps(alone), {"content-type": "application/json"}
+    )
+    time.sleep(1)
+    c.kill(*ALL)
+    first = last_position(acked) + 1
+    doomed = bytes_of(c, primary, first)
+    c.start(*others)
+    c.primary()
+    time.sleep(1)
+    pay_batches(c, later, 10, acked)
+    c.kill(*others)
+    plan = plan_of(c, ALL)
+    dropped = {
+        it["replica"]: (it["dropped"]["first_position"], it["dropped"]["last_position"])
+        for it in plan["disks"]
+        if it["dropped"]
+    }
+    check(
+        "P126",
+        f"DROPPED names that disk and those positions, after {later} more requests",
+        dropped == {primary: (first, first + 4)},
+        dropped,
+    )
+    apply(c, ALL, plan)
+    check(
+        "P126", "the dropped bytes are saved", doomed in open(f"{c.data[primary]}/{plan['backup_file']}", "rb").read()
+    )
+    c.start(*ALL)
+    c.await_spare()
+    log = json.dumps(log_of(c)[1])
+    check("P126", "and nothing else is dropped", not missing(c, acked) and alone["transfers"][0]["id"] not in log)
+
+# One committed entry is damaged on five disks, and then on the sixth.
+pay_batches(c, 3, 10, acked)
+c.await_spare()
+c.kill(*ALL)
+places = [locate(c, i, last_position(acked) - 15) for i in ALL]
+damage = lambda i: flip(f"{c.data[i]}/{places[i]['file']}", places[i]["offset"] + 5)
+for i in range(5):
+    damage(i)
+check("P126", "nothing is MISSING while one copy is intact", not (plan := plan_of(c, ALL))["missing_blocks"], plan)
+damage(5)
+plan = plan_of(c, ALL)
+is_listed = [it["last"] - it["first"] for it in plan["missing_blocks"]] == [0]
+check(
+    "P126",
+    "one block is MISSING once none is, and it stays in the log",
+    is_listed and plan["kept"]["position"] == last_position(acked),
+    plan,
+)
+damage(5)
+apply(c, ALL, plan_of(c, ALL))
+c.start(*ALL)
+check("P126", "it is served once its bytes are put back", c.await_spare() and not missing(c, acked))
+
+# A copy of the cluster goes on further than the real one.
+c.kill(*ALL, how=signal.SIGTERM)
+copy = Cluster("copy", geometry="tiny")
+for i in ALL:
+    shutil.copytree(c.data[i], copy.data[i])
+for cluster, batches in ((c, 2), (copy, 20)):
+    cluster.start(*ALL)
+    pay_batches(cluster, batches, 100)
+    cluster.await_spare()
+    cluster.kill(*ALL, how=signal.SIGTERM)
+c.data[5] = copy.data[5]
+code, text = recover(c, ALL)
+check("P126", "a forked disk is refused", code != 0 and '"token"' not in text, text)
+finish()
