@@ -1,23 +1,24 @@
 # C5: after the ID window, `import`'s advice pays the whole file again
 
-**Status:** open, partly fixed
+**Status:** fixed
 
 **How it showed.** A line was corrected a day later, and got `TOO_OLD` with the advice to check its date. With the current date,
-the 100 other lines were paid again.
+the 100 other lines were paid again. After that advice was mended, a file that was given a later date was still paid again.
 
-**Cause.** The archive is not searched for a line that is dated inside the window, and the advice pointed at the date.
+**Cause.** The archive was not searched for a line that is dated inside the window.
 
-**Fix.** The error says to leave the dates alone, and to put only those lines in a new file. `import` also stops before it sends
-anything if any line is found under an earlier date, as the corrected line then is.
+**Fix.** `import` stops before it sends anything if any line has run under an earlier date. To learn that, it searches all history for the import's
+*marker*, a refused transfer whose ID is made from `--name`, and which every run logs before its lines. If the name was used before the window, it searches for every line
+from then on. It also searches for eight evenly spaced lines, with the first and the last, which find a file that has no name or that an earlier release imported.
+If the search fails, nothing is sent. `--new` skips it.
 
-What remains: a file that is given a new date when none of its lines is left in the window is paid again, although the help and the
-documents forbid the new date. Only a search of all history tells it from a new file, and avoiding that search is the date's purpose.
-An import with no date makes the search, and is safe. A look back of fixed length would only move the limit. A full fix needs the ledger
-to remember the name of each import for ever, which is a new kind of entry.
+Without a marker, only a search for every line is certain, and an import with no date makes that. So such a file is missed if it is given a later date, and is also
+edited so that all eight lines are new. Searching for every line of every daily file would take days on a large archive.
 
-**Test.** `an_import_that_is_corrected_after_the_window_is_not_paid_again_under_a_new_date`,
-`known_bug_c5_a_file_that_has_left_the_window_is_not_paid_again_under_a_new_date`
+**Test.** `a_file_that_has_left_the_window_is_not_paid_again_under_a_new_date`, `one_old_line_among_many_new_ones_is_not_paid_again_under_a_new_date`,
+`a_file_that_left_no_marker_is_not_paid_again_under_a_new_date`, `without_the_archive_an_import_stops_unless_its_file_is_said_to_be_new`,
+`an_import_that_is_corrected_after_the_window_is_not_paid_again_under_a_new_date`
 
-**Cost.** A run with a later `--created-at` than the first is refused.
-
-**Review.** The advice is now safe to follow. The remaining case was run, and pays twice, so the bug is listed as open.
+**Cost.** One more entry in the log for each named import. Once the window has moved, a dated file costs up to nine look-ups in each archived epoch. At the planned
+load a day has 18 epochs, so at an estimated four round trips of 20 ms each that is up to 13 s for each day of history. A large ledger's daily files therefore need
+`--new`, as does any dated file while the archive is down. Nothing else waits for the archive. A run with a later `--created-at` than the first is refused.

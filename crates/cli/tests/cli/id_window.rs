@@ -243,8 +243,7 @@ async fn an_import_that_is_corrected_after_the_window_is_not_paid_again_under_a_
 }
 
 #[tokio::test]
-#[should_panic(expected = "the file was paid again")]
-async fn known_bug_c5_a_file_that_has_left_the_window_is_not_paid_again_under_a_new_date() {
+async fn a_file_that_has_left_the_window_is_not_paid_again_under_a_new_date() {
     let cluster = with_short_window().await;
     fs::write(cluster.root().join("pay.csv"), "from,to,amount\n1,2,1000\n").unwrap();
     let import = || {
@@ -255,6 +254,59 @@ async fn known_bug_c5_a_file_that_has_left_the_window_is_not_paid_again_under_a_
     forget(&cluster).await;
     import();
     assert_eq!(balance(&cluster, 2), 1000, "the file was paid again");
+}
+
+/// Imports `text`, dated now.
+fn import_now(cluster: &Cluster, flags: &str, text: &str) -> Ran {
+    fs::write(cluster.root().join("pay.csv"), text).unwrap();
+    let date = humantime::format_rfc3339(SystemTime::now());
+    cluster.run(&format!("import pay.csv {flags} --created-at {date}"))
+}
+
+#[tokio::test]
+async fn one_old_line_among_many_new_ones_is_not_paid_again_under_a_new_date() {
+    let cluster = with_short_window().await;
+    let file = |lines: &str| format!("from,to,amount\n{lines}");
+    import_now(&cluster, "--name may", &file("1,2,1000\n")).assert_ok();
+    import_now(&cluster, "--name june", &file("1,2,2000\n")).assert_ok();
+    forget(&cluster).await;
+
+    let mixed = file(&format!("1,2,1\n1,2,1000\n{}", "1,2,1\n".repeat(99)));
+    import_now(&cluster, "--name may", &mixed).assert_fails(2, "line 3: it has run with the date");
+    assert_eq!(balance(&cluster, 2), 3000);
+    import_now(&cluster, "--name june", &mixed).assert_ok();
+    assert_eq!(balance(&cluster, 2), 4100);
+}
+
+#[tokio::test]
+async fn a_file_that_left_no_marker_is_not_paid_again_under_a_new_date() {
+    let cluster = with_short_window().await;
+    let line = |_| format!("{},1,2,1\n", Uuid::new_v4());
+    let lines: Vec<String> = (0..100).map(line).collect();
+    let file = |count: usize| format!("id,from,to,amount\n{}", lines[..count].concat());
+    // This is what an earlier release leaves if it is interrupted after one line.
+    import_now(&cluster, "", &file(1)).assert_ok();
+    forget(&cluster).await;
+
+    import_now(&cluster, "--name may", &file(100)).assert_fails(2, "line 2: it has run with");
+    assert_eq!(balance(&cluster, 2), 1);
+}
+
+#[tokio::test]
+async fn without_the_archive_an_import_stops_unless_its_file_is_said_to_be_new() {
+    let mut cluster = with_short_window().await;
+    let file = "from,to,amount\n1,2,1000\n";
+    import_now(&cluster, "--name may", file).assert_ok();
+    forget(&cluster).await;
+    cluster.stop([0]);
+    let archive = cluster.root().join("archive");
+    fs::rename(&archive, cluster.root().join("unmounted")).unwrap();
+    cluster.start([0]).settle().await;
+
+    import_now(&cluster, "--name may --deadline 2s", file).assert_fails(5, "add --new");
+    assert_eq!(balance(&cluster, 2), 1000);
+    import_now(&cluster, "--name june --new", file).assert_ok();
+    assert_eq!(balance(&cluster, 2), 2000);
 }
 
 #[tokio::test]

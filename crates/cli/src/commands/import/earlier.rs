@@ -4,15 +4,43 @@
 //! their order. So an edit can give a line the ID, and so the outcome, of another. The derivation
 //! cannot change, because files that have been imported would then be paid again. Instead, this
 //! module refuses a file if it cannot tell which of its lines have run.
+//!
+//! A date that was moved forward hides the runs that have left the ID window, and searching all
+//! history for every line would take too long. So each named import first logs a *marker*: a refused
+//! transfer whose ID is made from the name. All history is searched for that, and for a few lines.
 
 use std::collections::HashMap;
+use std::time::UNIX_EPOCH;
 
-use mendlog_client::{Client, Entry, Outcome, Transfer, Uuid};
+use mendlog_client::{AccountId, Client, Entry, Outcome, Search, Sender, Transfer, Uuid};
 
 use super::LINES_PER_REQUEST;
 use super::sheet::{DerivedId, Fault, Lines, report};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::output;
+
+/// How many lines are looked for in all history, beside the marker. They find a file that has no
+/// marker, because it has no name or an earlier release imported it. Each costs a search of every
+/// archived epoch.
+const SAMPLED_LINES: usize = 8;
+
+/// The marker of the import with this name. It voids a hold that cannot exist, so it is always
+/// refused. Its ID must never change.
+fn marker(name: &str) -> Transfer {
+    let contents = blake3::hash(format!("marker,{name}").as_bytes());
+    let id = |repeat| DerivedId { contents, repeat }.id();
+    Transfer::new(AccountId(u64::MAX - 1), AccountId(u64::MAX), 1)
+        .with_id(id(0))
+        .with_reference("marker of mendlog import")
+        .void()
+        .with_id(id(1))
+}
+
+/// Up to [`SAMPLED_LINES`] evenly spaced items, with the first and the last.
+fn sample<T>(items: &[T]) -> impl Iterator<Item = &T> {
+    let count = items.len().min(SAMPLED_LINES);
+    (0..count).map(move |nth| &items[nth * (items.len() - 1) / (count - 1).max(1)])
+}
 
 /// What became of an ID in an earlier run.
 #[derive(Clone, Copy)]
@@ -25,14 +53,18 @@ struct Use {
 
 /// The earlier uses of IDs.
 #[derive(Default)]
-struct Uses(HashMap<Uuid, Use>);
+struct Uses {
+    by_id: HashMap<Uuid, Use>,
+    /// When the ID window began at the last look-up, or 0 if it covered the whole log.
+    window_start: u64,
+}
 
 impl Uses {
     async fn look_up(&mut self, client: &Client, transfers: &[Transfer]) -> Result {
         for transfers in transfers.chunks(LINES_PER_REQUEST) {
-            for entry in client.earlier_uses(transfers).await?.entries {
-                self.add(&entry);
-            }
+            let found = client.earlier_uses(transfers).await?;
+            found.entries.iter().for_each(|entry| self.add(entry));
+            self.window_start = found.window_start;
         }
         Ok(())
     }
@@ -47,14 +79,14 @@ impl Uses {
             linked: transfer.linked,
             date: transfer.created_at.unwrap_or(entry.time),
         };
-        let known = self.0.entry(transfer.id).or_insert(found);
+        let known = self.by_id.entry(transfer.id).or_insert(found);
         if found.accepted && !known.accepted {
             *known = found;
         }
     }
 
     fn of(&self, id: Uuid) -> Option<Use> {
-        self.0.get(&id).copied()
+        self.by_id.get(&id).copied()
     }
 }
 
@@ -66,19 +98,33 @@ pub struct Comparison<'a> {
     pub derived: &'a [Option<DerivedId>],
     /// Whether each line gives its own date.
     pub has_own_date: &'a [bool],
+    /// The import's name, if it has one.
+    pub name: Option<&'a str>,
+    /// Whether the user has said that no line ran before its date.
+    pub is_new: bool,
 }
 
 impl Comparison<'_> {
     /// Fails if running the file could pay a line twice, or report another line's outcome for it.
-    pub async fn check(&self, client: &Client) -> Result {
+    /// Otherwise logs the import's marker, if any line is still to run.
+    pub async fn check_and_mark(&self, client: &Client) -> Result {
         let is_plain = |(transfer, derived): (&Transfer, &Option<DerivedId>)| {
             derived.is_none() && transfer.created_at.is_none()
         };
-        if self.lines.items.iter().zip(self.derived).all(is_plain) {
-            return Ok(());
-        }
         let mut uses = Uses::default();
+        if self.lines.items.iter().zip(self.derived).all(is_plain) {
+            return self.mark(client, &uses).await;
+        }
         uses.look_up(client, &self.lines.items).await?;
+        if !self.is_new {
+            let searched = self.look_before_dates(client, &mut uses).await;
+            searched.map_err(|error| {
+                error
+                    .during("nothing was imported, because the archive could not be searched for an earlier run of this file")
+                    .help("run the same command again, or with a longer --deadline: the search goes on where it stopped")
+                    .help("if you are sure that this file has never been imported under an earlier date, add --new")
+            })?;
+        }
         let redated = self.redated(&uses);
         if !redated.is_empty() {
             return Err(report(&redated)
@@ -96,6 +142,58 @@ impl Comparison<'_> {
             return Err(report(&thinned)
                 .help("none of the lines that say the same is still to run, so take them all out of the file, with their chains")
                 .help("a line that you have corrected is a new line, and can stay"));
+        }
+        self.mark(client, &uses).await
+    }
+
+    /// Looks before the ID window for the lines that are dated inside it, and would otherwise be
+    /// paid as new.
+    async fn look_before_dates(&self, client: &Client, uses: &mut Uses) -> Result {
+        let window_start = uses.window_start;
+        let seems_new = |line: &&Transfer| {
+            line.created_at.is_some_and(|date| date > window_start) && uses.of(line.id).is_none()
+        };
+        let lines: Vec<&Transfer> = self.lines.items.iter().filter(seems_new).collect();
+        if window_start == 0 || lines.is_empty() {
+            return Ok(());
+        }
+        let marker = self.name.map(|name| marker(name).id);
+        let ids: Vec<Uuid> = sample(&lines).map(|line| line.id).chain(marker).collect();
+        // A replica resumes a search only if it gets the same query, so this one has no end time.
+        let all_history = Search {
+            sender: Some(Sender::Own),
+            since: Some(UNIX_EPOCH),
+            until: None,
+        };
+        let found = client.search_transfers(all_history, &ids).await?;
+        found.entries.iter().for_each(|entry| uses.add(entry));
+        if !self.redated(uses).is_empty() {
+            return Ok(());
+        }
+        // The name has been used, so any of the other lines may have run since then.
+        let first_run = found.entries.iter().map(|entry| entry.time).min();
+        let Some(first_run) = first_run.filter(|&time| time <= window_start) else {
+            return Ok(());
+        };
+        let backdated = |&line: &&Transfer| Transfer {
+            created_at: Some(first_run),
+            ..line.clone()
+        };
+        let lines: Vec<Transfer> = lines.iter().map(backdated).collect();
+        uses.look_up(client, &lines).await
+    }
+
+    /// Logs the marker, unless there is no line to run or the ID window has it already.
+    async fn mark(&self, client: &Client, uses: &Uses) -> Result {
+        let has_work = self.lines.items.iter().any(|it| uses.of(it.id).is_none());
+        let Some(marker) = self.name.filter(|_| has_work).map(marker) else {
+            return Ok(());
+        };
+        let logged = client.transfers_from(Sender::Own, &[marker.id]).await?;
+        if logged.is_empty() {
+            let _refusal = client.submit(vec![marker]).await.map_err(|error| {
+                Error::from(error).during("nothing was imported, for want of the import's marker")
+            })?;
         }
         Ok(())
     }

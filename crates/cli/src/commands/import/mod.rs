@@ -53,6 +53,10 @@ pub struct Args {
     /// every run
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     created_at: Option<SystemTime>,
+    /// Do not search the archive for an earlier run of this file. If there was one, under an
+    /// earlier date, its lines are paid again
+    #[arg(long)]
+    new: bool,
     /// Only check the file's form
     #[arg(long)]
     dry_run: bool,
@@ -109,6 +113,8 @@ pub async fn run(args: Args) -> Result {
                 lines: &lines,
                 derived: &derived,
                 has_own_date: &has_own_date,
+                name,
+                is_new: args.new,
             };
             import(&args, &lines, Some(comparison)).await
         }
@@ -131,7 +137,7 @@ async fn import<T: Item>(
     }
     let client = args.cluster.client()?;
     if let Some(comparison) = comparison {
-        comparison.check(&client).await?;
+        comparison.check_and_mark(&client).await?;
     }
     let ended = tokio::select! {
         ended = send(&client, lines, &mut summary, args.format) => ended,
@@ -180,7 +186,7 @@ async fn import<T: Item>(
         return Err(Error::new(format!(
             "{too_old} of {lines} lines are dated outside the ID window"
         ))
-        .help("do not change --created-at or the dates in this file: its other lines would be paid again")
+        .help("do not change --created-at or the dates in this file: its other lines have run under those dates")
         .help("those lines did not run now; `mendlog lookup ID --since TIME` shows whether they ran before their dates")
         .help("to pay them, put only those lines in a new file, with today's date, and a new --name or new IDs")
         .exit(Exit::IdConflict));
