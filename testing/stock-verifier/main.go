@@ -136,6 +136,12 @@ func verifyCheckpoint(keys []key, text string) (*checkpoint, error) {
 			needed = k.replicas/2 + 1
 		}
 	}
+	// One dishonest replica can call itself a restored cluster of one, and would sign alone.
+	for _, k := range keys {
+		if len(verifiers) > 0 && needed == 1 && k.replicas > 1 {
+			return nil, errors.New("the checkpoint is from a cluster of one, but the list has a larger cluster's keys")
+		}
+	}
 	opened, err := note.Open([]byte(text), note.VerifierList(verifiers...))
 	if err != nil {
 		return nil, err

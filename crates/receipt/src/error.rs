@@ -15,6 +15,12 @@ pub enum Error {
     /// None of the public keys is for the log that the checkpoint names.
     #[error("the checkpoint is from {0}, and none of the keys is for that log")]
     UnknownOrigin(Origin),
+    /// The checkpoint is from a cluster of one replica, and the list shows that the ledger has
+    /// been on a larger one.
+    #[error(
+        "the checkpoint is from {0}, a cluster of one, but the list has a larger cluster's keys"
+    )]
+    LoneSigner(Origin),
     /// A signature names a known key, but was not made with that key over this checkpoint.
     #[error("the signature of {0} is wrong")]
     BadSignature(KeyName),

@@ -14,7 +14,8 @@ use crate::{
 ///
 /// The list may have several keys for one replica, so that receipts from before the replica was
 /// replaced still verify. The replica still counts once. The list may also have the keys of several
-/// origins, so that receipts from before a restore still verify.
+/// origins, so that receipts from before a restore still verify. The key of a cluster of one counts
+/// only in a list that has no larger cluster's.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Keys(Vec<PublicKey>);
 
@@ -113,6 +114,10 @@ impl Keys {
         let origin = signed.checkpoint.origin;
         let keys = || self.0.iter().filter(|key| key.name.origin == origin);
         let first = keys().next().ok_or(Error::UnknownOrigin(origin))?;
+        // One dishonest replica can call itself a restored cluster of one, and would sign alone.
+        if first.name.replicas == 1 && self.0.iter().any(|key| key.name.replicas > 1) {
+            return Err(Error::LoneSigner(origin));
+        }
         let mut signers = BTreeSet::new();
         for key in keys() {
             for signature in signed.signatures_of(key) {

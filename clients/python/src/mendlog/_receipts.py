@@ -214,6 +214,11 @@ class ReceiptKeys:
         keys = [key for key in self._keys if key.origin == note.origin]
         if not keys:
             raise NotVerified(f"the checkpoint is from {note.origin}, and none of the keys is for that log")
+        # One dishonest replica can call itself a restored cluster of one, and would sign alone.
+        if keys[0].replicas == 1 and any(key.replicas > 1 for key in self._keys):
+            raise NotVerified(
+                f"the checkpoint is from {note.origin}, a cluster of one, but the list has a larger cluster's keys"
+            )
         signers = sorted({key.replica for key in keys if key.has_signed(note)})
         needed = keys[0].replicas // 2 + 1
         if len(signers) < needed:

@@ -117,6 +117,9 @@ when a replica is replaced or the ledger is restored, for the old receipts.
 Examples:
   mendlog receipt keys >> keys.txt")]
 struct GetKeys {
+    /// Accept a cluster of one replica, whose key can sign receipts by itself
+    #[arg(long)]
+    cluster_of_one: bool,
     #[command(flatten)]
     cluster: Cluster,
 }
@@ -276,6 +279,14 @@ async fn keys(args: GetKeys) -> Result {
             .help("with TLS, you can leave a replica that will stay down out of --addresses")
     })?;
     let list = list_of(&keys)?;
+    // Nothing that a replica says can show that it has no peers, so only the user can.
+    if keys[0].name.replicas == 1 && !args.cluster_of_one {
+        return Err(Error::new(
+            "no keys were printed, because this replica says that it is a cluster of one",
+        )
+        .help("if the cluster has more replicas, that machine may have been taken over: give --addresses all of them")
+        .help("if it really has one, add --cluster-of-one"));
+    }
     // Without certificates, only the other replicas' answers show that a key's name is not theirs.
     let is_missing = |&replica: &u8| keys.iter().all(|key| key.name.replica != replica);
     if !args.cluster.has_tls()

@@ -16,7 +16,8 @@ async fn with_a_payment(replicas: usize) -> Cluster {
     cluster.run(accounts).assert_ok();
     let pay = format!("pay --from 1 --to 2 --amount 70 --reference Rent --id {ID}");
     cluster.run(&pay).assert_ok();
-    let keys = eventually(async || match cluster.run("receipt keys") {
+    let command = "receipt keys --cluster-of-one";
+    let keys = eventually(async || match cluster.run(command) {
         ran if ran.code == Some(0) => Ok(ran.stdout),
         ran => Err(ran.stderr),
     });

@@ -509,6 +509,29 @@ impl Vectors {
         )["keys"] = (keys + &key_list(&restored)).into();
     }
 
+    fn add_cluster_of_one(&mut self) {
+        let name = KeyName {
+            origin: RESTORED,
+            replica: 0,
+            replicas: 1,
+        };
+        let lone = [Signer::new(name, &[7; 32])];
+        let mixed = self.keys.clone() + &key_list(&lone);
+        let (by_one, by_four) = (self.paid(&lone), self.paid(&self.four));
+        let by = |signers: &[u8]| json!({"checkpoint": {"signers": signers}});
+        self.receipt("a cluster of one", &by_one, by(&[0]))["keys"] = key_list(&lone).into();
+        self.receipt(
+            "a cluster of one, with a larger cluster's keys",
+            &by_one,
+            "a cluster of one",
+        )["keys"] = mixed.clone().into();
+        self.receipt(
+            "a larger cluster, with the key of a cluster of one",
+            &by_four,
+            by(&[0, 1, 2, 3]),
+        )["keys"] = mixed.into();
+    }
+
     fn add_encodings(&mut self) {
         let receipt = self.paid(&self.four);
         let text = receipt.to_string();
@@ -790,6 +813,7 @@ fn the_vectors_of_receipts_have_not_changed() {
     vectors.add_signatures();
     vectors.add_encodings();
     vectors.add_consistency();
+    vectors.add_cluster_of_one();
     let made = json!({"keys": vectors.keys, "vectors": vectors.list});
     if std::env::var_os("UPDATE_VECTORS").is_some() {
         std::fs::write(VECTORS, format!("{made:#}\n")).unwrap();

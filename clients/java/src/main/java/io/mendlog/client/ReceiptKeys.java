@@ -113,6 +113,12 @@ public final class ReceiptKeys {
     require(
         !own.isEmpty(),
         "the checkpoint is from " + note.origin() + ", and none of the keys is for that log");
+    // One dishonest replica can call itself a restored cluster of one, and would sign alone.
+    require(
+        own.get(0).replicas() > 1 || keys.stream().allMatch(key -> key.replicas() == 1),
+        "the checkpoint is from "
+            + note.origin()
+            + ", a cluster of one, but the list has a larger cluster's keys");
     List<Integer> signers =
         own.stream()
             .filter(key -> key.hasSigned(note))
