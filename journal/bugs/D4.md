@@ -20,4 +20,4 @@ nobody stops ends in an equal share with any bank that sends over about 3 billio
 **Cost.** A longer snapshot and a new rejection at level 3, and one search of a small map for each request. Levels 1 and 2 have no bound.
 
 **Review.** The default refused loads that the sizing guide supports ([D11](D11.md)), and the warning blocked restarts ([D12](D12.md)).
-Both are fixed. A flood that nobody stops still gets a bank with four fifths of the traffic refused, just before the flooder itself: [D20](D20.md).
+Both are fixed. A flood that nobody stopped got a bank with four fifths of the traffic refused, which is fixed too ([D20](D20.md)).

@@ -46,7 +46,7 @@ pub struct TuningFlags {
     #[arg(default_value_t = ByteSize((Tuning::default().cache_blocks * BLOCK_SIZE) as u64))]
     cache: ByteSize,
     /// The most entries that the replicas have memory for in the ID window, at 2 bytes each. Banks'
-    /// writes are refused as it fills, the largest sender's first [default: what the memory of this
+    /// writes are refused as it fills, a flooding bank's first [default: what the memory of this
     /// machine or container has room for, and at least 10000000000]
     #[arg(long, value_name = "N", env = "MENDLOG_MAX_WINDOW_ENTRIES")]
     max_window_entries: Option<NonZero<u64>>,

@@ -1,11 +1,13 @@
 //! The context that is passed to every module of the replica: its identity, the time, the settings,
 //! the block store, and the queue of effects.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::sync::Arc;
 
 use mendlog_base::{Instant, ReplicaId, ReplicaSet};
-use mendlog_ledger::KeySeed;
+use mendlog_ledger::{BankId, KeySeed};
+use mendlog_state::WindowUse;
 use mendlog_store::{DurableWrite, Store};
 use mendlog_vsr::{BootId, Quorums};
 
@@ -15,6 +17,17 @@ use crate::message::Body;
 use crate::{
     Counters, Effect, Event, Founding, HashSeed, Job, Lane, Message, Release, Tuning, Write,
 };
+
+/// The room that is kept for each bank while the ID window is nearly full. `WindowRoom` decides it.
+#[derive(Default)]
+pub(crate) struct WindowReservations {
+    /// How many entries each bank may have in the window, whatever the others send.
+    pub by_bank: BTreeMap<BankId, u64>,
+    /// How many of those the banks have yet to send, in all.
+    pub unused: u64,
+    /// The measurement of the window from which `unused` was computed.
+    pub as_of: Arc<WindowUse>,
+}
 
 /// The state that all modules of a replica share.
 pub(crate) struct Context {
@@ -31,6 +44,7 @@ pub(crate) struct Context {
     /// How many entries each peer last said that it has memory for in the ID window. That of a peer
     /// which is down still counts, since it must be able to come back.
     pub window_capacities: [Option<u64>; ReplicaId::LIMIT as usize],
+    pub window_reservations: WindowReservations,
     pub key_seed: KeySeed,
     pub hash_seed: HashSeed,
     pub store: Store,

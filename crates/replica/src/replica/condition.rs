@@ -346,6 +346,9 @@ impl Replica {
         self.observe_acks();
         self.report_archived_epochs();
         self.report_window_capacity();
+        if let Some(state_machine) = self.applier.checkpoints.state_machine() {
+            WindowRoom::reserve(state_machine, &mut self.cx);
+        }
         self.prune();
         if self.has_working_state_machine()
             && let Some(account_table) = self

@@ -199,6 +199,7 @@ impl Replica {
             quorums: Quorums::of(cluster.replicas),
             tuning,
             window_capacities: Default::default(),
+            window_reservations: Default::default(),
             key_seed,
             hash_seed,
             store,

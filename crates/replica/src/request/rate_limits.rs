@@ -68,7 +68,7 @@ impl RateLimits {
     /// uncharged. The primary cannot form batches without a state machine either.
     pub fn charge(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         state_machine: Option<&StateMachine>,
         request: &Request,
     ) -> Result<u64, OverLimit> {
@@ -113,6 +113,7 @@ impl RateLimits {
         self.sampled += 1;
         let first = sampler.tag([self.sampled]) as usize % stride;
         let id_reads = state_machine.estimate_id_reads(request, first, stride) as u64;
+        WindowRoom::reserve_if_changed(state_machine, cx);
         let room = WindowRoom::of(state_machine, cx);
 
         let rejection = if room.is_some_and(|room| !room.admits(bank)) {

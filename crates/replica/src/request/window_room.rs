@@ -3,10 +3,15 @@
 //! An entry takes memory for as long as it is in the window, even if it was refused. A fixed limit
 //! for each bank would not do: one honest bank may send four fifths of all payments. So a bank is
 //! refused once it has [`SHARE_PER_FREE_ENTRY`] times as many entries in the window as there is
-//! room left. One bank can then take at most 8/9 of what the others leave, the largest sender is
-//! refused first, and all banks together never fill the window. This is the *dynamic threshold* by
-//! which network switches share their buffers.
+//! room left. One bank can then take at most 8/9 of what the others leave, and all banks together
+//! never fill the window. This is the *dynamic threshold* by which network switches share their
+//! buffers.
+//!
+//! By itself, that would let a flood get a larger, honest bank refused. So when the window becomes
+//! tight, most of the room that is left is *reserved* for the banks, in proportion to their
+//! entries. A bank keeps its reservation while the window moves, until it is no longer tight.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mendlog_base::Level;
@@ -14,24 +19,30 @@ use mendlog_ledger::BankId;
 use mendlog_state::{StateMachine, WindowUse};
 
 use crate::Tuning;
-use crate::context::Context;
+use crate::context::{Context, WindowReservations};
 
 /// How many entries a bank may have in the window, for each entry that the window has room for.
 const SHARE_PER_FREE_ENTRY: u64 = 8;
 
+/// The percentage of the free room that is reserved when the window becomes tight. The rest is for
+/// small and new banks, which may need many times what they have.
+const RESERVED_PERCENT: u64 = 75;
+
 /// The ID window's contents, and its capacity.
-pub(crate) struct WindowRoom {
+pub(crate) struct WindowRoom<'a> {
     used: Arc<WindowUse>,
     capacity: u64,
+    reserved: &'a WindowReservations,
 }
 
-impl WindowRoom {
+impl<'a> WindowRoom<'a> {
     /// Returns `None` below level 3, where banks' entries are not counted. Every replica holds the
     /// whole window, so the lowest of their capacities applies.
-    pub fn of(state_machine: &StateMachine, cx: &Context) -> Option<Self> {
+    pub fn of(state_machine: &StateMachine, cx: &'a Context) -> Option<Self> {
         let own = Self::own_capacity(state_machine, &cx.tuning);
         (state_machine.stats().level >= Level::SAFEGUARDS).then(|| Self {
             used: state_machine.window_use(),
+            reserved: &cx.window_reservations,
             capacity: cx
                 .window_capacities
                 .into_iter()
@@ -46,27 +57,86 @@ impl WindowRoom {
         tuning.window_capacity(stats.window.policy, stats.accounts + stats.open_holds)
     }
 
-    /// The number of entries at which a bank is refused.
-    fn share(&self) -> u64 {
-        let free = self.capacity.saturating_sub(self.used.entries);
-        free.saturating_mul(SHARE_PER_FREE_ENTRY)
+    /// Brings the reservations up to date. Backups do so too, so that they outlast a failover.
+    pub fn reserve(state_machine: &StateMachine, cx: &mut Context) {
+        if let Some(room) = WindowRoom::of(state_machine, cx) {
+            cx.window_reservations = room.next_reservations();
+        }
+    }
+
+    /// Like [`Self::reserve`], but does nothing unless the window has been measured again.
+    pub fn reserve_if_changed(state_machine: &StateMachine, cx: &mut Context) {
+        if !Arc::ptr_eq(&state_machine.window_use(), &cx.window_reservations.as_of) {
+            Self::reserve(state_machine, cx);
+        }
+    }
+
+    fn next_reservations(&self) -> WindowReservations {
+        let unused = |by_bank: &BTreeMap<BankId, u64>| {
+            let unused = |(&bank, &end): (_, &u64)| end.saturating_sub(self.entries_of(bank));
+            by_bank.iter().map(unused).sum::<u64>()
+        };
+        let kept = &self.reserved.by_bank;
+        let by_bank = if !self.is_tight() {
+            BTreeMap::new()
+        } else if kept.is_empty() || unused(kept) >= self.free() {
+            // The old ones no longer fit if the capacity has fallen.
+            self.divide()
+        } else {
+            kept.clone()
+        };
+        WindowReservations {
+            unused: unused(&by_bank),
+            by_bank,
+            as_of: self.used.clone(),
+        }
+    }
+
+    /// Divides the free room. No bank gets more than it could take if it were the only one to send,
+    /// so a restart gives nothing to a bank that has used its share.
+    fn divide(&self) -> BTreeMap<BankId, u64> {
+        let free = self.free();
+        let divided = u128::from(free) * u128::from(RESERVED_PERCENT) / 100;
+        let reserve = |(&bank, &entries): (&BankId, &u64)| {
+            let part = divided * u128::from(entries) / u128::from(self.used.entries.max(1));
+            let alone = (entries + free) / (SHARE_PER_FREE_ENTRY + 1) * SHARE_PER_FREE_ENTRY;
+            (bank, alone.min(entries + part as u64))
+        };
+        self.used.by_bank.iter().map(reserve).collect()
+    }
+
+    fn entries_of(&self, bank: BankId) -> u64 {
+        self.used.by_bank.get(&bank).copied().unwrap_or(0)
+    }
+
+    fn free(&self) -> u64 {
+        self.capacity.saturating_sub(self.used.entries)
+    }
+
+    /// Whether any bank has used half its share, or the window is nine tenths full.
+    fn is_tight(&self) -> bool {
+        let largest = self.used.by_bank.values().copied().max().unwrap_or(0);
+        largest >= self.free().saturating_mul(SHARE_PER_FREE_ENTRY) / 2
+            || self.used.entries >= self.capacity / 10 * 9
     }
 
     /// Whether `bank` may add entries.
     pub fn admits(&self, bank: BankId) -> bool {
-        self.used.by_bank.get(&bank).copied().unwrap_or(0) < self.share()
+        let unreserved = self.free().saturating_sub(self.reserved.unused);
+        let share = unreserved.saturating_mul(SHARE_PER_FREE_ENTRY);
+        let reserved = self.reserved.by_bank.get(&bank).copied().unwrap_or(0);
+        self.free() > 0 && self.entries_of(bank) < share.max(reserved)
     }
 
-    /// What to tell the operator, from the time that any bank has used half its share or the window
-    /// is nine tenths full.
+    /// What to tell the operator, while the window is tight.
     pub fn warning(&self) -> Option<String> {
-        let largest = self.used.by_bank.values().copied().max().unwrap_or(0);
-        let effect = if largest >= self.share() {
-            "writes of the banks that have sent the most are refused"
-        } else if largest >= self.share() / 2 || self.used.entries >= self.capacity / 10 * 9 {
-            "writes of the banks that have sent the most will soon be refused"
-        } else {
+        let is_refused = |&bank: &BankId| !self.admits(bank);
+        let effect = if !self.is_tight() {
             return None;
+        } else if self.free() == 0 || self.used.by_bank.keys().any(is_refused) {
+            "writes of the banks that have grown the most are refused"
+        } else {
+            "writes of the banks that have grown the most will soon be refused"
         };
         Some(format!(
             "the ID window has {} entries of at most {}, so {effect}; lower the rate of any bank \
@@ -79,9 +149,14 @@ impl WindowRoom {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+    use std::sync::LazyLock;
+
     use mendlog_ledger::WindowState;
 
     use super::*;
+
+    static NOTHING_RESERVED: LazyLock<WindowReservations> = LazyLock::new(Default::default);
 
     /// The default capacity on a machine with this much memory, and 40 million accounts.
     fn capacity(gib: u64) -> u64 {
@@ -103,6 +178,7 @@ mod tests {
                     by_bank: [(BankId(1), entries / 5 * 4)].into(),
                 }),
                 capacity: capacity(gib),
+                reserved: &NOTHING_RESERVED,
             };
             assert!(room.admits(BankId(1)), "{gib} GiB");
             assert_eq!(room.warning(), None, "{gib} GiB");
@@ -111,7 +187,7 @@ mod tests {
 
     /// The window at the planned load, with four fifths of it from bank 1, and with `flood` more
     /// entries from bank 2.
-    fn planned_load_with(flood: u64) -> WindowRoom {
+    fn planned_load_with(flood: u64) -> WindowRoom<'static> {
         let small_banks = (3..=900).map(|bank| (BankId(bank), 1_300_000));
         let large_banks = [(BankId(1), 4_720_000_000), (BankId(2), flood)];
         WindowRoom {
@@ -120,6 +196,7 @@ mod tests {
                 by_bank: small_banks.chain(large_banks).collect(),
             }),
             capacity: capacity(24),
+            reserved: &NOTHING_RESERVED,
         }
     }
 
@@ -132,5 +209,42 @@ mod tests {
         // At 1.76 bytes each, this many entries take 6.1 of the 8 GiB that are spare.
         let flooded = planned_load_with(3_700_000_000);
         assert!(!flooded.admits(BankId(2)) && flooded.admits(BankId(3)));
+    }
+
+    #[test]
+    fn a_flood_that_lasts_a_week_gets_no_other_bank_refused() {
+        const MINUTES_PER_DAY: usize = 24 * 60;
+        const MINUTES_PER_EPOCH: usize = 80;
+        let banks = [1, 2, 3].map(BankId);
+        // Bank 1 sends four fifths of the planned load. Bank 2 floods from the third day on.
+        for flood_per_second in [20_000, 60_000, 1_000_000] {
+            let mut window = VecDeque::<[u64; 3]>::new();
+            let mut counts = [0; 3];
+            let mut reserved = WindowReservations::default();
+            for minute in 0..9 * MINUTES_PER_DAY {
+                while minute % MINUTES_PER_EPOCH == 0 && window.len() > MINUTES_PER_DAY {
+                    let oldest = window.pop_front().unwrap();
+                    (0..3).for_each(|bank| counts[bank] -= oldest[bank]);
+                }
+                let used = Arc::new(WindowUse {
+                    entries: counts.iter().sum(),
+                    by_bank: banks.into_iter().zip(counts).collect(),
+                });
+                let room = |reserved| WindowRoom {
+                    used: used.clone(),
+                    capacity: capacity(24),
+                    reserved,
+                };
+                let next = room(&reserved).next_reservations();
+                let [busiest, flooder, small] = banks.map(|bank| room(&next).admits(bank));
+                assert!(busiest && small, "refused in minute {minute}: {counts:?}");
+                assert!(used.entries < capacity(24));
+                let floods = flooder && minute > 2 * MINUTES_PER_DAY;
+                let sent = [52_000, u64::from(floods) * flood_per_second, 13_000].map(|it| it * 60);
+                (0..3).for_each(|bank| counts[bank] += sent[bank]);
+                window.push_back(sent);
+                reserved = next;
+            }
+        }
     }
 }

@@ -489,8 +489,7 @@ fn the_id_window_is_bounded_by_the_replica_with_the_least_memory() {
 }
 
 #[test]
-#[should_panic(expected = "the busiest honest bank is refused")]
-fn known_bug_d20_one_banks_flood_does_not_get_the_busiest_bank_refused() {
+fn one_banks_flood_does_not_get_the_busiest_bank_refused() {
     // The planned load, to scale: the window is 59% full, and bank 1 has sent four fifths of it.
     let mut cluster = with_window_capacity(10_000);
     for (bank, requests) in [(1, 236), (3, 59)] {
