@@ -1,15 +1,17 @@
 # E45: a replica overwrites the copy of the deny list in another ledger's directory
 
-**Status:** open, untouched
+**Status:** fixed
 
-**How it showed.** By reading the fix of [E43](E43.md), and then in the test. A replica that is started on a disk of another founding, and has not yet
-been told so by its peers, replaces that disk's `last-deny-list`. No other file is changed by this.
+**How it showed.** By reading the fix of [E43](E43.md), and then in the test. A replica that was started on a disk of another founding, and had not yet
+been told so by its peers, replaced that disk's `last-deny-list`. No other file was changed by this.
 
-**Cause.** Any intact copy is taken as a sign that the directory is the replica's own.
+**Cause.** Any intact copy was taken as a sign that the directory is the replica's own.
 
-**Fix.** None yet. E43's fix stays, since a stale copy lets a denied bank back in. Record in the copy which CA it was made under, and keep it current
-before the first view only if that matches.
+**Fix.** The copy records the hash of the replica's own certificate. Before its first view, a replica leaves alone a copy that was made under another one. If two
+foundings share one replica's certificate, nothing on the machine tells this case from E43's, which must write. So before its first view a replica only adds entries, and the other
+ledger loses no denial.
 
-**Test.** `known_bug_e45_another_ledgers_copy_of_the_deny_list_is_left_as_it_was`
+**Test.** `another_ledgers_copy_of_the_deny_list_is_left_as_it_was`, `nothing_is_taken_from_the_copy_of_the_deny_list_before_a_view`
 
-**Cost.** None yet.
+**Cost.** One more line in the file. If a replica's certificate is renewed while it is stopped, its copy is not updated until it joins a view. Its peers
+make up for that ([E44](E44.md)).

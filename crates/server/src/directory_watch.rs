@@ -32,8 +32,13 @@ impl DirectoryWatch {
         let watch = Self(Arc::new(Mutex::new(AtPath::Same)));
         let found = watch.0.clone();
         let directory = disk.directory()?;
-        let mut saved = last_deny_list::read(&path).map(Arc::new);
-        let mut is_own = saved.is_some();
+        let mut saved = last_deny_list::read(&path);
+        // A copy that was made under another certificate may be another ledger's.
+        let certificate = security.deny_list_copy().and_then(|it| it.certificate);
+        let inherited = saved
+            .clone()
+            .filter(|it| it.certificate.is_none() || it.certificate == certificate);
+        let mut is_own = false;
         let watch_forever = move || loop {
             thread::sleep(DIRECTORY_CHECK_PERIOD);
             if let Ok(now) = disk.at_path(&path)
@@ -42,16 +47,27 @@ impl DirectoryWatch {
             {
                 tracing::warn!(event = "DataDirectoryMoved", "{MOVED}");
             }
-            // Make no first copy until the replica has joined a view. The disk may be another
-            // ledger's, or an empty one that is about to be formatted.
+            // Until the replica has joined a view, the disk may be another ledger's, or an empty one
+            // that is about to be formatted. So only add to a copy that seems to be its own.
             is_own = is_own
                 || matches!(
                     block_on(replica.status()).role,
                     Role::Primary | Role::Backup
                 );
-            if is_own {
-                // After a failure, as on a full disk, the next round tries again.
-                security.save_deny_list(&directory, &mut saved).ok();
+            let Some(mut copy) = security.deny_list_copy() else {
+                continue;
+            };
+            match &inherited {
+                _ if is_own => {}
+                Some(inherited) => copy.list.add(&inherited.list),
+                None => continue,
+            }
+            if saved.as_ref() != Some(&copy) {
+                // After a failure, as on a full disk, the next round tries again. Remove the old
+                // copy meanwhile, since a restart from it could let a denied caller back in.
+                let written = last_deny_list::write(&directory, &copy)
+                    .inspect_err(|_| drop(last_deny_list::remove(&directory)));
+                saved = written.is_ok().then_some(copy);
             }
         };
         thread::Builder::new()

@@ -416,6 +416,11 @@ async fn a_replica_restarts_with_an_unusable_deny_list_and_lets_nobody_back_in()
 /// Puts `list` in force at replica 0, and waits until its copy in the data directory has it.
 async fn save_deny_list(cluster: &mut Cluster, list: &str) {
     cluster.set_deny_list(list);
+    wait_for_copy(cluster, list).await;
+}
+
+/// Waits until replica 0's copy of the deny list begins with `list`.
+async fn wait_for_copy(cluster: &Cluster, list: &str) {
     eventually(async || {
         let text = std::fs::read_to_string(cluster.data(0).join("last-deny-list"));
         let text = text.unwrap_or_default();
@@ -471,8 +476,7 @@ async fn known_bug_e44_a_denied_bank_stays_out_of_a_rolled_back_replica_with_an_
 }
 
 #[tokio::test]
-#[should_panic(expected = "another ledger's directory was changed")]
-async fn known_bug_e45_another_ledgers_copy_of_the_deny_list_is_left_as_it_was() {
+async fn another_ledgers_copy_of_the_deny_list_is_left_as_it_was() {
     let mut other = Cluster::secure(3).await;
     save_deny_list(&mut other, "bank-1\n").await;
     other.kill(0..3);
@@ -485,10 +489,31 @@ async fn known_bug_e45_another_ledgers_copy_of_the_deny_list_is_left_as_it_was()
 
     // With its peers down, the replica cannot tell that the disk is the wrong one.
     cluster.start([0]);
-    let began = Instant::now();
-    while began.elapsed() < crate::cluster::TEST_TIMEOUT {
-        let is_unchanged = fs::read(&copy).is_ok_and(|now| now == before);
-        assert!(is_unchanged, "another ledger's directory was changed");
-        tokio::time::sleep(Duration::from_millis(50)).await;
+    // One thread both saves the copy and notices these moves, so it has finished a round once it
+    // has noticed the second.
+    let [data, aside] = [cluster.data(0), cluster.root().join("aside")];
+    eventually(async || cluster.replica(0).status().await.map_err(|it| it.to_string())).await;
+    for (from, to) in [(&data, &aside), (&aside, &data)] {
+        fs::rename(from, to).unwrap();
+        eventually(async || {
+            let warnings = cluster.replica(0).status().await.unwrap().warnings.concat();
+            let is_noticed = warnings.contains("no longer names") == (to == &aside);
+            is_noticed.then_some(()).ok_or(warnings)
+        })
+        .await;
     }
+    let is_unchanged = fs::read(&copy).is_ok_and(|now| now == before);
+    assert!(is_unchanged, "another ledger's directory was changed");
+}
+
+#[tokio::test]
+async fn nothing_is_taken_from_the_copy_of_the_deny_list_before_a_view() {
+    let mut cluster = Cluster::secure(3).await;
+    save_deny_list(&mut cluster, "bank-1\n").await;
+
+    cluster.kill(0..3).set_deny_list("bank-2\n");
+    cluster.start([0]);
+    wait_for_copy(&cluster, "bank-1\nbank-2\n").await;
+    cluster.start([1, 2]).settle().await;
+    wait_for_copy(&cluster, "bank-2\n").await;
 }

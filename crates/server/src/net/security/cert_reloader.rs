@@ -94,7 +94,7 @@ impl CertReloader {
             .as_ref()
             .and_then(|_| last_deny_list::read(data));
         let has_last = last.is_some();
-        let mut deny_list = last.unwrap_or_default();
+        let mut deny_list = last.map(|last| last.list).unwrap_or_default();
         let problem = match reader.deny_list(&mut deny_list) {
             Err(error) if !has_last => return Err(error),
             result => result.err().map(|error| error.to_string()),

@@ -45,6 +45,11 @@ impl DenyList {
         result
     }
 
+    /// Adds the entries of `other`.
+    pub fn add(&mut self, other: &Self) {
+        self.0.extend(other.0.iter().cloned());
+    }
+
     /// Whether the certificate or its holder is on the list.
     pub fn covers(&self, cert_identity: &CertIdentity) -> bool {
         self.0.contains(&Line::Holder(cert_identity.identity))

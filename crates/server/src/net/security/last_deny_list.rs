@@ -16,21 +16,36 @@ use super::deny_list::DenyList;
 /// The copy's name in a data directory, and the name under which it is first written.
 pub const LAST_DENY_LIST_FILES: [&str; 2] = ["last-deny-list", "last-deny-list.new"];
 
+/// Begins the comment that says which certificate a copy was made under.
+const CERTIFICATE: &str = "# certificate ";
+
+/// The contents of a copy.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LastDenyList {
+    /// The entries that were in force.
+    pub list: DenyList,
+    /// The hash of the replica's own certificate then. The first copies did not record it.
+    pub certificate: Option<String>,
+}
+
 /// Reads the copy in a data directory. `None` unless there is one, and it is intact.
-pub fn read(data: &Path) -> Option<DenyList> {
+pub fn read(data: &Path) -> Option<LastDenyList> {
     let text = fs::read_to_string(data.join(LAST_DENY_LIST_FILES[0])).ok()?;
     let mut list = DenyList::default();
     list.update(&text).ok()?;
-    (text == encode(&list)).then_some(list)
+    let certificate = text.lines().find_map(|line| line.strip_prefix(CERTIFICATE));
+    let certificate = certificate.map(str::to_owned);
+    let copy = LastDenyList { list, certificate };
+    (text == encode(&copy)).then_some(copy)
 }
 
 /// Replaces the copy in an open data directory, atomically and durably.
-pub fn write(directory: &File, list: &DenyList) -> io::Result<()> {
+pub fn write(directory: &File, copy: &LastDenyList) -> io::Result<()> {
     let [name, new] = LAST_DENY_LIST_FILES;
     let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC | OFlags::CLOEXEC;
     let mode = Mode::RUSR | Mode::WUSR | Mode::RGRP;
     let mut file = File::from(rustix::fs::openat(directory, new, flags, mode)?);
-    file.write_all(encode(list).as_bytes())?;
+    file.write_all(encode(copy).as_bytes())?;
     file.sync_all()?;
     rustix::fs::renameat(directory, new, directory, name)?;
     directory.sync_all()
@@ -42,10 +57,13 @@ pub fn remove(directory: &File) -> io::Result<()> {
     directory.sync_all()
 }
 
-/// The list's lines, and then their hash as a comment, so that damage is not taken for a shorter
+/// The copy's lines, and then their hash as a comment, so that damage is not taken for a shorter
 /// list.
-fn encode(list: &DenyList) -> String {
-    let lines = list.to_string();
+fn encode(copy: &LastDenyList) -> String {
+    let mut lines = copy.list.to_string();
+    if let Some(certificate) = &copy.certificate {
+        lines += &format!("{CERTIFICATE}{certificate}\n");
+    }
     format!("{lines}# {}\n", Hash::of(lines.as_bytes()))
 }
 
@@ -59,8 +77,12 @@ mod tests {
         let mut list = DenyList::default();
         list.update("bank-17\noperator\nreplica-2\nserial=000A1b\nserial=00")
             .unwrap();
-        write(&File::open(data.path()).unwrap(), &list).unwrap();
-        assert_eq!(read(data.path()), Some(list));
+        for certificate in [None, Some("0a1b".to_owned())] {
+            let list = list.clone();
+            let copy = LastDenyList { list, certificate };
+            write(&File::open(data.path()).unwrap(), &copy).unwrap();
+            assert_eq!(read(data.path()), Some(copy));
+        }
 
         let path = data.path().join(LAST_DENY_LIST_FILES[0]);
         let text = fs::read_to_string(&path).unwrap();

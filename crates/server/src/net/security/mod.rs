@@ -27,9 +27,10 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use cert_reloader::CertReloader;
 pub(crate) use cert_reloader::{CertStats, ConnectionGrant};
-pub(crate) use deny_list::DenyList;
+use deny_list::DenyList;
 pub use identity::{CertIdentity, Identity};
 pub use last_deny_list::LAST_DENY_LIST_FILES;
+use last_deny_list::LastDenyList;
 use socket::Socket;
 use trust::Trust;
 
@@ -95,23 +96,13 @@ impl Security {
         self.0.as_ref()?.problem()
     }
 
-    /// Copies the deny list that is in force into the data directory, unless it is the same as
-    /// `saved`, which is then updated. If that fails, the old copy is removed, since a restart from
-    /// it could let a denied caller back in.
-    pub(crate) fn save_deny_list(
-        &self,
-        directory: &std::fs::File,
-        saved: &mut Option<Arc<DenyList>>,
-    ) -> io::Result<()> {
-        if let Some(list) = self.0.as_ref().and_then(|it| it.deny_list())
-            && saved.as_ref() != Some(&list)
-        {
-            *saved = None;
-            last_deny_list::write(directory, &list)
-                .inspect_err(|_| drop(last_deny_list::remove(directory)))?;
-            *saved = Some(list);
-        }
-        Ok(())
+    /// What the data directory's copy of the deny list should say, if the replica has a list.
+    pub(crate) fn deny_list_copy(&self) -> Option<LastDenyList> {
+        let cert_reloader = self.0.as_ref()?;
+        Some(LastDenyList {
+            list: DenyList::clone(&*cert_reloader.deny_list()?),
+            certificate: Some(cert_reloader.trust().keys.own_hash().to_string()),
+        })
     }
 
     /// The state of the TLS files, or `None` without TLS.

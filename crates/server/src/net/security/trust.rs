@@ -7,6 +7,7 @@
 
 use std::sync::Arc;
 
+use mendlog_base::Hash;
 use rustls::client::Resumption;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, ring};
@@ -79,6 +80,11 @@ impl Keys {
     /// Verifies this replica's own certificate as its peers would, and returns its parsed identity.
     pub fn own_identity(&self) -> Result<CertIdentity, CertRejection> {
         self.verify(&self.mine.cert)
+    }
+
+    /// The hash of this replica's own certificate.
+    pub fn own_hash(&self) -> Hash {
+        Hash::of(&self.mine.cert[0])
     }
 
     /// Verifies `chain` against the trusted CAs, and returns the identity in its leaf certificate.
