@@ -18,4 +18,4 @@ nothing says who was meant. That is so on a new disk, and at the first start of 
 **Cost.** A new file, `last-deny-list`, which earlier releases ignore. A mistyped `--receipt-key` now shows in the status, and no
 longer as an error at the start.
 
-**Review.** The script passes. The copy of the deny list could be stale, which is fixed ([E43](E43.md)) except on a disk that is rolled back ([E44](E44.md)).
+**Review.** The script passes. The copy of the deny list could be stale, which is fixed ([E43](E43.md)) except on a disk that is rolled back while no peer has the entry ([E44](E44.md)).

@@ -492,7 +492,14 @@ async fn another_ledgers_copy_of_the_deny_list_is_left_as_it_was() {
     // One thread both saves the copy and notices these moves, so it has finished a round once it
     // has noticed the second.
     let [data, aside] = [cluster.data(0), cluster.root().join("aside")];
-    eventually(async || cluster.replica(0).status().await.map_err(|it| it.to_string())).await;
+    eventually(async || {
+        cluster
+            .replica(0)
+            .status()
+            .await
+            .map_err(|it| it.to_string())
+    })
+    .await;
     for (from, to) in [(&data, &aside), (&aside, &data)] {
         fs::rename(from, to).unwrap();
         eventually(async || {
@@ -516,4 +523,42 @@ async fn nothing_is_taken_from_the_copy_of_the_deny_list_before_a_view() {
     wait_for_copy(&cluster, "bank-1\nbank-2\n").await;
     cluster.start([1, 2]).settle().await;
     wait_for_copy(&cluster, "bank-2\n").await;
+}
+
+#[tokio::test]
+async fn a_rolled_back_replica_with_an_unusable_list_learns_the_denials_from_its_peers() {
+    let mut cluster = Cluster::secure(3).await;
+    let copy = cluster.data(0).join("last-deny-list");
+    save_deny_list(&mut cluster, "bank-1\n").await;
+    let old = fs::read(&copy).unwrap();
+    cluster.kill(0..3).set_deny_list("bank-1\nbank-2\n");
+    cluster.start([1, 2]);
+    for peer in [1, 2] {
+        eventually(async || {
+            cluster
+                .replica(peer)
+                .status()
+                .await
+                .map_err(|it| it.to_string())
+        })
+        .await;
+    }
+
+    cluster.set_deny_list("bank-1\nbnak-2\n");
+    fs::write(copy, old).unwrap();
+    cluster.start([0]).settle().await;
+    let is_served = async |cluster: &Cluster, bank: u32| {
+        let options = cluster.options_of(&format!("certs/bank-{bank}"));
+        let replica = mendlog_client::Replica::new(&cluster.address(0), &options).unwrap();
+        replica.status().await.is_ok()
+    };
+    assert!(
+        !is_served(&cluster, 2).await,
+        "a denied bank is let back in"
+    );
+    assert!(is_served(&cluster, 3).await);
+
+    // Once its own file is usable, that alone counts.
+    save_deny_list(&mut cluster, "bank-3\n").await;
+    assert!(is_served(&cluster, 2).await);
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use mendlog_base::ReplicaId;
-use mendlog_replica::WireVersion;
+use mendlog_replica::{Message, WireVersion};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use super::hello::{self, HelloError};
 use super::outbox::Outbox;
-use super::{Class, PeerLinks, enable_keepalive};
+use super::{Class, DENY_LIST, PeerLinks, enable_keepalive, frame};
 use crate::config::{
     PEER_CONNECT_TIMEOUT, PEER_FIRST_BACKOFF, PEER_MAX_BACKOFF, PEER_TIMEOUT, PEER_WARN_AFTER,
     PEER_WRITE_BUFFER,
@@ -94,6 +94,15 @@ async fn dial(
     let greet = async {
         let (mut transport, grant) = peer_links.security.connect_peer(socket, peer).await?;
         let wire = hello::offer(&mut transport, peer_links.speaker, peer, class).await?;
+        // Send the deny list before any message. A peer that has lost its own list then has this
+        // one before it has heard enough to serve a call.
+        if wire >= WireVersion::SAFEGUARDS
+            && let Some(list) = peer_links.security.deny_list_text()
+            && (1..=Message::MAX_SIZE).contains(&list.len())
+        {
+            let frame = frame(&mut Vec::new(), DENY_LIST, |it| it.extend(list.as_bytes()));
+            transport.write_all(&frame).await?;
+        }
         Ok((transport, grant, wire))
     };
     timeout(PEER_TIMEOUT, greet)

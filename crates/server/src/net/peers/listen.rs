@@ -17,7 +17,9 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 use super::hello::{self, HelloError};
-use super::{CONSOLE_SAMPLE, Class, LENGTH_SIZE, MESSAGE, PeerLinks, Runtimes, enable_keepalive};
+use super::{
+    CONSOLE_SAMPLE, Class, DENY_LIST, LENGTH_SIZE, MESSAGE, PeerLinks, Runtimes, enable_keepalive,
+};
 use crate::config::{
     CONNECTIONS_PER_LINK, PEER_HANDSHAKE_QUEUE, PEER_INBOX_BYTES, PEER_READ_BUFFER,
 };
@@ -150,6 +152,10 @@ impl Listener {
                 Some((&MESSAGE, bytes)) => bytes,
                 Some((&CONSOLE_SAMPLE, bytes)) => {
                     (self.peer_links.on_sample)(from, bytes);
+                    continue;
+                }
+                Some((&DENY_LIST, bytes)) => {
+                    self.peer_links.security.on_peers_deny_list(bytes);
                     continue;
                 }
                 _ => continue,

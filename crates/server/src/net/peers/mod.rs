@@ -7,7 +7,8 @@
 //!
 //! The protocol retransmits whatever matters, so a link simply drops messages when its queue is
 //! full or its peer is down. After the hello, a connection carries frames: a four-byte big-endian
-//! length, a one-byte kind, and then a protocol message or a status sample for the web console.
+//! length, a one-byte kind, and then a protocol message, a status sample for the web console, or
+//! the sender's deny list.
 
 mod dial;
 mod hello;
@@ -40,6 +41,7 @@ const LENGTH_SIZE: usize = 4;
 /// The kinds of frame. A frame of an unknown kind is skipped.
 const MESSAGE: u8 = 0;
 const CONSOLE_SAMPLE: u8 = 1;
+const DENY_LIST: u8 = 2;
 
 /// Which of the two links to a peer: `Live` for latency-sensitive messages, and `Bulk` for repair,
 /// state transfer and console samples.

@@ -10,6 +10,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::SystemTime;
 use std::{fs, future, io, mem, thread};
 
@@ -21,8 +22,8 @@ use tokio::sync::oneshot;
 
 use super::deny_list::DenyList;
 use super::identity::{CertIdentity, Identity};
-use super::trust::{Keys, Trust};
-use super::{TlsError, TlsFiles, last_deny_list};
+use super::trust::{CertRejection, Keys, Trust};
+use super::{TlsError, TlsFiles, last_deny_list, refusal};
 use crate::config::TLS_RELOAD_PERIOD;
 
 /// A connection's permission to stay open. The default, which is used without TLS, is never
@@ -69,6 +70,11 @@ pub struct CertReloader {
     current: Mutex<(Arc<Trust>, CertStats)>,
     grants: Mutex<Vec<GrantEntry>>,
     has_deny_list: bool,
+    /// Whether the deny list still rests on the data directory's copy, because its file has not
+    /// been usable since the start.
+    rests_on_copy: AtomicBool,
+    /// Held while the trust is changed or enforced, which a peer's link may do too.
+    changing: Mutex<()>,
     /// Why a file is being ignored, if one is.
     problem: Mutex<Option<String>>,
 }
@@ -111,6 +117,8 @@ impl CertReloader {
             current,
             grants: Mutex::default(),
             has_deny_list: reader.files.deny_list.is_some(),
+            rests_on_copy: AtomicBool::new(problem.is_some()),
+            changing: Mutex::default(),
             problem: Mutex::new(problem),
         });
 
@@ -143,6 +151,24 @@ impl CertReloader {
         self.has_deny_list.then(|| self.trust().deny_list.clone())
     }
 
+    /// Adds a peer's entries to a deny list that rests on the data directory's copy, and closes the
+    /// connections that they cover. That copy lacks the newest entries if the disk was rolled back.
+    pub fn add_peers_deny_list(&self, text: &str) {
+        // The caller may be the driver's thread, so a healthy replica must not wait for the lock.
+        if !self.rests_on_copy.load(Relaxed) {
+            return;
+        }
+        let _changing = self.changing.lock();
+        let mut deny_list = DenyList::default();
+        if self.rests_on_copy.load(Relaxed) && deny_list.update(text).is_ok() {
+            // The peer's list may be an old copy too, which must not split the cluster.
+            deny_list.remove_replicas();
+            deny_list.add(&self.trust().deny_list);
+            self.set_deny_list(deny_list);
+            self.check_grants();
+        }
+    }
+
     /// Registers a connection whose handshake used `trust` and presented `chain`. Returns its
     /// identity and its permission to stay open.
     pub fn issue(
@@ -157,7 +183,12 @@ impl CertReloader {
             .ok_or(io::ErrorKind::InvalidData)?;
         let (identity, (grant, held)) = (cert_identity.identity, oneshot::channel());
         let certificate = Some(cert_identity.serial.to_bytes());
-        self.grants.lock().push(GrantEntry {
+        let mut grants = self.grants.lock();
+        // The list may have grown during the handshake.
+        if self.trust().deny_list.covers(&cert_identity) {
+            return Err(refusal(CertRejection::DenyList(cert_identity).to_string()));
+        }
+        grants.push(GrantEntry {
             cert_identity,
             chain,
             verified_by: trust.keys.clone(),
@@ -192,14 +223,26 @@ impl CertReloader {
                     "{error}; until it is fixed, the keys in use are kept, and nothing is removed from the deny list"
                 );
             }
+            let _changing = self.changing.lock();
             self.check_grants();
         }
     }
 
     fn reread_deny_list(&self, reader: &Reader) -> Result<(), TlsError> {
-        let trust = self.trust();
-        let mut deny_list = DenyList::clone(&trust.deny_list);
+        // Read the file with no lock held, since its disk may hang.
+        let mut deny_list = DenyList::default();
         let result = reader.deny_list(&mut deny_list);
+        let _changing = self.changing.lock();
+        match result {
+            Ok(()) => self.rests_on_copy.store(false, Relaxed),
+            Err(_) => deny_list.add(&self.trust().deny_list),
+        }
+        self.set_deny_list(deny_list);
+        result
+    }
+
+    fn set_deny_list(&self, deny_list: DenyList) {
+        let trust = self.trust();
         if deny_list != *trust.deny_list {
             let lines = deny_list.len();
             let trust = Trust::new(trust.keys.clone(), Arc::new(deny_list));
@@ -212,13 +255,13 @@ impl CertReloader {
                 "the deny list has changed"
             );
         }
-        result
     }
 
     fn reread_keys(&self, reader: &Reader, in_use: &mut [Vec<u8>; 3]) -> Result<(), TlsError> {
         let pems = reader.pems()?;
         if pems != *in_use {
             let (keys, mine) = reader.keys(&pems)?;
+            let _changing = self.changing.lock();
             let trust = Trust::new(keys, self.trust().deny_list.clone());
             let mut current = self.current.lock();
             current.0 = Arc::new(trust);

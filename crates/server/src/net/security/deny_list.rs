@@ -50,6 +50,12 @@ impl DenyList {
         self.0.extend(other.0.iter().cloned());
     }
 
+    /// Removes the entries that name a replica as the holder.
+    pub fn remove_replicas(&mut self) {
+        self.0
+            .retain(|line| !matches!(line, Line::Holder(Identity::Replica(_))));
+    }
+
     /// Whether the certificate or its holder is on the list.
     pub fn covers(&self, cert_identity: &CertIdentity) -> bool {
         self.0.contains(&Line::Holder(cert_identity.identity))

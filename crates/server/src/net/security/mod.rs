@@ -105,6 +105,19 @@ impl Security {
         })
     }
 
+    /// The entries of the deny list that is in force, one to a line, for a peer.
+    pub(crate) fn deny_list_text(&self) -> Option<String> {
+        Some(self.0.as_ref()?.deny_list()?.to_string())
+    }
+
+    /// Takes a peer's [`deny_list_text`](Self::deny_list_text), which matters only to a replica
+    /// that started without a usable list of its own.
+    pub(crate) fn on_peers_deny_list(&self, text: &[u8]) {
+        if let Some(cert_reloader) = &self.0 {
+            cert_reloader.add_peers_deny_list(&String::from_utf8_lossy(text));
+        }
+    }
+
     /// The state of the TLS files, or `None` without TLS.
     pub(crate) fn cert_stats(&self) -> Option<CertStats> {
         self.0.as_deref().map(CertReloader::cert_stats)
