@@ -140,7 +140,7 @@ class Cluster:
     def receipt_keys(self) -> str:
         """What `mendlog receipt keys` prints, once every replica has made its key."""
         for _ in range(1000):
-            ran = self.command("bank-1", "receipt", "keys")
+            ran = self.command("bank-1", "receipt", "keys", "--cluster-of-one")
             if ran.returncode == 0:
                 return ran.stdout
             time.sleep(0.05)
