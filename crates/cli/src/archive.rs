@@ -44,6 +44,9 @@ const FOUNDING_CHECK_PERIOD: Duration = Duration::from_millis(50);
 /// of the two is wrong.
 const DISK_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// What a replica that has no archive notes in place of its stores. Damage cannot produce it.
+const NO_STORES: &str = "none\n";
+
 /// The `--archive` flag, which names the archive's stores. The URLs are parsed here and not by
 /// clap, which would quote a malformed URL in its error, including any secret in it.
 #[derive(clap::Args, Clone, Default)]
@@ -87,31 +90,41 @@ impl ArchiveFlags {
         Ok(urls)
     }
 
-    /// The stores that the replica in a data directory last ran with. There may be none.
-    pub fn remembered(data: &Path) -> Self {
-        let text = std::fs::read_to_string(data.join(ARCHIVE_URLS_FILE)).unwrap_or_default();
-        Self {
-            archive: text.lines().map(String::from).collect(),
-        }
+    /// The stores that the replica in a data directory last ran with, which are none if it has only
+    /// run without an archive. Returns `None` if the directory does not say.
+    pub fn remembered(data: &Path) -> Option<Self> {
+        let text = std::fs::read_to_string(data.join(ARCHIVE_URLS_FILE)).ok()?;
+        let archive = match text.as_str() {
+            "" => return None,
+            NO_STORES => Vec::new(),
+            urls => urls.lines().map(String::from).collect(),
+        };
+        Some(Self { archive })
     }
 
-    /// Notes the stores in a replica's data directory, so that `mendlog recover` reads them even if
-    /// it is not told to. This waits until the replica has caught up, so a wrong disk is not changed.
-    pub async fn remember(self, data: PathBuf, replica: Handle) {
-        if !self.urls().is_ok_and(|urls| !urls.is_empty()) {
-            return;
-        }
+    /// Notes the stores in a replica's data directory, or that there are none, so that `mendlog
+    /// recover` reads them even if it is not told to. This waits until the replica has caught up, so
+    /// a wrong disk is not changed.
+    pub async fn remember(mut self, data: PathBuf, replica: Handle) {
+        self.archive.retain(|url| !url.is_empty());
         while replica.status().await.role == Role::Recovering {
             tokio::time::sleep(FOUNDING_CHECK_PERIOD).await;
         }
         let write = move || {
-            if Self::remembered(&data).archive == self.archive {
+            if Self::remembered(&data).is_some_and(|it| it.archive == self.archive) {
                 return Ok(());
             }
+            // One start without `--archive` does not show that the ledger has none, so it replaces
+            // no note, not even a damaged one.
+            let text = match self.archive.is_empty() {
+                true if data.join(ARCHIVE_URLS_FILE).try_exists()? => return Ok(()),
+                true => NO_STORES.into(),
+                false => self.archive.join("\n"),
+            };
             let mut options = File::options();
             options.write(true).create(true).truncate(true).mode(0o600);
             let mut file = options.open(data.join(ARCHIVE_URLS_FILE))?;
-            file.write_all(self.archive.join("\n").as_bytes())?;
+            file.write_all(text.as_bytes())?;
             file.sync_all()?;
             File::open(&data)?.sync_all()
         };

@@ -7,7 +7,7 @@
 
 mod report;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{IsTerminal, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
@@ -152,18 +152,14 @@ fn verify(args: &Args, plan: &Plan, directories: &[Directory]) -> Result<Vec<Str
         disks.push((survey.replica(), Arc::new(disk) as Arc<dyn Disk>));
     }
     let is_given = !args.archive.urls()?.is_empty();
-    let flags = match (args.no_archive, is_given) {
-        (true, _) => ArchiveFlags::default(),
-        (false, true) => args.archive.clone(),
-        (false, false) => directories
-            .iter()
-            .map(|it| ArchiveFlags::remembered(&it.path))
-            .find(|it| !it.archive.is_empty())
-            .unwrap_or_default(),
-    };
     let is_proven = plan.report().verdict != Verdict::NotProven;
-    if flags.archive.is_empty() && !args.no_archive && !is_proven {
-        expect_stores_noted(directories)?;
+    let urls = match (args.no_archive, is_given) {
+        (true, _) => Vec::new(),
+        (false, true) => args.archive.archive.clone(),
+        (false, false) => noted_stores(directories),
+    };
+    if urls.is_empty() && !args.no_archive && !is_proven {
+        expect_no_archive_noted(directories)?;
     }
 
     // A proof holds only if the disks are not old, which the archive can disprove. But a proof is
@@ -171,7 +167,7 @@ fn verify(args: &Args, plan: &Plan, directories: &[Directory]) -> Result<Vec<Str
     let may_skip = is_proven && !is_given;
     let mut caveats = Vec::new();
     let mut buckets = Vec::new();
-    for url in flags.archive {
+    for url in urls {
         let store = ArchiveFlags { archive: vec![url] };
         let opened = store.open_with_retries();
         let opened = opened.map_err(|error| error.help(NO_ARCHIVE));
@@ -204,10 +200,23 @@ fn verify(args: &Args, plan: &Plan, directories: &[Directory]) -> Result<Vec<Str
     Ok(caveats)
 }
 
-/// Fails if a release that does not note its stores may have been the last to run on a directory.
-fn expect_stores_noted(directories: &[Directory]) -> Result {
-    let is_old = |it: &&Directory| it.survey.level().is_some_and(|it| it < Level::SAFEGUARDS);
-    match directories.iter().find(is_old) {
+/// Every store that any of the directories names. One that lags may not know of the newest.
+fn noted_stores(directories: &[Directory]) -> Vec<String> {
+    let notes = directories
+        .iter()
+        .filter_map(|it| ArchiveFlags::remembered(&it.path));
+    let urls: BTreeSet<String> = notes.flat_map(|it| it.archive).collect();
+    urls.into_iter().collect()
+}
+
+/// Fails if a directory holds some of the ledger, and none shows that the ledger has no archive.
+/// Below level 3 no note shows that, since a release that keeps none may have run last.
+fn expect_no_archive_noted(directories: &[Directory]) -> Result {
+    let mut holders = directories.iter().filter(|it| it.survey.has_entries());
+    let is_noted = holders.clone().any(|it| {
+        ArchiveFlags::remembered(&it.path).is_some() && it.survey.ledger_level() >= Level::SAFEGUARDS
+    });
+    match holders.find(|it| !is_noted || it.survey.has_pruned()) {
         Some(Directory { path, .. }) => Err(Error::new(format!(
             "the plan has no proof, and {} does not say whether the ledger has an archive",
             path.display()
