@@ -7,22 +7,23 @@ existed.
 
 **Cause.** Cursors and the seals of returns depend on a `Restored` entry, and a recovery logged none.
 
-**Fix.** A recovery with no proof starts its views half a billion further on, which every replica can see and no older cluster has
-reached. A primary in such a view logs `Restored` before anything else, with `Open` in the same request. Until that is applied, no
-feed starts.
+**Fix.** A recovery with no proof appends `Restored` to the kept log, with `Open` in the same request if the ledger was open. Its incarnation number says
+how many of the last kept entries may never have been committed, so that cursors among those are refused too ([A40](A40.md)).
 
-From level 3 the entry also says how many of the last kept entries may never have been committed, so that cursors among those
-are refused too. The plan puts that count in the low bits of the incarnation. What remains below level 3 is [A40](A40.md).
-
-An older primary would not log the entry, and once it had logged anything else, lost cursors were accepted for good. So the recovered
-disks require level 3 until the entry has been applied, and then take the older release again.
+At first the entry was left to the first primary. An older one would not log it, so the disks refused that release until then, which put a condition on the
+promise of rollback. Now `recover` writes the block itself, and the condition is gone. The block that it replaces is saved, so a plan can still be
+run again or replaced. Disks that were recovered in the first way still get their entry from the primary.
 
 **Test.** `a_recovery_that_keeps_an_abandoned_entry_refuses_cursors_from_its_position`,
 `a_recovery_that_gives_up_entries_refuses_cursors_from_beyond_the_kept_log`,
-`rule_18_an_old_release_does_not_start_until_a_recovery_that_gave_up_entries_is_in_the_log`
+`rule_18_an_old_release_may_be_the_first_to_lead_after_a_recovery_that_gave_up_entries`,
+`a_recovery_that_is_cut_short_never_serves_without_its_entry_and_can_be_finished_later`,
+`a_block_that_an_abandoned_plans_entry_replaced_is_put_back_for_a_better_plan`,
+`an_abandoned_plans_entry_outranks_no_log_even_if_its_disk_has_lost_its_superblock`,
+`a_recovery_without_a_proof_leaves_a_restored_ledger_as_open_or_closed_as_it_was`
 
-**Cost.** Two positions. Consumers of feeds see a new incarnation. The first start after such a recovery needs this release, without
-`--max-level`.
+**Cost.** Two positions. Consumers of feeds see a new incarnation. If the ledger has been restored or recovered before, and no disk shows that it has been open
+since, it needs `mendlog open`, as the plan says.
 
 **Review.** The script passes. A level 2 ledger was recovered, run mixed, upgraded and rolled back, with equal state hashes. That showed the
 fault under an older primary, and a second review fixed it.

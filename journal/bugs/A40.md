@@ -1,19 +1,26 @@
 # A40: below level 3, the `Restored` entry says too little
 
-**Status:** open, untouched
+**Status:** fixed
 
-**How it showed.** It is what [A11](A11.md), [B13](B13.md) and [B31](B31.md) leave on a ledger whose level has not been raised. A recovery or a
-salvage with no proof keeps a deposed primary's entry, and a cursor from the entry that was really committed there is accepted. And disks that a
-restore has replaced run on if they are recovered twice without the archive.
+**How it showed.** It is what [A11](A11.md), [B13](B13.md) and [B31](B31.md) left on a ledger whose level has not been raised. A recovery or a
+salvage with no proof kept a deposed primary's entry, and a cursor from the entry that was really committed there was accepted. And disks that a
+restore had replaced ran on if they were recovered twice without the archive. A replica of the older release could also join a recovered cluster on
+an empty disk, and lead before the entry was logged.
 
 **Cause.** The older release must be able to read the entry, so it has no count of unproven entries, and no mark of a recovery.
 
-**Fix.** Level 3 has both. Below it, a recovery's count could be read from its incarnation when a cursor is checked. A replica of the older
-release would still accept the cursor. Such a replica can also still join a recovered cluster on an empty disk, and if it leads before the entry is
-committed, the entry comes too late to refuse any cursor. That case has no test.
+**Fix.** Both now go in the low bits of the incarnation number, which the entry and the snapshot already hold. They are read only to check a cursor and
+to find the lineage, so every release still reaches the same state. A checksum tells such a number from an older release's, which is a hash. And
+`recover` writes the entry itself, so it does not matter who leads.
 
-**Test.** `known_bug_a40_a_recovery_at_level_2_refuses_a_cursor_at_an_entry_that_was_never_committed`,
-`known_bug_a40_a_salvage_at_level_2_refuses_a_cursor_at_an_entry_that_was_never_committed`,
-`known_bug_a40_replaced_disks_at_level_2_stop_after_two_recoveries_without_the_archive`
+A replica that runs the older release still accepts such a cursor. Keeping that release off the disks was weighed and rejected. No entry that it can read
+makes it refuse the cursor, and nobody knows when the last bank has resumed its feed, so it would have to be kept out for good. That would break the promise of
+rollback just after a disaster, and a replica on an empty disk would get round it. The runbook says to put off a rollback instead.
 
-**Cost.** None.
+**Test.** `a_recovery_at_level_2_refuses_a_cursor_at_an_entry_that_was_never_committed`,
+`a_salvage_at_level_2_refuses_a_cursor_at_an_entry_that_was_never_committed`,
+`replaced_disks_at_level_2_stop_after_two_recoveries_without_the_archive`,
+`rule_18_an_old_release_may_be_the_first_to_lead_after_a_recovery_that_gave_up_entries`
+
+**Cost.** A count above 31 is rounded up by at most a sixteenth, so a bank may reconcile a few more entries. Two such plans that keep the same number
+of entries have 1 chance in 262,144 of sharing an incarnation. A restore by an older release has the same chance of seeming to have flags.

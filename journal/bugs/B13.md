@@ -12,7 +12,7 @@ was kept.
 **Fix.** Going forward, a block is taken only if its own disk knows it to be committed, or it is from the view whose log is
 proven. With too few disks an uncommitted tail cannot be told from an acknowledged one, so it is kept, the plan warns, and
 from level 3 the `Restored` entry says how many entries are unproven. Old cursors among those are refused. Below level 3
-there is only the warning, since the entry's layout is frozen ([A40](A40.md)).
+the count is in the incarnation number ([A40](A40.md)).
 
 **Test.** `a_salvage_does_not_put_a_deposed_primarys_entry_in_a_lost_ones_place`,
 `a_cursor_is_refused_among_restored_entries_that_may_never_have_been_committed`

@@ -9,8 +9,8 @@ the restored cluster.
 **Cause.** A recovery without a proof logs a `Restored` entry, and the ledger's state did not say which such entries are a
 recovery's. A replica could tell only for its own incarnation, from its view number.
 
-**Fix.** From level 3 a recovery's entry says that it is one, and the lineage passes over all such entries. Below level 3 the
-entry's layout is frozen, so only one such recovery is seen through ([A40](A40.md)). Taking the newest ancestor that the store lists was
+**Fix.** A recovery's incarnation number says that it is one ([A40](A40.md)), and the lineage passes over all such
+entries. At first a bit in the entry said so, from level 3. Taking the newest ancestor that the store lists was
 rejected: one lost origin object would then stop a rightly restored cluster for good.
 
 **Test.** `replaced_disks_stop_even_after_several_recoveries_without_the_archive`,

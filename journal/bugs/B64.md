@@ -1,16 +1,21 @@
 # B64: disks that missed a restore make a second cluster if they are salvaged without the archive
 
-**Status:** open, untouched
+**Status:** fixed
 
 **How it showed.** Found in review of [B31](B31.md). Disks that were off during a restore were restored again, with `--salvage` and no archive. That
 cluster was then started with the real store, and was not stopped, although the store listed the first restore's.
 
-**Cause.** Such disks know of no restore, so the plan cannot warn. The new cluster's lineage is its own incarnation, which nothing has superseded.
+**Cause.** Such disks know of no restore, so the plan cannot warn. The new cluster's lineage was its own incarnation, which nothing had superseded.
 
-**Fix.** None yet. A replica could stop if its incarnation has no plan in the store and the lineage before it is superseded. But a rightful restore
-that undoes another looks the same in a store that it could not reach, and would be stopped for good. Next, let the `Restored` entry say that it
-was made without an archive, and refuse writes, with a way out, in place of stopping.
+**Fix.** A restore without the archive has told no cluster to stop, and its incarnation number now says so, at every level ([A40](A40.md)). The lineage
+passes over it, as over a recovery's, so the cluster stops as soon as a store says that its disks had been replaced. A rightful restore that undid
+another in a different store has no such flag, and is not stopped. Nor is a salvage that went back to before its own cluster's restore.
 
-**Test.** `known_bug_b64_disks_that_missed_a_restore_are_not_revived_by_salvaging_them`
+Stopping erases nothing. `restore --salvage --from-incarnation` now takes an incarnation that the archive has never seen, so the operator can make that
+cluster the ledger, with all its payments. The status points to the runbook for that.
 
-**Cost.** None.
+**Test.** `disks_that_missed_a_restore_are_not_revived_by_salvaging_them`,
+`a_salvaged_cluster_that_the_archive_has_stopped_can_be_made_the_ledger_with_all_its_payments`,
+`a_salvage_of_the_rightful_disks_is_not_stopped_by_the_restores_before_it`
+
+**Cost.** To undo a restore without the archive and then use that archive again takes a second restore.

@@ -242,7 +242,7 @@ pub fn explain(error: RestoreError) -> Error {
         RestoreError::MissingOrigin(_) => failure.help(
             "give the other store, or put back the objects under incarnations/; --from-incarnation restores an earlier one, and gives up that log",
         ),
-        RestoreError::StaleDisks(_) => failure.help(
+        RestoreError::StaleDisks(..) => failure.help(
             "leave out --salvage, or name the disks' own incarnation with --from-incarnation, which gives up the later ones",
         ),
         RestoreError::Salvage(..) | RestoreError::Forked(_) => {

@@ -22,6 +22,7 @@ mod control;
 mod expiry;
 mod holds;
 mod ids;
+mod incarnation;
 mod ledger;
 mod limits;
 mod operation;
@@ -38,6 +39,7 @@ pub use chunks::BadSnapshot;
 pub use clients::{Activity, ClientLimits, Clients, ClientsLoader, ClientsScan, Seen, TrackedBy};
 pub use control::{AccountRange, BankStatus, Control, CursorLimits, Restored};
 pub use ids::{AccountId, BankId, Caller, Currency, TransferId};
+pub use incarnation::IncarnationFlags;
 pub use ledger::{Ledger, PlacedHold, ScanId, SnapshotLoader};
 pub use limits::{Limit, Limits, SetLimit};
 pub use operation::{

@@ -8,7 +8,7 @@
 
 use mendlog_base::{Position, varint};
 
-use crate::{Outcome, Restored};
+use crate::{IncarnationFlags, Outcome, Restored};
 
 /// One restore, as the ledger remembers it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,10 +51,20 @@ impl Restores {
     }
 
     /// The incarnations of the last two [`Restored`] entries, newest first, or 0 for want of one.
-    /// Entries which say that a recovery logged them are left out.
+    /// Those of a recovery, or of a restore without the archive, are left out.
     pub fn last_restores(&self) -> [u64; 2] {
-        let mut restores = self.forks.iter().rev().filter(|it| !it.is_recovery());
+        let mut restores = self.forks.iter().rev().filter(|it| it.is_published());
         [(); 2].map(|()| restores.next().map_or(0, |fork| fork.incarnation))
+    }
+
+    /// The newest incarnation that this log descends from although it has no entry of that one's,
+    /// if that is later than [`last_restores`](Self::last_restores). A restore to a point leaves out
+    /// its parent's entry if the point is before that.
+    pub fn unlogged_ancestor(&self) -> Option<u64> {
+        let unpublished = self.forks.iter().rev().take_while(|it| !it.is_published());
+        let is_logged = |it: u64| it == 0 || self.forks.iter().any(|fork| fork.incarnation == it);
+        let mut parents = unpublished.map(|fork| fork.parent);
+        parents.find(|&it| !is_logged(it))
     }
 
     /// The incarnation in which the entry at `position` was logged.
@@ -103,7 +113,8 @@ impl Restores {
             // to before the `Restored` entry that began its parent incarnation, which removed that
             // entry from `forks`.
             if incarnation == previous || incarnation == fork.parent && !fork.is_recovery() {
-                return Some(Position(fork.position.0 - 1));
+                let unproven = u64::from(fork.flags().unproven);
+                return Some(Position(fork.position.0.saturating_sub(1 + unproven)));
             }
             previous = fork.incarnation;
         }
@@ -172,6 +183,15 @@ impl Restores {
 impl Fork {
     fn is_recovery(&self) -> bool {
         self.parent == self.incarnation
+    }
+
+    fn flags(&self) -> IncarnationFlags {
+        IncarnationFlags::read(self.incarnation, self.position)
+    }
+
+    /// Whether a restore told the archive that this incarnation replaces the earlier ones.
+    fn is_published(&self) -> bool {
+        !self.is_recovery() && !self.flags().is_unpublished
     }
 
     /// Decodes one restore from the front of a snapshot's bytes.

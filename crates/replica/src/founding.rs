@@ -10,8 +10,8 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Hash, Level, View};
-use mendlog_ledger::{Caller, ClientId, RequestId};
+use mendlog_base::{Hash, Head, Level, View};
+use mendlog_ledger::{Caller, ClientId, IncarnationFlags, RequestId};
 use mendlog_receipt::Origin;
 use mendlog_store::LedgerId;
 use mendlog_vsr::BootId;
@@ -24,7 +24,7 @@ const PLAN_BITS: u32 = 48;
 /// drill). The bit stays set if that copy is later recovered or restored again.
 const REHEARSAL_BIT: u64 = 1 << (PLAN_BITS - 1);
 
-/// How many low bits of an incarnation that `mendlog recover` makes hold a count of entries.
+/// How many low bits of an incarnation hold [`Founding::unproven`].
 const UNPROVEN_BITS: u32 = 16;
 /// How many of those bits are the count's leading binary digits. The rest say how many zeros follow.
 const UNPROVEN_DIGITS: u32 = 11;
@@ -77,23 +77,16 @@ impl Founding {
         }
     }
 
-    /// This identity, for a recovery whose last `count` kept entries may never have been committed.
-    /// The count replaces the low bits of the incarnation, so that every replica knows it. A large
-    /// one is rounded up, by less than a thousandth.
-    pub(crate) fn with_unproven(self, count: u64) -> Self {
-        let count = count.min(u32::MAX.into());
-        let fits = |&shift: &u64| count.div_ceil(1 << shift) < 1 << UNPROVEN_DIGITS;
-        let shift = (0..)
-            .find(fits)
-            .expect("32 bits need a shift of at most 22");
-        let packed = shift << UNPROVEN_DIGITS | count.div_ceil(1 << shift);
+    /// This identity with `flags` in its low bits, for a `Restored` entry that follows `kept`.
+    pub(crate) fn with_flags(self, flags: IncarnationFlags, kept: Head) -> Self {
         Self {
-            incarnation: self.incarnation >> UNPROVEN_BITS << UNPROVEN_BITS | packed,
+            incarnation: flags.write(self.incarnation, kept.position + 1),
             ..self
         }
     }
 
-    /// The count that [`with_unproven`](Self::with_unproven) stored.
+    /// How many kept entries may never have been committed, after a recovery that
+    /// [left its entry to the primary](Self::view_after_loss).
     pub(crate) fn unproven(self) -> u32 {
         let packed = self.incarnation % (1 << UNPROVEN_BITS);
         let count = (packed % (1 << UNPROVEN_DIGITS)) << (packed >> UNPROVEN_DIGITS);
@@ -135,8 +128,9 @@ impl Founding {
         View(self.generation() * VIEWS_PER_GENERATION)
     }
 
-    /// The view at which this incarnation starts if the recovery that made it may have given up
-    /// entries. It is halfway through the incarnation's views, so every later view shows it too.
+    /// The view at which this incarnation starts if the recovery that made it left its `Restored`
+    /// entry for the first primary to log, as the first builds of level 3 did. It is halfway
+    /// through the incarnation's views, so every later view shows it too.
     pub(crate) fn view_after_loss(self) -> View {
         View(self.first_view().0 + VIEWS_PER_GENERATION / 2)
     }
@@ -189,20 +183,5 @@ impl Membership {
     pub fn ledger(self) -> LedgerId {
         self.founding()
             .map_or(LedgerId::NONE, |founding| founding.ledger)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_count_of_unproven_entries_is_never_rounded_down() {
-        let founding = Founding::recovered(LedgerId(7), 3, u64::MAX, false);
-        for count in [0, 1, 2047, 2048, 4095, 1_000_001, u32::MAX] {
-            let marked = founding.with_unproven(count.into());
-            assert!((count..=count.saturating_add(count / 1000)).contains(&marked.unproven()));
-            assert_eq!((marked.generation(), marked.is_rehearsal()), (3, false));
-        }
     }
 }

@@ -20,7 +20,7 @@ use mendlog_store::Batch;
 pub(crate) struct RecordedLevels {
     /// The level that a process must offer in order to use this disk. It is above `in_force` while
     /// the log may hold an entry that raises the level, and that has not been applied. It is also
-    /// above it from a recovery that may have given up entries until the log says so.
+    /// above it after a recovery that left its `Restored` entry to the primary, until that is applied.
     pub required: Level,
     /// The highest level that the replica knows the ledger to have reached.
     pub in_force: Level,

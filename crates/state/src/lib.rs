@@ -45,8 +45,8 @@ pub use epoch::Epoch;
 pub use leaf::LeafEncoder;
 pub use manifest::Manifest;
 pub use payload::{
-    MAX_BATCH_WEIGHT, MAX_EXPIRIES, raised_level, seal, seal_control, seal_prefix, seal_with_seed,
-    weight,
+    MAX_BATCH_WEIGHT, MAX_EXPIRIES, operations, raised_level, seal, seal_control, seal_prefix,
+    seal_with_seed, weight,
 };
 pub use query::{
     Answer, BankLimits, Found, HoldStatus, LimitValue, NoProof, Query, ReceiptOf, Returnable,

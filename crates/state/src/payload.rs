@@ -126,6 +126,11 @@ pub fn raised_level(block: &LogBlock) -> Option<Level> {
     Operation::decode(payload.operation)?.raises_level()
 }
 
+/// The operations in a log block, apart from any that this release cannot decode.
+pub fn operations(block: &LogBlock) -> impl Iterator<Item = Operation> {
+    payloads(block).filter_map(|payload| Operation::decode(payload.operation))
+}
+
 /// Builds a shorter batch from the first requests of an existing batch, for a restore to a position
 /// inside that batch.
 ///

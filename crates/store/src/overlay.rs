@@ -36,6 +36,14 @@ impl RepairOverlay {
             disk,
         }))
     }
+
+    /// A view in which the block at `place` reads as `saved`, a copy of what was once there.
+    pub fn with_block(disk: Arc<dyn Disk>, place: (FileName, u64), saved: Bytes) -> Arc<dyn Disk> {
+        Arc::new(Self {
+            blocks: BTreeMap::from([(place, saved)]),
+            disk,
+        })
+    }
 }
 
 impl Disk for RepairOverlay {

@@ -380,6 +380,7 @@ impl Archiver {
         };
         for target in &mut connected.targets {
             target.lineage = self.lineage.get();
+            target.unlogged_ancestor = self.lineage.unlogged_ancestor;
         }
         let lost_block = connected.review(cx, replica);
         for target in &mut connected.targets {

@@ -62,6 +62,7 @@ pub(super) struct ProbeRequest {
     pub incarnation: u64,
     /// This replica's lineage, if it is known. See [`succession`].
     pub lineage: Option<u64>,
+    pub unlogged_ancestor: Option<u64>,
     pub may_write: bool,
     /// What to do if the bucket has no identity object.
     pub if_unused: IfUnused,
@@ -118,7 +119,14 @@ impl ProbeRequest {
             ledger: found.ledger,
             incarnation: self.incarnation,
         };
-        match succession::check(archive, &roster, founding, self.lineage, self.may_write)? {
+        match succession::check(
+            archive,
+            &roster,
+            founding,
+            self.lineage,
+            self.unlogged_ancestor,
+            self.may_write,
+        )? {
             Standing::Current => {}
             Standing::Superseded(by) => return Ok(Probed::Superseded(by)),
             Standing::Undecided => return Ok(Probed::Undecided),

@@ -4,9 +4,9 @@
 //! `mendlog recover` starts an incarnation without the archive, so a cluster that was recovered
 //! from the replaced disks has no such object. It is recognized by its *lineage*: the incarnation
 //! of the last `Restored` entry in its log, or 0. Every restore logs such an entry, so a cluster
-//! whose lineage is superseded does not descend from the newest restore. If the recovery may have
-//! given up entries it logs such an entry too, and that one does not count. From level 3 the entry
-//! says so itself. Below it, a replica can tell only for its own incarnation, by its view.
+//! whose lineage is superseded does not descend from the newest restore. A recovery that may have
+//! given up entries logs such an entry too, and so does a restore without the archive. Those do not
+//! count, since they have told no other cluster to stop. Their incarnation numbers show which they are.
 
 use mendlog_archive::{Archive, Outage, Roster};
 use mendlog_base::Instant;
@@ -23,6 +23,8 @@ pub(super) struct Lineage {
     /// The length of a log that has every `Restored` entry. An earlier state could show a lineage
     /// that has since been rightly superseded.
     whole_at: Option<u64>,
+    /// A later ancestor than the lineage, whose own entry was cut off by a restore to a point.
+    pub unlogged_ancestor: Option<u64>,
 }
 
 impl Lineage {
@@ -46,6 +48,7 @@ impl Lineage {
             self.known = Some((previous, cx.now));
         } else if logged == founding.incarnation || is_whole {
             self.known = Some((last, cx.now));
+            self.unlogged_ancestor = state_machine.and_then(|it| it.stats().unlogged_ancestor);
         }
     }
 
@@ -78,13 +81,27 @@ pub(super) fn check(
     roster: &Roster,
     founding: Founding,
     lineage: Option<u64>,
+    unlogged_ancestor: Option<u64>,
     is_trusted: bool,
 ) -> Result<Standing, Outage> {
     let mut listed = roster.incarnations();
     listed.retain(|it| it.ledger == founding.ledger);
+    let generation = |incarnation| {
+        Founding {
+            incarnation,
+            ..founding
+        }
+        .generation()
+    };
+    let ancestor = unlogged_ancestor.filter(|&it| listed.iter().any(|x| x.incarnation == it));
+    let descends_from = |by: u64| {
+        unlogged_ancestor == Some(by) || ancestor.is_some_and(|it| generation(it) > generation(by))
+    };
     for it in listed.iter().filter(|it| it.is_superseded) {
-        if (it.incarnation == founding.incarnation || Some(it.incarnation) == lineage)
+        let is_own = it.incarnation == founding.incarnation;
+        if (is_own || [lineage, ancestor].contains(&Some(it.incarnation)))
             && let Some(by) = archive.for_incarnation(it.incarnation).superseded_by()?
+            && (is_own || !descends_from(by))
         {
             return Ok(Standing::Superseded(by));
         }

@@ -46,6 +46,8 @@ pub(super) struct Target {
     probe: Probing,
     /// This replica's lineage, once it is known. See [`succession`](super::succession).
     pub lineage: Option<u64>,
+    /// See [`Lineage::unlogged_ancestor`](super::succession::Lineage::unlogged_ancestor).
+    pub unlogged_ancestor: Option<u64>,
     /// The incarnation that the last successful probe took for this replica's lineage.
     probed_lineage: Option<u64>,
     /// Whether a probe has found that nothing may be written until the lineage is known.
@@ -165,6 +167,7 @@ impl Target {
             id: None,
             probe: Probing::default(),
             lineage: None,
+            unlogged_ancestor: None,
             probed_lineage: None,
             is_undecided: false,
             has_announced_start: false,
@@ -480,6 +483,7 @@ impl Target {
             },
             incarnation: cx.founding.map_or(0, |founding| founding.incarnation),
             lineage: self.lineage,
+            unlogged_ancestor: self.unlogged_ancestor,
             may_write,
             known: self.id,
             verified: self.epoch_markers.verified(),

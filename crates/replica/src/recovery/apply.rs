@@ -5,17 +5,19 @@
 //! 2. Write and flush a [`Backup`]: what the old superblock said, and a copy of each block that the
 //!    plan drops.
 //! 3. Write the new superblock.
+//! 4. If there is a `Restored` entry and the disk has the whole kept log, append the entry, and write
+//!    the superblock again. Until then the disk counts as one that lacks the end of the log.
 //!
 //! An interrupted run can simply be repeated. Before step 3, the disk is unchanged as far as a
 //! replica or a survey can tell. After step 3, a survey finds the old superblock in the backup, and
-//! so leads to the same plan again.
+//! any block that the entry has replaced, and so leads to the same plan again.
 
 use std::io;
 use std::sync::Arc;
 
-use mendlog_base::{Hash, Level, View};
+use mendlog_base::{Hash, Head};
 use mendlog_store::superblock::{self, Change, DirectoryId, Writer};
-use mendlog_store::{Address, BlockRef, Disk, FileName, Store};
+use mendlog_store::{Address, BlockRef, Disk, FileName, LogBlock, Store};
 use mendlog_vsr::HardState;
 
 use super::plan::Step;
@@ -74,42 +76,102 @@ impl Plan {
             .get(&assignment.replica)
             .ok_or(RecoveryError::NotInPlan(assignment.replica))?;
         let metadata = &step.evidence.metadata;
-        let store = metadata.store(&disk, &self.report().cluster)?;
+        let cluster = &self.report().cluster;
         // Flush before surveying the disk again. If an earlier flush failed and dropped some
         // blocks, the survey will then show that the disk has changed.
+        let store = metadata.store(&disk, cluster)?;
         store.flush_log(step.evidence.links.iter().map(|link| link.index()))?;
         superblock::flush(&*disk)?;
         let survey = Survey::take(disk.clone(), Some(assignment))?;
-        let current = survey.current.metadata;
+        let current = survey.current.metadata.state;
         let applied = self.check(&survey)?;
-        let has_promised = current.state.critical.hard_state.view > self.first_view();
-        let state = match applied {
+        let has_promised = current.critical.hard_state.view > self.report().founding.first_view();
+        let entry = self.entry_for(step);
+        let is_unfinished = entry.is_some_and(|it| {
+            current.critical.hard_state.max_acked_blocks == Some(it.head().blocks)
+        });
+        let log = Store::new(
+            disk.clone(),
+            self.report().founding.ledger,
+            cluster.geometry,
+            0,
+        );
+        let mut state = match applied {
             Applied::Now => {
                 self.compare_commits(disk.clone(), survey.replica)?;
-                self.back_up(&store, step)?;
-                self.recovered_state(step, &current.state)
+                if survey.current != step.evidence {
+                    self.take_back_entry(&*disk, step, &current)?;
+                }
+                self.back_up(&metadata.store(&disk, cluster)?, step)?;
+                let state = self.recovered_state(step, &current);
+                if entry.is_some() {
+                    self.write_superblock(&*disk, assignment, state)?;
+                }
+                state
             }
             // Write the superblock again, because the earlier run may have written too few copies
             // for a starting replica to trust it. That is unnecessary if the replica has since
             // promised a view, which rewrites every copy.
-            Applied::Already if survey.original.is_some() && !has_promised => {
-                let hard_state = self
-                    .recovered_state(step, &current.state)
-                    .critical
-                    .hard_state;
+            Applied::Already if survey.original.is_some() && (!has_promised || is_unfinished) => {
+                let hard_state = self.recovered_state(step, &current).critical.hard_state;
                 State {
                     critical: Critical {
                         hard_state,
-                        ..current.state.critical
+                        ..current.critical
                     },
-                    ..current.state
+                    ..current
                 }
             }
-            Applied::Already => return Ok(applied),
+            Applied::Already => {
+                let pending = entry.filter(|_| survey.original.is_some());
+                pending.map_or(Ok(()), |entry| append(&log, entry))?;
+                return Ok(applied);
+            }
         };
+        if let Some(entry) = entry {
+            append(&log, entry)?;
+            state.head = entry.head();
+            state.critical.hard_state.lost_state = false;
+            state.critical.hard_state.max_acked_blocks = None;
+        }
+        self.write_superblock(&*disk, assignment, state)?;
+        Ok(applied)
+    }
+
+    /// The block with the `Restored` entry, if there is one and it follows this disk's log.
+    fn entry_for(&self, step: &Step) -> Option<&LogBlock> {
+        let is_holder = step.head == self.report().kept;
+        self.entry.as_ref().filter(|_| is_holder)
+    }
+
+    /// The end of the log from which the first view starts.
+    pub fn head(&self) -> Head {
+        let entry = self.entry.as_ref();
+        entry.map_or(self.report().kept, LogBlock::head)
+    }
+
+    /// Puts back the block that an earlier plan's entry replaced, since this plan may keep it.
+    fn take_back_entry(&self, disk: &dyn Disk, step: &Step, current: &State) -> io::Result<()> {
+        let geometry = self.report().cluster.geometry;
+        if let Some((file, backup)) = Backup::pending(disk, current)?
+            && (step.evidence.links.iter()).all(|link| Some(link.head) != backup.entry)
+            && let Some(((log_file, index), saved)) = backup.replaced_block(disk, file, geometry)
+        {
+            disk.write(log_file, index, &[saved])?;
+            disk.flush(log_file)?;
+        }
+        Ok(())
+    }
+
+    fn write_superblock(
+        &self,
+        disk: &dyn Disk,
+        assignment: &Assignment,
+        state: State,
+    ) -> Result<(), RecoveryError> {
         let mut superblock = Superblock {
-            cluster: survey.cluster,
-            me: survey.replica,
+            cluster: self.report().cluster.clone(),
+            me: assignment.replica,
             state,
         };
         let fresh_id = Hash::of(&borsh::to_vec(&(
@@ -118,31 +180,21 @@ impl Plan {
             assignment.label,
         ))?)
         .short();
-        let reading = read_own_superblock(&*disk, Some((&superblock.cluster, superblock.me)))?;
+        let reading = read_own_superblock(disk, Some((&superblock.cluster, superblock.me)))?;
         if let Ok((old, _)) = Superblock::decode(&reading) {
             superblock.state.lost_in_archive = old.state.lost_in_archive;
         }
         let mut writer = Writer::resume(&reading, DirectoryId(fresh_id));
-        superblock.write(&*disk, &mut writer, Change::Critical)?;
-        superblock.write(&*disk, &mut writer, Change::AppendOnly)?;
-        Ok(applied)
-    }
-
-    /// The view that the recovered disks have promised.
-    fn first_view(&self) -> View {
-        let report = self.report();
-        if report.refuses_old_cursors {
-            report.founding.view_after_loss()
-        } else {
-            report.founding.first_view()
-        }
+        superblock.write(disk, &mut writer, Change::Critical)?;
+        superblock.write(disk, &mut writer, Change::AppendOnly)?;
+        Ok(())
     }
 
     /// Saves the old superblock state, and the blocks that the plan drops, in a backup file on the
     /// same disk.
     fn back_up(&self, store: &Store, step: &Step) -> io::Result<()> {
         let file = FileName::Recovery(self.report().founding.incarnation);
-        let first_copy = self.report().committed.blocks;
+        let first_copy = step.first_copy;
         let copy = |index: u64, bytes| store.disk().write(file, 1 + index - first_copy, &[bytes]);
         let vanished =
             |index| io::Error::other(format!("block {index} of the log can no longer be read"));
@@ -168,6 +220,7 @@ impl Plan {
             first_copy,
             head: step.head,
             original: step.evidence.metadata,
+            entry: self.entry_for(step).map(LogBlock::head),
         }
         .write(store.disk(), file)?;
         store.disk().flush(file)
@@ -184,8 +237,8 @@ impl Plan {
         // of the kept log. A view change will then trust it only together with a disk that has the
         // whole kept log. Otherwise a majority of such partial disks could start a view that lacks
         // the end of the log.
-        let max_acked_blocks = (step.head != report.kept).then_some(report.kept.blocks);
-        let view = self.first_view().max(current.critical.hard_state.view);
+        let max_acked_blocks = (step.head != self.head()).then_some(self.head().blocks);
+        let view = log_view.max(current.critical.hard_state.view);
         state.critical.hard_state = HardState {
             view,
             log_view,
@@ -199,10 +252,6 @@ impl Plan {
         let founding_level = report.founding.ledger.founding_level();
         let disks = self.steps.values().map(|step| &step.evidence.metadata);
         let required = disks.map(|disk| disk.state.critical.levels.required);
-        // An older release would not log the entry by which old cursors are refused. It is kept out
-        // until that entry has been applied.
-        let to_log_the_loss = report.refuses_old_cursors.then_some(Level::SAFEGUARDS);
-        let required = required.chain(to_log_the_loss);
         state.critical.levels = RecordedLevels {
             required: required.fold(founding_level, Ord::max),
             in_force: founding_level,
@@ -220,5 +269,15 @@ impl Plan {
             state.critical.floor = metadata.floor;
         }
         state
+    }
+}
+
+/// Writes and flushes a block, unless an earlier run has. A torn write could destroy the only copy.
+fn append(store: &Store, block: &LogBlock) -> io::Result<()> {
+    store.flush_log([block.index()].into_iter())?;
+    let found = store.survey(Address::Log(block.index()), 1);
+    match &found[..] {
+        [Ok(found)] if found.hash() == block.block().hash() => Ok(()),
+        _ => store.write(std::slice::from_ref(block.block())),
     }
 }

@@ -13,7 +13,8 @@
 //!    disks' history and the archive.
 //! 3. [`Plan::apply`] rewrites one disk's superblock, if that disk is still as it was surveyed.
 //!
-//! Recovery moves no log blocks between disks, and erases none. The new superblocks describe a view
+//! Recovery moves no log blocks between disks, and writes only that of its own `Restored` entry,
+//! once any block in that place has been copied aside. The new superblocks describe a view
 //! that has started from the kept log, and the replicas then catch up and repair in the ordinary
 //! way. The superblocks also name a new incarnation of the ledger, so a replica that was left out
 //! can neither lead the recovered cluster nor be overwritten by it.
@@ -23,6 +24,7 @@
 mod apply;
 mod chain;
 mod compare;
+mod entry;
 mod plan;
 mod report;
 mod survey;

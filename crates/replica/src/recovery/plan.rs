@@ -6,14 +6,18 @@
 //! superblock mentions it. A damaged log is kept up to the damage. And if too few disks survive to
 //! prove that the choice loses nothing, the plan reports that fact instead of refusing.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 
 use mendlog_base::{Hash, Head, ReplicaId, ReplicaSet, View};
+use mendlog_ledger::IncarnationFlags;
+use mendlog_store::LogBlock;
 use mendlog_vsr::Quorums;
 
 use super::chain::{BlockTree, tip};
+use super::entry;
 use super::survey::{DamagedBlock, Evidence, Link, Survey};
 use super::{DiskReport, Dropped, RecoveryError, Report, SuperblockStatus, Verdict};
 use crate::{Cluster, Founding};
@@ -30,6 +34,8 @@ pub struct Plan {
     pub(super) unplaced: ReplicaSet,
     /// How many recoveries the disks had been through.
     pub(super) previous_generation: u64,
+    /// The block with the `Restored` entry, if one is to follow the kept log.
+    pub(super) entry: Option<LogBlock>,
 }
 
 /// A hash that identifies a plan and the state of the disks that it was made from. The operator
@@ -56,6 +62,10 @@ pub(super) struct Step {
     /// file, since the recovered cluster will overwrite them.
     pub intact: Vec<Link>,
     pub damaged: Vec<DamagedBlock>,
+    /// How many of the `intact` blocks may be in the kept log all the same.
+    unsure_blocks: u64,
+    /// The index of the first log block for which the backup file has a place.
+    pub first_copy: u64,
 }
 
 /// A log that the plan could keep. It is known to be a prefix of the log of `view`, and to include
@@ -145,7 +155,12 @@ impl Plan {
             .collect();
         let steps: BTreeMap<_, _> = disks
             .iter()
-            .map(|(&replica, disk)| (replica, Step::new(disk, &tree, &prefixes, committed)))
+            .map(|(&replica, disk)| {
+                (
+                    replica,
+                    Step::new(disk, &evidence, &tree, &prefixes, committed),
+                )
+            })
             .collect();
         let token = Token(
             Hash::of(&borsh::to_vec(&(cluster, &disks, unchecked)).expect("a Vec takes any write"))
@@ -159,19 +174,23 @@ impl Plan {
         };
         let generation = evidence.iter().map(traces).max().unwrap_or(0) + 1;
         let previous = newest.metadata.founding();
-        let unproven = match verdict {
-            Verdict::NotProven => kept.position.0.saturating_sub(committed.position.0),
-            Verdict::Proven { .. } => 0,
-        };
+        // In such views an earlier recovery may not have got as far as logging its entry.
+        let refuses_old_cursors = verdict == Verdict::NotProven
+            || evidence
+                .iter()
+                .any(|it| Founding::follows_loss(it.highest_view()));
+        let mut founding = Founding::recovered(
+            ledger,
+            generation,
+            token.0,
+            previous.map_or(newest.metadata.is_marked_rehearsal, Founding::is_rehearsal),
+        );
+        if refuses_old_cursors {
+            founding = founding.with_flags(flags(verdict, previous, committed, kept), kept);
+        }
         let report = Report {
             cluster: cluster.clone(),
-            founding: Founding::recovered(
-                ledger,
-                generation,
-                token.0,
-                previous.map_or(newest.metadata.is_marked_rehearsal, Founding::is_rehearsal),
-            )
-            .with_unproven(unproven),
+            founding,
             previous,
             recovered_before: generation_of(newest) > 0,
             kept,
@@ -183,11 +202,9 @@ impl Plan {
             committed,
             witnesses,
             unchecked,
-            // If an earlier recovery was not proven, it may not have got as far as logging that.
-            refuses_old_cursors: verdict == Verdict::NotProven
-                || surveys
-                    .iter()
-                    .any(|it| Founding::follows_loss(it.current.highest_view())),
+            refuses_old_cursors,
+            leaves_closed: refuses_old_cursors
+                && !entry::is_open(&evidence, kept, generation_of(newest)),
             witnesses_needed: quorums.witnesses(),
             verdict,
             disks: steps
@@ -201,6 +218,7 @@ impl Plan {
             disks_needed: quorums.majority().saturating_sub(disks.len()),
         };
         Ok(Self {
+            entry: refuses_old_cursors.then(|| entry::seal(&report)),
             report,
             token,
             steps,
@@ -219,6 +237,25 @@ impl Plan {
     /// that was surveyed.
     pub fn token(&self) -> Token {
         self.token
+    }
+}
+
+/// What the incarnation number must say, if a `Restored` entry follows `kept`.
+fn flags(
+    verdict: Verdict,
+    previous: Option<Founding>,
+    committed: Head,
+    kept: Head,
+) -> IncarnationFlags {
+    let unproven = match verdict {
+        Verdict::NotProven => kept.position.0.saturating_sub(committed.position.0),
+        Verdict::Proven { .. } => 0,
+    };
+    // If the previous recovery's entry was at this position, it is lost, and its doubts still hold.
+    let lost = IncarnationFlags::read(previous.map_or(0, |it| it.incarnation), kept.position + 1);
+    IncarnationFlags {
+        unproven: lost.unproven.max(unproven.try_into().unwrap_or(u32::MAX)),
+        is_unpublished: true,
     }
 }
 
@@ -456,12 +493,40 @@ fn is_prefix(prefixes: &BTreeMap<u64, Hash>, head: Head) -> bool {
     prefixes.get(&head.blocks) == Some(&head.hash)
 }
 
+/// Whether a block from beyond its own disk's commit point is in the kept log, if the surveys show it.
+///
+/// They have few hashes from before the furthest commit point, but they have views. One view's primary
+/// builds one log, so a block is committed if a later block of its view is, and is not if its place
+/// has gone to a block of another view.
+fn is_kept(
+    link: &Link,
+    disks: &[&Evidence],
+    prefixes: &BTreeMap<u64, Hash>,
+    committed: Head,
+) -> Option<bool> {
+    if link.index() >= committed.blocks || prefixes.contains_key(&link.head.blocks) {
+        return Some(is_prefix(prefixes, link.head));
+    }
+    let last_blocks = disks.iter().filter_map(|disk| {
+        let end = disk.metadata.commit().blocks;
+        Some((end.checked_sub(1)?..end, disk.openness.committed_in?))
+    });
+    let runs = disks.iter().flat_map(|disk| disk.views.iter().cloned());
+    runs.chain(last_blocks).find_map(|(blocks, view)| {
+        let is_other = match view.cmp(&link.view) {
+            Ordering::Less => link.index() < blocks.end,
+            Ordering::Equal => return (link.index() < blocks.end).then_some(true),
+            Ordering::Greater => link.index() >= blocks.start,
+        };
+        is_other.then_some(false)
+    })
+}
+
 impl Step {
-    /// Plans the change to one disk. Blocks before the commit point are never reported as dropped:
-    /// such a block is either in the kept log, or a different block was committed in its place, in
-    /// which case no client was ever told of it.
+    /// Plans the change to one of `disks`. A block counts as dropped unless it is known to be kept.
     fn new(
         disk: &Evidence,
+        disks: &[&Evidence],
         tree: &BlockTree,
         prefixes: &BTreeMap<u64, Hash>,
         committed: Head,
@@ -477,14 +542,18 @@ impl Step {
             .chain([disk.metadata.state.head])
             .filter(|&head| is_prefix(prefixes, head));
         let head = reached.fold(disk.metadata.commit(), Head::max);
-        let is_dropped =
-            |link: &&Link| link.index() >= committed.blocks && !is_prefix(prefixes, link.head);
+        let is_kept = |link: &Link| is_kept(link, disks, prefixes, committed);
+        let mut intact = disk.links.clone();
+        intact.retain(|link| is_kept(link) != Some(true));
+        let indexes = intact.iter().map(Link::index);
         let is_unexplained =
             |block: &&DamagedBlock| block.index >= committed.blocks.max(head.blocks);
         Self {
             evidence: disk.clone(),
             head,
-            intact: disk.links.iter().filter(is_dropped).copied().collect(),
+            unsure_blocks: intact.iter().filter(|it| is_kept(it).is_none()).count() as u64,
+            first_copy: indexes.fold(committed.blocks, u64::min),
+            intact,
             damaged: disk
                 .damaged
                 .iter()
@@ -521,9 +590,11 @@ impl Step {
             log_view: metadata.state.critical.hard_state.log_view,
             last: ends.map(|head| head.position).max().unwrap_or_default(),
             committed: metadata.commit().position,
+            first_copy: self.first_copy,
             dropped: Dropped {
                 positions: first.zip(last).map(|(first, last)| first..=last),
                 intact_blocks: self.intact.len() as u64,
+                unsure_blocks: self.unsure_blocks,
                 damaged_blocks: self.damaged.len() as u64,
                 unreadable_blocks: self.damaged.iter().filter(|block| block.unreadable).count()
                     as u64,

@@ -34,9 +34,12 @@ pub struct Report {
     pub witnesses: ReplicaSet,
     /// The disks that the operator has excused from being compared with the kept log.
     pub unchecked: ReplicaSet,
-    /// Whether the recovered cluster will log a `Restored` entry before any other, so that it refuses
-    /// cursors and returns that name a position beyond the kept log.
+    /// Whether the plan appends a `Restored` entry, so that the recovered cluster refuses cursors and
+    /// returns that name a position beyond the kept log.
     pub refuses_old_cursors: bool,
+    /// Whether that entry leaves the ledger closed, because a restore may have closed it and no disk
+    /// shows that it has been opened since.
+    pub leaves_closed: bool,
     /// How many witnesses are needed to prove that no acknowledged entry is lost. It is the
     /// smallest number of replicas that overlaps every majority.
     pub witnesses_needed: usize,
@@ -85,7 +88,9 @@ pub struct DiskReport {
     pub last: Position,
     /// The highest position that the disk shows to be committed.
     pub committed: Position,
-    /// What the disk holds beyond [`Report::committed`] that is not known to be in the kept log.
+    /// The index of the log block whose copy, if it is dropped, is block 1 of the backup file.
+    pub first_copy: u64,
+    /// What the disk holds beyond its own commit point that is not known to be in the kept log.
     pub dropped: Dropped,
 }
 
@@ -113,6 +118,9 @@ pub struct Dropped {
     pub positions: Option<RangeInclusive<Position>>,
     /// How many intact blocks are dropped.
     pub intact_blocks: u64,
+    /// How many of those may be in the kept log all the same. They lie too far before
+    /// [`Report::committed`] for the surveys to tell.
+    pub unsure_blocks: u64,
     /// How many damaged blocks are dropped. There is no way to tell which entries they held.
     pub damaged_blocks: u64,
     /// How many of the damaged blocks gave a read error, and so cannot be copied.

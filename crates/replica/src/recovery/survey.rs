@@ -10,14 +10,16 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use mendlog_base::{Hash, Head, Level, Position, ReplicaId, View};
 use mendlog_state::{Checkpoint, Manifest};
 use mendlog_store::superblock::Reading;
 use mendlog_store::{
-    Address, BLOCK_SIZE, BlockRef, Disk, FORMAT_VERSION, FileName, Flaw, LedgerId, LogBlock,
-    PruneFloor, RepairOverlay, Store,
+    Address, BLOCK_SIZE, BlockRef, Disk, FORMAT_VERSION, FileName, Flaw, Geometry, LedgerId,
+    LogBlock, PruneFloor, RepairOverlay, Store,
 };
 
+use super::entry::Openness;
 use super::{RecoveryError, SuperblockStatus};
 use crate::founding::Membership;
 use crate::superblock::{
@@ -75,14 +77,16 @@ pub(super) struct Evidence {
     pub held: Vec<Range<u64>>,
     /// The committed blocks that the disk lacks but knows the hash of, each by its index.
     pub lacking: Vec<(u64, Hash)>,
+    /// The views in which the committed blocks after the checkpoint were logged, oldest first.
+    pub views: Vec<(Range<u64>, View)>,
     /// The intact blocks from the commit point on, in order. They need not form one chain.
     pub links: Vec<Link>,
     /// The damaged blocks from the commit point on.
     pub damaged: Vec<DamagedBlock>,
+    pub openness: Openness,
 }
 
-/// Everything that a survey reads from a disk apart from its log. Applying a plan changes this
-/// metadata and never the log.
+/// Everything that a survey reads from a disk apart from its log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Metadata {
     /// The superblock state that a starting replica would find.
@@ -120,7 +124,8 @@ pub(super) struct Link {
     pub head: Head,
     pub parent: Hash,
     pub first: Position,
-    /// The view in which the block was added to the log.
+    /// The view in which the block was added to the log. See also
+    /// [`Evidence::discount_own_entries`].
     pub view: View,
     pub ends_batch: bool,
 }
@@ -157,13 +162,24 @@ impl Survey {
     ) -> Result<Self, RecoveryError> {
         let files = disk.list()?;
         let (cluster, replica, metadata) = Metadata::read(&disk, &files, assignment)?;
-        let scan = |metadata: Metadata| {
-            Evidence::scan(&metadata.store(&disk, &cluster)?, &files, metadata)
+        let scan = |disk: &Arc<dyn Disk>, metadata: Metadata| {
+            Evidence::scan(&metadata.store(disk, &cluster)?, &files, metadata)
         };
-        let original = Backup::pending(&*disk, &metadata.state)?
-            .map(|backup| scan(backup.original))
-            .transpose()?;
-        let current = scan(metadata)?;
+        let current = scan(&disk, metadata)?;
+        let mut original = None;
+        if let Some((file, backup)) = Backup::pending(&*disk, &metadata.state)? {
+            // If a block follows the entry, the cluster has run, and the superblock is an old one.
+            let has_run = current
+                .links
+                .iter()
+                .any(|it| backup.entry.is_some_and(|entry| it.parent == entry.hash));
+            let replaced = backup.replaced_block(&*disk, file, cluster.geometry);
+            let before = match replaced.filter(|_| !has_run) {
+                Some((place, saved)) => RepairOverlay::with_block(disk.clone(), place, saved),
+                None => disk.clone(),
+            };
+            original = Some(scan(&before, backup.original)?);
+        }
         Ok(Self {
             cluster,
             replica,
@@ -180,6 +196,11 @@ impl Survey {
     /// The replica that the disk belongs to.
     pub fn replica(&self) -> ReplicaId {
         self.replica
+    }
+
+    /// The founding that the disk's superblock names, if any.
+    pub fn founding(&self) -> Option<Founding> {
+        self.current.metadata.founding()
     }
 
     /// The highest level that the disk's superblock shows, if that names a founding.
@@ -438,8 +459,10 @@ impl Evidence {
             metadata,
             held: Vec::new(),
             lacking: Vec::new(),
+            views: Vec::new(),
             links: Vec::new(),
             damaged: Vec::new(),
+            openness: Openness::default(),
         };
         let checkpoint = metadata
             .found_checkpoint
@@ -475,6 +498,9 @@ impl Evidence {
                 }
                 for (index, block) in (first..).zip(found) {
                     let block = block.and_then(|it| LogBlock::parse(it).ok_or(Flaw::Garbled));
+                    if let Ok(block) = &block {
+                        evidence.openness.observe(block, metadata.commit());
+                    }
                     if index < metadata.commit().blocks {
                         committed.extend(block.ok().as_ref().map(Link::of));
                     } else {
@@ -484,7 +510,50 @@ impl Evidence {
             }
         }
         evidence.add_committed(committed, history_end);
+        evidence.discount_own_entries(store, files)?;
+        // The log after the checkpoint may be too short to show whether the ledger is open.
+        if Founding::generation_of(evidence.highest_view()) > 0 {
+            let first = history_end
+                .saturating_sub(STRIDE)
+                .max(metadata.floor.blocks);
+            let count = history_end.saturating_sub(first) as usize;
+            let found = store.survey(Address::Log(first), count);
+            for block in found.into_iter().flatten().filter_map(LogBlock::parse) {
+                evidence.openness.observe(&block, metadata.commit());
+            }
+        }
         Ok(evidence)
+    }
+
+    /// On a disk with no superblock, takes no account of the view in an entry that a plan wrote here.
+    /// That plan may never have led to a view, so its log must not outrank any other, nor the disk
+    /// seem to be of a later generation than its peers.
+    fn discount_own_entries(&mut self, store: &Store, files: &[FileName]) -> io::Result<()> {
+        if self.metadata.founding().is_some() {
+            return Ok(());
+        }
+        for &file in files
+            .iter()
+            .filter(|it| matches!(it, FileName::Recovery(_)))
+        {
+            let Some(Backup {
+                entry: Some(entry),
+                original,
+                ..
+            }) = Backup::read(store.disk(), file)?
+            else {
+                continue;
+            };
+            let Some(link) = self.links.iter_mut().find(|link| link.head == entry) else {
+                continue;
+            };
+            if self.metadata.logged_view == link.view {
+                let promised = original.state.critical.hard_state.view;
+                self.metadata.logged_view = original.logged_view.max(promised);
+            }
+            link.view = View(0);
+        }
+        Ok(())
     }
 
     fn add(&mut self, store: &Store, index: u64, found: Result<LogBlock, Flaw>) {
@@ -521,14 +590,19 @@ impl Evidence {
             if link.head.blocks < blocks {
                 self.lacking.push((blocks - 1, hash));
             }
-            held.push(link.index());
+            held.push(link);
             expected = (link.index(), link.parent);
         }
         if expected.0 > history_end {
             self.lacking.push((expected.0 - 1, expected.1));
         }
-        for &index in held.iter().rev() {
+        for link in held.iter().rev() {
+            let index = link.index();
             self.hold(index..index + 1);
+            match self.views.last_mut() {
+                Some((blocks, view)) if *view == link.view => blocks.end = index + 1,
+                _ => self.views.push((index..index + 1, link.view)),
+            }
         }
     }
 
@@ -612,16 +686,18 @@ impl Link {
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct Backup {
     pub first_copy: u64,
-    /// The head that the plan gave this disk.
+    /// How much of the kept log the disk has.
     pub head: Head,
     pub original: Metadata,
+    /// The head after the `Restored` entry, if the plan appends one on this disk.
+    pub entry: Option<Head>,
 }
 
 impl Backup {
     /// Reads the backup file of a recovery that has not taken effect yet: a recovery plan wrote the
     /// superblock `state`, and the replica has not installed a view or logged an entry since.
     /// Returns `None` if that is not the case.
-    pub fn pending(disk: &dyn Disk, state: &State) -> io::Result<Option<Self>> {
+    pub fn pending(disk: &dyn Disk, state: &State) -> io::Result<Option<(FileName, Self)>> {
         let Some(founding) = state.critical.membership.founding() else {
             return Ok(None);
         };
@@ -629,8 +705,25 @@ impl Backup {
         {
             return Ok(None);
         }
-        let backup = Self::read(disk, FileName::Recovery(founding.incarnation))?;
-        Ok(backup.filter(|backup| backup.head == state.head))
+        let file = FileName::Recovery(founding.incarnation);
+        let is_unchanged = |it: &Self| it.head == state.head || it.entry == Some(state.head);
+        let backup = Self::read(disk, file)?.filter(is_unchanged);
+        Ok(backup.map(|backup| (file, backup)))
+    }
+
+    /// The place of the `Restored` entry in the log, if there is one, and the copy in `file` of what
+    /// was there before. It is zeros if there was nothing to copy, or the copy cannot be read.
+    pub fn replaced_block(
+        &self,
+        disk: &dyn Disk,
+        file: FileName,
+        geometry: Geometry,
+    ) -> Option<((FileName, u64), Bytes)> {
+        let index = self.entry?.blocks - 1;
+        let read = || disk.read(file, 1 + index - self.first_copy, 1);
+        let mut saved = read().or_else(|_| read()).unwrap_or_default().to_vec();
+        saved.resize(BLOCK_SIZE, 0);
+        Some((geometry.place(Address::Log(index)), saved.into()))
     }
 
     /// Reads a backup. Returns `None` if it is absent or damaged, as it may be after a power cut.

@@ -139,8 +139,10 @@ pub enum RestoreError {
     #[error("the archive has the log of a later incarnation, {0}, but not its origin object")]
     MissingOrigin(u64),
     /// The surviving disks are from before a later restore or recovery.
-    #[error("the salvaged disks are not of incarnation {0}, which is the one being restored")]
-    StaleDisks(u64),
+    #[error(
+        "the salvaged disks are not of incarnation {0}, which is the one being restored, but of {1}"
+    )]
+    StaleDisks(u64, u64),
     /// A surviving disk could not be surveyed, or the disks disagree. If a single disk is at fault,
     /// the first field is its index in [`Sources::disks`].
     #[error("{1}")]

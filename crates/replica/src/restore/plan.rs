@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, Head, Level, Position};
-use mendlog_ledger::{Control, CursorLimits, Operation, Request, Restored};
+use mendlog_ledger::{Control, CursorLimits, IncarnationFlags, Operation, Request, Restored};
 use mendlog_state::{Checkpoint, Manifest};
 use mendlog_store::{Batch, Geometry, LogBlock};
 
@@ -232,11 +232,14 @@ impl Plan {
         let identity = (&cluster, parent.founding, parent.next_generation, kept);
         let mut identity = borsh::to_vec(&identity)?;
         let mut cursors = CursorLimits::NONE;
+        let mut flags = IncarnationFlags::default();
+        if !is_end_proven && kept.position > committed.position {
+            let unproven = kept.position.0 - committed.position.0;
+            flags.unproven = unproven.try_into().unwrap_or(u32::MAX);
+        }
         if level >= Level::SAFEGUARDS {
-            if !is_end_proven && kept.position > committed.position {
-                let unproven = kept.position.0 - committed.position.0;
-                cursors.unproven = unproven.try_into().unwrap_or(u32::MAX);
-            }
+            // The entry has room for the exact count.
+            cursors.unproven = std::mem::take(&mut flags.unproven);
             let shared = abandoned(sources, &source, &parent.others, &cut, incarnation, kept)?;
             let slots = cursors.abandoned.iter_mut().zip(shared);
             slots.for_each(|(slot, shared)| *slot = shared);
@@ -251,7 +254,9 @@ impl Plan {
         identity.extend(ends_in.iter().flat_map(|it| it.to_le_bytes()));
         let identity = Hash::of(&identity).short();
         let is_copy = settings.is_rehearsal || parent.founding.is_rehearsal();
-        let founding = Founding::recovered(ledger, parent.next_generation, identity, is_copy);
+        flags.is_unpublished = !has_archive && !is_copy;
+        let founding = Founding::recovered(ledger, parent.next_generation, identity, is_copy)
+            .with_flags(flags, kept);
         let restored = Restored {
             incarnation: founding.incarnation,
             parent: ends_in.unwrap_or(incarnation),
@@ -371,7 +376,10 @@ impl Parent {
         contents: &Contents,
         wanted: Option<u64>,
     ) -> Result<Self, RestoreError> {
-        let founding = contents.choose(wanted)?;
+        // The disks may be of an incarnation that was made without the archive, and never reached it.
+        let is_listed = |&it: &u64| contents.foundings().any(|(own, _)| own.incarnation == it);
+        let unlisted = wanted.filter(|it| !is_listed(it) && !sources.disks.is_empty());
+        let founding = contents.choose(wanted.filter(|_| unlisted.is_none()))?;
         let identity = &contents.identity;
         let first_cluster = Cluster {
             name: identity.cluster.clone(),
@@ -417,7 +425,16 @@ impl Parent {
             true => disks.founding == founding,
             false => disks.next_generation == founding.generation() + 1,
         };
-        if is_same {
+        if let Some(unlisted) = unlisted {
+            let named = Self {
+                next_generation,
+                ..disks
+            };
+            let is_theirs = named.founding.incarnation == unlisted;
+            is_theirs
+                .then_some(named)
+                .ok_or(RestoreError::UnknownIncarnation(unlisted))
+        } else if is_same {
             Ok(Self {
                 founding,
                 next_generation,
@@ -431,7 +448,10 @@ impl Parent {
                 ..disks
             })
         } else {
-            Err(RestoreError::StaleDisks(founding.incarnation))
+            Err(RestoreError::StaleDisks(
+                founding.incarnation,
+                disks.founding.incarnation,
+            ))
         }
     }
 

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_ledger::{Control, Operation};
 use mendlog_replica::recovery::{
     Applied, Assignment, Plan, RecoveryError, Report, Survey, Verdict,
 };
@@ -52,10 +53,27 @@ impl Cluster {
     /// Applies a plan to one disk. Before any replica starts, call
     /// [`accept_recovery`](Self::accept_recovery).
     pub fn apply_recovery(&mut self, plan: &Plan, replica: u8) -> Result<Applied, RecoveryError> {
+        // A later plan may keep this one's `Restored` entry, even if this one is abandoned.
+        if plan.report().refuses_old_cursors {
+            let incarnation = plan.report().founding.incarnation;
+            self.world.history.observe_recovery(incarnation);
+        }
+        let report = plan.report();
+        let id = ReplicaId(replica);
+        let place = Address::Log(report.kept.blocks);
+        let place = self.world.setup.geometry.place(place);
+        let before = self.world.block_in_place(report, id, place);
         let applied = plan.apply(
             self.world.machines[usize::from(replica)].disk.clone(),
             &self.assignment(replica),
         );
+        // The plan's entry may have replaced a block, which `check_dropped` will then not find.
+        let after = self.world.block_in_place(report, id, place);
+        if let Some(before) = before.filter(|it| plan_of(it).is_none())
+            && after.is_none_or(|it| it.head() != before.head())
+        {
+            self.world.check_saved(report, id, &before);
+        }
         self.world.trace(format_args!(
             "plan {} is applied to r{replica}: {applied:?}",
             plan.token()
@@ -230,49 +248,69 @@ impl World {
         }
     }
 
-    /// Checks that each intact block beyond the commit point is either kept, or both reported as
-    /// dropped and copied to the recovery file.
+    /// Checks that each intact block beyond its disk's commit point is either kept, or both reported
+    /// as dropped and copied to the recovery file.
     fn check_dropped(&self, report: &Report) {
+        let kept = self.truth.committed();
         for disk in &report.disks {
-            let medium = &self.drive(disk.replica).medium;
-            let read = |(file, index)| medium.read(file, index, 1).ok();
-            let files = medium
-                .list()
-                .into_iter()
-                .filter(|file| matches!(file, FileName::LogFile(_)));
-            let locations = files.flat_map(|file| {
-                medium
-                    .written(file)
-                    .into_iter()
-                    .map(move |index| (file, index))
-            });
+            let committed = kept.partition_point(|it| it.last() <= disk.committed) as u64;
+            let locations: Vec<_> = {
+                let medium = &self.drive(disk.replica).medium;
+                let files = medium.list().into_iter();
+                let files = files.filter(|file| matches!(file, FileName::LogFile(_)));
+                let written = |file| medium.written(file).into_iter().map(move |it| (file, it));
+                files.flat_map(written).collect()
+            };
             for location in locations {
-                let Some(block) =
-                    read(location).and_then(|it| LogBlock::parse(Block::verify(it).ok()?))
-                else {
+                let Some(block) = self.block_in_place(report, disk.replica, location) else {
                     continue;
                 };
-                let is_in_place = self.setup.geometry.place(Address::Log(block.index()))
-                    == location
-                    && block.block().ledger() == report.founding.ledger;
-                let kept = self.truth.committed().get(block.index() as usize);
-                let is_kept = kept.is_some_and(|kept| kept.block().hash() == block.block().hash());
-                if !is_in_place || is_kept || block.index() < report.committed.blocks {
-                    continue;
+                let in_kept_log = kept.get(block.index() as usize);
+                let is_kept = in_kept_log.is_some_and(|it| it.head() == block.head());
+                let is_entry = plan_of(&block) == Some(report.founding.incarnation);
+                if !is_kept && !is_entry && block.index() >= committed {
+                    self.check_saved(report, disk.replica, &block);
                 }
-                let is_reported = disk.dropped.positions.as_ref().is_some_and(|positions| {
-                    positions.contains(&block.stamp().first) && positions.contains(&block.last())
-                });
-                let backup = FileName::Recovery(report.founding.incarnation);
-                let copy = read((backup, 1 + block.index() - report.committed.blocks));
-                ensure!(
-                    is_reported && copy.as_ref() == Some(block.block().bytes()),
-                    Guarantee::Durable,
-                    "recovery drops {:?} from replica {} without reporting and copying it",
-                    block.block(),
-                    disk.replica
-                );
             }
         }
+    }
+
+    /// The intact block of the report's ledger that is in its own place at `location`, if any.
+    fn block_in_place(
+        &self,
+        report: &Report,
+        replica: ReplicaId,
+        location: (FileName, u64),
+    ) -> Option<LogBlock> {
+        let bytes = self.drive(replica).medium.read(location.0, location.1, 1);
+        let block = LogBlock::parse(Block::verify(bytes.ok()?).ok()?)?;
+        let is_in_place = self.setup.geometry.place(Address::Log(block.index())) == location;
+        (is_in_place && block.block().ledger() == report.founding.ledger).then_some(block)
+    }
+
+    /// Checks that a block is reported as dropped from a disk, and copied to its recovery file.
+    fn check_saved(&self, report: &Report, replica: ReplicaId, block: &LogBlock) {
+        let disk = report.disks.iter().find(|it| it.replica == replica);
+        let disk = disk.expect("the disk is in the plan");
+        let is_reported = disk.dropped.positions.as_ref().is_some_and(|positions| {
+            positions.contains(&block.stamp().first) && positions.contains(&block.last())
+        });
+        let backup = FileName::Recovery(report.founding.incarnation);
+        let index = (1 + block.index()).saturating_sub(disk.first_copy);
+        let copy = self.drive(replica).medium.read(backup, index, 1).ok();
+        ensure!(
+            is_reported && copy.as_ref() == Some(block.block().bytes()),
+            Guarantee::Durable,
+            "recovery drops {:?} from replica {replica} without reporting and copying it",
+            block.block()
+        );
+    }
+}
+
+/// The incarnation whose `Restored` entry begins this block, if one does.
+fn plan_of(block: &LogBlock) -> Option<u64> {
+    match mendlog_state::operations(block).next()? {
+        Operation::Control(Control::Restored(restored)) => Some(restored.incarnation),
+        _ => None,
     }
 }

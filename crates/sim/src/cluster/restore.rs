@@ -243,7 +243,10 @@ impl World {
         );
 
         self.recovered = Some(plan.founding);
-        self.restored = Some(plan.founding);
+        // A restore without the archive replaces no cluster, so it may itself be found replaced.
+        if plan.has_archive {
+            self.restored = Some(plan.founding);
+        }
         self.history.forget_from(unchanged + 1);
         self.real_time.forget_from(unchanged + 1);
         self.history.observe_restore(plan.head().position);

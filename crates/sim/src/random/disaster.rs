@@ -9,6 +9,7 @@
 use std::time::Duration;
 
 use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_ledger::{Control, Operation};
 use mendlog_replica::recovery::{Plan, RecoveryError, Report};
 use mendlog_store::{Address, FileName, LogBlock};
 
@@ -271,8 +272,13 @@ impl Nemesis {
         let needs_others =
             setup.cold_start_quorum() > setup.quorum() && !report.left_out.is_empty();
         let began = cluster.start(cluster.all()).world.now();
-        let serve =
-            |cluster: &mut Cluster| cluster.assert_served_by(numbers(members)).world.now() - began;
+        let serve = |cluster: &mut Cluster| {
+            if report.leaves_closed {
+                let incarnation = report.founding.incarnation;
+                cluster.commit_all([Operation::Control(Control::Open { incarnation })]);
+            }
+            cluster.assert_served_by(numbers(members)).world.now() - began
+        };
         let mut took = (is_whole && !needs_others).then(|| serve(cluster));
         cluster.run_for(seconds(1));
         for (replica, held) in report

@@ -1,6 +1,6 @@
 //! Random sequences of an operator's steps: restore, recover, interrupt a restore, run it again,
 //! start the old cluster again, abandon a recovery, and start a copy with the real store, while the
-//! store lags or loses objects.
+//! store lags or loses objects. One test also cuts the power in the middle of either command.
 //!
 //! Two things are checked against the truth. A plan with no warning keeps every acknowledged entry
 //! within its target that the store or a given disk holds. And a replica that has seen itself
@@ -15,6 +15,7 @@ use std::sync::Arc;
 use mendlog_archive::OutageCause;
 use mendlog_base::{Position, ReplicaId};
 use mendlog_replica::Reply;
+use mendlog_replica::recovery::Report;
 use mendlog_replica::restore::{
     Destination, History, Lost, Plan, RestoreError, Sequential, Settings, Sources, Target,
 };
@@ -147,7 +148,7 @@ impl Operator {
                 RestoreError::TwoLogs(_)
                 | RestoreError::Forked(_)
                 | RestoreError::Ambiguous(_)
-                | RestoreError::StaleDisks(_),
+                | RestoreError::StaleDisks(..),
             ) if self.forked_at.is_some() => None,
             Err(error) => panic!("no plan for {settings:?} from {salvaged:?}: {error}"),
         }
@@ -268,6 +269,86 @@ impl Operator {
         }
     }
 
+    /// Like `step`, but a recovery or a restore may be cut short at any write, and may have no proof.
+    fn rough_step(&mut self) {
+        match self.rng.below(5) {
+            0 => self.step(),
+            1 => self.run_cluster(),
+            2 | 3 => {
+                // A restore that was begun would now salvage other disks than it did.
+                self.begun = None;
+                let count = self.rng.of(&[0, 2, 4, 5]);
+                let damaged = self.rng.several(count, ALL);
+                self.cluster.lose_superblocks(damaged);
+                let is_abandoned = self.rng.one_in(3);
+                if is_abandoned {
+                    let count = self.rng.of(&[1, 2, 3, 6]);
+                    let disks = self.rng.several(count, ALL);
+                    self.try_to_recover(&disks);
+                }
+                if !(is_abandoned && self.restore_with_interruptions()) {
+                    self.recover_with_interruptions();
+                }
+            }
+            _ => _ = self.restore_with_interruptions(),
+        }
+    }
+
+    /// Applies a new plan to these disks, until a power cut stops it. Returns its report if none did.
+    fn try_to_recover(&mut self, disks: &[u8]) -> Option<Report> {
+        let plan = self.cluster.plan_recovery(ALL).unwrap();
+        self.cluster.verify_recovery(&plan).unwrap();
+        for &disk in disks {
+            let is_interrupted = self.rng.one_in(8);
+            if is_interrupted {
+                self.cluster.crash_after([disk], self.rng.below(24) as u32);
+            }
+            let applied = self.cluster.apply_recovery(&plan, disk);
+            assert!(applied.is_ok() || is_interrupted, "{applied:?}");
+            self.cluster.crash([disk]);
+            applied.ok()?;
+        }
+        Some(plan.report().clone())
+    }
+
+    fn recover_with_interruptions(&mut self) {
+        let report = loop {
+            if let Some(report) = self.try_to_recover(&ALL) {
+                break report;
+            }
+        };
+        self.cluster.accept_recovery(&report);
+        let last = self.acknowledged.last();
+        assert!(last.is_none_or(|&it| it <= report.kept.position));
+        assert!(!report.leaves_closed, "the ledger was open");
+        self.run_cluster();
+    }
+
+    /// Returns whether there was a plan to carry out.
+    fn restore_with_interruptions(&mut self) -> bool {
+        let Some((plan, salvaged)) = self.plan() else {
+            return false;
+        };
+        let old = self.images(&salvaged);
+        let sources = self.sources(&salvaged);
+        let cluster = self.cluster.wipe(ALL);
+        for _ in 0..self.rng.below(4) {
+            let outage = self.rng.one_in(4).then_some(OutageCause::Full);
+            cluster.bucket(0).service().outage = outage;
+            cluster.crash_after([self.rng.of(&ALL)], self.rng.scale(1..=60) as u32);
+            _ = cluster.carry_out_restore(&plan, &sources, ALL, History::Recent);
+            cluster.crash(ALL).bucket(0).heal();
+            // The command makes an unpublished plan again, and goes on only if it is the same.
+            plan.renew(&sources, None, &Sequential).unwrap();
+        }
+        let installed = cluster.carry_out_restore(&plan, &sources, ALL, History::Recent);
+        assert_eq!(installed.unwrap().lost_blocks, []);
+        cluster.accept_restore(&plan, replicas(ALL), &old);
+        cluster.start(ALL).open(&plan).stop(ALL);
+        self.acknowledged.retain(|&it| it <= plan.kept.position);
+        true
+    }
+
     fn claim(&self, plan: &Plan, salvaged: &[u8]) -> bool {
         let destination = Destination {
             disk: Arc::new(MemoryDisk::default()),
@@ -324,5 +405,13 @@ fn no_copy_or_abandoned_recovery_makes_a_plan_lose_an_entry_without_a_warning() 
         let [mut operator, twin] = [(); 2].map(|()| Operator::after(seed, seed % 5));
         operator.fork(twin.cluster);
         (0..12).for_each(|_| _ = operator.plan());
+    }
+}
+
+#[test]
+fn no_interrupted_or_abandoned_step_loses_an_entry_without_a_warning() {
+    for seed in seeds("0..25") {
+        let mut operator = Operator::after(seed, 0);
+        (0..8).for_each(|_| operator.rough_step());
     }
 }

@@ -314,6 +314,21 @@ fn a_later_view_outranks_a_longer_log() {
 }
 
 #[test]
+fn an_abandoned_block_from_before_the_furthest_commit_point_is_reported_and_copied() {
+    for later_blocks in [2, 40] {
+        let mut cluster = six_tiny();
+        cluster.settle().stop([F]);
+        let abandoned = cluster.write_uncommitted(A, [], transfer(2, 1, 7));
+        cluster.crash([A]).heal().commit_blocks(later_blocks);
+
+        let report = cluster.run_for(seconds(1)).crash(ALL).recover(ALL);
+        let position = abandoned.position;
+        assert_eq!(report.disks[0].dropped.positions, Some(position..=position));
+        assert!(report.disks[1..].iter().all(|it| it.dropped.is_empty()));
+    }
+}
+
+#[test]
 fn an_old_disk_among_three_witnesses_defeats_the_proof_as_the_report_says_it_would() {
     let mut cluster = six();
     let image = cluster.settle().stop([E, F]).disk_image(D);
@@ -914,6 +929,115 @@ fn a_recovery_that_gives_up_entries_refuses_cursors_from_beyond_the_kept_log() {
     assert_eq!(cluster.status(A).restored_at, Some(lost.position));
 }
 
+/// A stopped cluster of which only B and C have their disks. Each has damaged another entry of the
+/// last block, whose last position is returned, and neither knows it to be committed.
+fn with_a_tail_that_takes_two_disks() -> (Cluster, Position) {
+    let mut cluster = six();
+    let transfers = [1, 2].map(|amount| Operation::Transfer(transfer(1, 2, amount)));
+    cluster.run_for(seconds(1)).lose(Messages::of("heartbeat"));
+    let first = cluster.commit_all(transfers).first;
+    cluster.crash(ALL).heal().wipe([A, D, E, F]);
+    cluster.damage([B], first).damage([C], first + 1);
+    (cluster, first + 1)
+}
+
+#[test]
+fn a_block_that_an_abandoned_plans_entry_replaced_is_put_back_for_a_better_plan() {
+    for calls in 0.. {
+        let (mut cluster, last) = with_a_tail_that_takes_two_disks();
+        let hasty = cluster.plan_recovery([A, B, D, E]).unwrap();
+        assert!(hasty.report().kept.position < last && hasty.report().refuses_old_cursors);
+        let is_finished = cluster
+            .crash_after([B], calls)
+            .apply_recovery(&hasty, B)
+            .is_ok();
+        let again = cluster.crash(ALL).plan_recovery([A, B, D, E]).unwrap();
+        assert_eq!(again.report().disks, hasty.report().disks);
+        assert!(!is_finished || again.token() == hasty.token());
+
+        assert_eq!(cluster.recover(ALL).kept.position, last);
+        cluster.start(ALL).assert_serves().assert_repairs();
+        if is_finished {
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_recovery_that_is_cut_short_never_serves_without_its_entry_and_can_be_finished_later() {
+    for calls in 0.. {
+        let mut cluster = six();
+        cluster.settle().crash(ALL).wipe([A, B, C, D, E]);
+        let plan = cluster.plan_recovery(ALL).unwrap();
+        for it in [A, B, C, D, E] {
+            cluster.apply_recovery(&plan, it).unwrap();
+        }
+        let is_finished = cluster
+            .crash_after([F], calls)
+            .apply_recovery(&plan, F)
+            .is_ok();
+        let again = cluster.crash(ALL).plan_recovery(ALL).unwrap();
+        if again.token() != plan.token() {
+            continue;
+        }
+        cluster.accept_recovery(plan.report());
+        if cluster.survey(F).unwrap().founding() == Some(plan.report().founding) {
+            cluster.may_be_empty([F]).start(ALL);
+            cluster.run_for(seconds(2)).stop(ALL);
+        }
+
+        cluster.apply_recovery(&plan, F).unwrap();
+        cluster.start(ALL).assert_serves().assert_converges();
+        let entry = plan.report().kept.position + 1;
+        assert_eq!(cluster.status(A).restored_at, Some(entry), "{calls} calls");
+        if is_finished {
+            break;
+        }
+    }
+}
+
+#[test]
+fn an_abandoned_plans_entry_outranks_no_log_even_if_its_disk_has_lost_its_superblock() {
+    let mut cluster = six();
+    cluster.settle().stop([B, C]);
+    let paid = cluster.commit_and_crash(A, transfer(1, 2, 100));
+    cluster.crash(ALL).wipe([A, D]);
+    let hasty = cluster.plan_recovery([A, B, C, D]).unwrap();
+    assert!(hasty.report().kept.position < paid.position);
+    cluster.apply_recovery(&hasty, B).unwrap();
+
+    let report = cluster.lose_superblocks([B]).recover(ALL);
+    assert_eq!(report.kept.position, paid.position);
+    cluster.start(ALL).assert_serves().assert_holds(paid);
+}
+
+#[test]
+fn a_recovery_without_a_proof_leaves_a_restored_ledger_as_open_or_closed_as_it_was() {
+    for (is_opened, loses_superblocks) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let mut cluster = six_archived();
+        cluster.assert_archived().destroy_all_disks();
+        let plan = cluster.restore(&restore::Settings::default(), &[]);
+        cluster.start(ALL);
+        if is_opened {
+            cluster.open(&plan);
+        }
+
+        for _ in 0..2 {
+            cluster.run_for(seconds(2)).crash(ALL);
+            match loses_superblocks {
+                true => cluster.lose_superblocks(ALL),
+                false => cluster.wipe([A, B, C, D]),
+            };
+            assert_eq!(cluster.recover(ALL).leaves_closed, !is_opened);
+            let restores = cluster.start(ALL).read(Query::Restores);
+            assert!(matches!(restores, Found::Restores(it) if it.is_closed() != is_opened));
+            assert_eq!(cluster.run_for(seconds(1)).status(A).closed, !is_opened);
+        }
+    }
+}
+
 /// Recovers from a deposed primary's disk alone, and asserts that a cursor is refused at the
 /// position where that disk has another entry than the one that was committed.
 fn assert_refuses_cursor_at_abandoned_entry(mut cluster: Cluster) {
@@ -937,8 +1061,7 @@ fn a_recovery_that_keeps_an_abandoned_entry_refuses_cursors_from_its_position() 
 }
 
 #[test]
-#[should_panic(expected = "a cursor at a replaced entry is accepted")]
-fn known_bug_a40_a_recovery_at_level_2_refuses_a_cursor_at_an_entry_that_was_never_committed() {
+fn a_recovery_at_level_2_refuses_a_cursor_at_an_entry_that_was_never_committed() {
     assert_refuses_cursor_at_abandoned_entry(before_the_raise(Setup::of(6)));
 }
 

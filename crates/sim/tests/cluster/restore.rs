@@ -647,7 +647,7 @@ fn disks_from_before_a_restore_are_not_salvaged_into_the_next() {
         &Settings::default(),
         &Sequential,
     );
-    assert!(matches!(result, Err(RestoreError::StaleDisks(_))));
+    assert!(matches!(result, Err(RestoreError::StaleDisks(..))));
 }
 
 #[test]

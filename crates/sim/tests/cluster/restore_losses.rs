@@ -770,8 +770,7 @@ fn a_cursor_is_refused_among_restored_entries_that_may_never_have_been_committed
 }
 
 #[test]
-#[should_panic(expected = "a cursor at a replaced entry is accepted")]
-fn known_bug_a40_a_salvage_at_level_2_refuses_a_cursor_at_an_entry_that_was_never_committed() {
+fn a_salvage_at_level_2_refuses_a_cursor_at_an_entry_that_was_never_committed() {
     let is_accepted = accepts_cursor_at_uncommitted_entry(before_the_raise(Setup::of(6)));
     assert!(!is_accepted, "a cursor at a replaced entry is accepted");
 }

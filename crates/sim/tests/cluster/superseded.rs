@@ -2,7 +2,7 @@
 
 use mendlog_archive::OutageCause;
 use mendlog_replica::recovery::RecoveryError;
-use mendlog_replica::restore::{History, Plan, RollCall, Sequential, Settings, Warning};
+use mendlog_replica::restore::{History, Plan, RollCall, Sequential, Settings, Target, Warning};
 use mendlog_replica::{Call, OpenError, ROLL_CALL_WAIT, StopReason};
 use mendlog_sim::{Cluster, Fault, Files, Setup, millis, replicas, seconds, transfer};
 
@@ -15,6 +15,15 @@ fn with_bucket() -> Cluster {
         ..Setup::of(6)
     };
     let mut cluster = Cluster::led_by(A, setup);
+    cluster.assert_archived();
+    cluster
+}
+
+fn with_bucket_at_level_2() -> Cluster {
+    let mut cluster = before_the_raise(Setup {
+        buckets: 1,
+        ..Setup::of(6)
+    });
     cluster.assert_archived();
     cluster
 }
@@ -125,25 +134,79 @@ fn a_salvage_without_the_archive_warns_that_its_disks_were_replaced() {
     assert!(matches!(warnings[..], [Warning::ReplacedDisks(_)]));
 }
 
-#[test]
-#[should_panic(expected = "a second restored cluster runs beside the first")]
-fn known_bug_b64_disks_that_missed_a_restore_are_not_revived_by_salvaging_them() {
-    let mut cluster = with_bucket();
-    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
-    cluster.assert_serves().crash(ALL).bucket(0).heal();
-    restore_elsewhere(&mut cluster);
+/// Restores the cluster from its own disks alone, onto new ones.
+fn salvage_without_the_archive(cluster: &mut Cluster, target: Target) -> Plan {
     let old = cluster.destroy_all_disks();
     let mut sources = cluster.restore_sources(&old);
     sources.buckets.clear();
-    let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+    let settings = Settings {
+        target,
+        ..Settings::default()
+    };
+    let plan = Plan::new(&sources, &settings, &Sequential).unwrap();
     (cluster.carry_out_restore(&plan, &sources, ALL, History::All)).unwrap();
     cluster.accept_restore(&plan, replicas(ALL), &old);
+    plan
+}
 
-    cluster.start(ALL).run_for(seconds(7));
-    assert!(
-        is_superseded(&cluster, A),
-        "a second restored cluster runs beside the first"
-    );
+#[test]
+fn disks_that_missed_a_restore_are_not_revived_by_salvaging_them() {
+    for mut cluster in [with_bucket(), with_bucket_at_level_2()] {
+        cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+        cluster.assert_serves().crash(ALL).bucket(0).heal();
+        restore_elsewhere(&mut cluster);
+        salvage_without_the_archive(&mut cluster, Target::End);
+
+        cluster.start(ALL).run_for(seconds(7));
+        assert!(
+            is_superseded(&cluster, A),
+            "a second restored cluster runs beside the first"
+        );
+    }
+}
+
+#[test]
+fn a_salvaged_cluster_that_the_archive_has_stopped_can_be_made_the_ledger_with_all_its_payments() {
+    let mut cluster = with_bucket();
+    restore_elsewhere(cluster.crash(ALL));
+    let second = salvage_without_the_archive(&mut cluster, Target::End);
+    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+    let paid = cluster.start(ALL).open(&second).commit(transfer(1, 2, 9));
+    cluster.bucket(0).heal();
+    cluster.run_until("it stops", |cluster| is_superseded(cluster, A));
+
+    let old = cluster.destroy_all_disks();
+    let settings = Settings {
+        from: Some(second.founding.incarnation),
+        ..Settings::default()
+    };
+    let plan = cluster.restore(&settings, &old);
+    assert!(plan.salvage.unwrap().is_complete);
+    cluster.start(ALL).open(&plan).run_for(seconds(7));
+    cluster.assert_serves().assert_holds(paid).assert_archived();
+}
+
+#[test]
+fn a_salvage_of_the_rightful_disks_is_not_stopped_by_the_restores_before_it() {
+    for (restores, rewinds) in [(0, false), (1, false), (1, true), (2, true)] {
+        let mut cluster = with_bucket();
+        let early = cluster.commit(transfer(1, 2, 1));
+        for _ in 0..restores {
+            cluster.assert_archived().destroy_all_disks();
+            let plan = cluster.restore(&Settings::default(), &[]);
+            cluster.start(ALL).open(&plan).assert_serves();
+        }
+        cluster.assert_archived();
+        let target = match rewinds {
+            true => Target::Position(early.position),
+            false => Target::End,
+        };
+        let plan = salvage_without_the_archive(&mut cluster, target);
+
+        cluster.start(ALL).open(&plan).run_for(seconds(7));
+        cluster.assert_serves().assert_holds(early);
+        assert!(ALL.iter().all(|&it| !is_superseded(&cluster, it)));
+    }
 }
 
 #[test]
@@ -246,14 +309,8 @@ fn replaced_disks_stop_even_after_several_recoveries_without_the_archive() {
 }
 
 #[test]
-#[should_panic(expected = "the replaced cluster runs on")]
-fn known_bug_a40_replaced_disks_at_level_2_stop_after_two_recoveries_without_the_archive() {
-    let mut cluster = before_the_raise(Setup {
-        buckets: 1,
-        ..Setup::of(6)
-    });
-    cluster.assert_archived();
-    assert_stops_after_recoveries(cluster, 2);
+fn replaced_disks_at_level_2_stop_after_two_recoveries_without_the_archive() {
+    assert_stops_after_recoveries(with_bucket_at_level_2(), 2);
 }
 
 #[test]

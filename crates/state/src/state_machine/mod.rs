@@ -100,6 +100,8 @@ pub struct Stats {
     pub incarnation: u64,
     /// See [`Restores::last_restores`](mendlog_ledger::Restores::last_restores).
     pub last_restores: [u64; 2],
+    /// See [`Restores::unlogged_ancestor`](mendlog_ledger::Restores::unlogged_ancestor).
+    pub unlogged_ancestor: Option<u64>,
     /// The position of the last `Restored` entry.
     pub restored_at: Option<Position>,
     /// Whether the ledger has been restored and the operator has not yet reopened it for writes.
@@ -128,6 +130,7 @@ impl Stats {
             next_deadline: ledger.next_deadline(),
             incarnation: ledger.restores().incarnation(),
             last_restores: ledger.restores().last_restores(),
+            unlogged_ancestor: ledger.restores().unlogged_ancestor(),
             restored_at: ledger.restores().restored_at(),
             closed: ledger.restores().is_closed(),
             archive,

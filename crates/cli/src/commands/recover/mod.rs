@@ -214,7 +214,8 @@ fn noted_stores(directories: &[Directory]) -> Vec<String> {
 fn expect_no_archive_noted(directories: &[Directory]) -> Result {
     let mut holders = directories.iter().filter(|it| it.survey.has_entries());
     let is_noted = holders.clone().any(|it| {
-        ArchiveFlags::remembered(&it.path).is_some() && it.survey.ledger_level() >= Level::SAFEGUARDS
+        ArchiveFlags::remembered(&it.path).is_some()
+            && it.survey.ledger_level() >= Level::SAFEGUARDS
     });
     match holders.find(|it| !is_noted || it.survey.has_pruned()) {
         Some(Directory { path, .. }) => Err(Error::new(format!(

@@ -62,6 +62,13 @@ pub fn describe(plan: &Plan, sources: &Sources) -> String {
         dropped(report),
     ];
     sections.extend(missing(report));
+    if report.leaves_closed {
+        sections.push(
+            "CLOSED: no disk shows that the ledger has been opened since it was last restored or recovered.\n  \
+             Once the replicas have started, run `mendlog open`."
+                .into(),
+        );
+    }
     if !report.unchecked.is_empty() {
         sections.push(format!(
             "UNCHECKED: {}.\n  If the kept log does not continue theirs, it lacks what they have committed.",
@@ -190,6 +197,7 @@ fn dropped(report: &Report) -> String {
         let Dropped {
             positions,
             intact_blocks,
+            unsure_blocks,
             damaged_blocks,
             unreadable_blocks,
             recorded_end,
@@ -201,6 +209,11 @@ fn dropped(report: &Report) -> String {
             parts.push(format!(
                 "entries at positions {first} to {last}, in {}",
                 blocks(*intact_blocks, "intact")
+            ));
+        }
+        if *unsure_blocks > 0 {
+            parts.push(format!(
+                "{unsure_blocks} of those may also be in the kept log, which is too far ahead to compare"
             ));
         }
         if damaged_blocks > unreadable_blocks {
@@ -269,6 +282,7 @@ pub fn to_json(plan: &Plan, sources: &Sources) -> Value {
                 "first_position": dropped.positions.as_ref().map(|positions| positions.start().0),
                 "last_position": dropped.positions.as_ref().map(|positions| positions.end().0),
                 "intact_blocks": dropped.intact_blocks,
+                "unsure_blocks": dropped.unsure_blocks,
                 "damaged_blocks": dropped.damaged_blocks,
                 "unreadable_blocks": dropped.unreadable_blocks,
                 "recorded_end": dropped.recorded_end.map(|end| end.0),
@@ -296,6 +310,7 @@ pub fn to_json(plan: &Plan, sources: &Sources) -> Value {
         "kept": head(report.kept),
         "holders": numbers(report.holders),
         "committed": head(report.committed),
+        "leaves_closed": report.leaves_closed,
         "verdict": verdict,
         "old_disks_tolerated": old_disks_tolerated,
         "witnesses": numbers(report.witnesses),

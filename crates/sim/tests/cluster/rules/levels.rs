@@ -543,22 +543,20 @@ fn the_cap_covers_new_holds_from_the_raise_on_and_after_a_restart() {
 }
 
 #[test]
-fn rule_18_an_old_release_does_not_start_until_a_recovery_that_gave_up_entries_is_in_the_log() {
-    let mut cluster = ready_to_raise(Setup::of(6));
-    cluster.run_for(millis(200)).stop([4, 5]);
-    let lost = cluster.commit(transfer(1, 2, 5000));
-    cluster.crash(0..6).wipe(0..4).recover(0..6);
+fn rule_18_an_old_release_may_be_the_first_to_lead_after_a_recovery_that_gave_up_entries() {
+    for old in [0..6, 0..4] {
+        let mut cluster = ready_to_raise(Setup::of(6));
+        cluster.run_for(millis(200)).stop([4, 5]);
+        let lost = cluster.commit(transfer(1, 2, 5000));
+        cluster.crash(0..6).wipe(0..4).recover(0..6);
+        let required = |cluster: &Cluster, replica| cluster.survey(replica).unwrap().level();
+        assert!((0..6).all(|it| required(&cluster, it) == Some(OLD.level)));
 
-    // The replicas form a view and apply the kept log, but commit nothing new.
-    for kind in ["prepare", "pulled"] {
-        cluster.lose(Messages::of(kind));
+        cluster.install(old, OLD).nominate(0).start(0..6);
+        cluster.assert_serves().heal().assert_converges();
+        assert!((0..6).all(|it| cluster.status(it).restored_at == Some(lost.position)));
+        roll(&mut cluster, 0..6, NEW);
+        roll(&mut cluster, 0..6, OLD);
+        assert_eq!(levels(&mut cluster), [OLD.level; 6]);
     }
-    cluster.start(0..6).run_for(seconds(3)).crash(0..6).heal();
-    let required = |cluster: &Cluster, replica| cluster.survey(replica).unwrap().level();
-    assert!((0..6).all(|it| required(&cluster, it) == Some(NEW.level)));
-
-    cluster.start(0..6).assert_serves().settle();
-    assert_eq!(cluster.status(0).restored_at, Some(lost.position));
-    roll(&mut cluster, 0..6, OLD);
-    assert_eq!(levels(&mut cluster), [OLD.level; 6]);
 }

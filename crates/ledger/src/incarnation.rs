@@ -1,0 +1,104 @@
+//! What an incarnation number says about the recovery or restore that made it.
+//!
+//! Below level 3 the layouts of a [`Restored`](crate::Restored) entry and of a snapshot are frozen,
+//! and every release must reach the same state. But the tool that makes an incarnation is free to
+//! choose the low bits of its number, which the entry and the snapshot both hold. So those bits carry
+//! what an older release has no field for. They change no outcome and no state.
+//!
+//! | Bits | Are |
+//! |---|---|
+//! | 0 to 9 | [`unproven`](IncarnationFlags::unproven): 5 leading binary digits, and how many zeros follow |
+//! | 10 | [`is_unpublished`](IncarnationFlags::is_unpublished) |
+//! | 11 to 28 | A checksum of all the other bits and of the entry's position |
+//!
+//! Older releases fill these bits from a hash, so a number whose checksum is wrong has no flags.
+
+use mendlog_base::{Hash, Position};
+
+const DIGITS: u32 = 5;
+const COUNT: u64 = (1 << 10) - 1;
+const UNPUBLISHED: u64 = 1 << 10;
+const FIRST_CHECKSUM_BIT: u64 = 1 << 11;
+const CHECKSUM: u64 = (1 << 29) - FIRST_CHECKSUM_BIT;
+
+/// The facts that an incarnation number can carry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct IncarnationFlags {
+    /// How many of the entries just before the `Restored` entry may never have been committed. A
+    /// count above 31 is rounded up, by at most a sixteenth.
+    pub unproven: u32,
+    /// Whether the incarnation was made without the archive, and so has replaced no other cluster.
+    pub is_unpublished: bool,
+}
+
+impl IncarnationFlags {
+    /// Puts these flags in `incarnation`, whose `Restored` entry is at `position`. If they are the
+    /// default, the number keeps its low bits.
+    pub fn write(self, incarnation: u64, position: Position) -> u64 {
+        if self == Self::default() {
+            let seems_flagged = incarnation & CHECKSUM == checksum(incarnation, position);
+            return incarnation ^ if seems_flagged { FIRST_CHECKSUM_BIT } else { 0 };
+        }
+        let count = u64::from(self.unproven);
+        let fits = |&shift: &u64| count.div_ceil(1 << shift) < 1 << DIGITS;
+        let shift = (0..).find(fits).expect("32 bits need a shift of 28");
+        let flagged = incarnation & !(COUNT | UNPUBLISHED | CHECKSUM)
+            | shift << DIGITS
+            | count.div_ceil(1 << shift)
+            | if self.is_unpublished { UNPUBLISHED } else { 0 };
+        flagged | checksum(flagged, position)
+    }
+
+    /// The flags of `incarnation`, if its `Restored` entry is at `position`.
+    pub fn read(incarnation: u64, position: Position) -> Self {
+        if incarnation & CHECKSUM != checksum(incarnation, position) {
+            return Self::default();
+        }
+        let packed = incarnation & COUNT;
+        let count = (packed % (1 << DIGITS)) << (packed >> DIGITS);
+        Self {
+            unproven: count.try_into().unwrap_or(u32::MAX),
+            is_unpublished: incarnation & UNPUBLISHED != 0,
+        }
+    }
+}
+
+fn checksum(incarnation: u64, position: Position) -> u64 {
+    let covered = [incarnation & !CHECKSUM, position.0].map(u64::to_le_bytes);
+    Hash::of(covered.as_flattened()).short() & CHECKSUM
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const AT: Position = Position(101);
+
+    #[test]
+    fn a_count_is_never_rounded_down_and_the_high_bits_stay() {
+        for unproven in [0, 1, 31, 32, 33, 4095, 1_000_001, u32::MAX] {
+            let flags = IncarnationFlags {
+                unproven,
+                is_unpublished: true,
+            };
+            let number = flags.write(u64::MAX, AT);
+            let read = IncarnationFlags::read(number, AT);
+            assert!((unproven..=unproven.saturating_add(unproven / 16)).contains(&read.unproven));
+            assert!(read.is_unpublished && number >> 29 == u64::MAX >> 29);
+        }
+    }
+
+    #[test]
+    fn a_number_without_flags_never_seems_to_have_any() {
+        let flags = IncarnationFlags {
+            unproven: 7,
+            is_unpublished: false,
+        };
+        let unlucky = flags.write(1 << 48, AT);
+        assert_eq!(IncarnationFlags::read(unlucky, AT), flags);
+
+        let none = IncarnationFlags::default();
+        assert_eq!(IncarnationFlags::read(none.write(unlucky, AT), AT), none);
+        assert_eq!(none.write(1 << 48 | 7, AT), 1 << 48 | 7);
+    }
+}

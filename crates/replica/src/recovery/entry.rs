@@ -1,0 +1,95 @@
+//! The `Restored` entry that a recovery without a proof appends to the kept log.
+//!
+//! The entry makes the ledger refuse cursors and returns from the entries that were given up. It is
+//! written to the disks before they start, so it comes first whichever release leads.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::{Head, View};
+use mendlog_ledger::{Control, CursorLimits, Operation, Request, Restored};
+use mendlog_store::LogBlock;
+
+use super::Report;
+use super::survey::Evidence;
+use crate::Founding;
+
+/// What a disk's blocks show about whether the ledger is open. A `Restored` entry closes the ledger,
+/// so a recovery must open it again, unless a restore had left it closed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Openness {
+    /// The latest generation in which the ledger was open. It is founded open, in generation 0.
+    opened_in: u64,
+    /// The view of the last block that the disk knows to be committed, if that is intact.
+    pub committed_in: Option<View>,
+}
+
+impl Openness {
+    /// Takes account of an intact block of a disk whose commit point is `commit`.
+    pub fn observe(&mut self, block: &LogBlock, commit: Head) {
+        let view = block.stamp().view;
+        if block.head() == commit {
+            self.committed_in = Some(view);
+        }
+        // A closed ledger logs only controls, and an `Open` of an earlier incarnation is refused.
+        let generation = Founding::generation_of(view);
+        let shows_it_open = |operation| match operation {
+            Operation::Control(Control::Open { incarnation }) => {
+                let ledger = block.block().ledger();
+                let named = Founding {
+                    ledger,
+                    incarnation,
+                };
+                named.generation() == generation
+            }
+            Operation::Control(_) => false,
+            _ => true,
+        };
+        if generation > self.opened_in && mendlog_state::operations(block).any(shows_it_open) {
+            self.opened_in = generation;
+        }
+    }
+}
+
+/// Whether the ledger is known to be open at the end of `kept`. A restore closes it only at the start
+/// of a generation, so it is enough that it was open in the generation of the log's last block. If that
+/// block is not to be found, `generation` is the latest that it can be of.
+pub(super) fn is_open(disks: &[&Evidence], kept: Head, generation: u64) -> bool {
+    let mut views = BTreeMap::new();
+    for disk in disks {
+        views.extend(disk.links.iter().map(|link| (link.head.hash, link.view)));
+        let commit = disk.metadata.commit();
+        views.extend(disk.openness.committed_in.map(|view| (commit.hash, view)));
+    }
+    let last = views.get(&kept.hash).copied();
+    // A survey does not give the view of an abandoned plan's entry.
+    let last = last.filter(|&view| view > View(0));
+    let last = last.map_or(generation, Founding::generation_of);
+    disks.iter().any(|disk| disk.openness.opened_in >= last)
+}
+
+/// Builds the block with the entry. It gets the time of the entry before it, so that every machine
+/// computes the same bytes.
+pub(super) fn seal(report: &Report) -> LogBlock {
+    let founding = report.founding;
+    let incarnation = founding.incarnation;
+    let restored = Control::Restored(Restored {
+        incarnation,
+        parent: report.previous.map_or(0, |it| it.incarnation),
+        parent_hash: report.kept.hash,
+        cursors: CursorLimits::NONE,
+    });
+    let open = (!report.leaves_closed).then_some(Control::Open { incarnation });
+    let controls = [restored].into_iter().chain(open);
+    let controls: Vec<_> = controls.map(Operation::Control).collect();
+    let request = Request::new(founding.restore_request(), &controls);
+    let batch = mendlog_state::seal(
+        founding.ledger,
+        report.kept,
+        founding.first_view(),
+        report.kept.time,
+        &[request.expect("a recovered incarnation is not 0")],
+        &[],
+    );
+    batch.blocks()[0].clone()
+}
