@@ -91,15 +91,17 @@ impl ArchiveFlags {
     }
 
     /// The stores that the replica in a data directory last ran with, which are none if it has only
-    /// run without an archive. Returns `None` if the directory does not say.
+    /// run without an archive. Returns `None` if the note is absent or damaged.
     pub fn remembered(data: &Path) -> Option<Self> {
         let text = std::fs::read_to_string(data.join(ARCHIVE_URLS_FILE)).ok()?;
-        let archive = match text.as_str() {
-            "" => return None,
-            NO_STORES => Vec::new(),
-            urls => urls.lines().map(String::from).collect(),
+        if text == NO_STORES {
+            return Some(Self::default());
+        }
+        let noted = Self {
+            archive: text.lines().map(String::from).collect(),
         };
-        Some(Self { archive })
+        let is_intact = noted.urls().is_ok_and(|urls| !urls.is_empty());
+        is_intact.then_some(noted)
     }
 
     /// Notes the stores in a replica's data directory, or that there are none, so that `mendlog
