@@ -23,7 +23,7 @@ use mendlog_vsr::HardState;
 use super::plan::Step;
 use super::survey::Backup;
 use super::{Assignment, Plan, RecoveryError, Survey};
-use crate::founding::Membership;
+use crate::founding::{Founding, Membership};
 use crate::levels::RecordedLevels;
 use crate::superblock::{Critical, Gap, State, Superblock, read_own_superblock};
 
@@ -238,7 +238,11 @@ impl Plan {
         // whole kept log. Otherwise a majority of such partial disks could start a view that lacks
         // the end of the log.
         let max_acked_blocks = (step.head != self.head()).then_some(self.head().blocks);
-        let view = log_view.max(current.critical.hard_state.view);
+        // An abandoned plan may have been of a later generation than this one. Its views must not
+        // carry over, since a block's view shows which generation logged it.
+        let promised = Some(current.critical.hard_state.view)
+            .filter(|&view| Founding::generation_of(view) == report.founding.generation());
+        let view = promised.unwrap_or(log_view);
         state.critical.hard_state = HardState {
             view,
             log_view,

@@ -20,7 +20,7 @@ use mendlog_replica::restore::{
     Destination, History, Lost, Plan, RestoreError, Sequential, Settings, Sources, Target,
 };
 use mendlog_sim::{Cluster, Image, Rng, Setup, millis, replicas, seconds, transfer};
-use mendlog_store::MemoryDisk;
+use mendlog_store::{FileName, MemoryDisk};
 
 use crate::fixtures::*;
 
@@ -175,7 +175,14 @@ impl Operator {
                 Target::Position(last) => position <= last,
                 Target::Time(last) => block.stamp().time <= last,
             };
-            let is_on = |&disk: &u8| self.cluster.inspect(disk, position).is_some();
+            let is_on = |&disk: &u8| {
+                if self.cluster.files(disk).contains(&FileName::Superblock) {
+                    return self.cluster.inspect(disk, position).is_some();
+                }
+                let (file, index) = self.cluster.world.truth.location(block);
+                let found = self.cluster.disk_image(disk).medium.read(file, index, 1);
+                found.is_ok_and(|it| it == block.block().bytes())
+            };
             let is_held =
                 last_archived.is_some_and(|it| it.last() >= position) || salvaged.iter().any(is_on);
             // Nothing can show that the only log in the sources is the twin's.

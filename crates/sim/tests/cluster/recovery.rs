@@ -562,6 +562,22 @@ fn a_plan_that_has_led_to_no_view_can_be_replaced_when_a_better_disk_turns_up() 
 }
 
 #[test]
+fn a_plan_does_not_inherit_the_views_of_an_abandoned_one_of_a_later_generation() {
+    let mut cluster = six();
+    let first = cluster.crash(ALL).plan_recovery(ALL).unwrap();
+    cluster.apply_recovery(&first, A).unwrap();
+    let second = cluster.lose_superblocks([A]).plan_recovery(ALL).unwrap();
+    assert_eq!(second.report().founding.generation(), 2);
+    cluster.apply_recovery(&second, B).unwrap();
+    assert_eq!(cluster.wipe([A]).recover(ALL).founding.generation(), 1);
+    let paid = cluster.start(ALL).commit(transfer(1, 2, 100));
+
+    cluster.assert_converges().crash(ALL).lose_superblocks([C]);
+    let report = cluster.recover(ALL);
+    assert_eq!(report.kept.position, paid.position);
+}
+
+#[test]
 fn a_plan_is_refused_by_a_disk_that_has_changed_since_its_survey() {
     let mut cluster = six();
     let plan = cluster.crash(ALL).wipe([F]).plan_recovery(ALL).unwrap();
