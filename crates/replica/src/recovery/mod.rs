@@ -25,6 +25,7 @@ mod apply;
 mod chain;
 mod compare;
 mod entry;
+mod openness;
 mod plan;
 mod report;
 mod survey;

@@ -19,7 +19,7 @@ use mendlog_store::{
     LogBlock, PruneFloor, RepairOverlay, Store,
 };
 
-use super::entry::Openness;
+use super::openness::Openness;
 use super::{RecoveryError, SuperblockStatus};
 use crate::founding::Membership;
 use crate::superblock::{
