@@ -3,15 +3,19 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{fs, io};
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
 
-use mendlog_replica::Scratch;
+use mendlog_replica::{ReplayRoom, Scratch};
 use mendlog_store::{Disk, FileName};
 
 use crate::disk::{FileDisk, RecycledFiles};
 
 /// What a replay may need beyond the replica's own memory, for a large compaction and its buffers.
 const REPLAY_EXTRA_BYTES: u64 = 1 << 30;
+
+/// How long a replay waits for the memory of a closed state machine to be released.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A subdirectory of the data directory, which exists only during a replay.
 #[derive(Debug)]
@@ -25,16 +29,17 @@ impl ScratchDirectory {
 }
 
 impl Scratch for ScratchDirectory {
-    fn open(&self) -> io::Result<Arc<dyn Disk>> {
-        let read = |path: &Path| fs::read_to_string(path).ok();
-        let needed = needed_bytes(&read).ok_or(io::ErrorKind::Unsupported)?;
-        let spare = spare_bytes(&read).ok_or(io::ErrorKind::Unsupported)?;
-        if spare < needed {
-            return Err(io::Error::other(format!(
-                "that takes {} MiB of spare memory, and there are {} MiB",
-                needed >> 20,
-                spare >> 20
-            )));
+    fn room(&self) -> io::Result<ReplayRoom> {
+        room(&read_file)
+    }
+
+    fn open(&self, state_bytes: u64) -> io::Result<Arc<dyn Disk>> {
+        let began = Instant::now();
+        while let Err(error) = check_spare(&read_file, state_bytes + REPLAY_EXTRA_BYTES) {
+            if began.elapsed() > RELEASE_TIMEOUT {
+                return Err(error);
+            }
+            thread::sleep(RELEASE_TIMEOUT / 100);
         }
         self.clear();
         fs::create_dir(&self.0).map_err(|error| {
@@ -71,10 +76,31 @@ fn field(text: &str, name: &str) -> Option<u64> {
     rest.split_whitespace().next()?.parse().ok()
 }
 
-/// How much memory a replay may take.
-fn needed_bytes(read: ReadFile) -> Option<u64> {
-    let resident = field(&read("/proc/self/status".as_ref())?, "VmRSS:")? << 10;
-    Some(resident + REPLAY_EXTRA_BYTES)
+fn read_file(path: &Path) -> Option<String> {
+    fs::read_to_string(path).ok()
+}
+
+/// How a replay fits, taking it to need as much memory as this process has.
+fn room(read: ReadFile) -> io::Result<ReplayRoom> {
+    let status = read("/proc/self/status".as_ref()).unwrap_or_default();
+    let resident = field(&status, "VmRSS:").ok_or(io::ErrorKind::Unsupported)? << 10;
+    if check_spare(read, resident + REPLAY_EXTRA_BYTES).is_ok() {
+        return Ok(ReplayRoom::Beside);
+    }
+    check_spare(read, REPLAY_EXTRA_BYTES).map(|()| ReplayRoom::Instead)
+}
+
+/// Fails unless this process can take `needed` more bytes of memory.
+fn check_spare(read: ReadFile, needed: u64) -> io::Result<()> {
+    let spare = spare_bytes(read).ok_or(io::ErrorKind::Unsupported)?;
+    if spare < needed {
+        return Err(io::Error::other(format!(
+            "that takes {} MiB of spare memory, and there are {} MiB",
+            needed >> 20,
+            spare >> 20
+        )));
+    }
+    Ok(())
 }
 
 /// How much more memory this process can take, on the machine and within each of its control
@@ -121,5 +147,22 @@ mod tests {
         };
 
         assert_eq!(spare_bytes(&read), Some(2000));
+    }
+
+    #[test]
+    fn a_replica_of_the_documented_size_can_replay_in_place_of_its_state_machine() {
+        let room_with = |available_mib: u64| {
+            let read = |path: &Path| match path.to_str()? {
+                "/proc/self/status" => Some(format!("VmRSS: {} kB", 16 << 20)),
+                "/proc/meminfo" => Some(format!("MemAvailable: {} kB", available_mib << 10)),
+                "/proc/self/cgroup" => Some(String::new()),
+                _ => None,
+            };
+            room(&read).ok()
+        };
+
+        assert_eq!(room_with(17 << 10), Some(ReplayRoom::Beside));
+        assert_eq!(room_with(7 << 10), Some(ReplayRoom::Instead));
+        assert_eq!(room_with(1000), None);
     }
 }

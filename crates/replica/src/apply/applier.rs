@@ -50,6 +50,8 @@ pub(crate) struct Applier {
     hash_calls: Vec<CallToken>,
     /// The state hash calls that the running scan of the state will answer.
     hashing_for: Vec<CallToken>,
+    /// Whether the state machine must stay closed, because something else has its memory.
+    is_suspended: bool,
 }
 
 /// The steps of opening the state machine, in order.
@@ -109,6 +111,7 @@ impl Applier {
             worked_at: Instant(0),
             hash_calls: Vec::new(),
             hashing_for: Vec::new(),
+            is_suspended: false,
         }
     }
 
@@ -241,6 +244,7 @@ impl Applier {
                     .into_finished(generation)
                 });
             }
+            Stage::Read if self.is_suspended => {}
             // Do not open the state machine while files are being deleted: the replay may write a
             // new file with the same name as one that is about to be removed.
             Stage::Read if checkpoints.has_whole_checkpoint() && !self.file_gc.removing => {
@@ -520,6 +524,45 @@ impl Applier {
                 (Address::Log(_), Cause::Damage | Cause::Candidacy)
             )
         });
+    }
+
+    /// Whether the applier has no work that closing the state machine would interrupt, other than
+    /// applying the log.
+    pub fn can_suspend(&self) -> bool {
+        self.check.is_done()
+            && self.checkpoints.gap.is_none()
+            && !self.is_recomputing()
+            && (self.is_suspended || matches!(self.stage, Stage::Open(_)))
+    }
+
+    /// Whether the state machine is being kept closed.
+    pub fn is_suspended(&self) -> bool {
+        self.is_suspended
+    }
+
+    /// Closes the state machine to release its memory, until [`Self::resume`]. It is then loaded
+    /// from the current checkpoint, as after a restart.
+    pub fn suspend(&mut self, cx: &mut Context) {
+        assert!(self.can_suspend(), "a busy applier is suspended");
+        let closed = (
+            self.checkpoints.state_machine.take(),
+            std::mem::replace(&mut self.stage, Stage::Read),
+        );
+        cx.run(Lane::Background, "close state machine", move |_| {
+            drop(closed);
+            Finished::Nothing
+        });
+        self.is_suspended = true;
+        self.load_through = None;
+        self.generation.0 += 1;
+        self.hash_calls.append(&mut self.hashing_for);
+    }
+
+    /// Lets the state machine be opened again, if it was suspended.
+    pub fn resume(&mut self, cx: &mut Context) {
+        if std::mem::take(&mut self.is_suspended) {
+            self.worked_at = cx.now;
+        }
     }
 
     /// Starts the apply pipeline and the maintenance tasks for a state machine that has just been

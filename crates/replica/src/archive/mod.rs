@@ -145,6 +145,8 @@ pub(crate) struct ReplicaContext<'a> {
     pub cold_start: Option<ColdStart>,
     /// Whether the prune floor would rise, if the next epoch had been rechecked.
     pub would_prune: bool,
+    /// Whether the cluster would serve as it should with this replica's state machine closed.
+    pub can_be_spared: bool,
     /// The rate limit for passes and for uploading a backlog, in bytes a second. There is no limit
     /// (`None`) while there is no client traffic.
     pub rate: Option<f64>,
@@ -293,6 +295,11 @@ impl Archiver {
         let is_shared = self.targets().iter().all(Target::is_shared);
         let warning = self.recompute.warning();
         warning.filter(|_| is_shared && self.lost_block.is_none())
+    }
+
+    /// Whether the state machine must be closed, because a replay needs its memory.
+    pub fn needs_state_memory(&self) -> bool {
+        self.recompute.has_own_memory()
     }
 
     /// Whether some bucket can be read, and holds archived epochs.

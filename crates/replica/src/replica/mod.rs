@@ -411,9 +411,34 @@ impl Replica {
             applied: self.applier.applied(),
             cold_start: self.cold_start,
             would_prune: self.pruner.would_prune(),
+            can_be_spared: self.can_be_spared(),
             rate: self.budget.archive_rate,
         };
         self.archiver.poll(&mut self.cx, replica_context);
+        if !self.archiver.needs_state_memory() {
+            self.applier.resume(&mut self.cx);
+        } else if !self.applier.is_suspended() {
+            self.applier.suspend(&mut self.cx);
+            self.forget_state_machine();
+        }
+    }
+
+    /// Whether this replica is a sound backup, and a majority serves without counting it. Its state
+    /// machine may then be closed for a while.
+    fn can_be_spared(&self) -> bool {
+        let is_serving = |gossip: &Gossip| {
+            matches!(gossip.role, Role::Primary | Role::Backup)
+                && !gossip.alarms.full
+                && !gossip.alarms.archive_lost
+        };
+        let serving = self.peers.gossip(&self.cx).filter(|it| is_serving(it.1));
+        self.active.is_some()
+            && self.sequencer.is_none()
+            && self.halt.is_none()
+            && !self.alarms.full
+            && !self.alarms.archive_lost
+            && self.applier.can_suspend()
+            && serving.count() >= self.cx.quorums.majority()
     }
 
     fn poll_repair(&mut self) {
@@ -494,6 +519,11 @@ impl Replica {
             &mut self.log,
             &mut self.repairer,
         );
+        self.forget_state_machine();
+    }
+
+    /// Resets whatever used the state machine that has just been closed.
+    fn forget_state_machine(&mut self) {
         self.queries.abandon(&mut self.cx, &mut self.frontend);
         self.notary.forget_heads(&self.cx);
         self.scrubber.restart(&self.cx);

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use mendlog_base::{Instant, Position, ReplicaId, ReplicaSet};
 use mendlog_replica::{
-    ArchiveConfig, CallToken, Config, Job, Lane, Now, OpenError, Rejection, Release, Replica,
-    Status, Unavailability,
+    ArchiveConfig, CallToken, Config, Job, Lane, Now, OpenError, Rejection, Release, ReplayRoom,
+    Replica, Status, Unavailability,
 };
 use parking_lot::MutexGuard;
 
@@ -220,15 +220,16 @@ impl Machine {
 /// The scratch disk for a replay, which has no faults.
 #[derive(Debug)]
 struct MemoryScratch {
-    has_room: bool,
+    room: Option<ReplayRoom>,
 }
 
 impl mendlog_replica::Scratch for MemoryScratch {
-    fn open(&self) -> std::io::Result<Arc<dyn mendlog_store::Disk>> {
-        match self.has_room {
-            true => Ok(Arc::new(mendlog_store::MemoryDisk::default())),
-            false => Err(std::io::ErrorKind::OutOfMemory.into()),
-        }
+    fn room(&self) -> std::io::Result<ReplayRoom> {
+        self.room.ok_or(std::io::ErrorKind::OutOfMemory.into())
+    }
+
+    fn open(&self, _: u64) -> std::io::Result<Arc<dyn mendlog_store::Disk>> {
+        Ok(Arc::new(mendlog_store::MemoryDisk::default()))
     }
 
     fn clear(&self) {}
@@ -266,7 +267,7 @@ impl World {
             buckets,
             keep: self.setup.keep,
             scratch: Some(Arc::new(MemoryScratch {
-                has_room: !self.lacks_spare_memory,
+                room: self.replay_room,
             })),
         };
         let release = self.machine(me).release;

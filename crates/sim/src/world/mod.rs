@@ -22,8 +22,8 @@ use std::time::Duration;
 
 use mendlog_base::{Head, ReplicaId, ReplicaSet};
 use mendlog_replica::{
-    Call, CallToken, Done, Effect, Event, Founding, Job, Lane, Message, Rejection, Role,
-    StopReason, Unavailability,
+    Call, CallToken, Done, Effect, Event, Founding, Job, Lane, Message, Rejection, ReplayRoom,
+    Role, StopReason, Unavailability,
 };
 use mendlog_store::{Address, ClusterId, FileName, TableKind};
 
@@ -95,8 +95,10 @@ pub struct World {
     pub buckets: Vec<Arc<SimulatedBucket>>,
     /// Whether replicas that start from now on are given no archive.
     pub omits_archive: bool,
-    /// Whether replicas that start from now on lack the memory to replay an archived epoch.
-    pub lacks_spare_memory: bool,
+    /// How a replay of an archived epoch fits in the memory of replicas that start from now on.
+    pub replay_room: Option<ReplayRoom>,
+    /// Jobs with this name do not start, on any replica.
+    pub stalled_job: Option<&'static str>,
     /// The source of the world's delays and of scripted tests' random choices.
     pub rng: Rng,
     /// Counts of the faults injected and of the code paths reached so far.
@@ -148,7 +150,8 @@ impl World {
             machines,
             network: Network::default(),
             omits_archive: false,
-            lacks_spare_memory: false,
+            replay_room: Some(ReplayRoom::Beside),
+            stalled_job: None,
             buckets: (0..setup.buckets)
                 .map(|number| Arc::new(SimulatedBucket::new(number, setup.seed)))
                 .collect(),
@@ -679,6 +682,7 @@ impl World {
         let may_start = process
             .jobs
             .get(&number)
+            .filter(|job| Some(job.name()) != self.stalled_job)
             .is_some_and(|job| !machine.stalled_lanes.contains(&job.lane()));
         let Some(job) = may_start.then(|| process.jobs.remove(&number)).flatten() else {
             return;

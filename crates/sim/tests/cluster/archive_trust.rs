@@ -11,7 +11,7 @@ use mendlog_ledger::{Control, Operation};
 use mendlog_replica::restore::{
     ArchiveCheck, History, Plan, Replay, RestoreError, Sequential, Settings, Warning,
 };
-use mendlog_replica::{Event, Rejection};
+use mendlog_replica::{Event, Lane, Rejection, ReplayRoom, Role};
 use mendlog_sim::{Cluster, Corruption, Paid, Setup, millis, seconds, transfer};
 use mendlog_store::{FileName, MemoryDisk, TableKind};
 
@@ -317,7 +317,7 @@ fn a_new_store_gets_the_log_of_an_epoch_whose_table_is_lost() {
         assert!(!cluster.bucket(0).remove(table).is_empty());
 
         // Otherwise the table would soon be recomputed.
-        cluster.world.lacks_spare_memory = true;
+        cluster.world.replay_room = None;
         let epochs = cluster.archive_status(A).archived_epochs;
 
         cluster.crash(ALL).add_bucket().start(ALL);
@@ -447,7 +447,7 @@ fn read_is_answered(cluster: &mut Cluster, paid: Paid) -> bool {
 fn the_operator_can_recompute_an_archived_table_that_is_lost() {
     for (table, epoch) in [("/segment-00000000-", 0), ("/epoch-00000008-", 1)] {
         let (mut cluster, paid) = pruned(2);
-        cluster.world.lacks_spare_memory = true;
+        cluster.world.replay_room = None;
         // Empty the caches, from which a replica could put the table back.
         cluster.reboot(ALL).assert_archived();
         assert!(cluster.bucket(0).corrupt(table) > 0);
@@ -491,10 +491,9 @@ fn a_lost_archived_index_is_recomputed_without_the_operator() {
 }
 
 #[test]
-#[should_panic(expected = "the index was not recomputed")]
-fn known_bug_e9_a_lost_archived_index_is_recomputed_without_spare_memory() {
+fn a_lost_archived_index_is_recomputed_without_spare_memory() {
     let (mut cluster, paid) = pruned(1);
-    cluster.world.lacks_spare_memory = true;
+    cluster.world.replay_room = Some(ReplayRoom::Instead);
     cluster.reboot(ALL).assert_archived();
     assert!(!cluster.bucket(0).remove("/segment-00000000-").is_empty());
 
@@ -505,6 +504,85 @@ fn known_bug_e9_a_lost_archived_index_is_recomputed_without_spare_memory() {
         read_is_answered(&mut cluster, paid),
         "the index was not recomputed"
     );
+}
+
+/// Returns a cluster without spare memory, whose only store has lost an index.
+fn with_lost_index_and_no_spare_memory() -> (Cluster, Paid) {
+    let (mut cluster, paid) = pruned(1);
+    cluster.world.replay_room = Some(ReplayRoom::Instead);
+    cluster.reboot(ALL).assert_archived();
+    assert!(!cluster.bucket(0).remove("/segment-00000000-").is_empty());
+    (cluster, paid)
+}
+
+/// The running replica that has closed its state machine for a replay, if one has.
+fn replayer(cluster: &Cluster) -> Option<u8> {
+    let is_replaying = |&it: &u8| {
+        let status = cluster.world.machines[usize::from(it)].status();
+        status.is_some_and(|it| it.warnings.concat().contains("answers no reads"))
+    };
+    ALL.into_iter().find(is_replaying)
+}
+
+/// Has every running replica look for the lost index, and holds the replay that follows.
+fn hold_replay(cluster: &mut Cluster, paid: Paid) -> u8 {
+    cluster.world.stalled_job = Some("replay in place of the state machine");
+    for replica in ALL {
+        cluster.look_up(replica, paid.transfer.id);
+    }
+    cluster.run_until("a backup replays", |it| replayer(it).is_some());
+    replayer(cluster).unwrap()
+}
+
+fn release_replay(cluster: &mut Cluster) -> &mut Cluster {
+    cluster.world.stalled_job = None;
+    cluster.unstall(ALL, Lane::Archive)
+}
+
+#[test]
+fn a_backup_that_replays_in_place_of_its_state_machine_still_acknowledges() {
+    let (mut cluster, paid) = with_lost_index_and_no_spare_memory();
+    let replaying = hold_replay(&mut cluster, paid);
+    let primary = cluster.primary();
+    let others = cluster.all_but([replaying, primary]);
+
+    // The replay outlasts a failover and some epochs.
+    cluster.crash([primary]).assert_serves();
+    let last = cluster.commit_blocks(40).commit(transfer(1, 2, 5));
+    for &other in &others {
+        assert_ne!(cluster.status(other).role, Role::Recovering);
+    }
+    assert_eq!(cluster.settle().status(replaying).role, Role::Recovering);
+    assert!(cluster.status(replaying).durable >= last.position);
+
+    release_replay(cluster.start([primary]));
+    cluster.assert_converges().assert_holds(last);
+    assert!(read_is_answered(&mut cluster, paid));
+    cluster.run_for(seconds(10)).assert_repairs();
+    assert!(ALL.iter().all(|&it| cluster.status(it).warnings.is_empty()));
+}
+
+#[test]
+fn a_replay_gives_the_memory_back_when_the_cluster_can_no_longer_spare_the_backup() {
+    let (mut cluster, paid) = with_lost_index_and_no_spare_memory();
+    let replaying = hold_replay(&mut cluster, paid);
+    let primary = cluster.primary();
+    let failed = [primary, cluster.all_but([replaying, primary])[0]];
+
+    cluster.crash(failed).assert_serves().run_for(seconds(6));
+    release_replay(&mut cluster).assert_converges();
+    let warning = cluster.status(replaying).warnings.concat();
+    assert!(warning.contains("cannot spare"), "{warning}");
+
+    // No replay begins while only four replicas are up.
+    for _ in 0..300 {
+        assert_eq!(replayer(cluster.run_for(millis(500))), None);
+    }
+    assert!(!cluster.verify_archive(0).is_empty());
+
+    cluster.start(failed).run_for(seconds(90));
+    assert!(cluster.verify_archive(0).is_empty());
+    cluster.assert_converges().assert_holds(paid);
 }
 
 #[test]
