@@ -68,6 +68,9 @@ pub const PEER_HANDSHAKE_QUEUE: usize = 512;
 /// How often the TLS files and the deny list are reread.
 pub const TLS_RELOAD_PERIOD: Duration = Duration::from_secs(1);
 
+/// How long a read of one of those files may take before the file is reported as unusable.
+pub const TLS_READ_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// The most certificates in a chain. A chain is kept for the life of its connection, and each
 /// certificate can cost a signature check.
 pub const MAX_CHAIN_CERTIFICATES: usize = 6;

@@ -6,12 +6,13 @@
 //! whose certificate has expired, is on the deny list, or is from a CA that is no longer trusted.
 //!
 //! Unusable files are ignored, so a half-copied renewal does no harm. The deny list is reloaded
-//! separately, so a broken certificate cannot delay a change to it.
+//! separately, so a broken certificate cannot delay a change to it. Other threads do the reading, so
+//! a read that hangs delays neither the other kind of file nor the check for expiry.
 
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::SystemTime;
+use std::sync::{Arc, mpsc};
+use std::time::{Instant, SystemTime};
 use std::{fs, future, io, mem, thread};
 
 use mendlog_base::ReplicaId;
@@ -24,7 +25,7 @@ use super::deny_list::DenyList;
 use super::identity::{CertIdentity, Identity};
 use super::trust::{CertRejection, Keys, Trust};
 use super::{TlsError, TlsFiles, last_deny_list, refusal};
-use crate::config::TLS_RELOAD_PERIOD;
+use crate::config::{TLS_READ_TIMEOUT, TLS_RELOAD_PERIOD};
 
 /// A connection's permission to stay open. The default, which is used without TLS, is never
 /// withdrawn.
@@ -101,11 +102,12 @@ impl CertReloader {
             .and_then(|_| last_deny_list::read(data));
         let has_last = last.is_some();
         let mut deny_list = last.map(|last| last.list).unwrap_or_default();
-        let problem = match reader.deny_list(&mut deny_list) {
+        let read_at_first = read_all(reader.files.deny_list.as_slice());
+        let problem = match read_at_first.and_then(|it| reader.deny_list(&it, &mut deny_list)) {
             Err(error) if !has_last => return Err(error),
             result => result.err().map(|error| error.to_string()),
         };
-        let pems = reader.pems()?;
+        let pems = read_all(&reader.pem_paths())?;
         let (keys, mine) = reader.keys(&pems)?;
         let cert_stats = CertStats {
             expires: mine.expires,
@@ -124,9 +126,13 @@ impl CertReloader {
 
         let path = reader.files.cert.clone();
         let reloader = cert_reloader.clone();
+        let deny_list_paths = reader.files.deny_list.as_slice().to_vec();
+        let threads = [deny_list_paths, reader.pem_paths()].map(ReadingThread::start);
+        let [deny_list, keys] = threads.map(|it| it.map_err(TlsError::about(&path)));
+        let threads = [deny_list?, keys?];
         thread::Builder::new()
             .name("cert-reloader".into())
-            .spawn(move || reloader.reload_forever(&reader, pems))
+            .spawn(move || reloader.reload_forever(&reader, threads, pems))
             .map_err(TlsError::about(&path))?;
         Ok(cert_reloader)
     }
@@ -203,19 +209,31 @@ impl CertReloader {
         ))
     }
 
-    fn reload_forever(&self, reader: &Reader, mut pems: [Vec<u8>; 3]) -> ! {
+    fn reload_forever(
+        &self,
+        reader: &Reader,
+        threads: [ReadingThread; 2],
+        mut pems: Contents,
+    ) -> ! {
+        let [mut deny_list_thread, mut keys_thread] = threads;
+        let mut deny_list_result = Ok(());
+        let mut keys_result = Ok(());
         let mut failures = u64::from(self.problem().is_some());
         loop {
             thread::sleep(TLS_RELOAD_PERIOD);
-            let result = self
-                .reread_deny_list(reader)
-                .and(self.reread_keys(reader, &mut pems));
+            if let Some(read) = deny_list_thread.read() {
+                deny_list_result = read.and_then(|it| self.update_deny_list(reader, &it));
+            }
+            if let Some(read) = keys_thread.read() {
+                keys_result = read.and_then(|it| self.update_keys(reader, it, &mut pems));
+            }
+            let result = deny_list_result.as_ref().and(keys_result.as_ref());
             failures = if result.is_ok() { 0 } else { failures + 1 };
             // Report the files as unusable only after two failures in a row. A single failure may
             // only mean that a new certificate has been copied into place but its key has not been
             // copied yet.
             self.current.lock().1.files_usable = failures < 2;
-            let problem = result.as_ref().err().filter(|_| failures >= 2);
+            let problem = result.err().filter(|_| failures >= 2);
             *self.problem.lock() = problem.map(TlsError::to_string);
             if let (Err(error), 2) = (result, failures % 600) {
                 tracing::error!(
@@ -228,10 +246,9 @@ impl CertReloader {
         }
     }
 
-    fn reread_deny_list(&self, reader: &Reader) -> Result<(), TlsError> {
-        // Read the file with no lock held, since its disk may hang.
+    fn update_deny_list(&self, reader: &Reader, read: &Contents) -> Result<(), TlsError> {
         let mut deny_list = DenyList::default();
-        let result = reader.deny_list(&mut deny_list);
+        let result = reader.deny_list(read, &mut deny_list);
         let _changing = self.changing.lock();
         match result {
             Ok(()) => self.rests_on_copy.store(false, Relaxed),
@@ -257,8 +274,12 @@ impl CertReloader {
         }
     }
 
-    fn reread_keys(&self, reader: &Reader, in_use: &mut [Vec<u8>; 3]) -> Result<(), TlsError> {
-        let pems = reader.pems()?;
+    fn update_keys(
+        &self,
+        reader: &Reader,
+        pems: Contents,
+        in_use: &mut Contents,
+    ) -> Result<(), TlsError> {
         if pems != *in_use {
             let (keys, mine) = reader.keys(&pems)?;
             let _changing = self.changing.lock();
@@ -324,16 +345,13 @@ struct Reader {
 }
 
 impl Reader {
-    fn pems(&self) -> Result<[Vec<u8>; 3], TlsError> {
-        let read = |path: &Path| fs::read(path).map_err(TlsError::about(path));
-        Ok([
-            read(&self.files.ca)?,
-            read(&self.files.cert)?,
-            read(&self.files.key)?,
-        ])
+    fn pem_paths(&self) -> Vec<PathBuf> {
+        let TlsFiles { ca, cert, key, .. } = self.files.clone();
+        vec![ca, cert, key]
     }
 
-    fn keys(&self, pems: &[Vec<u8>; 3]) -> Result<(Arc<Keys>, CertIdentity), TlsError> {
+    fn keys(&self, pems: &Contents) -> Result<(Arc<Keys>, CertIdentity), TlsError> {
+        let pems = pems.as_slice().try_into().expect("there are three paths");
         let keys = Keys::parse(&self.files, pems, &self.cluster)?;
         let me = Identity::Replica(self.me);
         let why = match keys.own_identity() {
@@ -344,12 +362,76 @@ impl Reader {
         Err(TlsError::about(&self.files.cert)(why))
     }
 
-    fn deny_list(&self, list: &mut DenyList) -> Result<(), TlsError> {
-        let Some(path) = &self.files.deny_list else {
+    fn deny_list(&self, read: &Contents, list: &mut DenyList) -> Result<(), TlsError> {
+        let Some((path, text)) = self.files.deny_list.as_ref().zip(read.first()) else {
             return Ok(());
         };
-        let text = fs::read(path).map_err(TlsError::about(path))?;
-        list.update(&String::from_utf8_lossy(&text))
+        list.update(&String::from_utf8_lossy(text))
             .map_err(TlsError::about(path))
+    }
+}
+
+/// The bytes of each of some files.
+type Contents = Vec<Vec<u8>>;
+
+fn read_all(paths: &[PathBuf]) -> Result<Contents, TlsError> {
+    let read = |path: &PathBuf| fs::read(path).map_err(TlsError::about(path));
+    paths.iter().map(read).collect()
+}
+
+/// A thread that reads some files when it is asked to. They may be on a file system that hangs.
+struct ReadingThread {
+    requests: mpsc::Sender<()>,
+    answers: mpsc::Receiver<Result<Contents, TlsError>>,
+    /// The file that the thread has opened last.
+    reading: Arc<Mutex<PathBuf>>,
+    /// When the read that has not finished was asked for.
+    asked_at: Option<Instant>,
+}
+
+impl ReadingThread {
+    fn start(paths: Vec<PathBuf>) -> io::Result<Self> {
+        let (requests, requested) = mpsc::channel();
+        let (answer, answers) = mpsc::channel();
+        let reading = Arc::<Mutex<PathBuf>>::default();
+        let current = reading.clone();
+        let read = move |path: &PathBuf| {
+            current.lock().clone_from(path);
+            fs::read(path).map_err(TlsError::about(path))
+        };
+        let serve = move || {
+            for () in requested {
+                _ = answer.send(paths.iter().map(&read).collect());
+            }
+        };
+        thread::Builder::new()
+            .name("cert-reader".into())
+            .spawn(serve)?;
+        Ok(Self {
+            requests,
+            answers,
+            reading,
+            asked_at: None,
+        })
+    }
+
+    /// Reads the files, and waits only briefly. Returns `None` if the read is still going on, and
+    /// an error if it has been for too long. A later call then gets its result.
+    fn read(&mut self) -> Option<Result<Contents, TlsError>> {
+        let asked_at = *self.asked_at.get_or_insert_with(|| {
+            _ = self.requests.send(());
+            Instant::now()
+        });
+        let wait = TLS_RELOAD_PERIOD.saturating_sub(asked_at.elapsed());
+        if let Ok(answer) = self.answers.recv_timeout(wait) {
+            self.asked_at = None;
+            return Some(answer);
+        }
+        let is_hung = asked_at.elapsed() > TLS_READ_TIMEOUT;
+        is_hung.then(|| {
+            Err(TlsError::about(&self.reading.lock())(
+                "a read of it has hung",
+            ))
+        })
     }
 }
