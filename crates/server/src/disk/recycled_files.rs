@@ -12,6 +12,7 @@
 
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
 use mendlog_store::{FileName, TableKind, TableName};
@@ -174,12 +175,36 @@ pub fn discard(directory: &Directory, table: TableName) -> io::Result<()> {
 /// at once delayed every commit by 10 ms or more. A file that still has a hard link is somebody's
 /// backup, and is left alone.
 pub fn free_gradually(file: &File) -> io::Result<()> {
-    let is_linked = rustix::fs::fstat(file)?.st_nlink > 0;
-    let length = if is_linked { 0 } else { file.metadata()?.len() };
-    for steps in (1..length.div_ceil(SHRINK_STEP)).rev() {
+    for length in shrinking_lengths(file)? {
         let began = Instant::now();
-        file.set_len(steps * SHRINK_STEP)?;
+        file.set_len(length)?;
         std::thread::sleep((began.elapsed() * 4).min(MAX_SHRINK_PAUSE));
     }
     Ok(())
+}
+
+/// The lengths to which a file is truncated in turn. There is one for each [`SHRINK_STEP`] of the
+/// space that it takes, since a damaged file may claim a length of terabytes.
+fn shrinking_lengths(file: &File) -> io::Result<impl Iterator<Item = u64> + use<>> {
+    let metadata = file.metadata()?;
+    let is_linked = metadata.nlink() > 0;
+    let length = if is_linked { 0 } else { metadata.len() };
+    let steps = length.min(metadata.blocks() * 512).div_ceil(SHRINK_STEP);
+    let step = length.div_ceil(steps.max(1)).next_multiple_of(SHRINK_STEP);
+    let lengths = (1..steps).rev().map(move |nth| nth * step);
+    Ok(lengths.filter(move |&it| it < length))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    #[test]
+    fn a_file_that_only_claims_to_be_huge_is_freed_in_few_steps() {
+        let file = tempfile::tempfile().unwrap();
+        file.write_all_at(&[1; 4096], 1 << 40).unwrap();
+        assert!(shrinking_lengths(&file).unwrap().count() < 10);
+    }
 }
