@@ -18,7 +18,7 @@ use indicatif::ProgressBar;
 use mendlog_archive::{Bucket, BucketError, Identity, MetadataError, OutageCause, PutMode, Task};
 use mendlog_replica::restore::{Branch, Host, RestoreError, Stage};
 use mendlog_replica::{ArchiveConfig, Role};
-use mendlog_server::{ARCHIVE_URLS_FILE, ArchiveUrl, Handle, IfAbsent};
+use mendlog_server::{ARCHIVE_URLS_FILE, ArchiveUrl, Handle, IfAbsent, OpenStoreError};
 use mendlog_store::BLOCK_SIZE;
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
@@ -138,8 +138,11 @@ impl ArchiveFlags {
     /// Creates a client for each store, without contacting it.
     pub fn open(&self, if_absent: IfAbsent) -> Result<Vec<Arc<dyn Bucket>>> {
         let open = |url: &ArchiveUrl| {
-            url.open(if_absent)
-                .map_err(|error| usage(format!("cannot use {url}: {error}")))
+            url.open(if_absent).map_err(|error| match error {
+                // Not a mistake in the settings, after which systemd would not try again.
+                OpenStoreError::System(_) => Error::new(format!("cannot use {url}: {error}")),
+                OpenStoreError::Url(_) => usage(format!("cannot use {url}: {error}")),
+            })
         };
         self.urls()?.iter().map(open).collect()
     }
@@ -177,7 +180,11 @@ pub async fn find_foreign_store(buckets: &[Arc<dyn Bucket>], replica: Handle) ->
     let mut answers: FuturesUnordered<_> = buckets.iter().map(read).collect();
     while let Some(answer) = answers.next().await {
         let (why, bucket) = match answer {
-            Ok((Err(error @ MetadataError::Version(_)), bucket)) => (error.to_string(), bucket),
+            Ok((Err(error @ MetadataError::Version(_)), bucket)) => {
+                return Error::new(format!("cannot use {}: {error}", bucket.name()))
+                    .help("nothing was written to it; run the version of mendlog that wrote it, or give --archive an unused bucket, prefix or directory")
+                    .exit(Exit::Usage);
+            }
             Ok((Ok(identity), bucket)) => {
                 let ours = loop {
                     match replica.status().await.founding {

@@ -44,7 +44,7 @@ mod status;
 mod status_cache;
 mod threads;
 
-pub use archive::{ArchiveUrl, ArchiveUrlError, IfAbsent};
+pub use archive::{ArchiveUrl, ArchiveUrlError, IfAbsent, OpenStoreError};
 pub use disk::{ARCHIVE_URLS_FILE, DirectoryError, FileDisk, IoInUse, IoMode};
 pub use inbox::Handle;
 pub use net::security::{CertIdentity, Identity, Security, TlsError, TlsFiles};

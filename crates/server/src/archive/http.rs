@@ -5,8 +5,8 @@
 //! response to its status and its S3 error code, so that secrets are never logged: the body of a
 //! 403 response quotes the access key and the session token.
 
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,8 +23,6 @@ use object_store::client::{
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
-
-use super::ArchiveUrlError;
 
 /// The timeout for connecting to a store. It is half of a call's timeout, which leaves time to try
 /// another of the host's addresses.
@@ -49,16 +47,50 @@ pub(super) struct ErrorResponse {
     pub code: String,
 }
 
+/// Why the file of CA certificates cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use {}: {why}", path.display())]
+pub(super) struct UnusableCa {
+    path: PathBuf,
+    why: String,
+}
+
+type Pool = legacy::Client<HttpsConnector<connect::HttpConnector>, HttpRequestBody>;
+
 #[derive(Clone, Debug)]
-pub(super) struct Client(legacy::Client<HttpsConnector<connect::HttpConnector>, HttpRequestBody>);
+pub(super) struct Client {
+    ca: Option<PathBuf>,
+    /// Empty until the CA certificates have been read.
+    pool: Arc<OnceLock<Pool>>,
+}
 
 impl Client {
-    /// A client that trusts the certificates in `ca`, or else the system's.
-    pub fn new(ca: Option<&Path>) -> Result<Self, ArchiveUrlError> {
+    /// A client that trusts the certificates in `ca`, or else the system's. While `ca` is unusable
+    /// each call fails, as when the store is down, so that the replica still starts.
+    pub fn new(ca: Option<&Path>) -> Self {
+        let client = Self {
+            ca: ca.map(Path::to_owned),
+            pool: Arc::default(),
+        };
+        _ = client.pool();
+        client
+    }
+
+    fn pool(&self) -> Result<&Pool, UnusableCa> {
+        if let Some(pool) = self.pool.get() {
+            return Ok(pool);
+        }
+        let pool = Self::new_pool(self.ca.as_deref())?;
+        Ok(self.pool.get_or_init(|| pool))
+    }
+
+    fn new_pool(ca: Option<&Path>) -> Result<Pool, UnusableCa> {
         let mut roots = RootCertStore::empty();
         if let Some(path) = ca {
-            let unusable =
-                |why: String| ArchiveUrlError::new(format!("cannot use {}: {why}", path.display()));
+            let unusable = |why: String| UnusableCa {
+                path: path.to_owned(),
+                why,
+            };
             let certificates =
                 CertificateDer::pem_file_iter(path).map_err(|error| unusable(error.to_string()))?;
             roots.add_parsable_certificates(certificates.flatten());
@@ -91,7 +123,7 @@ impl Client {
         builder
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(IDLE_TIMEOUT);
-        Ok(Self(builder.build(connector.wrap_connector(tcp))))
+        Ok(builder.build(connector.wrap_connector(tcp)))
     }
 }
 
@@ -104,7 +136,9 @@ impl HttpConnector for Client {
 #[async_trait::async_trait]
 impl HttpService for Client {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let response = self.0.request(request).await;
+        let pool = self.pool();
+        let pool = pool.map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))?;
+        let response = pool.request(request).await;
         let (head, body) = response
             .map_err(|error| HttpError::new(HttpErrorKind::Request, error))?
             .into_parts();

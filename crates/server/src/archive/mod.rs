@@ -45,13 +45,24 @@ pub enum IfAbsent {
     Fail,
 }
 
+/// Why a store could not be opened.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenStoreError {
+    /// The URL, or a setting in the environment, is wrong.
+    #[error(transparent)]
+    Url(#[from] ArchiveUrlError),
+    /// The store's thread could not be started. A later attempt may succeed.
+    #[error(transparent)]
+    System(#[from] io::Error),
+}
+
 impl ArchiveUrl {
     /// Prepares to use the store. It reads the local files that the URL names, and makes no call to
     /// the store.
     ///
     /// Calls to the result block, so they must not be made from an asynchronous task.
-    pub fn open(&self, if_absent: IfAbsent) -> Result<Arc<dyn Bucket>, ArchiveUrlError> {
-        let caller = Caller::start().map_err(|error| ArchiveUrlError::new(error.to_string()))?;
+    pub fn open(&self, if_absent: IfAbsent) -> Result<Arc<dyn Bucket>, OpenStoreError> {
+        let caller = Caller::start()?;
         let name = self.to_string();
         Ok(match &self.location {
             Location::Directory(root) => {

@@ -15,7 +15,7 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredent
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::{CredentialProvider, GetOptions, ObjectStore, RetryConfig};
 
-use super::http::{Client, ErrorResponse};
+use super::http::{Client, ErrorResponse, UnusableCa};
 use super::url::{S3Location, check_endpoint};
 use super::{ArchiveUrlError, Caller, unreachable};
 
@@ -34,7 +34,7 @@ impl S3Bucket {
     ) -> Result<Self, ArchiveUrlError> {
         let mut builder = AmazonS3Builder::from_env()
             .with_bucket_name(&location.bucket)
-            .with_http_connector(Client::new(location.ca.as_deref())?)
+            .with_http_connector(Client::new(location.ca.as_deref()))
             .with_retry(RetryConfig {
                 max_retries: 0,
                 ..RetryConfig::default()
@@ -174,7 +174,7 @@ fn response_of(error: &object_store::Error) -> Option<&ErrorResponse> {
 fn classify(error: &object_store::Error) -> BucketError {
     let Some(response) = response_of(error) else {
         let root_cause = causes(error).last().unwrap_or(error);
-        if root_cause.is::<UnusableCredentials>() {
+        if root_cause.is::<UnusableCredentials>() || root_cause.is::<UnusableCa>() {
             return Outage::new(OutageCause::Refused, root_cause.to_string()).into();
         }
         return unreachable(root_cause.to_string());
