@@ -3,6 +3,7 @@
 
 use futures::future::join_all;
 use mendlog_client::Replica;
+use mendlog_client::api::Role;
 use serde::Serialize;
 
 use super::status;
@@ -13,8 +14,8 @@ use crate::output::{self, Format};
 /// Have running replicas read back all that they store, and repair what is damaged
 #[derive(clap::Args)]
 #[command(after_help = "\
-It waits for as long as the reading takes, and exits 1 if any damage is left, or if the replicas do not all
-hold the same ledger. Only the operator may scrub.
+It waits for as long as the reading takes, and exits 1 if any damage is left, if a replica has yet to
+fetch part of the ledger, or if the replicas do not all hold the same ledger. Only the operator may scrub.
 
 Examples:
   mendlog scrub
@@ -75,13 +76,28 @@ pub async fn run(args: Args) -> Result {
     }
     // A scrub checks each disk only against its own hashes, so also check that all replicas hold
     // the same ledger.
-    let mismatches = status::mismatches(&status::ask(&replicas).await);
+    let reports = status::ask(&replicas).await;
+    let mismatches = status::mismatches(&reports);
     if !mismatches.is_empty() {
         last_failure.inspect(|error| eprintln!("error: {error}"));
         return Err(mismatches.into_iter().fold(
             Error::new("not every disk holds the same ledger"),
             Error::help,
         ));
+    }
+    // A replica waits for its rebuild before it scrubs, but not for one that cannot go on.
+    let statuses = reports.iter().flat_map(|report| &report.status);
+    let rebuilding = statuses.filter(|status| {
+        status.catch_up.is_set()
+            || status.role == Role::ROLE_RECOVERING && status.missing_blocks > 0
+    });
+    let rebuilding: Vec<u32> = rebuilding.map(|status| status.replica).collect();
+    if !rebuilding.is_empty() {
+        last_failure.inspect(|error| eprintln!("error: {error}"));
+        return Err(Error::new(format!(
+            "replicas {rebuilding:?} have yet to fetch part of the ledger, so it was not checked"
+        ))
+        .help("`mendlog status` says what they wait for; scrub again once they have caught up"));
     }
     last_failure.map_or(Ok(()), |error| Err(error.into()))
 }

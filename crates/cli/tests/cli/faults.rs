@@ -265,6 +265,32 @@ async fn with_no_intact_copy_the_status_says_so_until_one_is_put_back() {
 }
 
 #[tokio::test]
+async fn a_scrub_does_not_pass_a_replica_whose_rebuild_cannot_go_on() {
+    let mut cluster = Cluster::formatted_with(3, &["--geometry=tiny"]);
+    cluster.start(0..3).settle().await;
+    let client = cluster.client();
+    open_accounts(&client).await;
+    let payment = |_| Transfer::new(AccountId(1), AccountId(2), 1);
+    crate::load::pay_all(&client, (0..40_000).map(payment).collect()).await;
+    cluster.assert_converges().await;
+
+    cluster.stop(0..3);
+    fs::remove_dir_all(cluster.data(2)).unwrap();
+    (0..2).for_each(|replica| flip_bit(&locate(&cluster, replica, 1)));
+    cluster.start(0..3);
+    eventually(async || {
+        let status = cluster.replica(2).status().await;
+        let status = status.map_err(|error| error.to_string())?;
+        let is_stuck = status.catch_up.is_set() && status.trouble.contains("intact copy");
+        is_stuck.then_some(()).ok_or(format!("{status:?}"))
+    })
+    .await;
+
+    let scrub = format!("scrub --addresses {}", cluster.address(2));
+    cluster.run(&scrub).assert_fails(1, "yet to fetch");
+}
+
+#[tokio::test]
 async fn a_log_file_that_is_deleted_under_a_running_replica_is_fetched_again() {
     let mut cluster = Cluster::of(3).await;
     let load = Load::start(&cluster).await;
