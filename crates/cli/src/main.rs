@@ -43,6 +43,7 @@ fn main() -> ExitCode {
     abort_on_panic();
     allocator::configure();
     raise_open_file_limit();
+    signals::ignore_file_size_limit();
     let cli = settings::parse::<Cli>();
     match cli.and_then(|cli| cli.command.run()) {
         Ok(()) => ExitCode::SUCCESS,
@@ -63,6 +64,8 @@ fn raise_open_file_limit() {
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        // The report blocks if standard error is a pipe that nobody reads.
+        signals::end_process_soon();
         report(panic);
         std::process::abort();
     }));
@@ -70,7 +73,39 @@ fn abort_on_panic() {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+    use std::os::unix::net::UnixStream;
+    use std::os::unix::process::ExitStatusExt;
+    use std::process::{Command, Stdio};
+    use std::time::Duration;
+    use std::{env, thread};
+
     use clap::CommandFactory;
+
+    #[test]
+    fn a_panic_ends_the_process_although_nobody_reads_standard_error() {
+        const NAME: &str = "tests::a_panic_ends_the_process_although_nobody_reads_standard_error";
+        const IS_CHILD: &str = "TEST_PANICKING_CHILD";
+        if env::var_os(IS_CHILD).is_some() {
+            super::abort_on_panic();
+            thread::spawn(|| panic!("a thread has failed"));
+            thread::sleep(Duration::from_secs(60));
+            std::process::exit(0);
+        }
+        let (_unread, mut full) = UnixStream::pair().unwrap();
+        full.set_nonblocking(true).unwrap();
+        while full.write(&[0; 64]).is_ok() {}
+        full.set_nonblocking(false).unwrap();
+
+        let ended = Command::new(env::current_exe().unwrap())
+            .args([NAME, "--exact", "--nocapture"])
+            .env(IS_CHILD, "1")
+            .stdout(Stdio::null())
+            .stderr(std::os::fd::OwnedFd::from(full))
+            .status()
+            .unwrap();
+        assert_eq!(ended.signal(), Some(libc::SIGALRM), "{ended}");
+    }
 
     #[test]
     fn the_flags_of_every_command_are_consistent() {

@@ -1,4 +1,4 @@
-//! Handles the signals that ask a command to stop.
+//! Handles the signals that stop a command.
 
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -12,4 +12,22 @@ pub fn stop() -> std::io::Result<impl Future<Output = ()>> {
             _ = interrupt.recv() => {}
         }
     })
+}
+
+/// Makes a write beyond the limit on a file's size (`ulimit -f`) fail like any other, instead of
+/// killing the process.
+pub fn ignore_file_size_limit() {
+    // SAFETY: this installs no handler, so it runs no code of ours in a signal's context.
+    unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
+}
+
+/// Has the kernel kill the process in a second, whatever its threads are then waiting for. Later
+/// calls do not put that off.
+pub fn end_process_soon() {
+    static ALARM: std::sync::Once = std::sync::Once::new();
+    // SAFETY: neither call takes a pointer or installs a handler.
+    ALARM.call_once(|| unsafe {
+        libc::signal(libc::SIGALRM, libc::SIG_DFL);
+        libc::alarm(1);
+    });
 }

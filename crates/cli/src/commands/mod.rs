@@ -120,6 +120,10 @@ impl Command {
 fn block_on(command: impl Future<Output = Result>) -> Result {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
+        // Keep the threads for blocking calls. Tokio panics if it has none and cannot start one, and
+        // a replica makes such a call whenever it first catches up.
+        .thread_name("wait-main")
+        .thread_keep_alive(std::time::Duration::from_secs(u32::MAX.into()))
         .build()?;
     let result = runtime.block_on(command);
     // Do not wait for blocking tasks, so that a hung DNS look-up cannot outlast the command's
