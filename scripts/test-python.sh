@@ -11,7 +11,7 @@ fi
 
 venv=$PWD/target/python
 [ -x "$venv/bin/pip" ] || python3 -m venv "$venv"
-"$venv/bin/pip" install --quiet --disable-pip-version-check "./clients/python[test]"
+"$venv/bin/pip" install --quiet --disable-pip-version-check --constraint clients/python/test-constraints.txt "./clients/python[test]"
 
 cd clients/python
 "$venv/bin/mypy" --strict --cache-dir "$venv/mypy" --package mendlog
