@@ -33,7 +33,7 @@ use std::time::Duration;
 
 pub use check::{GroundTruth, Guarantee, History, Loss, Response, public_keys};
 pub use clock::Clock;
-pub use cluster::{Cluster, Corruption, Paid, SubscriberSpec};
+pub use cluster::{Cluster, Corruption, Paid, SubscriberSpec, assert_no_last_resort};
 pub use coverage::{Coverage, Fault, Mark};
 pub use disk::{
     ArmedFault, BlockLocation, Drive, Files, Medium, Outage, SECTOR_SIZE, SimulatedDisk,

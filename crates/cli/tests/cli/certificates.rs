@@ -242,6 +242,32 @@ async fn a_broken_renewal_changes_nothing_and_does_not_delay_the_deny_list() {
 }
 
 #[tokio::test]
+async fn a_file_whose_read_hangs_delays_neither_the_deny_list_nor_an_expiry() {
+    let cluster = Cluster::secure(1).await;
+    // Opening a named pipe waits for a writer, as a read waits for a dead file server.
+    let hang = |name: &str| {
+        let pipe = cluster.root().join("pipe");
+        Ran::of(Command::new("mkfifo").arg(&pipe)).assert_ok();
+        fs::rename(pipe, cluster.root().join(name)).unwrap();
+    };
+    let mut denied = dial(&cluster, "certs/bank-2", &cluster.address(0));
+    assert_served(&mut denied);
+
+    hang("certs/replica-0.key");
+    assert_logs(&cluster, 0, "replica-0.key: a read of it has hung").await;
+    cluster.set_deny_list("bank-2");
+    assert_logs(&cluster, 0, "whose certificate is on the deny list").await;
+    assert_closed(denied);
+
+    hang("deny-list");
+    cluster.certs("--dir certs --issue bank-1 --valid-for 8s");
+    let mut expiring = dial(&cluster, "certs/bank-1", &cluster.address(0));
+    assert_served(&mut expiring);
+    assert_logs(&cluster, 0, "whose certificate has expired").await;
+    assert_closed(expiring);
+}
+
+#[tokio::test]
 async fn the_ca_and_every_certificate_are_replaced_under_load_without_a_restart() {
     let mut cluster = Cluster::certified(3);
     cluster.certs("--dir next --replicas 3 --banks 1");
@@ -411,6 +437,7 @@ async fn a_replica_restarts_with_an_unusable_deny_list_and_lets_nobody_back_in()
     cluster.kill([0]);
     std::fs::remove_file(copy).unwrap();
     crate::cluster::Ran::of(&mut cluster.start_command(0)).assert_fails(1, "line 1");
+    cluster.assert_no_last_resort();
 }
 
 /// Puts `list` in force at replica 0, and waits until its copy in the data directory has it.

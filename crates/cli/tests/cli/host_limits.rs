@@ -1,11 +1,12 @@
-//! Replicas on a machine that has run out of something: descriptors, threads or inodes.
+//! Replicas on a machine that has run out of something: descriptors, threads, inodes or
+//! the size that a file may have.
 
 use std::fs;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 
 use mendlog_client::{AccountId, Transfer};
-use rustix::process::{Signal, set_parent_process_death_signal};
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit, set_parent_process_death_signal};
 use serde_json::json;
 
 use crate::cluster::{Cluster, NAME, Ran, eventually};
@@ -37,6 +38,7 @@ async fn a_replica_serves_with_more_files_than_it_may_have_open() {
 
     cluster.stop([0]).open_files = Some(100);
     Ran::of(&mut cluster.start_command(0)).assert_fails(1, "limit on open files");
+    cluster.assert_no_last_resort();
 }
 
 /// A replica must not depend on starting a thread later, when the process may be at its limit.
@@ -53,6 +55,54 @@ async fn every_kind_of_job_has_a_thread_from_the_start() {
         has_all.then_some(()).ok_or(format!("{names:?}"))
     })
     .await;
+}
+
+/// A replica makes a blocking call when it first catches up, however long after its start that is.
+#[tokio::test]
+async fn a_replica_that_waits_for_its_peers_keeps_its_thread_for_blocking_calls() {
+    let mut cluster = Cluster::formatted(3);
+    let archive = format!("--archive=file://{}/archive", cluster.root().display());
+    cluster.add_flags([archive]).start([0]);
+    let has_thread = || {
+        let tasks = fs::read_dir(format!("/proc/{}/task", cluster.pid(0))).unwrap();
+        let name = |task: fs::DirEntry| fs::read_to_string(task.path().join("comm")).ok();
+        let mut names = tasks.flatten().filter_map(name);
+        names.any(|it| it.trim() == "wait-main")
+    };
+    eventually(async || has_thread().then_some(()).ok_or("it has none".into())).await;
+
+    // By default, Tokio ends such a thread after ten idle seconds.
+    tokio::time::sleep(std::time::Duration::from_secs(12)).await;
+    assert!(has_thread());
+}
+
+#[tokio::test]
+async fn a_limit_on_the_size_of_files_fails_writes_and_does_not_kill_a_replica() {
+    let mut cluster = Cluster::of(1).await;
+    let client = cluster.client();
+    open_accounts(&client).await;
+    let pid = Pid::from_raw(cluster.pid(0) as i32);
+    let inherited = rustix::process::getrlimit(Resource::Fsize);
+    let limit = Rlimit {
+        current: Some(1),
+        ..inherited
+    };
+    prlimit(pid, Resource::Fsize, limit).unwrap();
+
+    let payment = payments(1).remove(0);
+    let paying = tokio::spawn(async move { client.pay(payment).await });
+    eventually(async || {
+        let status = cluster.replica(0).status().await;
+        let trouble = status.expect("the replica has died").trouble;
+        mendlog_sim::assert_no_last_resort(&trouble);
+        let is_reported = trouble.contains("writes to its disk fail");
+        is_reported.then_some(()).ok_or(trouble)
+    })
+    .await;
+
+    prlimit(pid, Resource::Fsize, inherited).unwrap();
+    paying.await.unwrap().unwrap();
+    cluster.settle().await;
 }
 
 #[tokio::test]
@@ -103,6 +153,7 @@ async fn a_disk_without_inodes_is_full_and_reads_go_on() {
         .count();
     eventually(async || {
         let trouble = cluster.replica(0).status().await.unwrap().trouble;
+        mendlog_sim::assert_no_last_resort(&trouble);
         trouble.contains("full").then_some(()).ok_or(trouble)
     })
     .await;

@@ -132,6 +132,17 @@ impl Founder {
         self.membership.founding().is_none() && self.logged.ledger() != LedgerId::NONE
     }
 
+    /// Whether every other replica is running and in reach, whatever its disk holds.
+    pub fn hears_every_peer(&self, cx: &Context) -> bool {
+        self.claims(cx).count() == cx.peers().len()
+    }
+
+    /// Whether some of the replicas in reach, including this one, hold a ledger and some hold none.
+    pub fn hears_blank_and_member(&self, cx: &Context) -> bool {
+        let members = self.members(cx).count() + usize::from(self.membership.founding().is_some());
+        (1..=self.claims(cx).count()).contains(&members)
+    }
+
     /// Whether the replica has left standby, and so may write to its disk and take part in the
     /// protocol.
     pub fn is_running(&self) -> bool {

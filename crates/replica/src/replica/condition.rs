@@ -555,7 +555,7 @@ impl Replica {
         }
     }
 
-    fn damaged_blocks(&self) -> u64 {
+    pub(super) fn damaged_blocks(&self) -> u64 {
         // A repaired block still counts until the blocks whose hashes it holds have been checked.
         // Otherwise a replica that lacks the rest of a table would briefly report no damage.
         let at_least = u64::from(self.scrubber.has_skipped_blocks());

@@ -57,6 +57,10 @@ impl Replica {
             }
             return true;
         }
+        // Measure the free space here too, or the status would report a full disk.
+        if !stopped {
+            self.health.poll(&mut self.cx);
+        }
         self.frontend
             .expire(&mut self.cx, None, Unavailability::Standby, stopped);
         self.tail_reader

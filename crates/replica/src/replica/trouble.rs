@@ -13,8 +13,8 @@ use crate::{Rejection, Role};
 
 const BRING_BACK: &str = "start a replica that has it, or put the bytes back from a backup";
 const LAST_RESORT: &str = "if what it needs is lost for good, see `mendlog recover --help`";
-const SUPERBLOCK_LOST: &str = "this replica has lost its superblock but still has its log, so do not empty its directory, and \
-    see `mendlog recover --help`";
+const SUPERBLOCK_LOST: &str =
+    "this replica has lost its superblock but still has its log, so do not empty its directory";
 const CLOSED: &str =
     "the ledger has been restored, and is closed; check it, and then run `mendlog open`";
 const ARCHIVE_GOES_FURTHER: &str = "has later entries than the disks that the cluster started from; if those are old \
@@ -66,10 +66,12 @@ impl Replica {
                 )
             }
             None if self.misses_the_primary() => return Some(PRIMARY_UNHEARD.into()),
-            None if self.founder.has_only_a_log() => {
-                format!("{}; {SUPERBLOCK_LOST}", self.why_no_view()?)
+            None if let Some(why) = self.why_no_view() => {
+                let keep_log = self.founder.has_only_a_log().then_some(SUPERBLOCK_LOST);
+                let last_resort = self.may_need_recovery().then_some(LAST_RESORT);
+                let parts = [Some(why.as_str()), keep_log, last_resort];
+                parts.into_iter().flatten().collect::<Vec<_>>().join("; ")
             }
-            None if let Some(why) = self.why_no_view() => format!("{why}; {LAST_RESORT}"),
             None => self.why_no_commits()?,
         };
         Some(format!("writes are refused: {why}"))
@@ -107,6 +109,23 @@ impl Replica {
                  may be from a copy of the cluster, so check which disks are mounted, and erase none of them"
             )
         })
+    }
+
+    /// Whether `mendlog recover` may be the only way to a view: no replica is left to start, and some
+    /// disk has lost something. It can give up payments, so it is not mentioned otherwise.
+    fn may_need_recovery(&self) -> bool {
+        self.founder.hears_every_peer(&self.cx) && self.has_some_disk_lost_anything()
+    }
+
+    /// Whether this replica or one in reach has lost its state or part of its log.
+    fn has_some_disk_lost_anything(&self) -> bool {
+        let mut peers = self.peers.gossip(&self.cx);
+        self.founder.has_only_a_log()
+            || self.founder.hears_blank_and_member(&self.cx)
+            || self.cx.founding.is_some() && !self.node.trust_level().is_sound()
+            || self.repairer.summary().unobtainable.is_some()
+            || self.damaged_blocks() > 0
+            || peers.any(|(_, it)| !it.trust_level.is_sound() || it.damaged_blocks > 0)
     }
 
     /// Whether this replica is in no view only because it cannot hear the primary of a majority.
@@ -170,8 +189,8 @@ impl Replica {
             let epochs = loss.epoch + 1;
             return Some(format!(
                 "no replica in reach and no store has an intact copy of {loss}; check that --archive names the \
-                 right stores and that they are mounted; put the objects back, or run \
-                 `mendlog archive accept-loss --epochs {epochs}` to go on without them"
+                 right stores and that they are mounted, and start any replica that is down; put the objects back, or if \
+                 there is no copy, run `mendlog archive accept-loss --epochs {epochs}` to go on without them"
             ));
         }
         if self.halt.is_none() && is_halted_by_archive {
@@ -226,8 +245,13 @@ impl Replica {
         } else {
             let (needed, advice) = if reachable != cx.quorums.everyone() {
                 (cx.quorums.cold_start(), "start the others")
-            } else {
+            } else if self.has_some_disk_lost_anything() {
                 (needed, "give the empty ones their own disks back")
+            } else {
+                (
+                    needed,
+                    "none has lost anything, so look for slow or failing links and disks",
+                )
             };
             format!(
                 "replicas {reachable:?} have not been able to form a view; it takes {needed} whose disks are not \

@@ -15,6 +15,7 @@
 //! assertions. A test that fails prints the end of its trace. To see every message and job as well,
 //! give it a [`Setup`] with [`Trace::Everything`](crate::Trace).
 
+mod advice;
 mod archive;
 mod assertions;
 mod calls;
@@ -26,6 +27,7 @@ mod scenarios;
 
 use std::time::Duration;
 
+pub use advice::assert_no_last_resort;
 pub use calls::Paid;
 pub use faults::Corruption;
 use feed_subscribers::FeedSubscribers;
@@ -49,6 +51,9 @@ pub struct Cluster {
     /// How many requests the test has built. Requests are numbered from 1, so this is also the
     /// number of the latest request.
     requests: u64,
+    /// When the statuses are next checked, if the test has [forbidden](Self::forbid_last_resorts)
+    /// the last resorts.
+    advice_due: Option<Duration>,
 }
 
 impl Cluster {
@@ -81,6 +86,7 @@ impl Cluster {
             world: World::new(setup),
             clients: None,
             requests: 0,
+            advice_due: None,
         }
     }
 
@@ -192,6 +198,8 @@ impl Cluster {
     /// and upgrades any replica that has stopped because its release is too old, if the run
     /// includes upgrades.
     pub(crate) fn step(&mut self, limit: Duration) {
+        self.check_advice();
+        let limit = self.advice_due.map_or(limit, |due| due.min(limit));
         let clients_due = self
             .clients
             .as_ref()

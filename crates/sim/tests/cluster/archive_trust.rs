@@ -87,6 +87,7 @@ fn replicas_that_see_an_empty_store_in_place_of_the_real_one_stop_no_payment() {
         (&[C, D, E], true),
     ] {
         let (mut cluster, paid) = pruned(1);
+        cluster.forbid_last_resorts();
         for &stray in strays {
             cluster.bucket(0).divert([stray]);
             if is_restarted {
@@ -108,6 +109,7 @@ fn replicas_that_see_an_empty_store_in_place_of_the_real_one_stop_no_payment() {
 #[test]
 fn a_replica_that_claimed_a_stray_store_during_an_outage_stops_no_payment() {
     let (mut cluster, paid) = pruned(1);
+    cluster.forbid_last_resorts();
     cluster.bucket(0).service().outage = Some(OutageCause::Refused);
     cluster.run_for(seconds(5)).bucket(0).divert([C]);
 
@@ -121,6 +123,7 @@ fn a_replica_that_claimed_a_stray_store_during_an_outage_stops_no_payment() {
 fn an_uploader_whose_share_is_unmounted_leaves_no_hole_in_the_real_store() {
     for uploader in [B, C, D, E, F] {
         let mut cluster = Cluster::led_by(A, one_bucket());
+        cluster.forbid_last_resorts();
         cluster.assert_archived().bucket(0).divert([uploader]);
 
         for _ in 0..4 {
@@ -235,6 +238,7 @@ fn a_store_that_began_as_a_copy_of_the_other_is_not_credited_with_the_others_log
 #[test]
 fn empty_objects_with_well_formed_names_stop_nothing() {
     let (mut cluster, _) = pruned(1);
+    cluster.forbid_last_resorts();
     let log = cluster.bucket(0).keys("/log/").remove(0);
     let (prefix, _) = log.split_once('/').unwrap();
     let hash = Hash::ZERO;
@@ -253,6 +257,7 @@ fn empty_objects_with_well_formed_names_stop_nothing() {
 #[test]
 fn a_store_that_refuses_writes_is_still_read() {
     let (mut cluster, paid) = pruned(1);
+    cluster.forbid_last_resorts();
     cluster.bucket(0).service().outage = Some(OutageCause::Full);
 
     cluster.reboot(ALL).commit_blocks(2).run_for(seconds(8));
@@ -341,6 +346,7 @@ fn lost_manifests_are_recomputed_from_one_store_while_the_other_is_empty_or_down
     ];
     for fault in faults {
         let (mut cluster, paid) = pruned(2);
+        cluster.forbid_last_resorts();
         // Stop in the middle of an epoch, since the archive has only the manifests that end one.
         while cluster.world.truth.committed().len() % 16 != 8 {
             cluster.commit_blocks(1);
@@ -447,6 +453,7 @@ fn read_is_answered(cluster: &mut Cluster, paid: Paid) -> bool {
 fn the_operator_can_recompute_an_archived_table_that_is_lost() {
     for (table, epoch) in [("/segment-00000000-", 0), ("/epoch-00000008-", 1)] {
         let (mut cluster, paid) = pruned(2);
+        cluster.forbid_last_resorts();
         cluster.world.replay_room = None;
         // Empty the caches, from which a replica could put the table back.
         cluster.reboot(ALL).assert_archived();
@@ -474,6 +481,7 @@ fn the_operator_can_recompute_an_archived_table_that_is_lost() {
 fn a_lost_archived_index_is_recomputed_without_the_operator() {
     for (buckets, table) in [(1, "/segment-00000000-"), (2, "/epoch-00000000-")] {
         let (mut cluster, paid) = pruned(buckets);
+        cluster.forbid_last_resorts();
         cluster.reboot(ALL).assert_archived();
         for nth in 0..buckets.into() {
             assert!(cluster.bucket(nth).corrupt(table) > 0);
@@ -493,6 +501,7 @@ fn a_lost_archived_index_is_recomputed_without_the_operator() {
 #[test]
 fn a_lost_archived_index_is_recomputed_without_spare_memory() {
     let (mut cluster, paid) = pruned(1);
+    cluster.forbid_last_resorts();
     cluster.world.replay_room = Some(ReplayRoom::Instead);
     cluster.reboot(ALL).assert_archived();
     assert!(!cluster.bucket(0).remove("/segment-00000000-").is_empty());
@@ -542,6 +551,7 @@ fn release_replay(cluster: &mut Cluster) -> &mut Cluster {
 #[test]
 fn a_backup_that_replays_in_place_of_its_state_machine_still_acknowledges() {
     let (mut cluster, paid) = with_lost_index_and_no_spare_memory();
+    cluster.forbid_last_resorts();
     let replaying = hold_replay(&mut cluster, paid);
     let primary = cluster.primary();
     let others = cluster.all_but([replaying, primary]);
@@ -565,6 +575,7 @@ fn a_backup_that_replays_in_place_of_its_state_machine_still_acknowledges() {
 #[test]
 fn a_replay_gives_the_memory_back_when_the_cluster_can_no_longer_spare_the_backup() {
     let (mut cluster, paid) = with_lost_index_and_no_spare_memory();
+    cluster.forbid_last_resorts();
     let replaying = hold_replay(&mut cluster, paid);
     let primary = cluster.primary();
     let failed = [primary, cluster.all_but([replaying, primary])[0]];

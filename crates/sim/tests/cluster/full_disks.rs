@@ -204,6 +204,7 @@ fn a_restart_on_full_disks_replays_all_the_segments_since_the_checkpoint() {
     let mut setup = Setup::of(3);
     setup.geometry.segment_blocks = 32;
     let mut cluster = Cluster::led_by(A, setup);
+    cluster.forbid_last_resorts();
     // So many accounts make a snapshot large, and checkpoints several segments apart.
     for first in (100..200_000).step_by(10_000) {
         cluster.commit_all((first..first + 10_000).map(|id| Operation::Account(account(id))));

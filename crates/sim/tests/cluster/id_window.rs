@@ -103,6 +103,7 @@ fn after_the_window_only_an_undated_payment_in_a_new_request_is_paid_again() {
 #[test]
 fn an_index_run_that_has_left_the_window_and_is_lost_from_the_archive_is_recomputed() {
     let mut cluster = Cluster::led_by(A, with_window());
+    cluster.forbid_last_resorts();
     let request = cluster.request(transfer(1, 2, 1));
     let receipt = cluster.write(&request);
     forget(&mut cluster);
@@ -146,6 +147,7 @@ fn with_a_long_search() -> (Cluster, Call, Vec<Position>) {
 #[test]
 fn a_search_of_the_archive_stops_with_its_call_and_goes_on_with_the_next() {
     let (mut cluster, search, positions) = with_a_long_search();
+    cluster.forbid_last_resorts();
     let mut tries = 0;
     let found = loop {
         tries += 1;

@@ -105,6 +105,7 @@ fn a_late_retry_is_unavailable_while_the_archive_is_and_never_runs_again() {
 #[test]
 fn the_retry_of_a_recent_request_that_repeats_a_pruned_id_does_not_need_the_archive() {
     let (mut cluster, pruned, _) = after_pruning(archived(3, Duration::ZERO));
+    cluster.forbid_last_resorts();
     cut_off_from_archive(cluster.run_for(seconds(5)), [A, B, C]);
     let request = cluster.request_all(pruned.operations());
     let receipt = cluster.write(&request);
@@ -118,6 +119,7 @@ fn the_retry_of_a_recent_request_that_repeats_a_pruned_id_does_not_need_the_arch
 #[test]
 fn a_feed_that_is_resumed_with_a_pruned_start_time_does_not_need_the_archive() {
     let (mut cluster, _, receipt) = after_pruning(archived(3, Duration::ZERO));
+    cluster.forbid_last_resorts();
     let time: Timestamp = cluster.read_log()[receipt.first.0 as usize - 1].time;
     let after = cluster.run_for(seconds(5)).status(B).commit;
     cluster.reboot([A, B, C]).assert_converges();
@@ -307,6 +309,7 @@ fn four_banks() -> [Caller; 4] {
 fn neither_the_operator_nor_several_banks_keep_a_bank_from_old_history() {
     for readers in [&[Caller::Operator][..], &four_banks()] {
         let (mut cluster, _, receipt) = with_slow_reads_of(readers);
+        cluster.forbid_last_resorts();
         let read = Call::Read(Caller::Bank(BankId(2)), Query::Returnable(receipt.first));
         let answer = cluster.ask(B, read);
         assert!(answer.is_ok(), "beside {readers:?}: {answer:?}");
@@ -317,6 +320,7 @@ fn neither_the_operator_nor_several_banks_keep_a_bank_from_old_history() {
 fn a_late_retry_never_waits_for_reads_of_the_archive() {
     for readers in [&[Caller::Operator][..], &four_banks()] {
         let (mut cluster, request, receipt) = with_slow_reads_of(readers);
+        cluster.forbid_last_resorts();
         let answer = cluster.ask(B, Call::Write(request));
         assert_eq!(answer, Ok(Reply::Written(receipt)));
     }
@@ -326,6 +330,7 @@ fn a_late_retry_never_waits_for_reads_of_the_archive() {
 fn one_callers_reads_of_the_archive_leave_jobs_free() {
     for caller in [Caller::Operator, Caller::Bank(BankId(3))] {
         let (mut cluster, _, receipt) = with_slow_reads_of(&[caller]);
+        cluster.forbid_last_resorts();
         set_latency(&mut cluster, millis(1));
         let began = cluster.world.now();
         let read = Call::Read(Caller::Bank(BankId(2)), Query::Returnable(receipt.first));
@@ -339,6 +344,7 @@ fn one_callers_reads_of_the_archive_leave_jobs_free() {
 fn a_job_reads_nothing_from_the_archive_once_its_caller_has_left_or_timed_out() {
     for has_hung_up in [true, false] {
         let (mut cluster, request, _) = after_pruning(archived(3, Duration::ZERO));
+        cluster.forbid_last_resorts();
         cluster.world.stall(ReplicaId(B), Lane::OldRead, true);
         let read = cluster.call(B, first_page());
         cluster.run_for(millis(100));

@@ -283,6 +283,7 @@ fn small_reserve_and_no_archive() -> (Cluster, u64) {
 #[test]
 fn disks_that_went_below_half_the_reserve_make_room_when_the_archive_returns() {
     let (mut cluster, reserve) = small_reserve_and_no_archive();
+    cluster.forbid_last_resorts();
     cluster
         .leave_room([A, B, C], reserve / 4)
         .run_for(seconds(2));
@@ -295,6 +296,7 @@ fn disks_that_went_below_half_the_reserve_make_room_when_the_archive_returns() {
 #[test]
 fn a_full_backup_that_the_others_left_behind_makes_room_when_the_archive_returns() {
     let (mut cluster, reserve) = small_reserve_and_no_archive();
+    cluster.forbid_last_resorts();
     cluster.leave_room([C], reserve / 4).run_for(seconds(2));
     cluster.commit_blocks(2);
 

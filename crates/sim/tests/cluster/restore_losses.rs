@@ -716,6 +716,7 @@ fn a_restore_to_an_early_position_needs_none_of_the_older_checkpoints_own_tables
 #[test]
 fn a_stray_key_far_beyond_the_log_costs_a_restore_nothing() {
     let mut cluster = with_bucket();
+    cluster.forbid_last_resorts();
     cluster.assert_archived().destroy_all_disks();
     let (whole, _) = assess(&cluster, Target::End, &[]);
     let key = cluster.bucket(0).keys("/log/").remove(0);

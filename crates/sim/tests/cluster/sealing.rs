@@ -86,6 +86,7 @@ fn a_long_linger_does_not_hold_back_heartbeats_while_a_read_waits() {
     let mut setup = Setup::of(6);
     setup.tuning.linger = setup.tuning.call_timeout / 8;
     let mut cluster = Cluster::led_by(A, setup);
+    cluster.forbid_last_resorts();
     let view = cluster.status(A).view;
     for replica in ALL {
         let read = mendlog_state::Query::Accounts(vec![mendlog_ledger::AccountId(1)]);

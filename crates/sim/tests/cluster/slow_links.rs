@@ -15,6 +15,7 @@ use crate::fixtures::*;
 /// `bytes_per_second`. Returns how long it takes until a read succeeds, if it does within `limit`.
 fn time_to_serve(bytes_per_second: usize, limit: Duration) -> Option<Duration> {
     let mut cluster = six();
+    cluster.forbid_last_resorts();
     cluster.stop([F]);
     for _ in 0..60 {
         cluster.commit_all((0..2000).map(|_| Operation::Transfer(transfer(1, 2, 1))));
