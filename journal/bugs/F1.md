@@ -9,7 +9,7 @@ to 27% of late retries, refused with `UNAVAILABLE`.
 
 **Fix.** There are 64 jobs for reads, and 64 for late retries. The threads that overlap one large read's round trips are limited
 to 512 in all. In the same run, at most 4% of a replica's old reads and no late retries were then refused. The capacity is still
-finite, and a read that waits 750 ms for a job is still refused as `UNAVAILABLE`.
+finite, and a read that waits 750 ms for a job is still refused: see [F5](F5.md).
 
 **Test.** `a_burst_of_small_reads_of_a_healthy_archive_is_served`
 

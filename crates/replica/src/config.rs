@@ -1078,6 +1078,8 @@ pub(crate) const MAX_SEARCH_JOBS: usize = 8;
 /// How long a read of pruned history keeps its job while others wait. It is a third of the default
 /// [`Tuning::max_queue_delay`], so that a waiting read starts before it is refused.
 pub(crate) const OLD_READ_TURN: Duration = Duration::from_millis(250);
+/// The most items in a read of pruned history that does not wait for its caller's longer reads.
+pub(crate) const MAX_SMALL_OLD_READ_ITEMS: usize = 32;
 /// How many unfinished searches of the archive a replica remembers for each caller.
 pub(crate) const MAX_SAVED_SEARCHES: usize = 64;
 /// The memory for the entries that all callers' unfinished searches have found. It has room for the

@@ -174,11 +174,12 @@ impl<T> FairQueue<T> {
 
     /// The request whose turn is next.
     pub fn peek(&mut self) -> Option<&T> {
-        self.peek_among(|_| true)
+        self.peek_among(|_, _| true)
     }
 
     /// Like [`peek`](Self::peek), but skips the tenants for which `is_eligible` returns false.
-    pub fn peek_among(&mut self, is_eligible: impl Fn(Tenant) -> bool) -> Option<&T> {
+    /// It is also given the size of the tenant's next request.
+    pub fn peek_among(&mut self, is_eligible: impl Fn(Tenant, Size) -> bool) -> Option<&T> {
         let (_, tenant) = self.next_turn(is_eligible)?;
         self.flows[&tenant].next().map(|waiting| &waiting.request)
     }
@@ -192,7 +193,7 @@ impl<T> FairQueue<T> {
 
     /// Takes the request whose turn is next, if `wanted` returns true for it.
     pub fn pop_if(&mut self, now: Instant, wanted: impl FnOnce(&T) -> bool) -> Option<T> {
-        self.pop_among(now, |_| true, wanted)
+        self.pop_among(now, |_, _| true, wanted)
     }
 
     /// Like [`pop_if`](Self::pop_if), but skips the tenants for which `is_eligible` returns false.
@@ -200,7 +201,7 @@ impl<T> FairQueue<T> {
     pub fn pop_among(
         &mut self,
         now: Instant,
-        is_eligible: impl Fn(Tenant) -> bool,
+        is_eligible: impl Fn(Tenant, Size) -> bool,
         wanted: impl FnOnce(&T) -> bool,
     ) -> Option<T> {
         let (tag, tenant) = self.next_turn(is_eligible)?;
@@ -273,10 +274,13 @@ impl<T> FairQueue<T> {
     }
 
     /// The eligible tenant whose next request has the lowest tag, and that tag.
-    fn next_turn(&mut self, is_eligible: impl Fn(Tenant) -> bool) -> Option<(u64, Tenant)> {
+    fn next_turn(&mut self, is_eligible: impl Fn(Tenant, Size) -> bool) -> Option<(u64, Tenant)> {
         self.sort();
         let mut turns = self.turns.iter().copied();
-        turns.find(|&(_, tenant)| is_eligible(tenant))
+        turns.find(|&(_, tenant)| {
+            let next = self.flows[&tenant].next();
+            next.is_some_and(|next| is_eligible(tenant, Size::of(next.items)))
+        })
     }
 
     /// Moves the newest requests into their tenants' flows.

@@ -5,6 +5,7 @@
 //!
 //! - A job is interrupted when nobody waits for its answer any more.
 //! - A tenant may have only a share of the jobs. The operator is a tenant like any bank.
+//! - A read of a few items does not wait for its own tenant's longer reads.
 //! - If no job is free for a tenant that has none, the job that has run longest is interrupted once
 //!   it has had a turn. Its read goes back in the queue, and finds its blocks in the cache.
 //! - A search loses nothing by an interruption, so it gives way to any other after its turn.
@@ -12,7 +13,7 @@
 use mendlog_base::Instant;
 use mendlog_store::Interrupt;
 
-use super::fair_queue::{FairQueue, Tenant};
+use super::fair_queue::{FairQueue, Size, Tenant};
 use crate::config::OLD_READ_TURN;
 use crate::context::Context;
 use crate::message::CallId;
@@ -37,6 +38,7 @@ pub(super) struct OldReadJob {
     /// The read's deadline.
     pub until: Instant,
     pub is_search: bool,
+    pub size: Size,
     pub interrupt: Interrupt,
 }
 
@@ -67,7 +69,8 @@ impl<T> OldReadQueue<T> {
     /// Takes the next read that may start as one of `jobs`, and makes room for it if that is fair.
     ///
     /// A tenant that has jobs gets another only while it has fewer than are free. One tenant
-    /// therefore takes at most half of the jobs, and a second at most half of the remainder.
+    /// therefore takes at most half of the jobs, and a second at most half of the remainder. For a
+    /// small read, only the tenant's jobs of small reads count.
     pub fn next(&mut self, cx: &mut Context, jobs: usize) -> Option<T> {
         if self.waiting.is_empty() {
             return None;
@@ -83,9 +86,10 @@ impl<T> OldReadQueue<T> {
             return None;
         }
         let free = jobs - active(running).count();
-        let is_eligible = |tenant| {
-            let owned = running.iter().filter(|job| job.tenant == tenant).count();
-            owned < free.max(1)
+        let is_eligible = |tenant, size| {
+            let owned = running.iter().filter(|job| job.tenant == tenant);
+            let owned = owned.filter(|job| size == Size::Large || job.size == size);
+            owned.count() < free.max(1)
         };
         self.waiting.peek_among(is_eligible)?;
         if free == 0 {

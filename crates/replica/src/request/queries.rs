@@ -27,7 +27,10 @@ use super::old_reads::{OldReadJob, OldReadQueue};
 use super::searches::SavedSearches;
 use super::{Answers, Frontend, Lookup};
 use crate::apply::CheckpointSet;
-use crate::config::{MAX_POINT_READ_ITEMS, MAX_POINT_READ_JOBS, MAX_SEARCH_JOBS, SCAN_JOB_ITEMS};
+use crate::config::{
+    MAX_POINT_READ_ITEMS, MAX_POINT_READ_JOBS, MAX_SEARCH_JOBS, MAX_SMALL_OLD_READ_ITEMS,
+    SCAN_JOB_ITEMS,
+};
 use crate::context::Context;
 use crate::job::{Finished, Generation, Payload};
 use crate::repair::{Repairer, StepId};
@@ -380,8 +383,15 @@ impl QueryScheduler {
                 }
                 continue;
             };
+            // The archive answers, so a read that has found no job is refused for overload.
             for waiting in queue.waiting.shed(cx.now, cx.tuning.max_queue_delay) {
-                waiting.lookup.refuse(cx, NO_ARCHIVE, frontend);
+                let overload = match waiting.lookup.kind() {
+                    Kind::Point => Overload::PointReads,
+                    Kind::Scan => Overload::Scans,
+                };
+                waiting
+                    .lookup
+                    .refuse(cx, Rejection::Overloaded(overload), frontend);
             }
             while let Some(waiting) = queue.next(cx, jobs) {
                 if waiting.is_abandoned(cx.now, frontend) {
@@ -556,8 +566,7 @@ impl QueryScheduler {
         let lookup = &waiting.lookup;
         let tenant = lookup.tenant();
         let items = lookup.items();
-        // An old read is charged for one turn at a time, however large it is.
-        let turn = items.min(SMALL_ITEMS);
+        let turn = waiting.old_read_charge();
         let (queue, items) = match (waiting.is_old, lookup) {
             (false, _) => (&mut self.queue(lookup.kind()).waiting, items),
             _ if waiting.search.is_some() => (&mut self.search_steps.waiting, turn),
@@ -581,6 +590,15 @@ impl Waiting {
         now >= self.until || self.lookup.is_cancelled(frontend)
     }
 
+    /// How many items the look-up counts as in a queue of old reads. A long one is charged for one
+    /// turn at a time however large it is, and counts as [`Size::Large`].
+    fn old_read_charge(&self) -> usize {
+        match self.lookup.items() {
+            items if items <= MAX_SMALL_OLD_READ_ITEMS && self.search.is_none() => items,
+            _ => SMALL_ITEMS + 1,
+        }
+    }
+
     /// Describes a job that starts now, and runs this look-up through the archive.
     fn old_job(&self, cx: &mut Context) -> OldReadJob {
         OldReadJob {
@@ -593,6 +611,7 @@ impl Waiting {
             began: cx.now,
             until: self.until,
             is_search: self.search.is_some(),
+            size: Size::of(self.old_read_charge()),
             interrupt: Interrupt::default(),
         }
     }

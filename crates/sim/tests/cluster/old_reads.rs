@@ -375,3 +375,44 @@ fn a_burst_of_small_reads_of_a_healthy_archive_is_served() {
         .filter(|&it| cluster.response(it).is_err());
     assert_eq!(refused.count(), 0);
 }
+
+#[test]
+fn reads_and_late_retries_that_find_no_job_are_told_of_overload_and_not_of_an_outage() {
+    let mut setup = archived(3, Duration::ZERO);
+    setup.tuning.old_read_jobs = 2;
+    let (mut cluster, request, receipt) = after_pruning(setup);
+    cluster.run_for(seconds(5)).stall([A], Lane::OldRead);
+
+    let calls = [first_page(), Call::Write(request.clone())];
+    let tokens = calls.map(|call| [(); 2].map(|()| cluster.call(A, call.clone())));
+    cluster.run_for(seconds(1));
+
+    for [_, waiting] in tokens {
+        let answer = cluster.response(waiting);
+        assert!(
+            matches!(answer, Err(Rejection::Overloaded(_))),
+            "{answer:?}"
+        );
+    }
+    assert_eq!(cluster.unstall([A], Lane::OldRead).write(&request), receipt);
+}
+
+#[test]
+fn a_small_read_of_the_archive_does_not_wait_for_its_callers_long_ones() {
+    let mut setup = archived(3, Duration::ZERO);
+    setup.tuning.old_read_jobs = 8;
+    let (mut cluster, _, receipt) = after_pruning(setup);
+    prune(&mut cluster, [A, B, C], receipt.first + 180);
+    set_latency(cluster.run_for(seconds(5)), seconds(2));
+    for nth in 1..=10 {
+        let after = receipt.first + 12 * nth;
+        cluster.call(
+            B,
+            Call::Read(Caller::Operator, Query::Log { after, limit: 200 }),
+        );
+    }
+    set_latency(cluster.run_for(millis(50)), millis(10));
+
+    let answer = cluster.ask(B, first_page());
+    assert!(answer.is_ok(), "{answer:?}");
+}
