@@ -271,7 +271,9 @@ async fn a_scrub_does_not_pass_a_replica_whose_rebuild_cannot_go_on() {
     let client = cluster.client();
     open_accounts(&client).await;
     let payment = |_| Transfer::new(AccountId(1), AccountId(2), 1);
-    crate::load::pay_all(&client, (0..40_000).map(payment).collect()).await;
+    for _ in 0..4 {
+        crate::load::pay_all(&client, (0..10_000).map(payment).collect()).await;
+    }
     cluster.assert_converges().await;
 
     cluster.stop(0..3);

@@ -389,7 +389,7 @@ impl Archiver {
             target.lineage = self.lineage.get();
             target.unlogged_ancestor = self.lineage.unlogged_ancestor;
         }
-        let lost_block = connected.review(cx, replica);
+        let lost_block = connected.review(cx, replica, &self.recompute);
         for target in &mut connected.targets {
             for (epoch, block) in target.passes.take_lost_tables() {
                 self.recompute.add(epoch, block);
@@ -472,11 +472,19 @@ impl Archiver {
     }
 
     /// Handles the result of one of the archiver's jobs.
-    pub fn on_finished(&mut self, cx: &mut Context, job: ArchiveJob) -> Option<Discovery> {
+    pub fn on_finished(
+        &mut self,
+        cx: &mut Context,
+        job: ArchiveJob,
+        checkpoints: &CheckpointSet,
+    ) -> Option<Discovery> {
         self.review_at = cx.now;
         let (target, outcome) = match job.0 {
             JobResult::Target(target, outcome) => (target, outcome),
             JobResult::Recompute(attempt) => {
+                if let Some(address) = attempt.missing {
+                    self.suspect(checkpoints, address);
+                }
                 self.recompute.on_finished(cx, attempt);
                 return None;
             }
@@ -591,7 +599,12 @@ impl Connected {
 
     /// Updates the backlog, and polls each bucket. Returns the index of a log block that the passes
     /// show to be lost, if any.
-    fn review(&mut self, cx: &mut Context, replica: ReplicaContext) -> Option<u64> {
+    fn review(
+        &mut self,
+        cx: &mut Context,
+        replica: ReplicaContext,
+        recompute: &Recompute,
+    ) -> Option<u64> {
         let uploaded = self
             .targets
             .iter()
@@ -607,7 +620,7 @@ impl Connected {
         {
             self.sources.reader.prefer(healthy);
         }
-        self.inspect_missing(cx, replica);
+        self.inspect_missing(cx, replica, recompute);
         let ids: BucketIds = std::array::from_fn(|nth| self.targets.get(nth)?.id());
         for target in &mut self.targets {
             target.poll(cx, replica, &self.backlog, &self.sources, ids);
@@ -640,11 +653,17 @@ impl Connected {
     /// Schedules a check of a block that a read or a peer could not find in the archive. If this
     /// replica still has the block, the check uploads it again. If not, this replica records the
     /// loss too, so that the loss is still known after the peer that reported it restarts.
-    fn inspect_missing(&mut self, cx: &Context, replica: ReplicaContext) {
+    ///
+    /// A table that is known to be lost is not checked again. Each check would make the peers check
+    /// it too, for ever, and the checks would keep the scrub from running.
+    fn inspect_missing(&mut self, cx: &Context, replica: ReplicaContext, recompute: &Recompute) {
+        self.suspect
+            .take_if(|&mut (epoch, address)| recompute.covers(epoch, address));
         let missing = replica
             .peers
             .gossip(cx)
             .filter_map(|(_, gossip)| gossip.archive.missing)
+            .filter(|&(epoch, address)| !recompute.covers(epoch, address))
             .find(|&(epoch, _)| (epoch as usize) < replica.epochs().len());
         if cx.now >= self.inspect_at
             && let Some((epoch, address)) = self.suspect.take().or(self.lost).or(missing)

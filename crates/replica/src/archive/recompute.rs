@@ -18,7 +18,7 @@ use bytes::Bytes;
 use mendlog_archive::{Bucket, BucketError, Miss, Outage, OutageCause, PutMode, Reader, Task};
 use mendlog_base::{Instant, ReplicaId};
 use mendlog_state::Epoch;
-use mendlog_store::{BlockRef, Disk, FileName, Geometry};
+use mendlog_store::{Address, BlockRef, Disk, FileName, Geometry};
 
 use super::{ArchiveJob, JobResult, ReplicaContext, draw};
 use crate::config::{BUCKET_PROBE_PERIOD, FIRST_RECOMPUTE_RETRY_WAIT, MAX_RECOMPUTE_RETRY_WAIT};
@@ -84,6 +84,8 @@ impl Cancel {
 pub(super) struct Attempt {
     epoch: u32,
     outcome: Outcome,
+    /// A log block that the replay did not find in any bucket.
+    pub missing: Option<Address>,
 }
 
 enum Outcome {
@@ -111,6 +113,11 @@ impl Recompute {
             self.failures = 0;
             self.failure = None;
         }
+    }
+
+    /// Whether `address` is in a table of an epoch that is already waiting to be recomputed.
+    pub fn covers(&self, epoch: u32, address: Address) -> bool {
+        matches!(address, Address::Table(..)) && self.lost.contains_key(&epoch)
     }
 
     /// Whether this replica is replaying an epoch.
@@ -209,6 +216,7 @@ impl Recompute {
         let reader = reader.clone();
         cx.run(Lane::Archive, name, move |_| {
             let look = || reader.read(&[block]).remove(0);
+            let mut missing = None;
             let outcome = match (look(), request) {
                 (Err(Miss::Missing), Some(request)) => match request.run(epoch) {
                     Ok(Outcome::Back) if look().is_err() => {
@@ -216,7 +224,12 @@ impl Recompute {
                     }
                     Ok(outcome) => outcome,
                     Err(_) if request.cancel.check().is_err() => Outcome::Failed(NOT_SPARED.into()),
-                    Err(error) => Outcome::Failed(error.to_string()),
+                    Err(error) => {
+                        if let RestoreError::Missing(address @ Address::Log(_)) = error {
+                            missing = Some(address);
+                        }
+                        Outcome::Failed(error.to_string())
+                    }
                 },
                 (Ok(_), _) => Outcome::Back,
                 // Count this as a failure, or a bucket that often fails would keep closing the
@@ -226,7 +239,11 @@ impl Recompute {
                 }
                 (Err(_), _) => Outcome::Absent,
             };
-            let attempt = Attempt { epoch, outcome };
+            let attempt = Attempt {
+                epoch,
+                outcome,
+                missing,
+            };
             Finished::Archive(Payload::new(ArchiveJob(JobResult::Recompute(attempt))))
         });
     }

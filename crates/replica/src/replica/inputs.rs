@@ -121,11 +121,18 @@ impl Replica {
             Finished::FetchedFromArchive(fetched) => {
                 repairer.on_fetched_from_archive(cx, fetched.unpack())
             }
-            Finished::Archive(job) => match self.archiver.on_finished(cx, job.unpack()) {
-                Some(Discovery::Damage(damage)) => applier.checkpoints.report(cx, repairer, damage),
-                Some(Discovery::Superseded(by)) => self.supersede(by),
-                _ => {}
-            },
+            Finished::Archive(job) => {
+                match self
+                    .archiver
+                    .on_finished(cx, job.unpack(), &applier.checkpoints)
+                {
+                    Some(Discovery::Damage(damage)) => {
+                        applier.checkpoints.report(cx, repairer, damage)
+                    }
+                    Some(Discovery::Superseded(by)) => self.supersede(by),
+                    _ => {}
+                }
+            }
             Finished::MarkedSuperseded(result) => self.on_marked_superseded(result),
             Finished::Repaired(blocks, result) => repairer.on_written(cx, &blocks, result),
             Finished::Swept(step) => {

@@ -859,6 +859,28 @@ fn an_index_whose_entries_are_lost_too_gives_no_warning_once_that_is_accepted() 
     assert!(!before.contains("no entry is lost"), "{before}");
 }
 
+#[test]
+fn an_index_that_cannot_be_recomputed_does_not_keep_the_scrub_from_finding_lost_entries() {
+    for replay_room in [None, Some(ReplayRoom::Beside), Some(ReplayRoom::Instead)] {
+        let (mut cluster, paid) = pruned(1);
+        cluster.world.replay_room = replay_room;
+        cluster.reboot(ALL).assert_archived();
+        for lost in ["/log/0000000000/000/", "/segment-00000000-"] {
+            assert!(cluster.bucket(0).corrupt(lost) > 0);
+        }
+
+        // A read makes every replica look for the index first.
+        assert!(!read_is_answered(&mut cluster, paid));
+        cluster.run_for(seconds(10)).scrub(C);
+
+        let began = cluster.world.now();
+        while pay(cluster.run_for(seconds(10))) != Err(Rejection::DataLoss) {
+            let waited = cluster.world.now() - began;
+            assert!(waited < seconds(120), "not found with {replay_room:?}");
+        }
+    }
+}
+
 /// Replica F is down while the others take the way out, so only it remembers the halt.
 #[test]
 fn a_replica_that_missed_the_way_out_takes_it_after_the_next_cold_start() {

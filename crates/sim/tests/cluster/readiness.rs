@@ -110,12 +110,12 @@ fn recover_is_not_advised_when_every_disk_is_whole_and_too_slow_to_form_a_view()
     let mut cluster = Cluster::of(6);
     cluster.forbid_last_resorts();
 
-    cluster.crash(ALL).stall([A, B, C], Lane::Background);
+    cluster.crash(ALL).stall([A, B, C], Lane::Superblock);
     cluster.start(ALL).run_for(seconds(5));
 
     let trouble = cluster.status(F).trouble;
     assert!(trouble.contains("slow or failing"), "{trouble}");
-    cluster.unstall(ALL, Lane::Background).assert_converges();
+    cluster.unstall(ALL, Lane::Superblock).assert_converges();
 }
 
 #[test]
