@@ -12,7 +12,7 @@ Each can give up payments. No alert and no error that a bank gets names any of t
 | The status: `accept-loss`, for an entry on the disks | No replica in reach and no store has it, and its epoch is archived. The line says first to start a replica that has it, or put the bytes back |
 | The status: `accept-loss`, for a pruned entry | A majority uses the same stores, and the loss halts writes. The line says first to check the stores, start any replica that is down, and put the objects back |
 | `mendlog start`: `mendlog restore` | The store holds another ledger, and the peers have confirmed this disk. It is offered only as the way to get that other ledger |
-| `mendlog dev`: `mendlog restore` | The cluster did not start, and its archive is still there |
+| `mendlog dev`: `mendlog restore` | The directories of all its replicas are gone |
 | `mendlog restore`: `mendlog recover` | A restore is repeated on a directory that may have run, and only "if no view then forms" |
 
 `assert_no_last_resort` is the one check. The simulator's tests of E1 to E4, E8 to E12, E14, E15, E21 and E23 apply it to every status five times a second, through

@@ -27,6 +27,8 @@ const PREFIX: &str = "recycled-";
 
 /// A recycled file is deleted gradually, by truncating this many bytes at a time.
 const SHRINK_STEP: u64 = 1 << 20;
+/// How much of a sparse file's unwritten length counts towards the number of those steps.
+const MAX_HOLE_BYTES: u64 = 64 << 20;
 /// The longest pause between two truncations of a file that is being deleted.
 const MAX_SHRINK_PAUSE: Duration = Duration::from_millis(4);
 
@@ -189,7 +191,9 @@ fn shrinking_lengths(file: &File) -> io::Result<impl Iterator<Item = u64> + use<
     let metadata = file.metadata()?;
     let is_linked = metadata.nlink() > 0;
     let length = if is_linked { 0 } else { metadata.len() };
-    let steps = length.min(metadata.blocks() * 512).div_ceil(SHRINK_STEP);
+    let steps = length
+        .min(metadata.blocks() * 512 + MAX_HOLE_BYTES)
+        .div_ceil(SHRINK_STEP);
     let step = length.div_ceil(steps.max(1)).next_multiple_of(SHRINK_STEP);
     let lengths = (1..steps).rev().map(move |nth| nth * step);
     Ok(lengths.filter(move |&it| it < length))
@@ -205,6 +209,6 @@ mod tests {
     fn a_file_that_only_claims_to_be_huge_is_freed_in_few_steps() {
         let file = tempfile::tempfile().unwrap();
         file.write_all_at(&[1; 4096], 1 << 40).unwrap();
-        assert!(shrinking_lengths(&file).unwrap().count() < 10);
+        assert!(shrinking_lengths(&file).unwrap().count() < 100);
     }
 }
