@@ -7,7 +7,7 @@ use mendlog_base::Position;
 use mendlog_store::FileName;
 
 use super::search::Findings;
-use super::source::Sources;
+use super::source::{Contents, Sources};
 use super::{Plan, RestoreError, Target, salvage};
 
 /// Which acknowledged entries a restored ledger lacks.
@@ -83,10 +83,10 @@ pub enum Warning {
     )]
     TwoLogs,
     /// A salvaged disk records that the restore to this incarnation replaced its cluster, and there
-    /// is no archive in which to find that one's log.
+    /// is no store in which to find that one's log.
     #[error(
         "a restore has replaced the cluster of these disks with incarnation {0}, whose entries this \
-         plan lacks and which it cannot stop; give the archive, or that cluster's disks"
+         plan lacks and which it cannot stop; give that cluster's stores, or its disks"
     )]
     ReplacedDisks(u64),
     /// A store holds nothing.
@@ -127,10 +127,11 @@ impl Plan {
             Some(findings) => warnings.extend(self.doubts(findings)),
             None => warnings.extend(self.overtaken_by_disks(sources)?),
         }
-        for disk in sources.disks.iter().filter(|_| !self.has_archive) {
+        for disk in &sources.disks {
             for file in disk.list()? {
                 if let FileName::Superseded(by) = file
                     && !warnings.contains(&Warning::ReplacedDisks(by))
+                    && !self.knows_of(sources, by)?
                 {
                     warnings.push(Warning::ReplacedDisks(by));
                 }
@@ -155,6 +156,17 @@ impl Plan {
             warnings.push(Warning::UnusedRestore(self.parent));
         }
         Ok(Assessment { lost, warnings })
+    }
+
+    /// Whether the plan's stores have heard of the restore to an incarnation. A store that was out of
+    /// reach at the time has not.
+    fn knows_of(&self, sources: &Sources, incarnation: u64) -> Result<bool, RestoreError> {
+        if !self.has_archive || sources.buckets.is_empty() {
+            return Ok(false);
+        }
+        let listed = Contents::read(&sources.buckets)?.incarnations;
+        Ok(listed.iter().any(|it| it.incarnation == incarnation)
+            || Self::published(sources, incarnation)?.is_some())
     }
 
     /// The warnings that follow from the search for the log.

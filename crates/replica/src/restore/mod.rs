@@ -28,6 +28,7 @@ mod roll_call;
 mod salvage;
 mod search;
 mod source;
+mod unproven;
 mod verify;
 mod watched_disk;
 

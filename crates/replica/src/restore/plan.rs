@@ -14,7 +14,7 @@ use super::extent::{Extent, Needed};
 use super::salvage::{self, SalvageReport, Surveyed};
 use super::search::{Cut, Findings, Found, Search, disks_differ, has_block, other_logs};
 use super::source::{Contents, Epochs, Source, Sources, expect_no_later_log};
-use super::{History, Host, RestoreError, Stage, history, map_in_waves};
+use super::{History, Host, RestoreError, Stage, history, map_in_waves, search, unproven};
 use crate::{Cluster, Founding};
 
 /// What the operator asks of a restore.
@@ -233,10 +233,18 @@ impl Plan {
         let mut identity = borsh::to_vec(&identity)?;
         let mut cursors = CursorLimits::NONE;
         let mut flags = IncarnationFlags::default();
-        if !is_end_proven && kept.position > committed.position {
-            let unproven = kept.position.0 - committed.position.0;
-            flags.unproven = unproven.try_into().unwrap_or(u32::MAX);
+        let mut vouched_for = match is_end_proven {
+            true => kept.position,
+            false => kept.position.min(committed.position),
+        };
+        if (reaches_target || stranded_blocks > 0) && parent.founding.generation() > 0 {
+            let on_disks = parent.disks.as_ref().map_or(0, |it| it.report.kept.blocks);
+            let cut_off = cut.end().blocks..search::listed_end(source.archives())?.max(on_disks);
+            let earlier = unproven::vouched_for(&source, parent.founding, cut_off)?;
+            vouched_for = earlier.map_or(vouched_for, |it| it.min(vouched_for));
         }
+        let unproven = kept.position.0 - vouched_for.0;
+        flags.unproven = unproven.try_into().unwrap_or(u32::MAX);
         if level >= Level::SAFEGUARDS {
             // The entry has room for the exact count.
             cursors.unproven = std::mem::take(&mut flags.unproven);

@@ -777,6 +777,45 @@ fn a_salvage_at_level_2_refuses_a_cursor_at_an_entry_that_was_never_committed() 
 }
 
 #[test]
+fn a_restore_to_an_entry_that_may_never_have_been_committed_still_refuses_cursors_there() {
+    let setup = || Setup {
+        buckets: 1,
+        ..Setup::of(6)
+    };
+    for (is_level_2, is_salvaged) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut cluster = match is_level_2 {
+            true => before_the_raise(setup()),
+            false => Cluster::led_by(A, setup()),
+        };
+        cluster.assert_archived().run_for(millis(200));
+        cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+        let replaced = cluster.write_uncommitted(A, [], transfer(2, 1, 7)).position;
+        cluster.crash([A]).heal().commit(transfer(1, 2, 100));
+        cluster.crash(ALL).bucket(0).heal();
+        if is_salvaged {
+            let old = cluster.destroy_all_disks();
+            let plan = cluster.restore(&Settings::default(), &old[..1]);
+            cluster.start(ALL).open(&plan);
+        } else {
+            cluster.wipe([B, C, D, E, F]).recover(ALL);
+            cluster.start(ALL);
+        }
+        cluster.commit_blocks(5).crash(ALL).recover(ALL);
+        cluster.start(ALL).commit_blocks(5).assert_archived();
+
+        cluster.destroy_all_disks();
+        let settings = Settings {
+            target: Target::Position(replaced),
+            ..Settings::default()
+        };
+        cluster.restore(&settings, &[]);
+        let restores = restores(cluster.start(ALL));
+        assert!(restores.check_cursor(0, Position(replaced.0 - 1)).is_ok());
+        assert!(restores.check_cursor(0, replaced).is_err());
+    }
+}
+
+#[test]
 fn a_cursor_from_a_restore_that_was_redone_stands_as_far_as_the_logs_are_the_same() {
     for (first, second) in [(2, 5), (5, 2)] {
         let mut cluster = with_epochs(0);

@@ -134,6 +134,20 @@ fn a_salvage_without_the_archive_warns_that_its_disks_were_replaced() {
     assert!(matches!(warnings[..], [Warning::ReplacedDisks(_)]));
 }
 
+#[test]
+fn a_salvage_with_a_store_that_missed_the_restore_warns_that_its_disks_were_replaced() {
+    let mut cluster = with_bucket();
+    let stale = cluster.bucket(0).objects.with_objects(|it| it.clone());
+    supersede_and_crash(&mut cluster);
+    let old = cluster.destroy_all_disks();
+    cluster.bucket(0).objects.with_objects(|it| *it = stale);
+    let sources = cluster.restore_sources(&old);
+
+    let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+    let warnings = plan.assess(&sources).unwrap().warnings;
+    assert!(matches!(warnings[..], [Warning::ReplacedDisks(_)]));
+}
+
 /// Restores the cluster from its own disks alone, onto new ones.
 fn salvage_without_the_archive(cluster: &mut Cluster, target: Target) -> Plan {
     let old = cluster.destroy_all_disks();
