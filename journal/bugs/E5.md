@@ -1,17 +1,23 @@
-# E5: reads stop with two full disks and a dead primary, or when three restart on full disks
+# E5: reads stopped with two full disks and a dead primary, or when three restarted on full disks
 
-**Status:** open, untouched
+**Status:** fixed
 
 **How it showed.** Two disks were just under the reserve and fell behind. When the primary died, five replicas were up and no read was answered. The
 same followed when three replicas restarted with no room at all.
 
 **Cause.** A new view grants no read until four replicas have flushed its starting log. A full replica that is far behind has no room to catch up. The
-ballast is an unlinked file, so a restart loses it.
+ballast was an unlinked file, so a restart lost it. And a replica whose log write was refused could never report in a view change.
 
-**Fix.** None yet. For the second case, keep the ballast in a named file. For the first, a full replica must be able to skip to the commit point
-without the blocks before it. Granting reads on three acks would show entries that one old disk could then undo.
+**Fix.** From level 3, a replica that has no room for a view *vouches* for it. It flushes the uncommitted end of the starting log to a file that was
+allocated in advance, records that log's head in its superblock, acks it, and reports it in later view changes. Each entry still has four flushed copies when it
+commits. At every level, the ballast has a name, and a refused write does not hold up a report. The simulator's check of reads on full disks has lost its exception.
 
-**Test.** `known_bug_e5_reads_go_on_when_two_full_disks_have_fallen_behind_and_the_primary_dies`,
-`known_bug_e5_reads_go_on_when_three_disks_fill_completely_and_the_primary_restarts`
+Reads on three acks would show entries that one old disk could undo. Vouching without the blocks would let a retry be acknowledged on three copies or
+fewer. Below level 3 nothing can be recorded, since the older release would ignore it and report the shorter log. There, a full replica that is far behind still stops reads.
 
-**Cost.** None yet.
+**Test.** `reads_go_on_when_two_full_disks_have_fallen_behind_and_the_primary_dies`,
+`reads_go_on_when_three_disks_fill_completely_and_the_primary_restarts`, `what_was_read_on_the_word_of_full_disks_survives_an_old_disk`,
+`reads_go_on_however_many_disks_have_no_room_for_a_write_and_whoever_restarts`
+
+**Cost.** Format: the files `overflow` (32 MiB) and `ballast`, and from level 3 a field in the superblock. Availability: a view change waits for a log that
+was vouched for, as for one that was installed. `recover` and `restore --salvage` count a disk that is still vouching as empty, and do not read its overflow area.

@@ -45,6 +45,8 @@ type Window struct {
 	policy         *api.SetIdWindow
 	horizon        *api.MoveHorizon
 	archivedEpochs uint32
+	allowed        uint64               // the latest date that an AllowDates has allowed
+	allowedDates   map[uint64]uint64    // by position, the dates that needed it
 	requests       []pastRequest        // those in the window, in order
 	floors         map[ClientKey][]rise // each client's highest number before the horizon, as it has grown
 	stamps         []stamp
@@ -54,7 +56,7 @@ type Window struct {
 func NewWindow() *Window {
 	return &Window{
 		policy: &api.SetIdWindow{Seconds: 24 * 3600, Entries: 4_000_000_000}, horizon: &api.MoveHorizon{},
-		floors: map[ClientKey][]rise{},
+		floors: map[ClientKey][]rise{}, allowedDates: map[uint64]uint64{},
 	}
 }
 
@@ -74,6 +76,9 @@ func (w *Window) Follow(entry *api.Entry) bool {
 		w.policy = control.GetSetIdWindow()
 		widens := w.policy.Seconds >= old.Seconds && w.policy.Entries >= old.Entries
 		return entry.Outcome == accepted && (widens || entry.Position == 1)
+	case control.GetAllowDates() != nil:
+		w.allowed = max(w.allowed, control.GetAllowDates().Until)
+		return entry.Outcome == accepted && control.GetAllowDates().Until <= entry.Time+24*furthestAhead
 	case control.GetMoveHorizon() != nil:
 		return entry.Outcome != accepted || w.move(control.GetMoveHorizon(), entry)
 	}
@@ -102,6 +107,9 @@ func (w *Window) Note(entries []*api.Entry) {
 	for _, entry := range entries {
 		if entry.Outcome != duplicate && entry.Outcome != tooOld {
 			request.latest = max(request.latest, entry.GetTransfer().GetCreatedAt())
+			if date := entry.GetTransfer().GetCreatedAt(); date > entry.Time+furthestAhead {
+				w.allowedDates[entry.Position] = date
+			}
 		}
 	}
 	w.requests = append(w.requests, request)
@@ -136,5 +144,5 @@ func (w *Window) MovePast(position uint64) (stamp, bool) {
 // IsTooOld reports whether a transfer must be refused for its date.
 func (w *Window) IsTooOld(entry *api.Entry) bool {
 	date := entry.GetTransfer().GetCreatedAt()
-	return date != 0 && (date <= w.horizon.Time || date > entry.Time+furthestAhead)
+	return date != 0 && (date <= w.horizon.Time || date > max(w.allowed, entry.Time+furthestAhead))
 }

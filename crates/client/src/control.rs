@@ -72,6 +72,12 @@ pub enum Control {
         /// How many epochs, counted from the start of the log, have left the ID window.
         epochs: u32,
     },
+    /// Lets transfers be dated over an hour ahead of the log's time, while the replicas' clocks
+    /// disagree. The cluster logs this control itself; clients cannot send it.
+    AllowDates {
+        /// The latest date that is allowed, in nanoseconds since 1970.
+        until: u64,
+    },
     /// Freezes or unfreezes an account's debits and credits. A freeze never prevents a hold from
     /// being voided or from expiring.
     FreezeAccount {
@@ -226,6 +232,11 @@ impl Control {
                 ..Default::default()
             }
             .into(),
+            Self::AllowDates { until } => api::AllowDates {
+                until,
+                ..Default::default()
+            }
+            .into(),
             Self::MoveHorizon {
                 position,
                 time,
@@ -332,6 +343,7 @@ impl Control {
                 seconds: window.seconds,
                 entries: window.entries,
             },
+            api::control::KindView::AllowDates(it) => Self::AllowDates { until: it.until },
             api::control::KindView::MoveHorizon(to) => Self::MoveHorizon {
                 position: to.position,
                 time: to.time,

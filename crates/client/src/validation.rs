@@ -40,7 +40,10 @@ impl Control {
     /// Validates the control's fields. The client also does this before sending the control.
     pub fn check(&self) -> Result<()> {
         require(
-            !matches!(self, Self::SetIdWindow { .. } | Self::MoveHorizon { .. }),
+            !matches!(
+                self,
+                Self::SetIdWindow { .. } | Self::MoveHorizon { .. } | Self::AllowDates { .. }
+            ),
             "only the cluster can change the ID window",
         )?;
         require(

@@ -50,6 +50,7 @@ const SET_NET_DEBIT_CAP: u8 = 14;
 const CLOSE_CYCLE: u8 = 15;
 const RAISE_LEVEL: u8 = 16;
 const SET_ACCOUNT_RANGE: u8 = 17;
+const ALLOW_DATES: u8 = 18;
 
 /// Whether `bytes` are the encoding of a hold. This is quicker than decoding them.
 pub(crate) fn is_hold(bytes: &[u8]) -> bool {
@@ -116,6 +117,10 @@ impl Operation {
             Self::Control(Control::MoveHorizon(horizon)) => {
                 out.extend_from_slice(&[CONTROL, MOVE_HORIZON]);
                 horizon.encode(out);
+            }
+            Self::Control(Control::AllowDates { until }) => {
+                out.extend_from_slice(&[CONTROL, ALLOW_DATES]);
+                varint::put(out, until.0);
             }
             Self::Control(Control::FreezeAccount {
                 account,
@@ -190,7 +195,7 @@ impl Operation {
             [CONTROL, SET_ID_WINDOW | MOVE_HORIZON, ..] => false,
             [CONTROL, SET_BANK_STATUS, status, ..] => BankStatus::from_number(status).is_none(),
             [CONTROL, FREEZE_ACCOUNT..=CLOSE_CYCLE, ..] => false,
-            [CONTROL, SET_ACCOUNT_RANGE, ..] => false,
+            [CONTROL, SET_ACCOUNT_RANGE | ALLOW_DATES, ..] => false,
             [CONTROL, RAISE_LEVEL, level] => Level(level) > Level::NEWEST,
             [CONTROL, RAISE_LEVEL, ..] => false,
             [flags, ..] => !matches!(flags & !TRANSFER_FLAGS, IMMEDIATE..=EXPIRE | RETURN),
@@ -222,6 +227,9 @@ impl Control {
             }),
             SET_ID_WINDOW => IdWindow::take(bytes).map(Self::SetIdWindow),
             MOVE_HORIZON => Horizon::take(bytes).map(Self::MoveHorizon),
+            ALLOW_DATES => Some(Self::AllowDates {
+                until: Timestamp(varint::take(bytes)?),
+            }),
             FREEZE_ACCOUNT => Some(Self::FreezeAccount {
                 account: take_account_id(bytes)?,
                 debits: take_flag(bytes)?,

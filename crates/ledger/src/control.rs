@@ -7,7 +7,7 @@
 //! (`docs/design/upgrades.md`). A replica that does not know the code stops instead of skipping the
 //! entry.
 
-use mendlog_base::{Hash, Level, Position};
+use mendlog_base::{Hash, Level, Position, Timestamp};
 
 use crate::{AccountId, BankId, Currency, Horizon, IdWindow, SetLimit};
 
@@ -97,13 +97,20 @@ pub enum Control {
         /// The bank's new range. With `None`, the bank may open no accounts.
         range: Option<AccountRange>,
     },
+    /// Lets transfers be dated further ahead of the log's time than usual, because the clocks leave
+    /// it possible that the log's time is behind. The primary logs this control; clients cannot
+    /// submit it.
+    AllowDates {
+        /// The latest date that is allowed.
+        until: Timestamp,
+    },
 }
 
 impl Control {
     /// The lowest level at which this control may be logged.
     pub fn level(&self) -> Level {
         match self {
-            Self::SetAccountRange { .. } => Level::SAFEGUARDS,
+            Self::SetAccountRange { .. } | Self::AllowDates { .. } => Level::SAFEGUARDS,
             Self::Restored(it) if it.cursors != CursorLimits::NONE => Level::SAFEGUARDS,
             _ => Level::FIRST,
         }
@@ -124,7 +131,10 @@ impl Control {
     pub fn is_cluster_written(&self) -> bool {
         matches!(
             self,
-            Self::Archived { .. } | Self::SetIdWindow(_) | Self::MoveHorizon(_)
+            Self::Archived { .. }
+                | Self::SetIdWindow(_)
+                | Self::MoveHorizon(_)
+                | Self::AllowDates { .. }
         )
     }
 }

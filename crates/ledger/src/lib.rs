@@ -51,4 +51,4 @@ pub use request::{CertificateSerial, ClientId, Invalid, MAX_ITEMS, Request, Requ
 pub use restores::{Restores, StaleCursor};
 pub use returns::{KeySeed, MacKey, RETURN_PERIOD};
 pub use validation::{MAX_AMOUNT, MAX_BANK_AMOUNT, MAX_TIMEOUT_SECONDS};
-pub use window::{Horizon, IdWindow, MAX_DATE_LEAD, WindowState};
+pub use window::{AllowedDates, Horizon, IdWindow, MAX_ALLOWED_LEAD, MAX_DATE_LEAD, WindowState};

@@ -39,7 +39,9 @@ impl Operation {
             Self::Control(
                 Control::Open { .. } | Control::Archived { .. } | Control::AcceptArchiveLoss { .. },
             ) => None,
-            Self::Control(Control::SetIdWindow(_) | Control::MoveHorizon(_)) => None,
+            Self::Control(
+                Control::SetIdWindow(_) | Control::MoveHorizon(_) | Control::AllowDates { .. },
+            ) => None,
             Self::Control(Control::RaiseLevel(level)) => {
                 (level.0 == 0).then_some("raise_level.level must not be 0")
             }

@@ -21,6 +21,21 @@ use mendlog_base::{Position, Timestamp};
 /// also limits how long such a sender can hold the window back.
 pub const MAX_DATE_LEAD: Duration = Duration::from_secs(3600);
 
+/// How far ahead of its own time a [`Control::AllowDates`](crate::Control) entry may allow dates.
+/// The clocks that called for the entry may be wrong, and the ID window must then keep the transfers
+/// for that much longer.
+pub const MAX_ALLOWED_LEAD: Duration = Duration::from_secs(24 * 3600);
+
+/// The dates that have been allowed although they are over [`MAX_DATE_LEAD`] ahead of the log's time,
+/// because that time may have been behind. The default allows none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AllowedDates {
+    /// The latest date that is allowed.
+    pub until: Timestamp,
+    /// The most by which `until` has ever been ahead of the log's time.
+    pub lead: Duration,
+}
+
 /// The minimum size of the ID window. An entry stays in the window until both minimums have been
 /// met.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -80,8 +95,10 @@ pub struct WindowState {
     /// Where the window begins now.
     pub horizon: Horizon,
     /// The most by which any transfer's date has been ahead of its entry's time. Leads of more than
-    /// [`MAX_DATE_LEAD`] are ignored, since those transfers are refused.
+    /// [`MAX_DATE_LEAD`] are ignored, since those transfers are refused, or covered by `allowed`.
     pub date_lead: Duration,
+    /// The dates that are allowed beyond that.
+    pub allowed: AllowedDates,
 }
 
 impl WindowState {
@@ -96,11 +113,30 @@ impl WindowState {
     /// Returns the horizon (start of the ID window) that excludes the first `epochs` epochs from
     /// the window. `position` and `time` describe the last entry of those epochs.
     pub fn horizon_after(&self, epochs: u32, position: Position, time: Timestamp) -> Horizon {
+        let latest_allowed = self.allowed.until.min(time + self.allowed.lead);
         Horizon {
             epochs,
             position,
-            time: time + self.date_lead,
+            time: latest_allowed.max(time + self.date_lead),
         }
+    }
+
+    /// The latest date that a transfer which is logged at `time` may have.
+    pub fn latest_date(&self, time: Timestamp) -> Timestamp {
+        self.allowed.until.max(time + MAX_DATE_LEAD)
+    }
+
+    /// Allows dates up to `until`, by an entry at `time`. Returns false if that is too far ahead.
+    pub(crate) fn allow_dates(&mut self, until: Timestamp, time: Timestamp) -> bool {
+        let lead = until - time;
+        if lead > MAX_ALLOWED_LEAD {
+            return false;
+        }
+        self.allowed = AllowedDates {
+            until: self.allowed.until.max(until),
+            lead: self.allowed.lead.max(lead),
+        };
+        true
     }
 
     /// Whether an entry at `position` and `time` may move the start of the ID window to `to`. The
@@ -120,10 +156,10 @@ impl WindowState {
     }
 
     /// Whether a transfer dated `created_at` and logged at `time` must be refused, because its date
-    /// is at or before the horizon's time, or more than [`MAX_DATE_LEAD`] after `time`.
+    /// is at or before the horizon's time, or after the [latest](Self::latest_date).
     #[inline]
     pub(crate) fn is_outside(&self, created_at: Timestamp, time: Timestamp) -> bool {
-        created_at <= self.horizon.time || created_at - time > MAX_DATE_LEAD
+        created_at <= self.horizon.time || created_at > self.latest_date(time)
     }
 
     /// Updates `date_lead` with how far a transfer's date is ahead of its entry's time, unless that

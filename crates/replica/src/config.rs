@@ -788,6 +788,9 @@ pub(crate) const LOSSY_LINK_MEMORY_PERIODS: u32 = 1024;
 /// apart than this, holds wait, and the upper bound is not used as a timestamp. So a timestamp in
 /// the log is never more than this far ahead of the true time.
 pub(crate) const MAX_CLOCK_UNCERTAINTY: Duration = Duration::from_secs(2);
+/// An `AllowDates` entry reaches twice this far beyond the date that called for it, and the next is
+/// logged when this much is left. So a stream of payments waits for only the first.
+pub(crate) const DATE_ALLOWANCE_MARGIN: Duration = Duration::from_secs(300);
 /// Correct clocks are assumed to differ by less than this.
 pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_secs(1);
 /// A replica believes a larger forward step of its own clock only once other clocks confirm it. A

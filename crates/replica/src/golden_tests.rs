@@ -491,6 +491,12 @@ fn operations() -> Vec<(&'static str, Operation)> {
                 range: AccountRange::from_ends(4, 500),
             },
         ),
+        (
+            "allow-dates",
+            Control::AllowDates {
+                until: Timestamp(1),
+            },
+        ),
     ];
     let opened = Account {
         id: account,
@@ -748,13 +754,16 @@ fn bodies() -> Vec<Body> {
             wants_reply: true,
         },
         Body::WindowCapacity { entries: 1 },
+        Body::KnownTime {
+            earliest: Timestamp(1),
+        },
     ];
     bodies.extend(protocol_messages().into_iter().map(Body::Protocol));
     bodies
 }
 
 /// A superblock in which every optional field is present.
-fn superblock() -> Superblock {
+pub(crate) fn superblock() -> Superblock {
     let critical = Critical {
         levels: RecordedLevels {
             required: Level(0xe1),
@@ -765,6 +774,7 @@ fn superblock() -> Superblock {
             log_view: View(2),
             lost_state: true,
             max_acked_blocks: Some(3),
+            vouched: None,
         },
         truncations: 4,
         checkpoint: checkpoint(1),

@@ -198,6 +198,7 @@ pub(crate) enum Finished {
     Appended(io::Result<Vec<Hash>>),
     TailChecked(Walked<Hash>),
     Fetched(BlockRef, Walked<mendlog_store::Block>),
+    Overflowed(View, io::Result<()>),
     Served(Payload),
     HashLookedUp(Payload, Result<BlockRef, Option<Damage>>),
 

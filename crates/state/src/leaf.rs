@@ -248,6 +248,7 @@ impl Message<'_> {
                 m.number(2, horizon.time.0);
                 m.number(3, horizon.epochs);
             }),
+            Control::AllowDates { until } => self.nested(18, |m| m.number(1, until.0)),
             Control::Archived { epochs } => self.nested(6, |m| m.number(1, epochs)),
             Control::AcceptArchiveLoss { epochs } => self.nested(7, |m| m.number(1, epochs)),
             Control::Restored(restored) => self.nested(8, |m| {

@@ -45,6 +45,17 @@ pub trait Disk: Send + Sync {
     /// Returns the free space in bytes.
     fn free_bytes(&self) -> io::Result<u64>;
 
+    /// Writes and flushes blocks of the [overflow area](crate::OVERFLOW_BLOCKS), each with its index
+    /// in that area. The area is allocated in advance, so this succeeds on a full disk.
+    fn write_overflow(&self, _blocks: &[(u64, Bytes)]) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Reads a block of the overflow area, or returns `None` if that fails or the area ends first.
+    fn read_overflow(&self, _index: u64) -> Option<Bytes> {
+        None
+    }
+
     /// Fails if the file exists and cannot be opened. The check reads no blocks, so a failure is
     /// never caused by a bad sector, and does not mean that the file's contents are damaged.
     fn check_access(&self, file: FileName) -> io::Result<()> {

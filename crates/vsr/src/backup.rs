@@ -148,14 +148,14 @@ impl Backup {
             "a backup is in another view"
         );
         if let Some(Progress::CaughtUp { ack: Some(ack), .. }) = self.last_sent {
-            let durable = log_state.durable;
+            let (log_view, head) = log_state.durable.reported();
             assert!(common.caught_up, "a suspect replica has acked");
             assert_eq!(
-                durable.hard_state.log_view, self.view,
+                log_view, self.view,
                 "an ack came before the view was installed"
             );
             assert!(
-                ack.blocks <= durable.head.blocks,
+                ack.blocks <= head.blocks,
                 "an ack is beyond the superblock's head"
             );
         }

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
-use crate::{BootId, HardState, LogState, Message, Quorums, Reason, Report, Timing, TrustLevel};
+use crate::{
+    BootId, HardState, LogState, Message, Quorums, Reason, Report, Timing, TrustLevel, Vouched,
+};
 
 /// An action for the caller to carry out. The caller must also keep flushing
 /// [`Node::hard_state`](crate::Node::hard_state).
@@ -150,14 +152,14 @@ impl Common {
     /// still change.
     pub fn report(&self, log_state: &LogState) -> Option<Report> {
         let trust_level = self.trust_level();
-        let log_view = self.hard_state.log_view;
-        let head = log_state.durable.head;
+        let (log_view, head) = log_state.durable.reported();
         let report = Report {
             boot: self.boot,
             trust_level,
             log_view,
             head,
-            commit: log_state.commit,
+            // A full disk may have refused blocks that the other replicas have committed.
+            commit: log_state.commit.min(head),
         };
         (log_state.quiet && log_state.durable.hard_state == self.hard_state).then_some(report)
     }
@@ -172,13 +174,17 @@ impl Common {
     }
 
     /// Raises the log view once the view's starting log is flushed (rule 9). If it were raised
-    /// sooner, a half-copied log could outrank a complete one in the next view change.
+    /// sooner, a half-copied log could outrank a complete one in the next view change. A replica
+    /// that has no room for that log vouches for it instead.
     pub fn install(&mut self, view: View, start: Head, log_state: &LogState) {
         if log_state
             .matched_in(view)
             .is_some_and(|matched| matched.flushed.blocks >= start.blocks)
         {
             self.hard_state.log_view = view;
+            self.hard_state.vouched = None;
+        } else if log_state.overflowed == Some(view) && self.hard_state.log_view < view {
+            self.hard_state.vouched = Some(Vouched { view, head: start });
         }
     }
 

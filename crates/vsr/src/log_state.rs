@@ -20,6 +20,28 @@ pub struct HardState {
     /// the replica has lost only its newest superblock, and with it the exact head of its log.
     /// `lost_state` is then true as well.
     pub max_acked_blocks: Option<u64>,
+    /// The starting log of the latest view that this replica has joined without room to install it.
+    /// The caller stores it apart from the other fields.
+    #[borsh(skip)]
+    pub vouched: Option<Vouched>,
+}
+
+impl HardState {
+    /// The log that this replica reports in place of its own, if there is one.
+    pub fn vouched_log(&self) -> Option<Vouched> {
+        self.vouched.filter(|it| it.view > self.log_view)
+    }
+}
+
+/// A view's starting log that a replica with a full disk has acked, although its own log is
+/// shorter. The replica stores the uncommitted end of that log elsewhere, and reports the log in
+/// view changes as if it had installed the view. It lacks only blocks that were already committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Vouched {
+    /// The view.
+    pub view: View,
+    /// The log that the view started from.
+    pub head: Head,
 }
 
 /// What the last flushed superblock says. Promises, reports and acks are based only on this state
@@ -30,6 +52,16 @@ pub struct Durable {
     pub hard_state: HardState,
     /// The end of the flushed log.
     pub head: Head,
+}
+
+impl Durable {
+    /// The log view and head that this replica answers for: its own, or those it has vouched for.
+    pub fn reported(&self) -> (View, Head) {
+        match self.hard_state.vouched_log() {
+            Some(Vouched { view, head }) => (view, head),
+            None => (self.hard_state.log_view, self.head),
+        }
+    }
 }
 
 /// The prefix of this replica's log that is known to be intact, and the same as a view's log.
@@ -56,6 +88,9 @@ pub struct LogState {
     /// How much of the log matches the view of the last
     /// [`Effect::InstallView`](crate::Effect::InstallView).
     pub matched: Option<Matched>,
+    /// The view, if any, whose starting log does not fit on the disk, and of which this process has
+    /// flushed every uncommitted block outside the log. The replica may [vouch](Vouched) for it.
+    pub overflowed: Option<View>,
     /// Whether the replica has a complete checkpoint, and has reread and verified enough of its log
     /// since it restarted. Until this is true, the replica stays suspect and does not ack.
     pub checked: bool,
@@ -80,8 +115,11 @@ impl LogState {
     }
 
     /// How much of a view's log this replica may ack. It is `None` until the superblock says that
-    /// the view is installed.
+    /// the view is installed, or vouched for.
     pub(crate) fn held_in(&self, view: View) -> Option<Head> {
+        if let Some(vouched) = self.durable.hard_state.vouched_log() {
+            return (vouched.view == view && self.overflowed == Some(view)).then_some(vouched.head);
+        }
         let matched = self
             .matched_in(view)
             .filter(|_| self.durable.hard_state.log_view == view)?;

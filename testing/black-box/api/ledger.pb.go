@@ -252,7 +252,7 @@ const (
 	Outcome_OUTCOME_TOO_MANY_HOLDS Outcome = 11
 	// `created_at` is before the ID window, or over an hour ahead of the cluster's clock, so the ledger
 	// cannot tell whether this transfer was sent before. It moved nothing now, but may have then: ask
-	// GetTransfers with `since`, from a little before its date.
+	// GetTransfers with `since`, from a little before its date. See also AllowDates.
 	Outcome_OUTCOME_TOO_OLD Outcome = 12
 	// A hold has the ID and both accounts of an open hold that another sender placed. This can happen
 	// only between the operator and the debit account's bank.
@@ -894,6 +894,7 @@ type Control struct {
 	//	*Control_CloseCycle
 	//	*Control_RaiseLevel
 	//	*Control_SetAccountRange
+	//	*Control_AllowDates
 	Kind          isControl_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1071,6 +1072,15 @@ func (x *Control) GetSetAccountRange() *SetAccountRange {
 	return nil
 }
 
+func (x *Control) GetAllowDates() *AllowDates {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_AllowDates); ok {
+			return x.AllowDates
+		}
+	}
+	return nil
+}
+
 type isControl_Kind interface {
 	isControl_Kind()
 }
@@ -1138,6 +1148,11 @@ type Control_SetAccountRange struct {
 	SetAccountRange *SetAccountRange `protobuf:"bytes,17,opt,name=set_account_range,json=setAccountRange,proto3,oneof"`
 }
 
+type Control_AllowDates struct {
+	// Only the cluster logs this, and a client cannot send it.
+	AllowDates *AllowDates `protobuf:"bytes,18,opt,name=allow_dates,json=allowDates,proto3,oneof"`
+}
+
 func (*Control_SetLimit) isControl_Kind() {}
 
 func (*Control_SetIdWindow) isControl_Kind() {}
@@ -1167,6 +1182,8 @@ func (*Control_CloseCycle) isControl_Kind() {}
 func (*Control_RaiseLevel) isControl_Kind() {}
 
 func (*Control_SetAccountRange) isControl_Kind() {}
+
+func (*Control_AllowDates) isControl_Kind() {}
 
 // Sets both flags, so with neither it unfreezes the account. A frozen side takes no immediate transfer, hold,
 // post or return. Voids and expiries go on. Like the next two, it gets OUTCOME_ACCOUNT_NOT_FOUND or
@@ -1934,6 +1951,53 @@ func (x *MoveHorizon) GetEpochs() uint32 {
 	return 0
 }
 
+// From level 3, logged when the replicas' clocks disagree, and a transfer has a date that some of them
+// find reasonable and that is over an hour ahead of the log's time. It reaches at most 24 hours ahead.
+type AllowDates struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From now on, no date up to this is too far ahead. Nanoseconds since 1970.
+	Until         uint64 `protobuf:"varint,1,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AllowDates) Reset() {
+	*x = AllowDates{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AllowDates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AllowDates) ProtoMessage() {}
+
+func (x *AllowDates) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AllowDates.ProtoReflect.Descriptor instead.
+func (*AllowDates) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *AllowDates) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 type SetLimit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The bank's number, not 0. If unset, this changes the default, which applies to every bank with
@@ -1949,7 +2013,7 @@ type SetLimit struct {
 
 func (x *SetLimit) Reset() {
 	*x = SetLimit{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2025,7 @@ func (x *SetLimit) String() string {
 func (*SetLimit) ProtoMessage() {}
 
 func (x *SetLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2038,7 @@ func (x *SetLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimit.ProtoReflect.Descriptor instead.
 func (*SetLimit) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetLimit) GetBank() uint32 {
@@ -2015,7 +2079,7 @@ type CreateAccountsRequest struct {
 
 func (x *CreateAccountsRequest) Reset() {
 	*x = CreateAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2091,7 @@ func (x *CreateAccountsRequest) String() string {
 func (*CreateAccountsRequest) ProtoMessage() {}
 
 func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2104,7 @@ func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAccountsRequest.ProtoReflect.Descriptor instead.
 func (*CreateAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreateAccountsRequest) GetClientId() string {
@@ -2076,7 +2140,7 @@ type CreateTransfersRequest struct {
 
 func (x *CreateTransfersRequest) Reset() {
 	*x = CreateTransfersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2152,7 @@ func (x *CreateTransfersRequest) String() string {
 func (*CreateTransfersRequest) ProtoMessage() {}
 
 func (x *CreateTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2165,7 @@ func (x *CreateTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTransfersRequest.ProtoReflect.Descriptor instead.
 func (*CreateTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CreateTransfersRequest) GetClientId() string {
@@ -2137,7 +2201,7 @@ type ApplyControlsRequest struct {
 
 func (x *ApplyControlsRequest) Reset() {
 	*x = ApplyControlsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2213,7 @@ func (x *ApplyControlsRequest) String() string {
 func (*ApplyControlsRequest) ProtoMessage() {}
 
 func (x *ApplyControlsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2226,7 @@ func (x *ApplyControlsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyControlsRequest.ProtoReflect.Descriptor instead.
 func (*ApplyControlsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ApplyControlsRequest) GetClientId() string {
@@ -2200,7 +2264,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2276,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2289,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WriteResponse) GetClientId() string {
@@ -2286,7 +2350,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2298,7 +2362,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2311,7 +2375,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -2430,7 +2494,7 @@ type GetAccountsRequest struct {
 
 func (x *GetAccountsRequest) Reset() {
 	*x = GetAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2442,7 +2506,7 @@ func (x *GetAccountsRequest) String() string {
 func (*GetAccountsRequest) ProtoMessage() {}
 
 func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2455,7 +2519,7 @@ func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetAccountsRequest) GetIds() []uint64 {
@@ -2477,7 +2541,7 @@ type GetAccountsResponse struct {
 
 func (x *GetAccountsResponse) Reset() {
 	*x = GetAccountsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2489,7 +2553,7 @@ func (x *GetAccountsResponse) String() string {
 func (*GetAccountsResponse) ProtoMessage() {}
 
 func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2502,7 +2566,7 @@ func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetAccountsResponse) GetPosition() uint64 {
@@ -2529,7 +2593,8 @@ type GetTransfersRequest struct {
 	SenderBank *uint32 `protobuf:"varint,3,opt,name=sender_bank,json=senderBank,proto3,oneof" json:"sender_bank,omitempty"`
 	// If either is set, the search is of the entries logged in this range of time, both ends included,
 	// instead of the ID window. Nanoseconds since 1970. Older history is read from the archive, an epoch at
-	// a time, so keep the range short. An ID may have had several owners in turn, and all are given.
+	// a time, so keep the range short. An ID may have had several owners in turn, and all are given. A
+	// transfer whose date needed an AllowDates counts as logged at every time from its own to that date.
 	Since         *uint64 `protobuf:"varint,4,opt,name=since,proto3,oneof" json:"since,omitempty"`
 	Until         *uint64 `protobuf:"varint,5,opt,name=until,proto3,oneof" json:"until,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2538,7 +2603,7 @@ type GetTransfersRequest struct {
 
 func (x *GetTransfersRequest) Reset() {
 	*x = GetTransfersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2615,7 @@ func (x *GetTransfersRequest) String() string {
 func (*GetTransfersRequest) ProtoMessage() {}
 
 func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2628,7 @@ func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersRequest.ProtoReflect.Descriptor instead.
 func (*GetTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetTransfersRequest) GetIds() []string {
@@ -2624,7 +2689,7 @@ type GetTransfersResponse struct {
 
 func (x *GetTransfersResponse) Reset() {
 	*x = GetTransfersResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2701,7 @@ func (x *GetTransfersResponse) String() string {
 func (*GetTransfersResponse) ProtoMessage() {}
 
 func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2714,7 @@ func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersResponse.ProtoReflect.Descriptor instead.
 func (*GetTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetTransfersResponse) GetPosition() uint64 {
@@ -2701,7 +2766,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2713,7 +2778,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2726,7 +2791,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Hold) GetPosition() uint64 {
@@ -2803,7 +2868,7 @@ type GetHoldsRequest struct {
 
 func (x *GetHoldsRequest) Reset() {
 	*x = GetHoldsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2815,7 +2880,7 @@ func (x *GetHoldsRequest) String() string {
 func (*GetHoldsRequest) ProtoMessage() {}
 
 func (x *GetHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2828,7 +2893,7 @@ func (x *GetHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldsRequest.ProtoReflect.Descriptor instead.
 func (*GetHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetHoldsRequest) GetPositions() []uint64 {
@@ -2851,7 +2916,7 @@ type GetHoldsResponse struct {
 
 func (x *GetHoldsResponse) Reset() {
 	*x = GetHoldsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +2928,7 @@ func (x *GetHoldsResponse) String() string {
 func (*GetHoldsResponse) ProtoMessage() {}
 
 func (x *GetHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +2941,7 @@ func (x *GetHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldsResponse.ProtoReflect.Descriptor instead.
 func (*GetHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetHoldsResponse) GetPosition() uint64 {
@@ -2910,7 +2975,7 @@ type ListOpenHoldsRequest struct {
 
 func (x *ListOpenHoldsRequest) Reset() {
 	*x = ListOpenHoldsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +2987,7 @@ func (x *ListOpenHoldsRequest) String() string {
 func (*ListOpenHoldsRequest) ProtoMessage() {}
 
 func (x *ListOpenHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +3000,7 @@ func (x *ListOpenHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListOpenHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListOpenHoldsRequest) GetBank() uint32 {
@@ -2978,7 +3043,7 @@ type ListOpenHoldsResponse struct {
 
 func (x *ListOpenHoldsResponse) Reset() {
 	*x = ListOpenHoldsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +3055,7 @@ func (x *ListOpenHoldsResponse) String() string {
 func (*ListOpenHoldsResponse) ProtoMessage() {}
 
 func (x *ListOpenHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +3068,7 @@ func (x *ListOpenHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListOpenHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListOpenHoldsResponse) GetPosition() uint64 {
@@ -3035,7 +3100,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3112,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3125,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListAccountsRequest) GetBank() uint32 {
@@ -3096,7 +3161,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3108,7 +3173,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3121,7 +3186,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListAccountsResponse) GetPosition() uint64 {
@@ -3148,7 +3213,7 @@ type GetLogPositionRequest struct {
 
 func (x *GetLogPositionRequest) Reset() {
 	*x = GetLogPositionRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3225,7 @@ func (x *GetLogPositionRequest) String() string {
 func (*GetLogPositionRequest) ProtoMessage() {}
 
 func (x *GetLogPositionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3238,7 @@ func (x *GetLogPositionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogPositionRequest.ProtoReflect.Descriptor instead.
 func (*GetLogPositionRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetLogPositionRequest) GetTime() uint64 {
@@ -3196,7 +3261,7 @@ type GetLogPositionResponse struct {
 
 func (x *GetLogPositionResponse) Reset() {
 	*x = GetLogPositionResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3208,7 +3273,7 @@ func (x *GetLogPositionResponse) String() string {
 func (*GetLogPositionResponse) ProtoMessage() {}
 
 func (x *GetLogPositionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3221,7 +3286,7 @@ func (x *GetLogPositionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogPositionResponse.ProtoReflect.Descriptor instead.
 func (*GetLogPositionResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetLogPositionResponse) GetPosition() uint64 {
@@ -3255,7 +3320,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3267,7 +3332,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3280,7 +3345,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetStatementRequest) GetAccount() uint64 {
@@ -3334,7 +3399,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3346,7 +3411,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3359,7 +3424,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetStatementResponse) GetPosition() uint64 {
@@ -3401,7 +3466,7 @@ type GetLimitsRequest struct {
 
 func (x *GetLimitsRequest) Reset() {
 	*x = GetLimitsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3413,7 +3478,7 @@ func (x *GetLimitsRequest) String() string {
 func (*GetLimitsRequest) ProtoMessage() {}
 
 func (x *GetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3426,7 +3491,7 @@ func (x *GetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*GetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetLimitsRequest) GetBank() uint32 {
@@ -3447,7 +3512,7 @@ type GetLimitsResponse struct {
 
 func (x *GetLimitsResponse) Reset() {
 	*x = GetLimitsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3459,7 +3524,7 @@ func (x *GetLimitsResponse) String() string {
 func (*GetLimitsResponse) ProtoMessage() {}
 
 func (x *GetLimitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3472,7 +3537,7 @@ func (x *GetLimitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLimitsResponse.ProtoReflect.Descriptor instead.
 func (*GetLimitsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetLimitsResponse) GetPosition() uint64 {
@@ -3503,7 +3568,7 @@ type BankLimits struct {
 
 func (x *BankLimits) Reset() {
 	*x = BankLimits{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3515,7 +3580,7 @@ func (x *BankLimits) String() string {
 func (*BankLimits) ProtoMessage() {}
 
 func (x *BankLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3528,7 +3593,7 @@ func (x *BankLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankLimits.ProtoReflect.Descriptor instead.
 func (*BankLimits) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *BankLimits) GetBank() uint32 {
@@ -3565,7 +3630,7 @@ type LimitValue struct {
 
 func (x *LimitValue) Reset() {
 	*x = LimitValue{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3577,7 +3642,7 @@ func (x *LimitValue) String() string {
 func (*LimitValue) ProtoMessage() {}
 
 func (x *LimitValue) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3590,7 +3655,7 @@ func (x *LimitValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitValue.ProtoReflect.Descriptor instead.
 func (*LimitValue) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LimitValue) GetLimit() Limit {
@@ -3633,7 +3698,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3645,7 +3710,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3658,7 +3723,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Totals) GetBank() uint32 {
@@ -3721,7 +3786,7 @@ type GetPositionsRequest struct {
 
 func (x *GetPositionsRequest) Reset() {
 	*x = GetPositionsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3733,7 +3798,7 @@ func (x *GetPositionsRequest) String() string {
 func (*GetPositionsRequest) ProtoMessage() {}
 
 func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3746,7 +3811,7 @@ func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetPositionsRequest) GetBank() uint32 {
@@ -3771,7 +3836,7 @@ type GetPositionsResponse struct {
 
 func (x *GetPositionsResponse) Reset() {
 	*x = GetPositionsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3783,7 +3848,7 @@ func (x *GetPositionsResponse) String() string {
 func (*GetPositionsResponse) ProtoMessage() {}
 
 func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3796,7 +3861,7 @@ func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsResponse.ProtoReflect.Descriptor instead.
 func (*GetPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetPositionsResponse) GetPosition() uint64 {
@@ -3844,7 +3909,7 @@ type BankState struct {
 
 func (x *BankState) Reset() {
 	*x = BankState{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3856,7 +3921,7 @@ func (x *BankState) String() string {
 func (*BankState) ProtoMessage() {}
 
 func (x *BankState) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3869,7 +3934,7 @@ func (x *BankState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankState.ProtoReflect.Descriptor instead.
 func (*BankState) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *BankState) GetBank() uint32 {
@@ -3927,7 +3992,7 @@ type BankPosition struct {
 
 func (x *BankPosition) Reset() {
 	*x = BankPosition{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3939,7 +4004,7 @@ func (x *BankPosition) String() string {
 func (*BankPosition) ProtoMessage() {}
 
 func (x *BankPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3952,7 +4017,7 @@ func (x *BankPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankPosition.ProtoReflect.Descriptor instead.
 func (*BankPosition) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *BankPosition) GetTotals() *Totals {
@@ -3988,7 +4053,7 @@ type GetCycleRequest struct {
 
 func (x *GetCycleRequest) Reset() {
 	*x = GetCycleRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4000,7 +4065,7 @@ func (x *GetCycleRequest) String() string {
 func (*GetCycleRequest) ProtoMessage() {}
 
 func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4013,7 +4078,7 @@ func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleRequest.ProtoReflect.Descriptor instead.
 func (*GetCycleRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetCycleRequest) GetCycle() uint64 {
@@ -4049,7 +4114,7 @@ type GetCycleResponse struct {
 
 func (x *GetCycleResponse) Reset() {
 	*x = GetCycleResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4061,7 +4126,7 @@ func (x *GetCycleResponse) String() string {
 func (*GetCycleResponse) ProtoMessage() {}
 
 func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4074,7 +4139,7 @@ func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleResponse.ProtoReflect.Descriptor instead.
 func (*GetCycleResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetCycleResponse) GetPosition() uint64 {
@@ -4137,7 +4202,7 @@ type GetReturnableRequest struct {
 
 func (x *GetReturnableRequest) Reset() {
 	*x = GetReturnableRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4149,7 +4214,7 @@ func (x *GetReturnableRequest) String() string {
 func (*GetReturnableRequest) ProtoMessage() {}
 
 func (x *GetReturnableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4162,7 +4227,7 @@ func (x *GetReturnableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReturnableRequest.ProtoReflect.Descriptor instead.
 func (*GetReturnableRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetReturnableRequest) GetPaymentPosition() uint64 {
@@ -4188,7 +4253,7 @@ type GetReturnableResponse struct {
 
 func (x *GetReturnableResponse) Reset() {
 	*x = GetReturnableResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4200,7 +4265,7 @@ func (x *GetReturnableResponse) String() string {
 func (*GetReturnableResponse) ProtoMessage() {}
 
 func (x *GetReturnableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4213,7 +4278,7 @@ func (x *GetReturnableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReturnableResponse.ProtoReflect.Descriptor instead.
 func (*GetReturnableResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetReturnableResponse) GetPosition() uint64 {
@@ -4279,7 +4344,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4291,7 +4356,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4304,7 +4369,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ReadLogRequest) GetAfterPosition() uint64 {
@@ -4379,7 +4444,7 @@ type ReadLogResponse struct {
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4391,7 +4456,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4404,7 +4469,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ReadLogResponse) GetEntries() []*Entry {
@@ -4449,7 +4514,7 @@ type GetReceiptRequest struct {
 
 func (x *GetReceiptRequest) Reset() {
 	*x = GetReceiptRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4461,7 +4526,7 @@ func (x *GetReceiptRequest) String() string {
 func (*GetReceiptRequest) ProtoMessage() {}
 
 func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4474,7 +4539,7 @@ func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetReceiptRequest) GetPosition() uint64 {
@@ -4517,7 +4582,7 @@ type GetReceiptResponse struct {
 
 func (x *GetReceiptResponse) Reset() {
 	*x = GetReceiptResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4529,7 +4594,7 @@ func (x *GetReceiptResponse) String() string {
 func (*GetReceiptResponse) ProtoMessage() {}
 
 func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4542,7 +4607,7 @@ func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptResponse.ProtoReflect.Descriptor instead.
 func (*GetReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetReceiptResponse) GetReceipt() string {
@@ -4570,7 +4635,7 @@ type GetConsistencyRequest struct {
 
 func (x *GetConsistencyRequest) Reset() {
 	*x = GetConsistencyRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4582,7 +4647,7 @@ func (x *GetConsistencyRequest) String() string {
 func (*GetConsistencyRequest) ProtoMessage() {}
 
 func (x *GetConsistencyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4595,7 +4660,7 @@ func (x *GetConsistencyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyRequest.ProtoReflect.Descriptor instead.
 func (*GetConsistencyRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetConsistencyRequest) GetOldSize() uint64 {
@@ -4616,7 +4681,7 @@ type GetConsistencyResponse struct {
 
 func (x *GetConsistencyResponse) Reset() {
 	*x = GetConsistencyResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4628,7 +4693,7 @@ func (x *GetConsistencyResponse) String() string {
 func (*GetConsistencyResponse) ProtoMessage() {}
 
 func (x *GetConsistencyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4641,7 +4706,7 @@ func (x *GetConsistencyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyResponse.ProtoReflect.Descriptor instead.
 func (*GetConsistencyResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetConsistencyResponse) GetProof() string {
@@ -4659,7 +4724,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4671,7 +4736,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4684,7 +4749,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 type GetStatusResponse struct {
@@ -4705,6 +4770,10 @@ type GetStatusResponse struct {
 	// Why writes are refused and what would end that, for a person to read. Empty if the replica is
 	// healthy.
 	Trouble string `protobuf:"bytes,11,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	// What the operator must put right, although it does not keep this replica from serving.
+	Warnings []string `protobuf:"bytes,60,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// Like `warnings`, but about the ledger as a whole, so that they are no reason not to restart a replica.
+	Notices []string `protobuf:"bytes,61,rep,name=notices,proto3" json:"notices,omitempty"`
 	// How many replicas the cluster has.
 	Replicas uint32 `protobuf:"varint,12,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	// The end of this replica's log, as far as it is durable, and its newest checkpoint.
@@ -4769,7 +4838,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4781,7 +4850,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4794,7 +4863,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GetStatusResponse) GetCluster() string {
@@ -4872,6 +4941,20 @@ func (x *GetStatusResponse) GetTrouble() string {
 		return x.Trouble
 	}
 	return ""
+}
+
+func (x *GetStatusResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetNotices() []string {
+	if x != nil {
+		return x.Notices
+	}
+	return nil
 }
 
 func (x *GetStatusResponse) GetReplicas() uint32 {
@@ -5085,7 +5168,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5097,7 +5180,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5110,7 +5193,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ArchiveStatus) GetLagMilliseconds() uint64 {
@@ -5147,7 +5230,7 @@ type StoreStatus struct {
 	// The store's URL, without any credentials. Empty unless the caller is the operator.
 	Url string `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
 	// "healthy", "unknown" until it has answered, or why calls fail: "unreachable", "refused", "full",
-	// "unreliable" or "foreign".
+	// "unreliable", "foreign", "unshared" or "forked".
 	Health string `protobuf:"bytes,2,opt,name=health,proto3" json:"health,omitempty"`
 	// What the store or the network said, if calls fail. Empty unless the caller is the operator.
 	Detail           string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
@@ -5159,7 +5242,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5171,7 +5254,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5184,7 +5267,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *StoreStatus) GetUrl() string {
@@ -5234,7 +5317,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5246,7 +5329,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5259,7 +5342,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *CatchUp) GetProgress() float64 {
@@ -5293,7 +5376,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5305,7 +5388,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5318,7 +5401,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *PeerStatus) GetReplica() uint32 {
@@ -5385,7 +5468,7 @@ type GetStateHashRequest struct {
 
 func (x *GetStateHashRequest) Reset() {
 	*x = GetStateHashRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5397,7 +5480,7 @@ func (x *GetStateHashRequest) String() string {
 func (*GetStateHashRequest) ProtoMessage() {}
 
 func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5410,7 +5493,7 @@ func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashRequest.ProtoReflect.Descriptor instead.
 func (*GetStateHashRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 type GetStateHashResponse struct {
@@ -5427,7 +5510,7 @@ type GetStateHashResponse struct {
 
 func (x *GetStateHashResponse) Reset() {
 	*x = GetStateHashResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5439,7 +5522,7 @@ func (x *GetStateHashResponse) String() string {
 func (*GetStateHashResponse) ProtoMessage() {}
 
 func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5452,7 +5535,7 @@ func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashResponse.ProtoReflect.Descriptor instead.
 func (*GetStateHashResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *GetStateHashResponse) GetPosition() uint64 {
@@ -5477,7 +5560,7 @@ type ScrubRequest struct {
 
 func (x *ScrubRequest) Reset() {
 	*x = ScrubRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5489,7 +5572,7 @@ func (x *ScrubRequest) String() string {
 func (*ScrubRequest) ProtoMessage() {}
 
 func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5502,7 +5585,7 @@ func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubRequest.ProtoReflect.Descriptor instead.
 func (*ScrubRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{67}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 type ScrubResponse struct {
@@ -5517,7 +5600,7 @@ type ScrubResponse struct {
 
 func (x *ScrubResponse) Reset() {
 	*x = ScrubResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5529,7 +5612,7 @@ func (x *ScrubResponse) String() string {
 func (*ScrubResponse) ProtoMessage() {}
 
 func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5542,7 +5625,7 @@ func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubResponse.ProtoReflect.Descriptor instead.
 func (*ScrubResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{68}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ScrubResponse) GetCheckedBlocks() uint64 {
@@ -5604,7 +5687,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x04R\x04time\x12\x16\n" +
 	"\x06amount\x18\x04 \x01(\x04R\x06amount\x12\x12\n" +
-	"\x04seal\x18\x05 \x01(\x06R\x04seal\"\xc9\a\n" +
+	"\x04seal\x18\x05 \x01(\x06R\x04seal\"\x84\b\n" +
 	"\aControl\x123\n" +
 	"\tset_limit\x18\x01 \x01(\v2\x14.mendlog.v1.SetLimitH\x00R\bsetLimit\x12=\n" +
 	"\rset_id_window\x18\x04 \x01(\v2\x17.mendlog.v1.SetIdWindowH\x00R\vsetIdWindow\x12<\n" +
@@ -5623,7 +5706,9 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"closeCycle\x129\n" +
 	"\vraise_level\x18\x10 \x01(\v2\x16.mendlog.v1.RaiseLevelH\x00R\n" +
 	"raiseLevel\x12I\n" +
-	"\x11set_account_range\x18\x11 \x01(\v2\x1b.mendlog.v1.SetAccountRangeH\x00R\x0fsetAccountRangeB\x06\n" +
+	"\x11set_account_range\x18\x11 \x01(\v2\x1b.mendlog.v1.SetAccountRangeH\x00R\x0fsetAccountRange\x129\n" +
+	"\vallow_dates\x18\x12 \x01(\v2\x16.mendlog.v1.AllowDatesH\x00R\n" +
+	"allowDatesB\x06\n" +
 	"\x04kind\"[\n" +
 	"\rFreezeAccount\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x16\n" +
@@ -5669,7 +5754,10 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\vMoveHorizon\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x04R\x04time\x12\x16\n" +
-	"\x06epochs\x18\x03 \x01(\rR\x06epochs\"z\n" +
+	"\x06epochs\x18\x03 \x01(\rR\x06epochs\"\"\n" +
+	"\n" +
+	"AllowDates\x12\x14\n" +
+	"\x05until\x18\x01 \x01(\x04R\x05until\"z\n" +
 	"\bSetLimit\x12\x17\n" +
 	"\x04bank\x18\x01 \x01(\rH\x00R\x04bank\x88\x01\x01\x12'\n" +
 	"\x05limit\x18\x02 \x01(\x0e2\x11.mendlog.v1.LimitR\x05limit\x12\x19\n" +
@@ -5874,7 +5962,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\bold_size\x18\x01 \x01(\x04R\aoldSize\".\n" +
 	"\x16GetConsistencyResponse\x12\x14\n" +
 	"\x05proof\x18\x01 \x01(\tR\x05proof\"\x12\n" +
-	"\x10GetStatusRequest\"\xff\v\n" +
+	"\x10GetStatusRequest\"\xb5\f\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x12\n" +
@@ -5888,6 +5976,8 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\frepair_bytes\x18\n" +
 	" \x01(\x04R\vrepairBytes\x12\x18\n" +
 	"\atrouble\x18\v \x01(\tR\atrouble\x12\x1a\n" +
+	"\bwarnings\x18< \x03(\tR\bwarnings\x12\x18\n" +
+	"\anotices\x18= \x03(\tR\anotices\x12\x1a\n" +
 	"\breplicas\x18\f \x01(\rR\breplicas\x12)\n" +
 	"\x10durable_position\x18\r \x01(\x04R\x0fdurablePosition\x12/\n" +
 	"\x13checkpoint_position\x18\x0e \x01(\x04R\x12checkpointPosition\x120\n" +
@@ -6054,7 +6144,7 @@ func file_mendlog_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_mendlog_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_mendlog_v1_ledger_proto_goTypes = []any{
 	(TransferKind)(0),              // 0: mendlog.v1.TransferKind
 	(BankStatus)(0),                // 1: mendlog.v1.BankStatus
@@ -6081,62 +6171,63 @@ var file_mendlog_v1_ledger_proto_goTypes = []any{
 	(*Open)(nil),                   // 22: mendlog.v1.Open
 	(*SetIdWindow)(nil),            // 23: mendlog.v1.SetIdWindow
 	(*MoveHorizon)(nil),            // 24: mendlog.v1.MoveHorizon
-	(*SetLimit)(nil),               // 25: mendlog.v1.SetLimit
-	(*CreateAccountsRequest)(nil),  // 26: mendlog.v1.CreateAccountsRequest
-	(*CreateTransfersRequest)(nil), // 27: mendlog.v1.CreateTransfersRequest
-	(*ApplyControlsRequest)(nil),   // 28: mendlog.v1.ApplyControlsRequest
-	(*WriteResponse)(nil),          // 29: mendlog.v1.WriteResponse
-	(*Entry)(nil),                  // 30: mendlog.v1.Entry
-	(*GetAccountsRequest)(nil),     // 31: mendlog.v1.GetAccountsRequest
-	(*GetAccountsResponse)(nil),    // 32: mendlog.v1.GetAccountsResponse
-	(*GetTransfersRequest)(nil),    // 33: mendlog.v1.GetTransfersRequest
-	(*GetTransfersResponse)(nil),   // 34: mendlog.v1.GetTransfersResponse
-	(*Hold)(nil),                   // 35: mendlog.v1.Hold
-	(*GetHoldsRequest)(nil),        // 36: mendlog.v1.GetHoldsRequest
-	(*GetHoldsResponse)(nil),       // 37: mendlog.v1.GetHoldsResponse
-	(*ListOpenHoldsRequest)(nil),   // 38: mendlog.v1.ListOpenHoldsRequest
-	(*ListOpenHoldsResponse)(nil),  // 39: mendlog.v1.ListOpenHoldsResponse
-	(*ListAccountsRequest)(nil),    // 40: mendlog.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),   // 41: mendlog.v1.ListAccountsResponse
-	(*GetLogPositionRequest)(nil),  // 42: mendlog.v1.GetLogPositionRequest
-	(*GetLogPositionResponse)(nil), // 43: mendlog.v1.GetLogPositionResponse
-	(*GetStatementRequest)(nil),    // 44: mendlog.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),   // 45: mendlog.v1.GetStatementResponse
-	(*GetLimitsRequest)(nil),       // 46: mendlog.v1.GetLimitsRequest
-	(*GetLimitsResponse)(nil),      // 47: mendlog.v1.GetLimitsResponse
-	(*BankLimits)(nil),             // 48: mendlog.v1.BankLimits
-	(*LimitValue)(nil),             // 49: mendlog.v1.LimitValue
-	(*Totals)(nil),                 // 50: mendlog.v1.Totals
-	(*GetPositionsRequest)(nil),    // 51: mendlog.v1.GetPositionsRequest
-	(*GetPositionsResponse)(nil),   // 52: mendlog.v1.GetPositionsResponse
-	(*BankState)(nil),              // 53: mendlog.v1.BankState
-	(*BankPosition)(nil),           // 54: mendlog.v1.BankPosition
-	(*GetCycleRequest)(nil),        // 55: mendlog.v1.GetCycleRequest
-	(*GetCycleResponse)(nil),       // 56: mendlog.v1.GetCycleResponse
-	(*GetReturnableRequest)(nil),   // 57: mendlog.v1.GetReturnableRequest
-	(*GetReturnableResponse)(nil),  // 58: mendlog.v1.GetReturnableResponse
-	(*ReadLogRequest)(nil),         // 59: mendlog.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),        // 60: mendlog.v1.ReadLogResponse
-	(*GetReceiptRequest)(nil),      // 61: mendlog.v1.GetReceiptRequest
-	(*GetReceiptResponse)(nil),     // 62: mendlog.v1.GetReceiptResponse
-	(*GetConsistencyRequest)(nil),  // 63: mendlog.v1.GetConsistencyRequest
-	(*GetConsistencyResponse)(nil), // 64: mendlog.v1.GetConsistencyResponse
-	(*GetStatusRequest)(nil),       // 65: mendlog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 66: mendlog.v1.GetStatusResponse
-	(*ArchiveStatus)(nil),          // 67: mendlog.v1.ArchiveStatus
-	(*StoreStatus)(nil),            // 68: mendlog.v1.StoreStatus
-	(*CatchUp)(nil),                // 69: mendlog.v1.CatchUp
-	(*PeerStatus)(nil),             // 70: mendlog.v1.PeerStatus
-	(*GetStateHashRequest)(nil),    // 71: mendlog.v1.GetStateHashRequest
-	(*GetStateHashResponse)(nil),   // 72: mendlog.v1.GetStateHashResponse
-	(*ScrubRequest)(nil),           // 73: mendlog.v1.ScrubRequest
-	(*ScrubResponse)(nil),          // 74: mendlog.v1.ScrubResponse
+	(*AllowDates)(nil),             // 25: mendlog.v1.AllowDates
+	(*SetLimit)(nil),               // 26: mendlog.v1.SetLimit
+	(*CreateAccountsRequest)(nil),  // 27: mendlog.v1.CreateAccountsRequest
+	(*CreateTransfersRequest)(nil), // 28: mendlog.v1.CreateTransfersRequest
+	(*ApplyControlsRequest)(nil),   // 29: mendlog.v1.ApplyControlsRequest
+	(*WriteResponse)(nil),          // 30: mendlog.v1.WriteResponse
+	(*Entry)(nil),                  // 31: mendlog.v1.Entry
+	(*GetAccountsRequest)(nil),     // 32: mendlog.v1.GetAccountsRequest
+	(*GetAccountsResponse)(nil),    // 33: mendlog.v1.GetAccountsResponse
+	(*GetTransfersRequest)(nil),    // 34: mendlog.v1.GetTransfersRequest
+	(*GetTransfersResponse)(nil),   // 35: mendlog.v1.GetTransfersResponse
+	(*Hold)(nil),                   // 36: mendlog.v1.Hold
+	(*GetHoldsRequest)(nil),        // 37: mendlog.v1.GetHoldsRequest
+	(*GetHoldsResponse)(nil),       // 38: mendlog.v1.GetHoldsResponse
+	(*ListOpenHoldsRequest)(nil),   // 39: mendlog.v1.ListOpenHoldsRequest
+	(*ListOpenHoldsResponse)(nil),  // 40: mendlog.v1.ListOpenHoldsResponse
+	(*ListAccountsRequest)(nil),    // 41: mendlog.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),   // 42: mendlog.v1.ListAccountsResponse
+	(*GetLogPositionRequest)(nil),  // 43: mendlog.v1.GetLogPositionRequest
+	(*GetLogPositionResponse)(nil), // 44: mendlog.v1.GetLogPositionResponse
+	(*GetStatementRequest)(nil),    // 45: mendlog.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),   // 46: mendlog.v1.GetStatementResponse
+	(*GetLimitsRequest)(nil),       // 47: mendlog.v1.GetLimitsRequest
+	(*GetLimitsResponse)(nil),      // 48: mendlog.v1.GetLimitsResponse
+	(*BankLimits)(nil),             // 49: mendlog.v1.BankLimits
+	(*LimitValue)(nil),             // 50: mendlog.v1.LimitValue
+	(*Totals)(nil),                 // 51: mendlog.v1.Totals
+	(*GetPositionsRequest)(nil),    // 52: mendlog.v1.GetPositionsRequest
+	(*GetPositionsResponse)(nil),   // 53: mendlog.v1.GetPositionsResponse
+	(*BankState)(nil),              // 54: mendlog.v1.BankState
+	(*BankPosition)(nil),           // 55: mendlog.v1.BankPosition
+	(*GetCycleRequest)(nil),        // 56: mendlog.v1.GetCycleRequest
+	(*GetCycleResponse)(nil),       // 57: mendlog.v1.GetCycleResponse
+	(*GetReturnableRequest)(nil),   // 58: mendlog.v1.GetReturnableRequest
+	(*GetReturnableResponse)(nil),  // 59: mendlog.v1.GetReturnableResponse
+	(*ReadLogRequest)(nil),         // 60: mendlog.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),        // 61: mendlog.v1.ReadLogResponse
+	(*GetReceiptRequest)(nil),      // 62: mendlog.v1.GetReceiptRequest
+	(*GetReceiptResponse)(nil),     // 63: mendlog.v1.GetReceiptResponse
+	(*GetConsistencyRequest)(nil),  // 64: mendlog.v1.GetConsistencyRequest
+	(*GetConsistencyResponse)(nil), // 65: mendlog.v1.GetConsistencyResponse
+	(*GetStatusRequest)(nil),       // 66: mendlog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),      // 67: mendlog.v1.GetStatusResponse
+	(*ArchiveStatus)(nil),          // 68: mendlog.v1.ArchiveStatus
+	(*StoreStatus)(nil),            // 69: mendlog.v1.StoreStatus
+	(*CatchUp)(nil),                // 70: mendlog.v1.CatchUp
+	(*PeerStatus)(nil),             // 71: mendlog.v1.PeerStatus
+	(*GetStateHashRequest)(nil),    // 72: mendlog.v1.GetStateHashRequest
+	(*GetStateHashResponse)(nil),   // 73: mendlog.v1.GetStateHashResponse
+	(*ScrubRequest)(nil),           // 74: mendlog.v1.ScrubRequest
+	(*ScrubResponse)(nil),          // 75: mendlog.v1.ScrubResponse
 }
 var file_mendlog_v1_ledger_proto_depIdxs = []int32{
 	6,  // 0: mendlog.v1.AccountState.account:type_name -> mendlog.v1.Account
 	0,  // 1: mendlog.v1.Transfer.kind:type_name -> mendlog.v1.TransferKind
 	9,  // 2: mendlog.v1.Transfer.original:type_name -> mendlog.v1.Original
-	25, // 3: mendlog.v1.Control.set_limit:type_name -> mendlog.v1.SetLimit
+	26, // 3: mendlog.v1.Control.set_limit:type_name -> mendlog.v1.SetLimit
 	23, // 4: mendlog.v1.Control.set_id_window:type_name -> mendlog.v1.SetIdWindow
 	24, // 5: mendlog.v1.Control.move_horizon:type_name -> mendlog.v1.MoveHorizon
 	19, // 6: mendlog.v1.Control.archived:type_name -> mendlog.v1.Archived
@@ -6151,89 +6242,90 @@ var file_mendlog_v1_ledger_proto_depIdxs = []int32{
 	17, // 15: mendlog.v1.Control.close_cycle:type_name -> mendlog.v1.CloseCycle
 	18, // 16: mendlog.v1.Control.raise_level:type_name -> mendlog.v1.RaiseLevel
 	16, // 17: mendlog.v1.Control.set_account_range:type_name -> mendlog.v1.SetAccountRange
-	1,  // 18: mendlog.v1.SetBankStatus.status:type_name -> mendlog.v1.BankStatus
-	2,  // 19: mendlog.v1.SetLimit.limit:type_name -> mendlog.v1.Limit
-	6,  // 20: mendlog.v1.CreateAccountsRequest.accounts:type_name -> mendlog.v1.Account
-	8,  // 21: mendlog.v1.CreateTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
-	10, // 22: mendlog.v1.ApplyControlsRequest.controls:type_name -> mendlog.v1.Control
-	3,  // 23: mendlog.v1.WriteResponse.outcomes:type_name -> mendlog.v1.Outcome
-	3,  // 24: mendlog.v1.Entry.outcome:type_name -> mendlog.v1.Outcome
-	6,  // 25: mendlog.v1.Entry.account:type_name -> mendlog.v1.Account
-	8,  // 26: mendlog.v1.Entry.transfer:type_name -> mendlog.v1.Transfer
-	10, // 27: mendlog.v1.Entry.control:type_name -> mendlog.v1.Control
-	7,  // 28: mendlog.v1.GetAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
-	30, // 29: mendlog.v1.GetTransfersResponse.entries:type_name -> mendlog.v1.Entry
-	4,  // 30: mendlog.v1.Hold.state:type_name -> mendlog.v1.HoldState
-	30, // 31: mendlog.v1.Hold.closed_by:type_name -> mendlog.v1.Entry
-	35, // 32: mendlog.v1.GetHoldsResponse.holds:type_name -> mendlog.v1.Hold
-	35, // 33: mendlog.v1.ListOpenHoldsResponse.holds:type_name -> mendlog.v1.Hold
-	7,  // 34: mendlog.v1.ListAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
-	7,  // 35: mendlog.v1.GetStatementResponse.account:type_name -> mendlog.v1.AccountState
-	30, // 36: mendlog.v1.GetStatementResponse.entries:type_name -> mendlog.v1.Entry
-	48, // 37: mendlog.v1.GetLimitsResponse.banks:type_name -> mendlog.v1.BankLimits
-	49, // 38: mendlog.v1.BankLimits.limits:type_name -> mendlog.v1.LimitValue
-	2,  // 39: mendlog.v1.LimitValue.limit:type_name -> mendlog.v1.Limit
-	53, // 40: mendlog.v1.GetPositionsResponse.banks:type_name -> mendlog.v1.BankState
-	1,  // 41: mendlog.v1.BankState.status:type_name -> mendlog.v1.BankStatus
-	54, // 42: mendlog.v1.BankState.positions:type_name -> mendlog.v1.BankPosition
-	50, // 43: mendlog.v1.BankPosition.totals:type_name -> mendlog.v1.Totals
-	50, // 44: mendlog.v1.GetCycleResponse.totals:type_name -> mendlog.v1.Totals
-	9,  // 45: mendlog.v1.GetReturnableResponse.original:type_name -> mendlog.v1.Original
-	30, // 46: mendlog.v1.ReadLogResponse.entries:type_name -> mendlog.v1.Entry
-	30, // 47: mendlog.v1.GetReceiptResponse.entry:type_name -> mendlog.v1.Entry
-	5,  // 48: mendlog.v1.GetStatusResponse.role:type_name -> mendlog.v1.Role
-	69, // 49: mendlog.v1.GetStatusResponse.catch_up:type_name -> mendlog.v1.CatchUp
-	70, // 50: mendlog.v1.GetStatusResponse.peers:type_name -> mendlog.v1.PeerStatus
-	67, // 51: mendlog.v1.GetStatusResponse.archive:type_name -> mendlog.v1.ArchiveStatus
-	68, // 52: mendlog.v1.ArchiveStatus.stores:type_name -> mendlog.v1.StoreStatus
-	5,  // 53: mendlog.v1.PeerStatus.role:type_name -> mendlog.v1.Role
-	26, // 54: mendlog.v1.LedgerService.CreateAccounts:input_type -> mendlog.v1.CreateAccountsRequest
-	27, // 55: mendlog.v1.LedgerService.CreateTransfers:input_type -> mendlog.v1.CreateTransfersRequest
-	27, // 56: mendlog.v1.LedgerService.StreamTransfers:input_type -> mendlog.v1.CreateTransfersRequest
-	28, // 57: mendlog.v1.LedgerService.ApplyControls:input_type -> mendlog.v1.ApplyControlsRequest
-	31, // 58: mendlog.v1.LedgerService.GetAccounts:input_type -> mendlog.v1.GetAccountsRequest
-	33, // 59: mendlog.v1.LedgerService.GetTransfers:input_type -> mendlog.v1.GetTransfersRequest
-	36, // 60: mendlog.v1.LedgerService.GetHolds:input_type -> mendlog.v1.GetHoldsRequest
-	38, // 61: mendlog.v1.LedgerService.ListOpenHolds:input_type -> mendlog.v1.ListOpenHoldsRequest
-	40, // 62: mendlog.v1.LedgerService.ListAccounts:input_type -> mendlog.v1.ListAccountsRequest
-	42, // 63: mendlog.v1.LedgerService.GetLogPosition:input_type -> mendlog.v1.GetLogPositionRequest
-	44, // 64: mendlog.v1.LedgerService.GetStatement:input_type -> mendlog.v1.GetStatementRequest
-	46, // 65: mendlog.v1.LedgerService.GetLimits:input_type -> mendlog.v1.GetLimitsRequest
-	51, // 66: mendlog.v1.LedgerService.GetPositions:input_type -> mendlog.v1.GetPositionsRequest
-	55, // 67: mendlog.v1.LedgerService.GetCycle:input_type -> mendlog.v1.GetCycleRequest
-	57, // 68: mendlog.v1.LedgerService.GetReturnable:input_type -> mendlog.v1.GetReturnableRequest
-	59, // 69: mendlog.v1.LedgerService.ReadLog:input_type -> mendlog.v1.ReadLogRequest
-	61, // 70: mendlog.v1.LedgerService.GetReceipt:input_type -> mendlog.v1.GetReceiptRequest
-	63, // 71: mendlog.v1.LedgerService.GetConsistency:input_type -> mendlog.v1.GetConsistencyRequest
-	65, // 72: mendlog.v1.ReplicaService.GetStatus:input_type -> mendlog.v1.GetStatusRequest
-	71, // 73: mendlog.v1.ReplicaService.GetStateHash:input_type -> mendlog.v1.GetStateHashRequest
-	73, // 74: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
-	29, // 75: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
-	29, // 76: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
-	29, // 77: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
-	29, // 78: mendlog.v1.LedgerService.ApplyControls:output_type -> mendlog.v1.WriteResponse
-	32, // 79: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
-	34, // 80: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
-	37, // 81: mendlog.v1.LedgerService.GetHolds:output_type -> mendlog.v1.GetHoldsResponse
-	39, // 82: mendlog.v1.LedgerService.ListOpenHolds:output_type -> mendlog.v1.ListOpenHoldsResponse
-	41, // 83: mendlog.v1.LedgerService.ListAccounts:output_type -> mendlog.v1.ListAccountsResponse
-	43, // 84: mendlog.v1.LedgerService.GetLogPosition:output_type -> mendlog.v1.GetLogPositionResponse
-	45, // 85: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
-	47, // 86: mendlog.v1.LedgerService.GetLimits:output_type -> mendlog.v1.GetLimitsResponse
-	52, // 87: mendlog.v1.LedgerService.GetPositions:output_type -> mendlog.v1.GetPositionsResponse
-	56, // 88: mendlog.v1.LedgerService.GetCycle:output_type -> mendlog.v1.GetCycleResponse
-	58, // 89: mendlog.v1.LedgerService.GetReturnable:output_type -> mendlog.v1.GetReturnableResponse
-	60, // 90: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
-	62, // 91: mendlog.v1.LedgerService.GetReceipt:output_type -> mendlog.v1.GetReceiptResponse
-	64, // 92: mendlog.v1.LedgerService.GetConsistency:output_type -> mendlog.v1.GetConsistencyResponse
-	66, // 93: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
-	72, // 94: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
-	74, // 95: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
-	75, // [75:96] is the sub-list for method output_type
-	54, // [54:75] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	25, // 18: mendlog.v1.Control.allow_dates:type_name -> mendlog.v1.AllowDates
+	1,  // 19: mendlog.v1.SetBankStatus.status:type_name -> mendlog.v1.BankStatus
+	2,  // 20: mendlog.v1.SetLimit.limit:type_name -> mendlog.v1.Limit
+	6,  // 21: mendlog.v1.CreateAccountsRequest.accounts:type_name -> mendlog.v1.Account
+	8,  // 22: mendlog.v1.CreateTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
+	10, // 23: mendlog.v1.ApplyControlsRequest.controls:type_name -> mendlog.v1.Control
+	3,  // 24: mendlog.v1.WriteResponse.outcomes:type_name -> mendlog.v1.Outcome
+	3,  // 25: mendlog.v1.Entry.outcome:type_name -> mendlog.v1.Outcome
+	6,  // 26: mendlog.v1.Entry.account:type_name -> mendlog.v1.Account
+	8,  // 27: mendlog.v1.Entry.transfer:type_name -> mendlog.v1.Transfer
+	10, // 28: mendlog.v1.Entry.control:type_name -> mendlog.v1.Control
+	7,  // 29: mendlog.v1.GetAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
+	31, // 30: mendlog.v1.GetTransfersResponse.entries:type_name -> mendlog.v1.Entry
+	4,  // 31: mendlog.v1.Hold.state:type_name -> mendlog.v1.HoldState
+	31, // 32: mendlog.v1.Hold.closed_by:type_name -> mendlog.v1.Entry
+	36, // 33: mendlog.v1.GetHoldsResponse.holds:type_name -> mendlog.v1.Hold
+	36, // 34: mendlog.v1.ListOpenHoldsResponse.holds:type_name -> mendlog.v1.Hold
+	7,  // 35: mendlog.v1.ListAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
+	7,  // 36: mendlog.v1.GetStatementResponse.account:type_name -> mendlog.v1.AccountState
+	31, // 37: mendlog.v1.GetStatementResponse.entries:type_name -> mendlog.v1.Entry
+	49, // 38: mendlog.v1.GetLimitsResponse.banks:type_name -> mendlog.v1.BankLimits
+	50, // 39: mendlog.v1.BankLimits.limits:type_name -> mendlog.v1.LimitValue
+	2,  // 40: mendlog.v1.LimitValue.limit:type_name -> mendlog.v1.Limit
+	54, // 41: mendlog.v1.GetPositionsResponse.banks:type_name -> mendlog.v1.BankState
+	1,  // 42: mendlog.v1.BankState.status:type_name -> mendlog.v1.BankStatus
+	55, // 43: mendlog.v1.BankState.positions:type_name -> mendlog.v1.BankPosition
+	51, // 44: mendlog.v1.BankPosition.totals:type_name -> mendlog.v1.Totals
+	51, // 45: mendlog.v1.GetCycleResponse.totals:type_name -> mendlog.v1.Totals
+	9,  // 46: mendlog.v1.GetReturnableResponse.original:type_name -> mendlog.v1.Original
+	31, // 47: mendlog.v1.ReadLogResponse.entries:type_name -> mendlog.v1.Entry
+	31, // 48: mendlog.v1.GetReceiptResponse.entry:type_name -> mendlog.v1.Entry
+	5,  // 49: mendlog.v1.GetStatusResponse.role:type_name -> mendlog.v1.Role
+	70, // 50: mendlog.v1.GetStatusResponse.catch_up:type_name -> mendlog.v1.CatchUp
+	71, // 51: mendlog.v1.GetStatusResponse.peers:type_name -> mendlog.v1.PeerStatus
+	68, // 52: mendlog.v1.GetStatusResponse.archive:type_name -> mendlog.v1.ArchiveStatus
+	69, // 53: mendlog.v1.ArchiveStatus.stores:type_name -> mendlog.v1.StoreStatus
+	5,  // 54: mendlog.v1.PeerStatus.role:type_name -> mendlog.v1.Role
+	27, // 55: mendlog.v1.LedgerService.CreateAccounts:input_type -> mendlog.v1.CreateAccountsRequest
+	28, // 56: mendlog.v1.LedgerService.CreateTransfers:input_type -> mendlog.v1.CreateTransfersRequest
+	28, // 57: mendlog.v1.LedgerService.StreamTransfers:input_type -> mendlog.v1.CreateTransfersRequest
+	29, // 58: mendlog.v1.LedgerService.ApplyControls:input_type -> mendlog.v1.ApplyControlsRequest
+	32, // 59: mendlog.v1.LedgerService.GetAccounts:input_type -> mendlog.v1.GetAccountsRequest
+	34, // 60: mendlog.v1.LedgerService.GetTransfers:input_type -> mendlog.v1.GetTransfersRequest
+	37, // 61: mendlog.v1.LedgerService.GetHolds:input_type -> mendlog.v1.GetHoldsRequest
+	39, // 62: mendlog.v1.LedgerService.ListOpenHolds:input_type -> mendlog.v1.ListOpenHoldsRequest
+	41, // 63: mendlog.v1.LedgerService.ListAccounts:input_type -> mendlog.v1.ListAccountsRequest
+	43, // 64: mendlog.v1.LedgerService.GetLogPosition:input_type -> mendlog.v1.GetLogPositionRequest
+	45, // 65: mendlog.v1.LedgerService.GetStatement:input_type -> mendlog.v1.GetStatementRequest
+	47, // 66: mendlog.v1.LedgerService.GetLimits:input_type -> mendlog.v1.GetLimitsRequest
+	52, // 67: mendlog.v1.LedgerService.GetPositions:input_type -> mendlog.v1.GetPositionsRequest
+	56, // 68: mendlog.v1.LedgerService.GetCycle:input_type -> mendlog.v1.GetCycleRequest
+	58, // 69: mendlog.v1.LedgerService.GetReturnable:input_type -> mendlog.v1.GetReturnableRequest
+	60, // 70: mendlog.v1.LedgerService.ReadLog:input_type -> mendlog.v1.ReadLogRequest
+	62, // 71: mendlog.v1.LedgerService.GetReceipt:input_type -> mendlog.v1.GetReceiptRequest
+	64, // 72: mendlog.v1.LedgerService.GetConsistency:input_type -> mendlog.v1.GetConsistencyRequest
+	66, // 73: mendlog.v1.ReplicaService.GetStatus:input_type -> mendlog.v1.GetStatusRequest
+	72, // 74: mendlog.v1.ReplicaService.GetStateHash:input_type -> mendlog.v1.GetStateHashRequest
+	74, // 75: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
+	30, // 76: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
+	30, // 77: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
+	30, // 78: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
+	30, // 79: mendlog.v1.LedgerService.ApplyControls:output_type -> mendlog.v1.WriteResponse
+	33, // 80: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
+	35, // 81: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
+	38, // 82: mendlog.v1.LedgerService.GetHolds:output_type -> mendlog.v1.GetHoldsResponse
+	40, // 83: mendlog.v1.LedgerService.ListOpenHolds:output_type -> mendlog.v1.ListOpenHoldsResponse
+	42, // 84: mendlog.v1.LedgerService.ListAccounts:output_type -> mendlog.v1.ListAccountsResponse
+	44, // 85: mendlog.v1.LedgerService.GetLogPosition:output_type -> mendlog.v1.GetLogPositionResponse
+	46, // 86: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
+	48, // 87: mendlog.v1.LedgerService.GetLimits:output_type -> mendlog.v1.GetLimitsResponse
+	53, // 88: mendlog.v1.LedgerService.GetPositions:output_type -> mendlog.v1.GetPositionsResponse
+	57, // 89: mendlog.v1.LedgerService.GetCycle:output_type -> mendlog.v1.GetCycleResponse
+	59, // 90: mendlog.v1.LedgerService.GetReturnable:output_type -> mendlog.v1.GetReturnableResponse
+	61, // 91: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
+	63, // 92: mendlog.v1.LedgerService.GetReceipt:output_type -> mendlog.v1.GetReceiptResponse
+	65, // 93: mendlog.v1.LedgerService.GetConsistency:output_type -> mendlog.v1.GetConsistencyResponse
+	67, // 94: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
+	73, // 95: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
+	75, // 96: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
+	76, // [76:97] is the sub-list for method output_type
+	55, // [55:76] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_mendlog_v1_ledger_proto_init() }
@@ -6257,34 +6349,35 @@ func file_mendlog_v1_ledger_proto_init() {
 		(*Control_CloseCycle)(nil),
 		(*Control_RaiseLevel)(nil),
 		(*Control_SetAccountRange)(nil),
+		(*Control_AllowDates)(nil),
 	}
 	file_mendlog_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[19].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{
+	file_mendlog_v1_ledger_proto_msgTypes[20].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[25].OneofWrappers = []any{
 		(*Entry_Account)(nil),
 		(*Entry_Transfer)(nil),
 		(*Entry_Control)(nil),
 	}
-	file_mendlog_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[32].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[34].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[38].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[40].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[42].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[45].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[48].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[28].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[33].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[35].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[39].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[41].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[43].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[46].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[49].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[53].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[55].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[60].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[63].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[50].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[54].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[56].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[61].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[64].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mendlog_v1_ledger_proto_rawDesc), len(file_mendlog_v1_ledger_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   69,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -103,6 +103,9 @@ pub fn describe(control: &Control) -> String {
                 output::time(time)
             )
         }
+        Control::AllowDates { until } => {
+            format!("the latest allowed date to {}", output::time(until))
+        }
         Control::RaiseLevel { level } => format!("the level to at least {level}"),
         Control::Open { incarnation } => format!("the ledger open, in incarnation {incarnation}"),
         Control::FreezeAccount {

@@ -74,6 +74,11 @@ impl Ledger {
                 self.window.horizon = to;
                 self.window_shares.forget(to.epochs);
             }
+            Control::AllowDates { until } => {
+                if !self.window.allow_dates(until, context.time) {
+                    return Outcome::NotPermitted;
+                }
+            }
             Control::FreezeAccount {
                 account,
                 debits,

@@ -117,3 +117,24 @@ fn a_date_has_one_encoding_and_whole_seconds_are_the_shorter() {
     long[date..].copy_from_slice(&at(5).0.to_le_bytes());
     assert_eq!(Operation::decode(&long), None);
 }
+
+#[test]
+fn an_allowed_date_is_behind_every_horizon_that_passes_its_entry() {
+    let mut world = World::with_limits([100, 100]);
+    world.ledger.set_level(mendlog_base::Level::SAFEGUARDS);
+    let logged = world.time;
+    let date = logged + 5 * MAX_DATE_LEAD;
+    let allow = |world: &mut World, until| control(world, Control::AllowDates { until });
+    assert_eq!(world.request([dated(pay(1, 2, 1), date)]), [TooOld]);
+    let too_far = world.time + MAX_ALLOWED_LEAD + MAX_DATE_LEAD;
+    assert_eq!(allow(&mut world, too_far), NotPermitted);
+    assert_eq!(allow(&mut world, date), Accepted);
+
+    let later = date + Duration::from_nanos(1);
+    assert_eq!(world.request([dated(pay(1, 2, 1), later)]), [TooOld]);
+    assert_eq!(world.request([dated(pay(1, 2, 1), date)]), [Accepted]);
+    let window = world.ledger.window();
+    assert_eq!(window.horizon_after(1, Position(9), world.time).time, date);
+    // The window is no longer for it once the log's time has passed that date.
+    assert_eq!(window.horizon_after(2, Position(9), later).time, later);
+}

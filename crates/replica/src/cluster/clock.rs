@@ -38,6 +38,8 @@ pub(crate) struct Time {
     /// The upper bound, or `None` while it is unknown or more than `MAX_CLOCK_UNCERTAINTY` above
     /// the lower bound.
     pub latest: Option<Timestamp>,
+    /// The upper bound if it is known, however far it is above the lower bound.
+    pub possible: Option<Timestamp>,
 }
 
 /// This replica's own clocks, and its readings of each peer's.
@@ -120,6 +122,30 @@ impl Clocks {
             instant: cx.now,
             wall: time.earliest,
         });
+    }
+
+    /// The remembered lower bound, if it is well above what the clocks now give. A peer that has
+    /// restarted would not know it.
+    pub fn remembered(&self, cx: &Context, reachable: ReplicaSet) -> Option<Timestamp> {
+        let proven = run_on(cx, &self.proven?, u64::saturating_sub);
+        let by_clocks = self.combine_with(cx, reachable, None, Timestamp(0))?;
+        (proven - by_clocks.earliest > MAX_CLOCK_SKEW).then_some(proven)
+    }
+
+    /// Adopts a lower bound that a peer remembers. It is as sound as one of this replica's own,
+    /// since the peer would use it as primary, and a delay only leaves it lower. It must not be
+    /// above the upper bound.
+    pub fn on_known_time(&mut self, cx: &Context, reachable: ReplicaSet, earliest: Timestamp) {
+        let upper = self
+            .combine(cx, reachable, Timestamp(0))
+            .and_then(|it| it.possible);
+        let own = self.proven.map(|it| run_on(cx, &it, u64::saturating_sub));
+        if Some(earliest) > own && upper.is_some_and(|upper| earliest - upper <= MAX_CLOCK_SKEW) {
+            self.proven = Some(Now {
+                instant: cx.now,
+                wall: earliest,
+            });
+        }
     }
 
     /// How far the own clock has stepped forward, if that is too far to believe unconfirmed.
@@ -278,15 +304,26 @@ impl Clocks {
     /// The bounds that follow from the recent readings, the remembered bound and the log. Returns
     /// `None` if too few clocks have been read to give a lower bound.
     fn combine(&self, cx: &Context, reachable: ReplicaSet, logged: Timestamp) -> Option<Time> {
+        let proven = self.proven.map(|it| run_on(cx, &it, u64::saturating_sub));
+        self.combine_with(cx, reachable, proven, logged)
+    }
+
+    fn combine_with(
+        &self,
+        cx: &Context,
+        reachable: ReplicaSet,
+        proven: Option<Timestamp>,
+        logged: Timestamp,
+    ) -> Option<Time> {
         let own = Time {
             earliest: self.own_earliest(),
             latest: Some(self.own.wall),
+            possible: None,
         };
         let clocks = self
             .recent_peer_clocks(cx, reachable)
             .chain([own])
             .collect();
-        let proven = self.proven.map(|it| run_on(cx, &it, u64::saturating_sub));
         bound(clocks, cx.quorums.witnesses() - 1, proven, logged)
     }
 
@@ -323,6 +360,7 @@ impl PeerClock {
             latest: uppers
                 .filter(|&latest| earliest - latest <= CLOCK_JUMP_THRESHOLD)
                 .min(),
+            possible: None,
         })
     }
 }
@@ -376,6 +414,7 @@ fn bound(
         return Some(Time {
             earliest: upper.max(floor),
             latest: None,
+            possible: None,
         });
     }
     let proven = proven.filter(|&it| upper.is_none_or(|upper| it - upper <= MAX_CLOCK_SKEW));
@@ -387,5 +426,6 @@ fn bound(
     Some(Time {
         earliest,
         latest: latest.map(|&latest| latest.max(earliest)),
+        possible: upper,
     })
 }

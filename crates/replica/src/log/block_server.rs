@@ -199,9 +199,9 @@ fn response(store: &Store, request: &RequestBlocks) -> Blocks {
         damaged_copies: Vec::new(),
     };
     for (&name, found) in request.blocks.iter().zip(store.read_each(&request.blocks)) {
-        match found {
-            Ok(block) => response.blocks.push(block),
-            Err(_) if request.damaged_copies && matches!(name.address, Address::Log(_)) => {
+        match found.ok().or_else(|| store.read_overflow(name)) {
+            Some(block) => response.blocks.push(block),
+            None if request.damaged_copies && matches!(name.address, Address::Log(_)) => {
                 let most = MAX_DAMAGED_COPIES_PER_RESPONSE.div_ceil(request.blocks.len() as u64);
                 let damaged_copies =
                     store.raw_blocks_through(name.address.index(), request.ancestors.into(), most);
@@ -212,7 +212,7 @@ fn response(store: &Store, request: &RequestBlocks) -> Blocks {
                         .collect(),
                 ));
             }
-            Err(_) => {}
+            None => {}
         }
     }
     if let [block] = &response.blocks[..]
@@ -222,13 +222,19 @@ fn response(store: &Store, request: &RequestBlocks) -> Blocks {
             address: Address::Log(index - 1),
             hash: block.parent(),
         };
-        response.ancestors = walk_back(
-            store,
-            parent,
-            u64::from(request.ancestors).min(MAX_RESPONSE_BLOCKS as u64),
-            |block| block,
-        )
-        .found;
+        let wanted = u64::from(request.ancestors).min(MAX_RESPONSE_BLOCKS as u64);
+        let walked = walk_back(store, parent, wanted, |block| block);
+        let mut next = walked.next;
+        response.ancestors = walked.found;
+        while (response.ancestors.len() as u64) < wanted
+            && let Some(block) = store.read_overflow(next)
+        {
+            next = BlockRef {
+                address: Address::Log(next.address.index().wrapping_sub(1)),
+                hash: block.parent(),
+            };
+            response.ancestors.push(block);
+        }
     }
     response
 }

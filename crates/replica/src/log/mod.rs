@@ -14,6 +14,7 @@
 
 mod block_server;
 mod fetch;
+mod overflow;
 mod pull_timer;
 mod puller;
 mod relay;
@@ -30,6 +31,7 @@ use mendlog_vsr::Matched;
 
 pub(crate) use block_server::BlockServer;
 pub(crate) use fetch::Fetch;
+pub(crate) use overflow::Overflow;
 pub(crate) use puller::LogPuller;
 pub(crate) use relay::{Audience, RelayPicker, pass_on};
 pub(crate) use tail::Tail;
@@ -81,6 +83,8 @@ pub(crate) struct Log {
     /// Whether the last log write failed. After a failure, the write's blocks may read back intact
     /// from the page cache without being on the disk.
     failed: bool,
+    /// Whether it failed for lack of room.
+    was_refused: bool,
 }
 
 /// What the check at startup found in the blocks between the commit point and the head.
@@ -170,6 +174,7 @@ impl Log {
             debris_end: used.debris_end,
             marked_end: used.is_marked.then_some(used.debris_end),
             failed: false,
+            was_refused: false,
         }
     }
 
@@ -251,6 +256,11 @@ impl Log {
     /// Whether the check at startup is done and every accepted batch is flushed.
     pub fn is_idle(&self) -> bool {
         self.is_checked() && !self.writing && self.written == self.recent.len()
+    }
+
+    /// Whether accepted batches are waiting for room on the disk, which may never come.
+    pub fn is_out_of_room(&self) -> bool {
+        self.was_refused && self.written < self.recent.len()
     }
 
     /// Whether a write is in flight.
@@ -607,6 +617,10 @@ impl Log {
         let usual = self.write_time.unwrap_or(took);
         self.write_time = Some((usual * (WRITE_TIME_SMOOTHING - 1) + took) / WRITE_TIME_SMOOTHING);
         self.failed = result.is_err();
+        self.was_refused = result.as_ref().is_err_and(|error| {
+            use io::ErrorKind::{QuotaExceeded, StorageFull};
+            matches!(error.kind(), StorageFull | QuotaExceeded)
+        });
         match result {
             // Count a batch as flushed only if it is still in the log. Some of the written batches
             // may have been truncated while the write was in flight.

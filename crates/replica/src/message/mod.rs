@@ -13,7 +13,7 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use mendlog_base::{Hash, Head, ReplicaId, ReplicaSet, View};
+use mendlog_base::{Hash, Head, ReplicaId, ReplicaSet, Timestamp, View};
 use mendlog_ledger::Request;
 use mendlog_receipt::{Signature, TreeHash};
 use mendlog_state::Receipt;
@@ -131,6 +131,9 @@ pub(crate) enum Body {
 
     /// The most entries that the sender has memory for in the ID window.
     WindowCapacity { entries: u64 } = 17,
+
+    /// A lower bound on the time that the sender remembers, and that the clocks no longer give.
+    KnownTime { earliest: Timestamp } = 21,
 }
 
 impl Body {
@@ -151,6 +154,7 @@ impl Body {
             | Self::BatchSlots { .. }
             | Self::Announce(_)
             | Self::CommitHash(_) => WireVersion::FIRST,
+            Self::KnownTime { .. } => WireVersion::SAFEGUARDS,
             Self::TreeRoot(_) => WireVersion::RECEIPTS,
             Self::Clock { .. } | Self::Archived { .. } | Self::WindowCapacity { .. } => {
                 WireVersion::SAFEGUARDS
@@ -321,6 +325,7 @@ impl Message {
             Body::CommitHash(_) => "commit-hash",
             Body::TreeRoot(_) => "tree-root",
             Body::Archived { .. } => "archived",
+            Body::KnownTime { .. } => "known-time",
             Body::Clock { .. } => "clock",
             Body::WindowCapacity { .. } => "window-capacity",
         }

@@ -248,6 +248,7 @@ impl Plan {
             log_view,
             lost_state: max_acked_blocks.is_some(),
             max_acked_blocks,
+            vouched: None,
         };
         state.critical.membership = Membership::Member(report.founding);
         // Do not keep this disk's record of the ledger's level. The kept log may raise the level in

@@ -333,6 +333,14 @@ impl Metadata {
             return Err(io::Error::other(cause).into());
         }
         metadata.state = found.state;
+        // A replica that has vouched for a view has acked more than its log shows, so its disk is no
+        // witness.
+        let hard_state = &mut metadata.state.critical.hard_state;
+        if hard_state.vouched_log().is_some() {
+            hard_state.lost_state = true;
+            hard_state.max_acked_blocks = None;
+        }
+        hard_state.vouched = None;
         if metadata.state.critical.hard_state.lost_state || metadata.founding().is_none() {
             let known = metadata.commit();
             metadata.found_checkpoint = checkpoints_on_disk(&store, files)

@@ -300,7 +300,7 @@ impl Replica {
             .as_mut()
             .map(|sequencer| sequencer.take_worst_latency());
         self.fitness.end_period(&self.cx, own_latency);
-        let durable = self.superblock_writer.durable();
+        let (log_view, head) = self.superblock_writer.durable().reported();
         let gossip = Gossip {
             boot: self.cx.boot,
             view: self.node.hard_state().view,
@@ -310,7 +310,7 @@ impl Replica {
             hears: self.peers.detector.reachable(&self.cx),
             diverged: self.divergence.peers(&self.cx),
             commit: self.log.commit(),
-            rank: (durable.hard_state.log_view, durable.head.blocks),
+            rank: (log_view, head.blocks),
             is_proven_unforked: self.log.is_proven_unforked(),
             applied: self.applied().position,
             checkpoints: whole.map_or([None; 2], |_| [checkpoints.current, checkpoints.previous]),
@@ -349,6 +349,7 @@ impl Replica {
         if let Some(state_machine) = self.applier.checkpoints.state_machine() {
             WindowRoom::reserve(state_machine, &mut self.cx);
         }
+        self.report_known_time();
         self.prune();
         if self.has_working_state_machine()
             && let Some(account_table) = self
@@ -441,6 +442,15 @@ impl Replica {
         if epochs > 0 && self.role() == Role::Primary {
             self.cx
                 .broadcast(self.cx.peers(), Body::Archived { epochs });
+        }
+    }
+
+    /// Tells the peers what this replica remembers of the time, if the clocks no longer show it.
+    fn report_known_time(&mut self) {
+        let reachable = self.peers.detector.reachable(&self.cx);
+        if let Some(earliest) = self.clocks.remembered(&self.cx, reachable) {
+            self.cx
+                .broadcast(self.cx.peers(), Body::KnownTime { earliest });
         }
     }
 

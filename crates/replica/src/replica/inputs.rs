@@ -100,10 +100,11 @@ impl Replica {
             Finished::Appended(result) => self.log.on_appended(cx, result),
             Finished::TailChecked(walked) => self.log.on_checked(cx, &walked),
             Finished::Fetched(from, walked) => {
-                if let Some(fetch) = &mut self.fetch {
+                if let Some(fetch) = self.fetch.as_mut().or(self.overflow.fetch.as_mut()) {
                     fetch.on_walked(cx, from, walked, repairer);
                 }
             }
+            Finished::Overflowed(view, result) => self.overflow.on_written(cx, view, result),
             Finished::Served(served) => {
                 if let Some(damage) = self.block_server.on_served(cx, served.unpack()) {
                     applier.checkpoints.report(cx, repairer, damage);
@@ -273,6 +274,10 @@ impl Replica {
                 if wants_reply {
                     cx.send(from, self.clocks.message(cx, false));
                 }
+            }
+            Body::KnownTime { earliest } => {
+                self.clocks
+                    .on_known_time(cx, self.peers.detector.reachable(cx), earliest)
             }
             Body::Forward { frontend, requests } => self.on_forward(from, frontend, requests),
             Body::Answer { frontend, answers } if frontend == cx.boot => {

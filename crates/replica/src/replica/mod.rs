@@ -39,7 +39,7 @@ use crate::cluster::health::Health;
 use crate::config::FETCH_STALL_STEPS;
 use crate::context::Context;
 use crate::levels::Levels;
-use crate::log::{Audience, BlockServer, Fetch, Log, LogPuller, RelayPicker};
+use crate::log::{Audience, BlockServer, Fetch, Log, LogPuller, Overflow, RelayPicker};
 use crate::message::{Alarms, Body, Gossip};
 use crate::notary::Notary;
 use crate::repair::{BucketSource, Cause, Repairer};
@@ -85,6 +85,7 @@ pub struct Replica {
     relay_picker: RelayPicker,
     puller: LogPuller,
     fetch: Option<Fetch>,
+    overflow: Overflow,
     block_server: BlockServer,
     applier: Applier,
     reload_actions: ReloadActions,
@@ -289,6 +290,7 @@ impl Replica {
             relay_picker: RelayPicker::default(),
             puller: LogPuller::default(),
             fetch: None,
+            overflow: Overflow::default(),
             block_server: BlockServer::default(),
             reload_actions: ReloadActions::default(),
             repairer,
@@ -346,6 +348,7 @@ impl Replica {
         // lost, the gossip then makes the primary halt writes before the ack lets it commit more.
         self.poll_condition();
         self.poll_log();
+        self.poll_overflow();
         self.poll_protocol();
         self.divergence.note_commits(&self.log);
         self.poll_requests();
@@ -362,6 +365,12 @@ impl Replica {
     /// The end of the longest prefix of the log that this replica holds and knows to be committed.
     pub fn committed(&self) -> Head {
         self.log.commit()
+    }
+
+    /// The end of the log that this replica has durably vouched for, if its disk had no room for it.
+    pub fn vouched(&self) -> Option<Head> {
+        let hard_state = self.superblock_writer.durable().hard_state;
+        hard_state.vouched_log().map(|it| it.head)
     }
 
     /// The highest level that this replica knows the ledger to have reached.
@@ -499,6 +508,45 @@ impl Replica {
         }
     }
 
+    /// If the disk has no room for the current view's starting log, stores its uncommitted end in
+    /// the overflow area, so that this replica can vouch for the view and reads can continue.
+    fn poll_overflow(&mut self) {
+        let (RoleInfo::Backup { view, .. } | RoleInfo::Primary { view, .. }) =
+            self.node.role_info()
+        else {
+            return self.abandon_overflow();
+        };
+        let cx = &self.cx;
+        let is_too_far = self.log.short_of_start() > cx.tuning.window_blocks;
+        let lacks_room = self.log.is_out_of_room() || is_too_far && self.health.must_not_grow(cx);
+        let hard_state = self.node.hard_state();
+        // An older release would not report the vouched log, and so could let a view drop it.
+        let may_vouch = cx.levels.in_force() >= Level::SAFEGUARDS && !hard_state.lost_state;
+        if !lacks_room || !may_vouch || hard_state.log_view == view || !self.is_prefix_of(view) {
+            return self.abandon_overflow();
+        }
+        self.overflow
+            .poll(&mut self.cx, &mut self.repairer, self.log.heard_commit());
+    }
+
+    /// Whether a hash has shown that the log of `view`, which this replica is in, extends its own
+    /// committed log (rule 17).
+    fn is_prefix_of(&self, view: View) -> bool {
+        let primary = self.cx.quorums.owner(view);
+        let agrees = |(peer, gossip): (ReplicaId, &Gossip)| {
+            let agreement = self.divergence.agreement(&self.cx, peer, gossip.boot);
+            peer == primary && agreement == Some(Agreement::Includes)
+        };
+        self.log.is_anchored() || self.peers.gossip(&self.cx).any(agrees)
+    }
+
+    /// Ends any fetch for the overflow area.
+    fn abandon_overflow(&mut self) {
+        if self.overflow.fetch.take().is_some() && self.fetch.is_none() {
+            self.repairer.retain(|_, cause| cause != Cause::Candidacy);
+        }
+    }
+
     /// Reloads the state machine from another checkpoint, and resets the queries and the scrub that
     /// used the old state.
     fn start_over(&mut self, reload_action: ReloadAction) {
@@ -605,15 +653,18 @@ impl Replica {
         let has_flushed = self.superblock_writer.has_flushed();
         LogState {
             durable: self.superblock_writer.durable(),
+            // Do not wait for a write that a full disk refuses. If it succeeds after a promise, its
+            // blocks are not acked in the old view, so the report need not have covered them.
             quiet: has_flushed
-                && self.log.is_idle()
+                && (self.log.is_idle() || self.log.is_out_of_room())
                 && (recorded.head, recorded.critical.truncations)
-                    == (self.log.head(), self.log.truncations()),
+                    == (self.log.recordable(), self.log.truncations()),
             commit: self.log.commit(),
             matched: self
                 .log
                 .matched()
                 .filter(|_| has_flushed && self.log.is_anchored()),
+            overflowed: self.overflow.stored(),
             checked: self
                 .applier
                 .may_count(&self.cx, self.node.hard_state().lost_state),
@@ -699,6 +750,8 @@ impl Replica {
     /// primary copies it from the batches that it fetched as a candidate.
     fn begin_install(&mut self, view: View, start: Head, installed: bool) {
         let primary = self.cx.quorums.owner(view);
+        self.abandon_overflow();
+        self.overflow.begin_view(view, start);
         if self.cx.counters.views == 0 || self.cold_start.is_some() && !self.node.is_caught_up() {
             let cold_start = self.archiver.cold_start(start);
             self.cold_start = self.is_nobody_serving().then_some(cold_start);

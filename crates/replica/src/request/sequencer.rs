@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use mendlog_base::{Head, Instant, Level, ReplicaId, ReplicaSet, Timestamp, View};
 use mendlog_ledger::{
-    Control, CursorLimits, IdWindow, MAX_DATE_LEAD, Operation, Request, RequestId, Restored,
-    Transfer, TransferKind,
+    Control, CursorLimits, IdWindow, MAX_ALLOWED_LEAD, MAX_DATE_LEAD, Operation, Request,
+    RequestId, Restored, Transfer,
 };
 use mendlog_state::{KnownDuplicates, RequestResult, StateMachine, seal_control, seal_with_seed};
 use mendlog_store::{BLOCK_SIZE, Batch};
@@ -31,7 +31,8 @@ use crate::apply::Applied;
 use crate::cluster::clock::{Clocks, Time};
 use crate::cluster::gossip::Peers;
 use crate::config::{
-    EXPIRY_BATCH_INTERVAL, FULL_BATCH_TRANSFERS, MAX_BATCH_TRANSFERS, NEAR_STALL_SHARES,
+    DATE_ALLOWANCE_MARGIN, EXPIRY_BATCH_INTERVAL, FULL_BATCH_TRANSFERS, MAX_BATCH_TRANSFERS,
+    NEAR_STALL_SHARES,
 };
 use crate::context::Context;
 use crate::job::Finished;
@@ -85,6 +86,8 @@ pub(crate) struct Sequencer {
     /// seen. It stays set for `clock_doubt_timeout` after that, so that disagreements in quick
     /// succession count as one.
     doubt: Option<(Doubt, Instant)>,
+    /// The latest date, among those of recent transfers, for which an `AllowDates` entry is due.
+    wanted_date: Option<Timestamp>,
     worst_latency: Duration,
 }
 
@@ -182,6 +185,7 @@ impl Sequencer {
             control_end: 0,
             time: Timestamp(0),
             doubt: None,
+            wanted_date: None,
             worst_latency: Duration::ZERO,
         }
     }
@@ -458,7 +462,7 @@ impl Sequencer {
             taken = self.only_controls(cx, taken, rejection);
         }
         let (origins, requests) = if primary.time.latest.is_none() {
-            self.without_holds(cx, taken)
+            self.without_holds(cx, primary, taken)
         } else {
             taken
         };
@@ -529,7 +533,8 @@ impl Sequencer {
         } else {
             let control = primary
                 .control
-                .or_else(|| self.id_window_control(primary))?;
+                .or_else(|| self.id_window_control(primary))
+                .or_else(|| self.take_allowance(primary))?;
             seal_control(
                 cx.store.ledger(),
                 primary.head,
@@ -649,6 +654,16 @@ impl Sequencer {
         }
         let horizon = primary.state_machine.next_horizon(position, self.time);
         horizon.map(Control::MoveHorizon)
+    }
+
+    /// The control entry that allows the dates which transfers have asked for, if one is due.
+    fn take_allowance(&mut self, primary: &PrimaryState) -> Option<Control> {
+        let date = self.wanted_date.take()?;
+        let until = (date + 2 * DATE_ALLOWANCE_MARGIN).min(self.time + MAX_ALLOWED_LEAD);
+        let allowed = primary.state_machine.stats().window.latest_date(self.time);
+        // Near the limit each entry adds little, so log one only when a transfer needs it.
+        (date > allowed || until - allowed >= DATE_ALLOWANCE_MARGIN)
+            .then_some(Control::AllowDates { until })
     }
 
     /// Tells the other frontends where their writes are in the batch that was sealed last.
@@ -847,21 +862,38 @@ impl Sequencer {
     /// Removes the requests that cannot be decided while the clocks disagree: holds, and transfers
     /// whose `created_at` appears to be far in the future. Logging such a transfer would reject it
     /// permanently, although the fault may be in the cluster's clock and not in the transfer.
-    fn without_holds(&mut self, cx: &mut Context, (origins, requests): Taken) -> Taken {
-        let latest_date = self.time + MAX_DATE_LEAD;
-        let needs_time = |it: Operation| {
-            it.as_transfer().is_some_and(|transfer| {
-                matches!(transfer.kind, TransferKind::Hold { .. })
-                    || transfer.created_at > Some(latest_date)
-            })
-        };
+    ///
+    /// If the clocks leave it possible that such a date is right, an `AllowDates` entry is logged,
+    /// and the request is taken when its frontend sends it again.
+    fn without_holds(
+        &mut self,
+        cx: &mut Context,
+        primary: &PrimaryState,
+        (origins, requests): Taken,
+    ) -> Taken {
+        let stats = primary.state_machine.stats();
+        let latest_date = stats.window.latest_date(self.time);
+        let possible = primary
+            .time
+            .possible
+            .filter(|_| stats.level >= Level::SAFEGUARDS);
+        let allowable = possible.map(|it| (it + MAX_DATE_LEAD).min(self.time + MAX_ALLOWED_LEAD));
         let mut kept = Taken::default();
         let mut rejections = Answers::default();
         for (origin, request) in origins.into_iter().zip(requests) {
-            if request.operations().any(needs_time) {
+            let dates = request
+                .operations()
+                .filter_map(|it| it.as_transfer()?.created_at);
+            let date = dates.max();
+            let is_early = date > Some(latest_date);
+            let is_refused = request.has_holds() || is_early && date > allowable;
+            if !is_refused && date > Some(self.time + MAX_DATE_LEAD) && date <= allowable {
+                self.wanted_date = self.wanted_date.max(date);
+            }
+            if is_refused || is_early {
                 self.window.release(&request);
                 let waiting = self.duplicates.conclude(origin, &request);
-                if matches!(self.doubt, Some((Doubt::Lasting, _))) {
+                if is_refused && matches!(self.doubt, Some((Doubt::Lasting, _))) {
                     waiting.for_each(|origin| {
                         rejections.add(
                             origin,

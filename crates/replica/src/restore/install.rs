@@ -397,6 +397,7 @@ impl Plan {
             log_view: view,
             lost_state: is_late,
             max_acked_blocks: None,
+            vouched: None,
         };
         state.critical.membership = Membership::Member(self.founding);
         state.critical.levels = RecordedLevels::at(self.level);

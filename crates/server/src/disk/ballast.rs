@@ -4,27 +4,29 @@
 //! another program can use up the remaining space at once. A batch that has reached only some disks
 //! by then can neither commit nor be dropped by the next view change, so reads would be blocked
 //! behind it. To let such a batch finish, some space is held in a file, and released just as the
-//! log needs it. The disk still looks full, so no new writes are accepted. The file is unlinked,
-//! and disappears with the process. A few empty files hold inodes in the same way.
+//! log needs it. The disk still looks full, so no new writes are accepted. The file has a
+//! name, so that a restart keeps it. A few unlinked files hold inodes in the same way.
 
 use std::fs::File;
 use std::io;
 
 use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, OFlags};
+use rustix::fs::OFlags;
 
 use super::directory::Directory;
-use super::space::is_lack_of_room;
+use super::space::{allocated_bytes, is_lack_of_room, preallocate};
 use crate::config::{BALLAST_DIVISOR, BALLAST_INODES};
 
 /// The bytes of ballast that are released for a write, beyond the write's own size. It covers the
 /// zeros that are written ahead of the log, and file system metadata.
 const MARGIN: u64 = 1 << 20;
 
-/// The ballast file and its length, which is `None` until the file has been created, and the empty
-/// files.
+/// The file's name in the data directory.
+pub const FILE: &str = "ballast";
+
+/// The unlinked files. The lock on them also covers changes to the ballast file.
 #[derive(Default)]
-pub struct Ballast(Mutex<Option<(File, u64)>>, Mutex<Vec<File>>);
+pub struct Ballast(Mutex<Vec<File>>);
 
 impl Ballast {
     /// Grows the ballast to its full size, unless that would take free space below the reserve.
@@ -35,17 +37,14 @@ impl Ballast {
         free_bytes: u64,
         reserve_bytes: u64,
     ) -> io::Result<()> {
-        let mut ballast = self.0.lock();
+        let mut inodes = self.0.lock();
         let wanted = reserve_bytes / BALLAST_DIVISOR;
-        let (file, length) = match &mut *ballast {
-            Some(held) => held,
-            none => none.insert((directory.open(".", OFlags::TMPFILE | OFlags::RDWR)?, 0)),
-        };
-        if *length < wanted && free_bytes > reserve_bytes.saturating_add(wanted) {
-            rustix::fs::fallocate(file, FallocateFlags::empty(), 0, wanted)?;
-            *length = wanted;
-        }
-        let mut inodes = self.1.lock();
+        preallocate(
+            directory,
+            FILE,
+            wanted,
+            free_bytes.saturating_sub(reserve_bytes),
+        )?;
         while inodes.len() < BALLAST_INODES && free_bytes > reserve_bytes {
             inodes.push(directory.open(".", OFlags::TMPFILE | OFlags::RDWR)?);
         }
@@ -56,6 +55,7 @@ impl Ballast {
     /// once.
     pub fn write_or_release(
         &self,
+        directory: &Directory,
         bytes: usize,
         write: impl Fn() -> io::Result<()>,
     ) -> io::Result<()> {
@@ -64,25 +64,32 @@ impl Ballast {
         if !is_full {
             return result;
         }
-        let has_released = self.1.lock().pop().is_some() | self.release(bytes as u64);
+        let mut inodes = self.0.lock();
+        let has_released = inodes.pop().is_some() | release(directory, bytes as u64);
+        drop(inodes);
         if has_released { write() } else { result }
     }
+}
 
-    /// Shrinks the ballast to make room for `bytes`. Returns false if there was none to release.
-    fn release(&self, bytes: u64) -> bool {
-        let mut ballast = self.0.lock();
-        let Some((file, length @ 1..)) = &mut *ballast else {
-            return false;
-        };
-        *length = length.saturating_sub(bytes + MARGIN);
-        file.set_len(*length).is_ok()
-    }
+/// Shrinks the ballast to make room for `bytes`. Returns false if there was none to release.
+fn release(directory: &Directory, bytes: u64) -> bool {
+    let held = allocated_bytes(directory, FILE);
+    let shrink = |file: File| {
+        // Space beyond a file's end is freed only by truncating the file, which frees all of it. So
+        // first lengthen the file over the part that is to be kept.
+        let kept = held.saturating_sub(bytes + MARGIN);
+        file.set_len(held)?;
+        file.set_len(kept)
+    };
+    held > 0
+        && directory
+            .open(FILE, OFlags::WRONLY)
+            .and_then(shrink)
+            .is_ok()
 }
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::MetadataExt;
-
     use super::*;
 
     const MIB: u64 = 1 << 20;
@@ -92,19 +99,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let directory = Directory::find(folder.path()).unwrap();
         let ballast = Ballast::default();
-        let held_mib = || {
-            ballast
-                .0
-                .lock()
-                .as_ref()
-                .unwrap()
-                .0
-                .metadata()
-                .unwrap()
-                .blocks()
-                * 512
-                / MIB
-        };
+        let held_mib = || allocated_bytes(&directory, FILE) / MIB;
         // Simulates a full disk: the write succeeds only if ballast was released during it.
         let write = || {
             let before = held_mib();
@@ -113,7 +108,9 @@ mod tests {
                     .then_some(())
                     .ok_or(io::ErrorKind::StorageFull.into())
             };
-            ballast.write_or_release(MIB as usize, attempt).is_ok()
+            ballast
+                .write_or_release(&directory, MIB as usize, attempt)
+                .is_ok()
         };
 
         ballast.top_up(&directory, 66 * MIB, 64 * MIB).unwrap();
@@ -122,6 +119,6 @@ mod tests {
             ballast.top_up(&directory, 1000 * MIB, 64 * MIB).unwrap();
             assert_eq!([write(), write(), write()], [true, true, false]);
         }
-        assert!(directory.names().unwrap().is_empty());
+        assert_eq!(directory.names().unwrap(), [FILE]);
     }
 }

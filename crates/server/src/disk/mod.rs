@@ -8,6 +8,7 @@
 mod ballast;
 mod directory;
 mod file;
+mod overflow;
 mod page_cache;
 mod prezero;
 mod recycled_files;
@@ -20,6 +21,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -54,6 +56,9 @@ pub struct FileDisk {
     recycled: RecycledFiles,
     ballast: Ballast,
     space: Space,
+    /// Whether this process has written a superblock. Until then the directory may be the wrong
+    /// one, and no other file is made in it.
+    is_own: AtomicBool,
     /// How many files `handles` may hold, unless more are in use.
     max_open: usize,
 }
@@ -91,6 +96,8 @@ impl FileDisk {
                 RecycledFiles::table(name).is_none()
                     && name != RECEIPT_KEY_FILE
                     && name != ARCHIVE_URLS_FILE
+                    && name != ballast::FILE
+                    && name != overflow::FILE
                     && !LAST_DENY_LIST_FILES.contains(&name.as_str())
             })
         {
@@ -128,6 +135,7 @@ impl FileDisk {
             unflushed: Unflushed::default(),
             recycled: RecycledFiles::default(),
             ballast: Ballast::default(),
+            is_own: AtomicBool::new(false),
         }
     }
 
@@ -164,16 +172,20 @@ impl FileDisk {
         })
     }
 
-    /// Refills the ballast, and deletes recycled files if free space is getting close to
-    /// `reserve_bytes`.
+    /// Allocates the ballast and the overflow area, and deletes recycled files if free space is
+    /// getting close to `reserve_bytes`.
     pub(crate) fn manage_free_space(&self, reserve_bytes: u64) {
         self.space.probe(&self.directory);
         let Ok(free) = self.free_bytes() else {
             return;
         };
-        self.ballast
-            .top_up(&self.directory, free, reserve_bytes)
-            .ok();
+        if self.is_own.load(Relaxed) {
+            let spare = free.saturating_sub(reserve_bytes);
+            let taken = overflow::allocate(&self.directory, spare).unwrap_or(0);
+            self.ballast
+                .top_up(&self.directory, free - taken, reserve_bytes)
+                .ok();
+        }
         self.recycled
             .free_excess(&self.directory, free.saturating_sub(reserve_bytes));
     }
@@ -315,6 +327,9 @@ impl Disk for FileDisk {
         if let (FileName::Table(table), 0) = (name, first_block) {
             self.recycled.reuse(&self.directory, table);
         }
+        if name == FileName::SpareSuperblock {
+            self.is_own.store(true, Relaxed);
+        }
         let write = || {
             self.space
                 .observe(self.write_file(name, first_block, blocks))
@@ -323,7 +338,7 @@ impl Disk for FileDisk {
             FileName::Table(_) => write(),
             _ => self
                 .ballast
-                .write_or_release(blocks.len() * BLOCK_SIZE, write),
+                .write_or_release(&self.directory, blocks.len() * BLOCK_SIZE, write),
         }
     }
 
@@ -388,6 +403,17 @@ impl Disk for FileDisk {
 
     fn free_bytes(&self) -> io::Result<u64> {
         self.space.free_bytes(&self.directory)
+    }
+
+    fn write_overflow(&self, blocks: &[(u64, Bytes)]) -> io::Result<()> {
+        self.check_writable()?;
+        let write = || overflow::write(&self.directory, blocks);
+        self.ballast
+            .write_or_release(&self.directory, blocks.len() * BLOCK_SIZE, write)
+    }
+
+    fn read_overflow(&self, index: u64) -> Option<Bytes> {
+        overflow::read(&self.directory, index).ok()
     }
 }
 

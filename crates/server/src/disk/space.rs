@@ -6,6 +6,7 @@
 //! are reported as a lack of bytes.
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use rustix::fs::{FallocateFlags, OFlags};
@@ -26,6 +27,33 @@ pub struct Space {
 pub fn is_lack_of_room(error: &io::Error) -> bool {
     use io::ErrorKind::{QuotaExceeded, StorageFull};
     matches!(error.kind(), StorageFull | QuotaExceeded)
+}
+
+/// The bytes that are allocated to a file, which may be more than its length, or 0 if it is absent.
+pub fn allocated_bytes(directory: &Directory, name: &str) -> u64 {
+    let metadata = directory
+        .open(name, OFlags::PATH)
+        .and_then(|file| file.metadata());
+    metadata.map_or(0, |metadata| metadata.blocks() * 512)
+}
+
+/// Durably allocates `bytes` bytes to a file without lengthening it, unless that takes more than
+/// `spare_bytes`. Returns the bytes taken.
+pub fn preallocate(
+    directory: &Directory,
+    name: &str,
+    bytes: u64,
+    spare_bytes: u64,
+) -> io::Result<u64> {
+    let missing = bytes.saturating_sub(allocated_bytes(directory, name));
+    if missing == 0 || missing > spare_bytes {
+        return Ok(0);
+    }
+    let file = directory.open(name, OFlags::CREATE | OFlags::WRONLY)?;
+    rustix::fs::fallocate(&file, FallocateFlags::KEEP_SIZE, 0, bytes)?;
+    file.sync_all()?;
+    directory.flush()?;
+    Ok(missing)
 }
 
 impl Space {

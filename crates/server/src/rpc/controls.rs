@@ -39,7 +39,9 @@ pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
         api::control::KindView::Open(open) => Control::Open {
             incarnation: open.incarnation,
         },
-        api::control::KindView::SetIdWindow(_) | api::control::KindView::MoveHorizon(_) => {
+        api::control::KindView::SetIdWindow(_)
+        | api::control::KindView::MoveHorizon(_)
+        | api::control::KindView::AllowDates(_) => {
             return Err(".kind must not be one that only the cluster logs");
         }
         api::control::KindView::FreezeAccount(freeze) => Control::FreezeAccount {
@@ -125,6 +127,11 @@ pub fn encode(control: Control) -> api::Control {
         Control::SetIdWindow(IdWindow { seconds, entries }) => api::SetIdWindow {
             seconds,
             entries,
+            ..Default::default()
+        }
+        .into(),
+        Control::AllowDates { until } => api::AllowDates {
+            until: until.0,
             ..Default::default()
         }
         .into(),

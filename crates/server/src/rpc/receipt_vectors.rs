@@ -154,6 +154,9 @@ fn entries() -> Vec<Entry> {
             bank,
             range: AccountRange::from_ends(15, u64::MAX),
         },
+        Control::AllowDates {
+            until: Timestamp(16),
+        },
     ];
     // The controls come last, so that a new kind can be appended without moving any other entry.
     let operations = (transfers

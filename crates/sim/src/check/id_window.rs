@@ -21,6 +21,8 @@ pub(crate) struct WindowModel {
     policy: Option<IdWindow>,
     pub horizon: Horizon,
     archived_epochs: u32,
+    /// The latest date that an `AllowDates` entry has allowed.
+    allowed: Timestamp,
     /// Each client's request floor: its highest request number among the entries before the ID
     /// window.
     request_floors: BTreeMap<(Caller, ClientId), u64>,
@@ -29,9 +31,10 @@ pub(crate) struct WindowModel {
 impl WindowModel {
     /// Whether a transfer dated `created_at` and logged at `time` must be refused with `TooOld`.
     /// That outcome covers a date at or before the start of the ID window, and also a date more
-    /// than [`FUTURE_SECONDS`] after `time`. An undated transfer is never too old.
+    /// than [`FUTURE_SECONDS`] after `time` that has not been allowed. An undated transfer is never
+    /// too old.
     pub fn is_too_old(&self, created_at: Option<Timestamp>, time: Timestamp) -> bool {
-        let latest = time + seconds(FUTURE_SECONDS);
+        let latest = self.allowed.max(time + seconds(FUTURE_SECONDS));
         created_at.is_some_and(|date| date <= self.horizon.time || date > latest)
     }
 
@@ -60,6 +63,10 @@ impl WindowModel {
             (Control::SetIdWindow(new), Outcome::Accepted) => {
                 self.policy = Some(new);
                 log.len() == 1 || new.seconds >= policy.seconds && new.entries >= policy.entries
+            }
+            (Control::AllowDates { until }, Outcome::Accepted) => {
+                self.allowed = self.allowed.max(until);
+                until <= entry.time + seconds(24 * 3600)
             }
             (Control::MoveHorizon(to), Outcome::Accepted) => {
                 let goes_forward =

@@ -573,7 +573,10 @@ impl Money {
                     .caps
                     .extend(cap.map(|cap| ((bank, currency), cap)));
             }
-            Control::Archived { .. } | Control::SetIdWindow(_) | Control::MoveHorizon(_) => {
+            Control::Archived { .. }
+            | Control::SetIdWindow(_)
+            | Control::MoveHorizon(_)
+            | Control::AllowDates { .. } => {
                 unreachable!("no request has {control:?}")
             }
             Control::Open { .. } => return Outcome::NotPermitted,

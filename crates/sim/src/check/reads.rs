@@ -263,7 +263,7 @@ fn look_up(
     let mut answer = Vec::new();
     for (nth, &id) in ids.iter().enumerate() {
         let is_searched = |&(_, position): &(Caller, Position)| match times {
-            Some(times) => times.contains(&log[position.0 as usize - 1].time),
+            Some(times) => is_searched_during(&log[position.0 as usize - 1], times),
             None => {
                 position > model.window.horizon.position
                     || model.open_hold(sender.unwrap_or(caller), id) == Some(position)
@@ -352,4 +352,14 @@ fn names(entry: &Entry, wanted: impl Fn(AccountId) -> bool) -> bool {
         }
         Some((Operation::Control(_), _)) | None => false,
     }
+}
+
+/// Whether a look-up of a range of times covers an entry: it was logged then, or it was logged
+/// earlier, and allowed a date that is over an hour ahead and not before that range.
+fn is_searched_during(entry: &Entry, times: &RangeInclusive<Timestamp>) -> bool {
+    let judged = entry.result.filter(|it| it.1 != Outcome::TooOld);
+    let date = judged.and_then(|(operation, _)| operation.as_transfer()?.created_at);
+    let is_allowed = date > Some(entry.time + crate::seconds(3600));
+    times.contains(&entry.time)
+        || is_allowed && entry.time <= *times.end() && date >= Some(*times.start())
 }

@@ -150,8 +150,14 @@ impl GroundTruth {
         }
         // Count the superblock's head as an ack only if its view and log view are equal. Otherwise
         // the replica had promised a view that it had not installed, and could not have acked
-        // anything.
-        let flushed = self.flushed_superblocks[replica.index()].take();
+        // anything. A log that the replica has vouched for counts in place of its own.
+        let mut flushed = self.flushed_superblocks[replica.index()].take();
+        if let Some(superblock) = &mut flushed
+            && let Some(vouched) = superblock.vouched
+        {
+            superblock.log_view = vouched.view;
+            superblock.head = vouched.head;
+        }
         if let Some(superblock) =
             flushed.filter(|superblock| superblock.log_view == superblock.view)
         {

@@ -125,6 +125,8 @@ pub struct Medium {
     /// The last removed table of each kind, kept so that its file can be reused. These files do not
     /// count toward the disk's capacity, because the server deletes them when space is short.
     recyclable: BTreeMap<TableKind, (FileName, File)>,
+    /// The overflow area. It is allocated in advance, so it takes none of the disk's free space.
+    pub overflow: BTreeMap<u64, Bytes>,
     /// Whether a power cut may destroy the blocks that are being written. Otherwise it only keeps,
     /// drops or tears them.
     pub destroys_writes: bool,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use std::cell::Cell;
 
-use mendlog_base::ReplicaSet;
+use mendlog_base::{Level, ReplicaSet};
 use mendlog_ledger::{AccountId, Operation};
 use mendlog_replica::{Call, Rejection, Role, Status};
 use mendlog_state::Query;
@@ -28,8 +28,34 @@ impl Nemesis {
             0 | 1 => self.lose_an_entry(cluster),
             2 | 3 => self.roll_several_back(cluster),
             4 => self.format_a_majority(cluster),
-            _ => fill_every_disk(cluster),
+            _ => {
+                fill_every_disk(cluster);
+                self.restart_on_full_disks(cluster);
+            }
         }
+    }
+
+    /// Takes all the room on some disks while writes are in flight, and then restarts some
+    /// replicas. From level 3, reads must continue.
+    fn restart_on_full_disks(&mut self, cluster: &mut Cluster) {
+        await_health(cluster);
+        let all = cluster.all();
+        if all
+            .iter()
+            .any(|&it| cluster.status(it).level < Level::SAFEGUARDS)
+        {
+            return;
+        }
+        let counts = [(); 2].map(|()| 1 + self.rng.below(all.len()));
+        let [full, restarted] = counts.map(|count| self.rng.several(count, all.clone()));
+        cluster
+            .leave_room(full, 0)
+            .run_for(self.rng.span(millis(1), seconds(2)))
+            .reboot(restarted)
+            .read(Query::Accounts(vec![AccountId(1)]));
+        cluster
+            .tamper(all, |drive| drive.capacity = SimulatedDisk::UNLIMITED)
+            .assert_serves();
     }
 
     /// Destroys an entry on every disk. The cluster must refuse writes and say why, and must resume
@@ -318,14 +344,7 @@ fn fill_every_disk(cluster: &mut Cluster) {
         "the disks were filled three times, and a write was accepted each time\n{}",
         cluster.describe()
     );
-    // Reads must still succeed, with one exception. A replica stops writing when half its reserve
-    // is gone. If fewer than a quorum can write, a new view may be unable to start, and the read
-    // may fail.
-    let has_run_out = has_small_reserve(cluster)
-        && with_room(cluster, reserve / 2).len() < cluster.world.setup.quorum();
-    if !has_run_out {
-        cluster.read(Query::Accounts(vec![AccountId(1)]));
-    }
+    cluster.read(Query::Accounts(vec![AccountId(1)]));
     cluster
         .tamper(cluster.all(), |drive| {
             drive.capacity = SimulatedDisk::UNLIMITED

@@ -569,7 +569,8 @@ impl World {
             }
             Event::Rejoined(_) => {
                 let process = machine.process.as_ref().expect("it has just been polled");
-                let holds = process.replica.status().durable;
+                let vouched = process.replica.vouched().map(|head| head.position);
+                let holds = vouched.unwrap_or(process.replica.status().durable);
                 let owes = process.committed_at_start;
                 ensure!(
                     holds >= owes,

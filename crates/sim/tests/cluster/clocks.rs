@@ -1,12 +1,13 @@
 //! The cluster clock: holds must expire on time although some clocks are wrong.
 //! `assert_guarantees_hold` checks each expiry against real time.
 
-use mendlog_base::ReplicaId;
+use mendlog_base::{ReplicaId, Timestamp};
 use mendlog_ledger::{Operation, Outcome, Transfer};
 use mendlog_replica::{Call, Event, Rejection, Release, Reply, Unavailability};
 use mendlog_sim::{
     Clock, Cluster, Messages, RuleAction, Setup, account, hold, millis, seconds, transfer,
 };
+use mendlog_state::{Found, Query};
 
 use crate::fixtures::*;
 
@@ -526,19 +527,114 @@ fn a_hold_that_reaches_a_suspended_primary_as_it_wakes_lasts_its_timeout() {
     }
 }
 
-#[test]
-#[should_panic(expected = "a dated payment was not served")]
-fn known_bug_e19_four_replicas_with_two_slow_clocks_serve_dated_payments() {
-    // Three hours pass while all six are stopped, and the clocks of C and D lose two of them.
-    let mut cluster = six();
-    cluster.stop(ALL).jump_clock(ALL, 3 * 3600);
-    split(&mut cluster, -2 * 3600);
-    let now = Clock::TRUE.wall(cluster.world.now()) + seconds(3 * 3600);
-    let request = cluster.request_all([Operation::Transfer(Transfer {
-        created_at: Some(now),
+const HOUR: i64 = 3600;
+
+/// Lets three hours pass while all six are stopped, and starts A to D. The clocks of C and D have
+/// lost two of those hours.
+fn restart_late_with_two_slow_clocks(cluster: &mut Cluster) {
+    cluster.stop(ALL).jump_clock(ALL, 3 * HOUR);
+    split(cluster, -2 * HOUR);
+}
+
+/// A payment that is dated this many hours after the simulator's own time.
+fn dated(cluster: &Cluster, hours: u64) -> Transfer {
+    Transfer {
+        created_at: Some(Clock::TRUE.wall(cluster.world.now()) + seconds(hours * 3600)),
         ..transfer(1, 2, 1)
-    })]);
+    }
+}
+
+#[test]
+fn four_replicas_with_two_slow_clocks_serve_dated_payments() {
+    let mut cluster = six();
+    restart_late_with_two_slow_clocks(&mut cluster);
+    let request = cluster.request_all([Operation::Transfer(dated(&cluster, 3))]);
 
     let answer = cluster.ask(A, Call::Write(request));
     assert!(answer.is_ok(), "a dated payment was not served: {answer:?}");
+    assert_eq!(cluster.balance(2), 1);
+
+    // Later payments do not wait, even when the first allowance would have run out.
+    for minutes in 1..15 {
+        let mut payment = dated(&cluster, 3);
+        payment.created_at = payment.created_at.map(|it| it + seconds(60 * minutes));
+        let began = cluster.run_for(millis(100)).world.now();
+        cluster.commit(payment);
+        assert!(cluster.world.now() - began < millis(100));
+    }
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn a_date_is_allowed_only_as_far_as_the_clocks_leave_possible_and_the_logs_time_stays() {
+    for (error, allowed, too_far) in [(3 * HOUR, 3, 5), (1000 * HOUR, 23, 25)] {
+        let mut cluster = six();
+        cluster.commit(hold(1, 2, 100, 600));
+        split(&mut cluster, error);
+        let payment = cluster.commit(dated(&cluster, allowed)).transfer;
+
+        let request = cluster.request(dated(&cluster, too_far));
+        let refusal = Rejection::Unavailable(Unavailability::ClockInDoubt);
+        assert_eq!(cluster.ask(B, Call::Write(request)), Err(refusal));
+        assert_eq!(cluster.status(B).open_holds, 1);
+
+        // A search from the payment's date finds it, although it was logged hours earlier.
+        let query = Query::TransfersDuring {
+            sender: None,
+            ids: vec![payment.id],
+            times: payment.created_at.unwrap()..=Timestamp(u64::MAX),
+        };
+        let found = cluster.read(query);
+        assert!(matches!(found, Found::Transfers(entries, _) if entries.len() == 1));
+        cluster.assert_guarantees_hold();
+    }
+}
+
+#[test]
+fn no_date_is_allowed_before_level_3() {
+    let mut cluster = before_the_raise(Setup::of(6));
+    restart_late_with_two_slow_clocks(&mut cluster);
+    let request = cluster.request(dated(&cluster, 3));
+    let logged = cluster.status(A).commit;
+
+    assert!(cluster.ask(A, Call::Write(request)).is_err());
+    assert_eq!(cluster.status(A).commit, logged);
+}
+
+#[test]
+fn a_restarted_primary_learns_the_time_that_its_peers_remember() {
+    let mut cluster = six();
+    cluster.commit(hold(1, 2, 100, 30));
+    cluster.run_for(seconds(15)).stop([E, F]);
+    // These clocks are now wrong, but not behind the log's last entry.
+    cluster.jump_clock([C, D], -12).run_for(seconds(3));
+    cluster.nominate(A).reboot([A]).run_until_leading(A).heal();
+
+    cluster.run_for(seconds(7));
+    assert_eq!(cluster.status(B).open_holds, 1, "the hold expired early");
+    cluster.run_for(seconds(7));
+    assert_eq!(cluster.status(B).open_holds, 0, "the hold is overdue");
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+#[should_panic(expected = "the hold is overdue")]
+fn known_bug_e19_a_hold_expires_on_time_after_four_restart_with_two_slow_clocks() {
+    let mut cluster = six();
+    cluster.commit(hold(1, 2, 100, 90 * 60));
+    restart_late_with_two_slow_clocks(&mut cluster);
+
+    let open_holds = cluster.run_for(seconds(10)).status(B).open_holds;
+    assert_eq!(open_holds, 0, "the hold is overdue");
+}
+
+/// The replicas see exactly what they see in the test above, so no rule can pass both.
+#[test]
+fn a_hold_does_not_expire_early_after_four_restart_with_two_fast_clocks() {
+    let mut cluster = six();
+    cluster.commit(hold(1, 2, 100, 90 * 60));
+    cluster.stop(ALL).jump_clock(ALL, HOUR);
+    split(cluster.jump_clock([A, B], 2 * HOUR), 0);
+
+    assert_eq!(cluster.run_for(seconds(10)).status(B).open_holds, 1);
 }

@@ -1,10 +1,11 @@
 //! Full disks: writes are refused for the right reason, while reads and repair continue.
 
 use mendlog_ledger::{AccountId, Caller, Operation};
-use mendlog_replica::{Call, Event, Rejection};
+use mendlog_replica::recovery::Verdict;
+use mendlog_replica::{Call, Event, Lane, Rejection};
 use mendlog_sim::{
-    Cluster, Messages, Setup, SimulatedDisk, account, check_write_to_full_disks, millis, seconds,
-    transfer,
+    Cluster, Image, Messages, Setup, SimulatedDisk, account, check_write_to_full_disks, millis,
+    seconds, transfer,
 };
 use mendlog_state::Query;
 use mendlog_store::{FileName, TableKind};
@@ -243,8 +244,7 @@ fn assert_reads_go_on(cluster: &mut Cluster, among: &[u8]) {
 }
 
 #[test]
-#[should_panic(expected = "no replica answers a read")]
-fn known_bug_e5_reads_go_on_when_three_disks_fill_completely_and_the_primary_restarts() {
+fn reads_go_on_when_three_disks_fill_completely_and_the_primary_restarts() {
     let mut cluster = six();
     cluster.settle().leave_room([D, E, F], 0);
     let write = cluster.submit(A, transfer(1, 2, 1));
@@ -255,8 +255,7 @@ fn known_bug_e5_reads_go_on_when_three_disks_fill_completely_and_the_primary_res
 }
 
 #[test]
-#[should_panic(expected = "no replica answers a read")]
-fn known_bug_e5_reads_go_on_when_two_full_disks_have_fallen_behind_and_the_primary_dies() {
+fn reads_go_on_when_two_full_disks_have_fallen_behind_and_the_primary_dies() {
     let mut setup = Setup::of(6);
     setup.tuning.window_blocks = 64;
     let reserve = setup.tuning.reserve_bytes;
@@ -265,4 +264,111 @@ fn known_bug_e5_reads_go_on_when_two_full_disks_have_fallen_behind_and_the_prima
     cluster.commit_blocks(100).stop([A]).run_for(seconds(10));
 
     assert_reads_go_on(&mut cluster, &[B, C, D, E, F]);
+}
+
+/// Leaves E and F full and far behind. A payment of 100 then reaches only B, C and D before A dies.
+/// Also returns B's disk from before that payment.
+fn lose_the_primary_beside_two_full_disks(mut cluster: Cluster) -> (Cluster, Image) {
+    cluster.leave_room([E, F], 0).run_for(seconds(2));
+    for _ in 0..100 {
+        cluster.commit(transfer(3, 4, 1));
+    }
+    let old = cluster.settle().disk_image(B);
+    cluster.stall([A], Lane::Log).submit(A, transfer(1, 2, 100));
+    cluster
+        .run_for(millis(20))
+        .crash([A])
+        .unstall([A], Lane::Log)
+        .run_for(seconds(5));
+    (cluster, old)
+}
+
+fn with_a_small_window() -> Setup {
+    let mut setup = Setup::of(6);
+    setup.tuning.window_blocks = 64;
+    setup
+}
+
+/// The balance of account 2, if the replica answers a read.
+fn balance_at(cluster: &mut Cluster, replica: u8) -> Option<i64> {
+    let read = Call::Read(Caller::Operator, Query::Accounts(vec![AccountId(2)]));
+    cluster.ask(replica, read).ok()?;
+    Some(cluster.balance(2))
+}
+
+#[test]
+fn what_was_read_on_the_word_of_full_disks_survives_an_old_disk() {
+    let cluster = Cluster::led_by(A, with_a_small_window());
+    let (mut cluster, old) = lose_the_primary_beside_two_full_disks(cluster);
+    assert_eq!(balance_at(&mut cluster, B), Some(100));
+
+    // Of these four, only the overflow areas have the payment.
+    cluster.crash([B, C, D, E, F]).roll_back(B, &old);
+    cluster.start([A, B, E, F]).run_for(seconds(5));
+    assert_eq!(balance_at(&mut cluster, A), Some(100));
+
+    make_room(&mut cluster, ALL).start([C, D]);
+    cluster.assert_serves().assert_repairs();
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn a_view_waits_for_a_log_that_was_vouched_for_if_the_overflow_areas_are_lost_too() {
+    let cluster = Cluster::led_by(A, with_a_small_window());
+    let (mut cluster, old) = lose_the_primary_beside_two_full_disks(cluster);
+    cluster.crash([B, C, D, E, F]).roll_back(B, &old);
+    cluster.tamper([E, F], |drive| drive.medium.overflow.clear());
+    let plan = cluster.plan_recovery([A, B, E, F]).unwrap();
+    assert_eq!(plan.report().verdict, Verdict::NotProven);
+
+    cluster.start([A, B, E, F]).run_for(seconds(5));
+    assert_eq!(balance_at(&mut cluster, A), None);
+    cluster.start([C]).run_for(seconds(20));
+    assert_eq!(
+        balance_at(&mut cluster, A),
+        Some(100),
+        "{}",
+        cluster.describe()
+    );
+}
+
+#[test]
+fn no_replica_vouches_for_a_view_while_the_older_release_could_start_on_its_disk() {
+    let cluster = before_the_raise(with_a_small_window());
+    let (mut cluster, _) = lose_the_primary_beside_two_full_disks(cluster);
+    assert_eq!(balance_at(&mut cluster, B), None);
+
+    make_room(&mut cluster, [E]).assert_served_by([B, C, D]);
+}
+
+#[test]
+fn reads_go_on_however_many_disks_have_no_room_for_a_write_and_whoever_restarts() {
+    for full in [&ALL[1..], &ALL[2..], &ALL[..3], &ALL[..5], &ALL[..]] {
+        for (restarted, stopped) in [(&ALL[..], &[][..]), (&[], &[A]), (&[C, D], &[A, B])] {
+            let mut cluster = six();
+            cluster.settle().leave_room(full.iter().copied(), 0);
+            cluster.submit(A, transfer(1, 2, 1));
+            cluster.run_for(millis(20)).crash(stopped.iter().copied());
+            cluster.reboot(restarted.iter().copied());
+
+            let up = cluster.run_for(seconds(5)).all_but(stopped.iter().copied());
+            assert_reads_go_on(&mut cluster, &up);
+            make_room(&mut cluster, ALL).start(stopped.iter().copied());
+            cluster.assert_serves().assert_repairs();
+            cluster.assert_guarantees_hold();
+        }
+    }
+}
+
+#[test]
+fn a_restarted_replica_is_not_taken_for_a_fork_because_three_full_peers_have_shorter_logs() {
+    let mut cluster = Cluster::led_by(A, with_a_small_window());
+    cluster.leave_room([E, F], 0).run_for(seconds(2));
+    cluster.commit_blocks(100).settle().leave_room([D], 0);
+    cluster.submit(A, transfer(1, 2, 100));
+    cluster.run_for(millis(20)).reboot([A]).run_for(seconds(5));
+
+    cluster.reboot([B]).run_for(seconds(5));
+    assert_eq!(cluster.status(B).stopped, None);
+    assert_reads_go_on(&mut cluster, &[B]);
 }

@@ -282,22 +282,23 @@ fn a_client_that_has_left_memory_carries_on_where_it_stopped() {
 }
 
 /// While the clocks disagree, the cluster uses the earliest plausible time. That may be hours
-/// behind, which makes a correctly dated payment look as if it were from the future.
+/// behind, which makes a correctly dated payment look as if it were from the future. Beyond a
+/// day, no `AllowDates` can cover the date, so the payment must wait and not be logged as too old.
 #[test]
 fn a_payment_is_not_refused_for_its_date_while_steps_of_the_clocks_are_unconfirmed() {
     let mut cluster = Cluster::led_by(A, Setup::of(6));
     cluster
         .stop([E, F])
-        .jump_clock([A, B], 3 * 3600)
+        .jump_clock([A, B], 30 * 3600)
         .run_for(seconds(5));
     let mut payment = dated_now(&cluster, transfer(1, 2, 1));
-    payment.created_at = payment.created_at.map(|date| date + seconds(3 * 3600));
+    payment.created_at = payment.created_at.map(|date| date + seconds(30 * 3600));
     let request = cluster.request(payment);
     cluster.assert_refused(replicas([A]), &Call::Write(request.clone()));
 
     // No clock that did not step is left to confirm these steps, so that takes a restart.
     cluster
-        .jump_clock([C, D], 3 * 3600)
+        .jump_clock([C, D], 30 * 3600)
         .reboot([C, D])
         .run_for(seconds(5));
     assert_eq!(*cluster.write(&request).outcomes, [Outcome::Accepted]);
@@ -308,7 +309,7 @@ fn a_payment_is_not_refused_for_its_date_while_the_clocks_disagree() {
     let mut cluster = Cluster::led_by(A, Setup::of(6));
     cluster
         .stop(ALL)
-        .jump_clock([A, B], 3 * 3600)
+        .jump_clock([A, B], 30 * 3600)
         .nominate(A)
         .start(ALL)
         .run_until_leading(A)
@@ -316,11 +317,11 @@ fn a_payment_is_not_refused_for_its_date_while_the_clocks_disagree() {
         .stop([E, F])
         .run_for(seconds(5));
     let mut payment = dated_now(&cluster, transfer(1, 2, 1));
-    payment.created_at = payment.created_at.map(|date| date + seconds(3 * 3600));
+    payment.created_at = payment.created_at.map(|date| date + seconds(30 * 3600));
     let request = cluster.request(payment);
     cluster.assert_refused(replicas([A]), &Call::Write(request.clone()));
 
-    cluster.jump_clock([C, D], 3 * 3600).run_for(seconds(5));
+    cluster.jump_clock([C, D], 30 * 3600).run_for(seconds(5));
     assert_eq!(*cluster.write(&request).outcomes, [Outcome::Accepted]);
 }
 

@@ -13,7 +13,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
 use mendlog_base::{Position, Timestamp};
-use mendlog_ledger::{Caller, MAX_ITEMS, Operation, Outcome, TransferId};
+use mendlog_ledger::{
+    Caller, MAX_DATE_LEAD, MAX_ITEMS, Operation, Outcome, TransferId, WindowState,
+};
 use mendlog_store::Damage;
 
 use crate::index::{AnyBankKey, Key};
@@ -69,16 +71,18 @@ impl StateMachine {
         ids: &[TransferId],
         times: &RangeInclusive<Timestamp>,
     ) -> Result<(Position, Found), Damage> {
-        let (position, horizon) = self.with_ledger(|ledger| ledger.window().horizon);
+        let (position, window) = self.with_ledger(|ledger| ledger.window());
+        let horizon = window.horizon;
+        let searched = searched_times(window, times);
         let candidates = self.read(position, |reader| {
             let mut positions = Vec::new();
-            for epochs in epochs_during(reader, horizon.epochs, times) {
+            for epochs in epochs_during(reader, horizon.epochs, &searched) {
                 positions.extend(candidates_in(reader, epochs, sender, ids)?);
             }
             Ok(positions)
         })?;
         let mut visible = self.visible_at(position, caller, sender, candidates)?;
-        visible.retain(|entry| times.contains(&entry.time));
+        visible.retain(|entry| is_during(entry, times));
         Ok((
             position,
             Found::Transfers(in_order_asked(visible, ids), horizon),
@@ -115,6 +119,35 @@ impl StateMachine {
         }
         Ok(visible)
     }
+}
+
+/// Whether a search of `times` covers an entry. Callers search for a transfer from shortly before
+/// its date, so one that was allowed a date far ahead counts as logged at any time up to that date.
+pub(super) fn is_during(entry: &Entry, times: &RangeInclusive<Timestamp>) -> bool {
+    let latest = allowed_date(entry).unwrap_or(entry.time);
+    entry.time <= *times.end() && latest >= *times.start()
+}
+
+/// The times at which the entries that a search of `times` [covers](is_during) can have been logged.
+pub(super) fn searched_times(
+    window: WindowState,
+    times: &RangeInclusive<Timestamp>,
+) -> RangeInclusive<Timestamp> {
+    let mut since = *times.start();
+    if since <= window.allowed.until {
+        since.0 = since
+            .0
+            .saturating_sub(window.allowed.lead.as_nanos() as u64);
+    }
+    since..=*times.end()
+}
+
+/// A transfer's date, if only an `AllowDates` entry can have kept it from being too far ahead.
+fn allowed_date(entry: &Entry) -> Option<Timestamp> {
+    let (operation, outcome) = entry.result?;
+    let date = operation.as_transfer()?.created_at?;
+    let was_judged = !matches!(outcome, Outcome::TooOld | Outcome::DuplicateId);
+    (was_judged && date - entry.time > MAX_DATE_LEAD).then_some(date)
 }
 
 /// Returns the ranges of epochs to search for entries logged within `times`. Each epoch before the

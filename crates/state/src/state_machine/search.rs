@@ -15,7 +15,7 @@ use mendlog_base::{Hash, Position, Timestamp};
 use mendlog_ledger::{Caller, MAX_ITEMS, TransferId};
 use mendlog_store::Damage;
 
-use super::lookup::{candidates_in, epochs_during, in_order_asked};
+use super::lookup::{candidates_in, epochs_during, in_order_asked, is_during, searched_times};
 use crate::{Answer, Entry, Found, Query, StateMachine};
 
 /// The most entries that a search may find. An ID can be used again in every window, and by every
@@ -141,7 +141,9 @@ impl StateMachine {
         progress: &SearchProgress,
         step: &mut SearchStep,
     ) -> Result<Option<Answer>, Damage> {
-        let (position, horizon) = self.with_ledger(|ledger| ledger.window().horizon);
+        let (position, window) = self.with_ledger(|ledger| ledger.window());
+        let horizon = window.horizon;
+        let searched = searched_times(window, search.times);
         let candidates = |epochs: &Range<u32>, ids: &[TransferId]| {
             self.read(position, |reader| {
                 candidates_in(reader, epochs.clone(), search.sender, ids)
@@ -149,11 +151,11 @@ impl StateMachine {
         };
         let matches = |candidates: Vec<Position>| {
             let mut found = self.visible_at(position, search.caller, search.sender, candidates)?;
-            found.retain(|entry| search.times.contains(&entry.time));
+            found.retain(|entry| is_during(entry, search.times));
             Ok::<_, Damage>(found)
         };
         let mut ranges = self.read(position, |reader| {
-            Ok(epochs_during(reader, horizon.epochs, search.times))
+            Ok(epochs_during(reader, horizon.epochs, &searched))
         })?;
         let window = ranges.pop_if(|epochs| epochs.start == horizon.epochs);
         ranges.retain(|epochs| epochs.start >= progress.next.epoch);

@@ -168,6 +168,7 @@ fn an_empty_node_is_caught_up_only_once_its_superblock_no_longer_says_empty() {
         log_view: THEIRS,
         lost_state: true,
         max_acked_blocks: None,
+        vouched: None,
     };
     rig.hold(THEIRS, head(5));
     rig.node.receive(ReplicaId(2), lead(THEIRS), &rig.log_state);

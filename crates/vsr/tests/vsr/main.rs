@@ -82,6 +82,7 @@ impl Rig {
             quiet: true,
             commit: head(0),
             matched: None,
+            overflowed: None,
             checked: true,
             unfit_to_lead: false,
             loading: false,

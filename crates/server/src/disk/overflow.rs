@@ -1,0 +1,42 @@
+//! The file that holds the [overflow area](OVERFLOW_BLOCKS).
+//!
+//! Its space is allocated while the disk has room, and is never given back, so no other program can
+//! take it. The allocation does not lengthen the file, which stays empty until the disk fills.
+
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use bytes::Bytes;
+use mendlog_store::{BLOCK_SIZE, OVERFLOW_BLOCKS};
+use rustix::fs::OFlags;
+
+use super::directory::Directory;
+use super::space::preallocate;
+
+/// The file's name in the data directory.
+pub const FILE: &str = "overflow";
+
+const BLOCK: u64 = BLOCK_SIZE as u64;
+
+/// Allocates the whole area, unless that takes more than `spare_bytes`. Returns the bytes taken.
+pub fn allocate(directory: &Directory, spare_bytes: u64) -> io::Result<u64> {
+    preallocate(directory, FILE, OVERFLOW_BLOCKS * BLOCK, spare_bytes)
+}
+
+/// Writes blocks at these indexes, and flushes the file.
+pub fn write(directory: &Directory, blocks: &[(u64, Bytes)]) -> io::Result<()> {
+    let file = directory.open(FILE, OFlags::CREATE | OFlags::WRONLY)?;
+    for (index, bytes) in blocks {
+        file.write_all_at(bytes, index * BLOCK)?;
+    }
+    file.sync_data()?;
+    directory.flush()
+}
+
+/// Reads the block at this index.
+pub fn read(directory: &Directory, index: u64) -> io::Result<Bytes> {
+    let mut bytes = vec![0; BLOCK_SIZE];
+    let file = directory.open(FILE, OFlags::RDONLY)?;
+    file.read_exact_at(&mut bytes, index * BLOCK)?;
+    Ok(bytes.into())
+}
