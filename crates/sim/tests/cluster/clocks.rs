@@ -547,6 +547,7 @@ fn dated(cluster: &Cluster, hours: u64) -> Transfer {
 #[test]
 fn four_replicas_with_two_slow_clocks_serve_dated_payments() {
     let mut cluster = six();
+    cluster.forbid_last_resorts();
     restart_late_with_two_slow_clocks(&mut cluster);
     let request = cluster.request_all([Operation::Transfer(dated(&cluster, 3))]);
 

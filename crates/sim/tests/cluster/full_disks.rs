@@ -246,6 +246,7 @@ fn assert_reads_go_on(cluster: &mut Cluster, among: &[u8]) {
 #[test]
 fn reads_go_on_when_three_disks_fill_completely_and_the_primary_restarts() {
     let mut cluster = six();
+    cluster.forbid_last_resorts();
     cluster.settle().leave_room([D, E, F], 0);
     let write = cluster.submit(A, transfer(1, 2, 1));
     assert_eq!(cluster.response(write), Err(Rejection::DisksFull));
@@ -260,6 +261,7 @@ fn reads_go_on_when_two_full_disks_have_fallen_behind_and_the_primary_dies() {
     setup.tuning.window_blocks = 64;
     let reserve = setup.tuning.reserve_bytes;
     let mut cluster = Cluster::led_by(A, setup);
+    cluster.forbid_last_resorts();
     cluster.leave_room([E, F], reserve / 4).run_for(seconds(2));
     cluster.commit_blocks(100).stop([A]).run_for(seconds(10));
 
