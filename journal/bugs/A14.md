@@ -12,14 +12,20 @@ the candidate waited for ever.
 nothing of its own, and rejoins as an old one would. A replica stops if four peers have installed a later view without what its
 disk has committed, and no peer has a later log with it. `recover` refuses such a disk.
 
-A copy that has pruned still holds up a cold start while the archive or another replica is down. Its disk then looks like the last
-holder of entries that old disks have lost, so stopping it could lose them. It would take the identity that [A30](A30.md) needs.
+A copy that had pruned still held up a cold start while the archive was down, since nobody could compare hashes. Every replica now notes the first
+block of each view, and one that has pruned a peer's commit point sends the last such block before it. A copy begins with a view of its own, so the real
+replicas see the fork and go on without it, whatever its addresses.
+
+What remains is a copy whose log extends all that the real replicas know to be committed, pruned or not. It no longer wins ([A30](A30.md)), but no view
+forms until it is stopped. No fix is possible. Move four replicas to other addresses, commit a payment, move them back, and roll three disks back. The
+bytes and settings are those of a copy's disk beside five real ones, and going on without the sixth would lose an acknowledged payment to three old disks.
 
 **Test.** `a_recovery_does_not_keep_a_copys_payment_that_a_later_view_lacks`,
 `rule_17_a_copys_later_view_with_a_shorter_log_does_not_hold_up_a_cold_start`,
 `rule_17_a_copys_payment_in_an_earlier_view_does_not_hold_up_a_cold_start`,
-`known_bug_a14_five_replicas_start_beside_a_pruned_copy_while_the_archive_is_down`
+`rule_17_five_replicas_start_beside_a_pruned_copy_while_the_archive_is_down`,
+`rule_17_a_pruned_copy_is_found_out_by_the_first_block_of_its_view`,
+`rule_17_a_last_holder_from_addresses_that_no_other_disk_knows_is_waited_for`,
+`known_bug_a14_five_replicas_start_beside_a_copy_that_extends_their_log`
 
-**Cost.** None.
-
-**Review.** Both scripts pass. The page said "fixed" although the pruned copy remains, so that now has an expected failure.
+**Cost.** With an archive, two small writes after each view change, and one kind of message.

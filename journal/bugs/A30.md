@@ -1,20 +1,25 @@
 # A30: in a cold start, a copy that extends an idle cluster's log wins the view change
 
-**Status:** open, tried and failed
+**Status:** open, partly fixed
 
 **How it showed.** It is what [A5](A5.md) leaves. The real cluster commits nothing after its disks are copied. The copy takes a
 payment. One of its disks then joins a cold start of the real replicas, and its log is chosen.
 
-**Cause.** Five disks end at one head, and the sixth extends it. The disks are the same, byte for byte, if the real cluster
-committed that payment on four replicas while two were down, and three of the four were then rolled back. The guarantees promise
-that three old disks among six witnesses are survived, so there the sixth must win.
+**Cause.** Five disks end at one head, and the sixth extends it. The disks were the same, byte for byte, if the real cluster
+committed that payment on four replicas while two were down, and three of the four were then rolled back.
 
-**Fix.** No rule that reads only the disks can do both. Waiting instead would break the promise about old disks. It would take an
-identity that is not copied with the disks, such as one that the operator gives each site, logged in every view.
+**Fix.** Each disk notes a digest of `--peers` and the CA before it stores anything under them, and notes its peers' too. A log that was last
+written in an environment that the others deny is never chosen. If it has more than they do, no view forms, and the status names it
+([the design](../../docs/design/foundings.md#environments)). It is not left out instead: see [A14](A14.md).
 
-**Test.** `known_bug_a30_a_copy_that_extends_an_idle_clusters_log_does_not_win_a_cold_start`
+What remains is a copy with the same addresses and CA, and no fix is possible. Start four replicas of an idle cluster with their own settings, commit a
+payment, and keep one disk. If the other three are put back as they were, the guarantees require that payment to be served. If the four were copies on
+another network, it must not be. Every byte and every setting that any replica can see is the same in both. Something that is drawn for each machine would not
+help, since disks may move between machines. Where a side has no note, as when the copy ran an earlier release or both copies of its note are destroyed, the same holds.
 
-**Cost.** None.
+**Test.** `rule_17_a_copy_that_extends_an_idle_clusters_log_does_not_win_a_cold_start`,
+`rule_17_three_old_disks_are_survived_whenever_the_addresses_change` and the others in `environments.rs`,
+`known_bug_a30_a_copy_at_the_same_addresses_does_not_win_a_cold_start`
 
-**Review.** It is impossible from the disks alone: the two cases are the same bytes, and with only four replicas answering, the real one
-needs just one old disk. With an identity for each site it is only hard, since that is a new setting and a new kind of entry.
+**Cost.** Two small files and one kind of message. The first view after a change of addresses waits for two more flushes. After two changes, a cold
+start whose only holder of an entry is also the only disk to have seen the first change waits for the operator.

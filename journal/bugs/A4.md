@@ -17,8 +17,8 @@ the disks of forked copies.
 `rule_17_a_forked_disk_that_has_pruned_stops_beside_running_replicas`,
 `rule_17_a_forked_disk_from_below_the_floor_waits_while_the_archive_is_down`
 
-**Cost.** Availability. A replica that stopped in history that all its peers have since pruned may need the archive to rejoin
-([A32](A32.md)). A pruned copy's disk holds up a cold start while the archive or another replica is down ([A14](A14.md)).
+**Cost.** Availability. A replica that stopped in history that all its peers have since pruned needed the archive to rejoin, until
+[A32](A32.md) was fixed. A pruned copy's disk can hold up a cold start ([A14](A14.md)).
 
 **Review.** Both scripts pass. The fix kept a real replica out while the archive was down, and a guarantee had been weakened to
 say so. The guarantee is back as it was, and that bug is A32.

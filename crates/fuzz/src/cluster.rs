@@ -180,6 +180,7 @@ impl World {
     fn start(&mut self, me: ReplicaId) {
         let config = Config {
             release: mendlog_replica::Release::NEWEST,
+            environment: 0,
             cluster: self.setup.cluster(),
             me,
             tuning: self.setup.tuning.clone(),

@@ -54,6 +54,9 @@ pub struct Config {
     pub cluster: Cluster,
     /// This replica's number in the cluster.
     pub me: ReplicaId,
+    /// A digest of the settings that a copy of the cluster would not share, such as the replicas'
+    /// addresses. It may change at any start.
+    pub environment: u64,
     /// The replica's timeouts and limits.
     pub tuning: Tuning,
     /// Where the replica archives the ledger.
@@ -140,6 +143,9 @@ pub struct Tuning {
     /// The primary seals no more batches while at least this many blocks of its log are unapplied.
     /// Several other limits on how far a replica may lag are derived from this one.
     pub window_blocks: u64,
+    /// How many blocks on each side of a peer's last known commit point keep their hashes when they
+    /// are pruned, so that the peer can rejoin without the archive.
+    pub parting_blocks: u64,
     /// The usual minimum size, in transfers, of the primary's replication window and of each
     /// replica's admission limit. So an idle cluster accepts at least this many transfers in the
     /// first round trip of a burst. The exception is the slow start that follows an overload,
@@ -197,6 +203,7 @@ impl Default for Tuning {
             linger: Duration::from_micros(1500),
             relay_blocks: 16,
             window_blocks: 4096,
+            parting_blocks: 4096,
             min_window_transfers: 16_000,
             max_queue_delay: Duration::from_millis(750),
             old_read_jobs: 64,
@@ -660,6 +667,12 @@ impl Tuning {
     /// previous one.
     pub(crate) fn hint_write_period(&self) -> Duration {
         self.heartbeat * 2
+    }
+
+    /// How often a note is written while it keeps changing or its writes fail, and how often a
+    /// replica in a working view repeats its environment.
+    pub(crate) fn note_period(&self) -> Duration {
+        self.gossip_period() * 10
     }
 }
 

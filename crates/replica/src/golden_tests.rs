@@ -757,6 +757,12 @@ fn bodies() -> Vec<Body> {
         Body::KnownTime {
             earliest: Timestamp(1),
         },
+        Body::Environment(Box::new(crate::message::EnvironmentClaim {
+            current: 1,
+            last: Some(2),
+            known: Default::default(),
+        })),
+        Body::EarlierHash(crate::walk::last_block(head(1))),
     ];
     bodies.extend(protocol_messages().into_iter().map(Body::Protocol));
     bodies

@@ -208,6 +208,9 @@ pub(crate) enum Finished {
     FetchedFromArchive(Payload),
     Archive(Payload),
     MarkedSuperseded(io::Result<()>),
+    NoteWritten(mendlog_store::NoteKind, io::Result<()>),
+    /// The hashes to keep when the log is pruned up to this block.
+    HashesCollected(u64, Vec<BlockRef>),
 
     LookupResult(Generation, Payload),
     TailRead(Generation, CallToken, Result<TailChunk, Damage>),

@@ -134,6 +134,7 @@ impl Setup {
             // kept as regression tests make the same random choices as before.
             relay_blocks: [1, 2, 16][(seed % 3) as usize],
             window_blocks: rng.of(&[4, 16, 4096]),
+            parting_blocks: Tuning::default().parting_blocks,
             min_window_transfers: rng.of(&[2, 64, 16_000]),
             max_queue_delay: Tuning::default().max_queue_delay,
             // Few enough that random runs fill them.

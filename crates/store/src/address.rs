@@ -125,6 +125,32 @@ pub enum FileName {
     /// The mark that a restore has replaced this disk's cluster, named by the incarnation that the
     /// restore began. Its contents do not matter, and it is never removed.
     Superseded(u64),
+    /// One of the two copies of a note, which helps to tell the cluster's disks from a copy's.
+    Note(NoteKind, u8),
+}
+
+/// What a note is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum NoteKind {
+    /// The addresses and the CA with which each replica has run.
+    Environment = 0,
+    /// Where absent peers were last heard, and the first block of each recent view.
+    Landmarks = 1,
+    /// The hashes of some pruned blocks.
+    Hashes = 2,
+}
+
+impl NoteKind {
+    /// Every kind.
+    pub const ALL: [Self; 3] = [Self::Environment, Self::Landmarks, Self::Hashes];
+
+    fn word(self) -> &'static str {
+        match self {
+            Self::Environment => "environment",
+            Self::Landmarks => "landmarks",
+            Self::Hashes => "hashes",
+        }
+    }
 }
 
 impl fmt::Display for FileName {
@@ -136,6 +162,7 @@ impl fmt::Display for FileName {
             Self::LogFile(number) => write!(f, "log-{number:08}"),
             Self::Recovery(incarnation) => write!(f, "recovery-{incarnation:x}"),
             Self::Superseded(by) => write!(f, "superseded-{by:x}"),
+            Self::Note(kind, copy) => write!(f, "{}-{copy}", kind.word()),
             Self::Table(TableName { kind, first, end }) => {
                 write!(f, "{}-{first:08}-{end:08}", kind.word())
             }
@@ -164,6 +191,10 @@ impl FromStr for FileName {
                 Some(Self::Recovery(u64::from_str_radix(incarnation, 16).ok()?))
             }
             ["superseded", by] => Some(Self::Superseded(u64::from_str_radix(by, 16).ok()?)),
+            [word, copy @ ("0" | "1")] => {
+                let kind = NoteKind::ALL.into_iter().find(|kind| kind.word() == word)?;
+                Some(Self::Note(kind, copy.parse().ok()?))
+            }
             [word, first, end] => {
                 let kind = TableKind::ALL
                     .into_iter()

@@ -30,7 +30,7 @@ mod store;
 pub mod superblock;
 mod table;
 
-pub use address::{Address, FileName, TableKind, TableName};
+pub use address::{Address, FileName, NoteKind, TableKind, TableName};
 pub use batch::{Batch, BatchWriter, MAX_BATCH_BLOCKS};
 pub use block::{
     BLOCK_SIZE, BODY_SIZE, Block, BlockRef, ClaimedHeader, Damage, EndMark, Fault, Flaw,

@@ -33,6 +33,8 @@ pub(crate) struct Candidate {
     /// The voters whose commit points the caller could not compare with the local log. Their disks
     /// may hold another log, so they count as empty (rule 17).
     pub unchecked: ReplicaSet,
+    /// The processes whose logs may have been written in a copy of the cluster (rule 17).
+    pub doubted: Vec<BootId>,
     /// Whether a fetch has failed without every peer having said that it lacks the log.
     pub has_silent_peer: bool,
     stage: Stage,
@@ -86,6 +88,7 @@ impl Candidate {
             last_promise_at: common.now,
             unobtainable: Vec::new(),
             unchecked: ReplicaSet::NONE,
+            doubted: Vec::new(),
             has_silent_peer: false,
             stage: Stage::Gathering,
             since: common.now,
@@ -199,6 +202,13 @@ impl Candidate {
             .map(|(&replica, report)| (replica, report.commit))
     }
 
+    /// The boot ID in each report.
+    pub fn boots(&self) -> impl Iterator<Item = (ReplicaId, BootId)> {
+        self.reports
+            .iter()
+            .map(|(&replica, report)| (replica, report.boot))
+    }
+
     /// When the requests are next repeated.
     pub fn deadline(&self) -> Instant {
         self.retry_timer.next()
@@ -247,9 +257,19 @@ impl Candidate {
         if caught_up.clone().count() >= common.quorums.witnesses() {
             return caught_up.max_by_key(|report| report.rank());
         }
-        reports
-            .filter(|report| !self.is_disproved(common, report))
-            .max_by_key(|report| report.rank())
+        let competing = reports.filter(|report| !self.is_disproved(common, report));
+        let is_doubted = |report: &&Report| self.doubted.contains(&report.boot);
+        let others = competing.clone().filter(|report| !is_doubted(report));
+        let best = others.clone().max_by_key(|report| report.rank())?;
+        // A doubted log is never chosen. But it may also be the last to hold entries that old disks
+        // have lost, so nor is another chosen in its place, unless that is sure to hold them all.
+        let committed = others.map(|report| report.commit.blocks).max()?;
+        let has_more = |report: &Report| {
+            report.rank() > best.rank()
+                && report.head != best.head
+                && report.head.blocks > committed
+        };
+        (!competing.filter(is_doubted).any(has_more)).then_some(best)
     }
 
     /// Whether a report outranks a witness set of others, and yet lacks entries that each of them

@@ -416,6 +416,23 @@ impl Node {
         }
     }
 
+    /// On a candidate, each voter's boot ID.
+    pub fn voters_boots(&self) -> Vec<(ReplicaId, BootId)> {
+        let Role::Candidate(candidate) = &self.role else {
+            return Vec::new();
+        };
+        let boots = candidate.boots();
+        boots.filter(|it| it.0 != self.common.me).collect()
+    }
+
+    /// On a candidate, names the processes whose logs may have been written in a copy of the
+    /// cluster. No such log is chosen, and nor is one that may lack its entries (rule 17).
+    pub fn set_doubted_voters(&mut self, boots: Vec<BootId>) {
+        if let Role::Candidate(candidate) = &mut self.role {
+            candidate.doubted = boots;
+        }
+    }
+
     /// On a candidate, call before reporting a failed fetch if some peer did not answer it. That
     /// peer may still have the log (rule 3).
     pub fn note_silent_peer(&mut self) {

@@ -166,6 +166,15 @@ impl Args {
         }
     }
 
+    /// A digest of the replicas' addresses and the CA, at least one of which differs in nearly any
+    /// copy of the cluster. A CA file that cannot be read is reported when TLS is set up.
+    fn environment(&self) -> u64 {
+        let ca = self.security.tls_ca.as_ref();
+        let ca = ca.and_then(|path| std::fs::read(path).ok());
+        let peers = self.peers.join(",").into_bytes();
+        mendlog_base::Hash::of(&[peers, ca.unwrap_or_default()].concat()).short()
+    }
+
     fn options(&self) -> Result<Options> {
         let cluster = self.member.cluster(self.peers.len(), "--peers")?;
         let me = self.member.id();
@@ -186,6 +195,7 @@ impl Args {
             config: Config {
                 cluster,
                 me,
+                environment: self.environment(),
                 tuning: self.tuning.tuning()?,
                 archive: self.archive()?,
                 key_seed: mendlog_ledger::KeySeed(rand::random()),

@@ -82,6 +82,8 @@ pub(crate) struct Archiver {
     /// `None` if there is no archive, or until the replica knows which ledger it holds.
     connected: Option<Connected>,
     review_at: Instant,
+    /// Whether the replica was trusted to write to the buckets at the last poll.
+    was_trusted: bool,
     removal: Removal,
     recompute: Recompute,
     /// The index of a pruned log block that has no copy left anywhere. It is remembered until the
@@ -197,6 +199,7 @@ impl Archiver {
             cluster,
             connected: None,
             review_at: Instant(0),
+            was_trusted: false,
             removal: Removal::default(),
             recompute: Recompute::default(),
             lost_block: None,
@@ -374,6 +377,9 @@ impl Archiver {
         let Some(founding) = cx.founding.filter(|_| self.is_configured()) else {
             return;
         };
+        if std::mem::replace(&mut self.was_trusted, replica.is_trusted) != replica.is_trusted {
+            self.review_at = cx.now;
+        }
         let was_known = self.lineage.get().is_some();
         self.lineage.observe(cx, founding, replica);
         if self.lineage.get().is_some() == was_known && !cx.due(self.review_at) {

@@ -158,16 +158,7 @@ impl Founder {
         let is_newer = message.levels.in_force > cx.release.level
             && message.founding.is_some_and(|it| !self.excludes(it));
         let peer = &mut self.peers[from.index()];
-        if let Some(founding) = message.founding.filter(|_| !is_newer) {
-            peer.claim = Some((Claim::Member(founding), cx.now));
-            if self.membership.founding() == Some(founding) {
-                peer.matched_at = Some(cx.now);
-            }
-        }
         if let Body::Announce(announcement) = message.body {
-            peer.claim = (!is_newer).then_some((announcement.claim, cx.now));
-            peer.offered = message.levels.offered;
-            peer.is_fresh = announcement.echo == Some(cx.boot);
             if announcement.echo == Some(cx.boot) {
                 peer.add_verified(message.boot);
             }
@@ -175,7 +166,25 @@ impl Founder {
                 self.announce_at = cx.now;
             }
         }
-        peer.is_claim_verified = peer.is_verified(message.boot);
+        // Another cluster may be sending to this address, and this may be one of its disks. Its
+        // processes must neither end the standby, nor hide what the real peers say.
+        let is_verified = peer.is_verified(message.boot);
+        let has_better =
+            peer.is_claim_verified && peer.claim.is_some_and(|(_, at)| is_recent(cx, at));
+        if is_verified || !has_better {
+            peer.is_claim_verified = is_verified;
+            if let Some(founding) = message.founding.filter(|_| !is_newer) {
+                peer.claim = Some((Claim::Member(founding), cx.now));
+                if is_verified && self.membership.founding() == Some(founding) {
+                    peer.matched_at = Some(cx.now);
+                }
+            }
+            if let Body::Announce(announcement) = message.body {
+                peer.claim = (!is_newer).then_some((announcement.claim, cx.now));
+                peer.offered = message.levels.offered;
+                peer.is_fresh = announcement.echo == Some(cx.boot);
+            }
+        }
         // Believe a claim of a higher level only from a process that has echoed this replica's boot
         // ID. Otherwise a copy of the cluster on which an upgrade is being rehearsed could stop a
         // real replica whose address it had been given by mistake.

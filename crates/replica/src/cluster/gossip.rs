@@ -51,6 +51,11 @@ impl Peers {
         self.detector.hear(cx, from);
     }
 
+    /// The level that a peer offered in its latest message.
+    pub fn offered(&self, peer: ReplicaId) -> Level {
+        self.peers[peer.index()].offered
+    }
+
     /// The replicas that are not known to offer `level`. An unreachable peer is one of them,
     /// because it may have been rolled back since its last message.
     pub fn not_offering(&self, cx: &Context, level: Level) -> ReplicaSet {

@@ -132,6 +132,12 @@ pub(crate) enum Body {
     /// The most entries that the sender has memory for in the ID window.
     WindowCapacity { entries: u64 } = 17,
 
+    /// Where the sender runs, and where its disk has run.
+    Environment(Box<EnvironmentClaim>) = 18,
+    /// A block of the sender's committed log from before the receiver's commit point, which the
+    /// sender has pruned. It can show a fork, but never that there is none.
+    EarlierHash(BlockRef) = 19,
+
     /// A lower bound on the time that the sender remembers, and that the clocks no longer give.
     KnownTime { earliest: Timestamp } = 21,
 }
@@ -156,6 +162,7 @@ impl Body {
             | Self::CommitHash(_) => WireVersion::FIRST,
             Self::KnownTime { .. } => WireVersion::SAFEGUARDS,
             Self::TreeRoot(_) => WireVersion::RECEIPTS,
+            Self::Environment(_) | Self::EarlierHash(_) => WireVersion::SAFEGUARDS,
             Self::Clock { .. } | Self::Archived { .. } | Self::WindowCapacity { .. } => {
                 WireVersion::SAFEGUARDS
             }
@@ -233,6 +240,25 @@ pub(crate) struct CommitHash {
     /// The block's hash, or `None` if the sender cannot read it because that part of its history is
     /// damaged or missing.
     pub hash: Option<Hash>,
+}
+
+/// What a replica says about its environment. Each number is a digest, as in
+/// [`Config::environment`](crate::Config::environment).
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct EnvironmentClaim {
+    /// The environment of the sender's process.
+    pub current: u64,
+    /// The environment in which the sender's disk last followed a view, if it has a note of that.
+    pub last: Option<u64>,
+    /// The same for each replica, as far as the sender has seen.
+    pub known: [Option<u64>; ReplicaId::LIMIT as usize],
+}
+
+impl EnvironmentClaim {
+    /// Whether the sender's disk last followed a view in another environment.
+    pub fn has_moved(&self) -> bool {
+        self.last.is_some_and(|last| last != self.current)
+    }
 }
 
 /// The root that one replica has computed for the receipt tree at one size.
@@ -323,6 +349,8 @@ impl Message {
             Body::Blocks(_) => "blocks",
             Body::Announce(_) => "announce",
             Body::CommitHash(_) => "commit-hash",
+            Body::EarlierHash(_) => "earlier-hash",
+            Body::Environment(_) => "environment",
             Body::TreeRoot(_) => "tree-root",
             Body::Archived { .. } => "archived",
             Body::KnownTime { .. } => "known-time",

@@ -89,6 +89,12 @@ pub enum RecoveryError {
          {1:?}, because that part of its history is pruned or damaged"
     )]
     Unchecked(ReplicaId, ReplicaSet),
+    /// Only these disks have the end of the log, and they may be from a copy of the cluster.
+    #[error(
+        "only the disks of replicas {0:?} have the last entries, and they last ran with other \
+         addresses or another CA than the rest know of"
+    )]
+    OtherEnvironment(ReplicaSet),
     /// The store with this name holds committed entries that the plan would give up.
     #[error("{0} holds committed entries that are not in the log that these disks would keep")]
     ArchiveAhead(String),

@@ -162,6 +162,7 @@ impl Plan {
                 )
             })
             .collect();
+        check_environments(surveys, &steps)?;
         let token = Token(
             Hash::of(&borsh::to_vec(&(cluster, &disks, unchecked)).expect("a Vec takes any write"))
                 .short(),
@@ -458,6 +459,30 @@ fn check_later_views(
         }
         _ => Ok(()),
     }
+}
+
+/// Fails if the end of the kept log is only on disks that last ran in an environment which at least
+/// as many disks deny as know. They may be from a copy of the cluster (rule 17).
+fn check_environments(
+    surveys: &[Survey],
+    steps: &BTreeMap<ReplicaId, Step>,
+) -> Result<(), RecoveryError> {
+    let last = |survey: &Survey| survey.environments[survey.replica.index()];
+    let is_doubted = |survey: &Survey| {
+        let witnesses = surveys.iter().filter(|it| last(it).is_some());
+        let (know, deny): (Vec<_>, Vec<_>) = witnesses.partition(|it| {
+            [last(it), it.environments[survey.replica.index()]].contains(&last(survey))
+        });
+        last(survey).is_some() && deny.len() >= know.len()
+    };
+    let held = |survey: &Survey| steps[&survey.replica].head.blocks;
+    let most = surveys.iter().map(held).max();
+    let mut holders = surveys.iter().filter(|it| Some(held(it)) == most);
+    let numbers: ReplicaSet = holders.clone().map(|it| it.replica).collect();
+    if numbers.len() < surveys.len() && holders.all(is_doubted) {
+        return Err(RecoveryError::OtherEnvironment(numbers));
+    }
+    Ok(())
 }
 
 /// The committed blocks that no disk appears to hold intact. Blocks that some disk has pruned are

@@ -22,6 +22,7 @@ use mendlog_store::{
 use super::openness::Openness;
 use super::{RecoveryError, SuperblockStatus};
 use crate::founding::Membership;
+use crate::note::{KnownEnvironments, Note};
 use crate::superblock::{
     LogOrigin, Recovered, State, Superblock, checkpoints_on_disk, expect_offered, first_error,
     floor_on_disk, read_own_superblock, resolve,
@@ -66,6 +67,8 @@ pub struct Survey {
     /// since, this is the disk's state from before the plan. Planning from that state lets an
     /// interrupted recovery produce the same plan when it is run again.
     pub(super) original: Option<Evidence>,
+    /// The disk's note of where each replica last ran.
+    pub(super) environments: KnownEnvironments,
 }
 
 /// What a disk's superblock and log show.
@@ -180,11 +183,13 @@ impl Survey {
             };
             original = Some(scan(&before, backup.original)?);
         }
+        let (_, environments) = Note::read(&*disk, replica, mendlog_store::NoteKind::Environment);
         Ok(Self {
             cluster,
             replica,
             current,
             original,
+            environments: environments.unwrap_or_default(),
         })
     }
 

@@ -325,6 +325,10 @@ impl Replica {
             level: self.cx.levels.in_force(),
         };
         self.peers.send_gossip(&mut self.cx, gossip);
+        let is_serving = |role| matches!(role, Role::Primary | Role::Backup);
+        let is_steady = is_serving(gossip.role)
+            && (self.peers.gossip(&self.cx)).all(|(_, it)| is_serving(it.role));
+        self.environments.announce(&mut self.cx, is_steady);
         let sent_alarms = self
             .peers
             .gossip(&self.cx)
@@ -468,7 +472,7 @@ impl Replica {
     }
 
     /// Raises the prune floor if the pruner decides that more history may be deleted.
-    fn prune(&mut self) {
+    pub(super) fn prune(&mut self) {
         let conditions = Conditions {
             verified_epochs: self.archiver.verified_epochs(),
             rechecked_epochs: self.archiver.removable_epochs(),
@@ -479,7 +483,11 @@ impl Replica {
             self.pruner
                 .decide(&self.cx, &self.applier, &self.peers, conditions)
         {
-            self.prune_through(epoch, reason);
+            let checkpoints = &self.applier.checkpoints;
+            let parting = &mut self.divergence.parting;
+            if parting.prepare(&mut self.cx, checkpoints, epoch.end.blocks) {
+                self.prune_through(epoch, reason);
+            }
         }
     }
 

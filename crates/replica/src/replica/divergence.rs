@@ -32,6 +32,7 @@ use crate::context::Context;
 use crate::job::{Finished, Payload};
 use crate::log::Log;
 use crate::message::{Body, CommitHash, Gossip};
+use crate::note::Note;
 use crate::superblock::State;
 use crate::walk::last_block;
 use crate::{Event, Lane, StopReason};
@@ -44,6 +45,8 @@ pub(crate) struct Comparison {
     source: Source,
     /// Whether the local hash was looked up in the archive.
     is_pruned: bool,
+    /// Whether the local log had been shown not to have forked when the look-up began.
+    is_proven_unforked: bool,
 }
 
 impl Comparison {
@@ -53,6 +56,7 @@ impl Comparison {
             theirs,
             source,
             is_pruned: false,
+            is_proven_unforked: false,
         }
     }
 }
@@ -70,6 +74,8 @@ enum Source {
     Gossip { needs_reply: bool },
     /// A `CommitHash` from the peer's process with this boot ID, in reply to this replica's gossip.
     Reply(BootId),
+    /// An `EarlierHash`, in reply to this replica's gossip.
+    Earlier,
 }
 
 /// What a peer has recently replied about this replica's commit point.
@@ -99,6 +105,8 @@ struct Claim {
     trust_level: TrustLevel,
     /// The peer's log view, and the length of its log in blocks.
     rank: (View, u64),
+    /// How many blocks the peer has committed.
+    commit: u64,
     heard_at: Instant,
 }
 
@@ -128,14 +136,14 @@ struct Peer {
 }
 
 /// Compares this replica's committed log with each peer's.
-pub(crate) struct Divergence {
+pub(super) struct Divergence {
     peers: [Peer; ReplicaId::LIMIT as usize],
     /// How many blocks the disk showed to be committed when this replica started.
     found_commit: u64,
     /// The disk's log view and the length of its log when this replica started.
     found_rank: (View, u64),
     /// Stands in for the archive when that cannot give a pruned hash.
-    parting: PartingHashes,
+    pub parting: PartingHashes,
 }
 
 /// The places where the hashes of the local committed log can be found.
@@ -149,19 +157,13 @@ pub(crate) struct OwnLog<'a> {
 
 impl Divergence {
     /// Starts with the state that was `found` on the disk.
-    pub fn new(found: &State) -> Self {
+    pub fn open(cx: &Context, found: &State, has_archive: bool) -> Self {
         Self {
             peers: Default::default(),
             found_commit: found.hints.commit.blocks,
             found_rank: (found.critical.hard_state.log_view, found.head.blocks),
-            parting: PartingHashes::default(),
+            parting: PartingHashes::open(cx, found, has_archive),
         }
-    }
-
-    /// Remembers the hashes of newly committed blocks. Call it before they can leave the log's tail.
-    pub fn note_commits(&mut self, log: &Log) {
-        self.parting
-            .on_commit(log.commit().blocks, |index| log.name(index));
     }
 
     /// The peers that have recently replied that they cannot check this replica's commit point.
@@ -214,6 +216,9 @@ impl Divergence {
                 self.peers[from.index()].agreement = Some((Agreement::Unknown, boot, cx.now));
                 return;
             }
+            Body::EarlierHash(block) if matches!(block.address, Address::Log(_)) => {
+                (block, Source::Earlier)
+            }
             _ => (
                 last_block(body.commit().unwrap_or(Head::GENESIS)),
                 Source::Protocol,
@@ -257,9 +262,6 @@ impl Divergence {
         comparison: Comparison,
         found: Result<BlockRef, Option<Damage>>,
     ) -> Option<Damage> {
-        let index = comparison.theirs.address.index();
-        let remembered = self.parting.name(comparison.peer, index);
-        let ours = found.ok().or(remembered.filter(|_| comparison.is_pruned));
         let damage = found.err().flatten();
         let peer = &mut self.peers[comparison.peer.index()];
         if comparison.is_pruned {
@@ -273,10 +275,17 @@ impl Divergence {
         } else {
             peer.looking_up_since = None;
         }
+        let kept = || {
+            comparison
+                .is_pruned
+                .then(|| self.kept_hash(cx, comparison))?
+        };
+        let ours = found.ok().or_else(kept);
+        let peer = &mut self.peers[comparison.peer.index()];
         if comparison.source == Source::DoViewChange {
             peer.looked_up = Some(comparison.theirs);
         }
-        if ours == Some(comparison.theirs) {
+        if ours == Some(comparison.theirs) && comparison.source != Source::Earlier {
             peer.matched = ours;
         }
         if let Some(ours) = ours {
@@ -290,6 +299,28 @@ impl Divergence {
             reply(cx, comparison, ours);
         }
         damage.filter(|_| !comparison.is_pruned)
+    }
+
+    /// The kept hash with which to compare a pruned block, since the archive has not given one.
+    ///
+    /// A copy that extends the cluster's log has the same hashes, and only the archive shows that
+    /// it has pruned elsewhere. So a replica that has not been in a view since it started agrees
+    /// with a peer only if the archive does not object, and it is not outnumbered in having got
+    /// that far. A majority holds whatever the cluster has pruned.
+    fn kept_hash(&self, cx: &Context, comparison: Comparison) -> Option<BlockRef> {
+        let index = comparison.theirs.address.index();
+        let ours = self.parting.name(index)?;
+        let floor = cx.store.floor().blocks;
+        let ahead = self.claiming(cx, |claim| claim.commit >= floor);
+        let behind = self.claiming(cx, |claim| {
+            claim.trust_level.is_sound() && claim.commit < floor
+        });
+        // The archive cannot object until it has been opened.
+        let is_supported = cx.now - cx.started >= cx.tuning.standby_timeout()
+            && !ahead.is_empty()
+            && ahead.len() + 1 >= behind.len()
+            && self.peers[comparison.peer.index()].unarchived_at.is_none();
+        (ours != comparison.theirs || comparison.is_proven_unforked || is_supported).then_some(ours)
     }
 
     /// Returns a reason to stop if the peers show that this disk's committed log is not the
@@ -388,6 +419,7 @@ impl Divergence {
             self.peers[from.index()].claim = Some(Claim {
                 trust_level: gossip.trust_level,
                 rank: gossip.rank,
+                commit: gossip.commit.blocks,
                 heard_at: cx.now,
             });
         }
@@ -460,15 +492,27 @@ impl Divergence {
         let Source::Gossip { .. } = comparison.source else {
             return;
         };
+        let comparison = Comparison {
+            is_proven_unforked: own.log.is_proven_unforked(),
+            ..comparison
+        };
         let index = comparison.theirs.address.index();
         let epochs = own.checkpoints.epochs();
-        let epoch = epochs
-            .get(epochs.partition_point(|epoch| epoch.end.blocks <= index))
-            .copied();
+        let (before, from) = epochs.split_at(epochs.partition_point(|it| it.end.blocks <= index));
+        // This disk may be from a copy of the cluster, and the peer can tell by an earlier block.
+        let epoch_end = before.last().map(|epoch| last_block(epoch.end));
+        let earlier = self.parting.landmark(index).into_iter().chain(epoch_end);
+        if let Some(block) = earlier.max_by_key(|block| block.address.index())
+            && !comparison.is_proven_unforked
+            && Note::are_kept(cx)
+        {
+            cx.send(comparison.peer, Body::EarlierHash(block));
+        }
+        let epoch = from.first().copied();
         let Some((epoch, archive)) = epoch.zip(own.archiver.reads().cloned()) else {
             self.peers[comparison.peer.index()].unarchived_at =
                 (!own.archiver.is_configured()).then_some(cx.now);
-            let ours = self.parting.name(comparison.peer, index);
+            let ours = self.kept_hash(cx, comparison);
             if let Some(ours) = ours {
                 self.peers[comparison.peer.index()].matched = Some(ours);
                 self.conclude(cx, comparison, ours);

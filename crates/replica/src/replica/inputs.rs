@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use mendlog_base::ReplicaId;
 use mendlog_ledger::Request;
-use mendlog_store::Address;
+use mendlog_store::{Address, NoteKind};
 use mendlog_vsr::{BootId, RoleInfo};
 
 use super::Replica;
@@ -69,6 +69,10 @@ impl Replica {
         self.tick(now);
         if self.cx.peers().contains(from) && self.accepts(from, &message) {
             self.peers.hear(&self.cx, from, message.levels.offered);
+            if let Body::Environment(claim) = &message.body {
+                self.environments
+                    .on_claim(&self.cx, from, message.boot, **claim);
+            }
             self.deliver(from, message.body);
         }
     }
@@ -133,6 +137,18 @@ impl Replica {
                     Some(Discovery::Superseded(by)) => self.supersede(by),
                     _ => {}
                 }
+            }
+            Finished::NoteWritten(NoteKind::Environment, result) => {
+                self.environments.on_written(cx, result)
+            }
+            Finished::NoteWritten(kind, result) => {
+                self.divergence.parting.on_written(cx, kind, result);
+                if kind == NoteKind::Hashes {
+                    self.prune();
+                }
+            }
+            Finished::HashesCollected(until, found) => {
+                self.divergence.parting.on_collected(cx, until, found)
             }
             Finished::MarkedSuperseded(result) => self.on_marked_superseded(result),
             Finished::Repaired(blocks, result) => repairer.on_written(cx, &blocks, result),
@@ -356,8 +372,11 @@ impl Replica {
                 self.repairer
                     .on_blocks(cx, from, response, &mut self.peers.detector)
             }
-            // `Self::accepts` has already handled announcements and commit hashes.
-            Body::Announce(_) | Body::CommitHash(_) => {}
+            // `Self::receive` has already handled these.
+            Body::Announce(_)
+            | Body::CommitHash(_)
+            | Body::EarlierHash(_)
+            | Body::Environment(_) => {}
             // Drop any message that failed its guard above. Such a message is from a replica that
             // does not lead the view, is for another view, or is addressed to this replica's
             // previous process.

@@ -3,6 +3,7 @@
 
 mod condition;
 mod divergence;
+mod environment;
 #[cfg(test)]
 mod hash_seed_tests;
 mod inputs;
@@ -25,6 +26,7 @@ use mendlog_store::{Disk, Store};
 use mendlog_vsr::{self as vsr, BootId, LogState, Node, Quorums, Reason, RoleInfo};
 
 use divergence::{Agreement, Check, Divergence, OwnLog};
+use environment::Environments;
 use unreadable::Unreadable;
 
 use crate::apply::{Applier, Need, ReloadAction, ReloadActions};
@@ -42,6 +44,7 @@ use crate::levels::Levels;
 use crate::log::{Audience, BlockServer, Fetch, Log, LogPuller, Overflow, RelayPicker};
 use crate::message::{Alarms, Body, Gossip};
 use crate::notary::Notary;
+use crate::note::Note;
 use crate::repair::{BucketSource, Cause, Repairer};
 use crate::request::{
     Capacity, DiskActivity, Frontend, Lookup, PrimaryState, QueryScheduler, Sequencer, TailReader,
@@ -72,6 +75,7 @@ pub struct Replica {
     /// The ID window as of the last poll, so that changes can be reported.
     reported_id_window: Option<WindowState>,
     divergence: Divergence,
+    environments: Environments,
     /// The calls for a scrub or a state hash that arrived while this replica was on [`standby`],
     /// each with its deadline.
     deferred: VecDeque<(Instant, CallToken, Call)>,
@@ -163,6 +167,7 @@ impl Replica {
         let Config {
             cluster,
             me,
+            environment,
             tuning,
             archive,
             key_seed,
@@ -230,10 +235,13 @@ impl Replica {
                 reason: PruneReason::Absent,
             });
         }
+        let founder = Founder::new(membership, logged);
+        let is_blank = !has_superblock && !founder.has_only_a_log();
+        let environments = Environments::open(&cx, environment, is_blank);
         Self::assemble(
             cx,
             superblock_writer,
-            Founder::new(membership, logged),
+            (founder, environments),
             archiver,
             Notary::new(receipt_key),
             used,
@@ -244,7 +252,7 @@ impl Replica {
     fn assemble(
         mut cx: Context,
         superblock_writer: SuperblockWriter,
-        founder: Founder,
+        (founder, environments): (Founder, Environments),
         mut archiver: Archiver,
         notary: Notary,
         used: UsedBlocks,
@@ -271,7 +279,8 @@ impl Replica {
             founder,
             formatted_id_window: state.critical.id_window,
             reported_id_window: None,
-            divergence: Divergence::new(&state),
+            divergence: Divergence::open(&cx, &state, archiver.is_configured()),
+            environments,
             deferred: VecDeque::new(),
             stopped: None,
             pending_mark: None,
@@ -350,7 +359,7 @@ impl Replica {
         self.poll_log();
         self.poll_overflow();
         self.poll_protocol();
-        self.divergence.note_commits(&self.log);
+        self.poll_notes();
         self.poll_requests();
         self.poll_receipts();
         self.poll_background();
@@ -400,6 +409,14 @@ impl Replica {
             .tick(&self.cx, due, self.node.active_view());
         self.node
             .set_suspicion_timeout(self.peers.detector.suspicion_timeout(&self.cx));
+    }
+
+    /// Brings the notes that help to detect forks up to date.
+    fn poll_notes(&mut self) {
+        self.divergence.parting.poll(&mut self.cx, &self.log);
+        if self.log.is_anchored() {
+            self.environments.poll(&mut self.cx);
+        }
     }
 
     fn poll_archive(&mut self) {
@@ -592,12 +609,24 @@ impl Replica {
             self.fitness.on_fetch_stalled();
         }
         loop {
+            self.doubt_voters();
             self.poll_fetch();
             let deadline = self.node.poll(&self.log_state());
             if !self.run_protocol_effects() {
                 self.cx.wake = self.cx.wake.min(deadline);
                 return;
             }
+        }
+    }
+
+    /// On a candidate, tells the protocol whose logs may have been written in a copy of the cluster
+    /// (rule 17).
+    fn doubt_voters(&mut self) {
+        if self.node.role_info() == RoleInfo::Candidate && Note::are_kept(&self.cx) {
+            let mut voters = self.node.voters_boots();
+            voters.retain(|&(voter, _)| self.peers.offered(voter) >= Level::SAFEGUARDS);
+            let doubted = self.environments.doubted_voters(&self.cx, &voters);
+            self.node.set_doubted_voters(doubted);
         }
     }
 
@@ -663,7 +692,8 @@ impl Replica {
             matched: self
                 .log
                 .matched()
-                .filter(|_| has_flushed && self.log.is_anchored()),
+                .filter(|_| has_flushed && self.log.is_anchored())
+                .filter(|_| self.environments.is_noted()),
             overflowed: self.overflow.stored(),
             checked: self
                 .applier
@@ -765,6 +795,7 @@ impl Replica {
         self.log.begin_install(cx, view, log_view, start, installed);
         self.repairer.forget_unobtainable();
         self.puller.begin_view();
+        self.divergence.parting.on_view(start);
         cx.counters.views += 1;
         if primary == cx.me {
             let fetched = self
@@ -1064,6 +1095,8 @@ impl Replica {
             .superblock_writer
             .critical()
             .filter(|_| !self.superblock_writer.is_writing())
+            // Note the environment before writing any block that was received in it (rule 17).
+            .filter(|_| self.environments.is_noted() || !self.log.is_anchored())
             // Record a view before writing any of its blocks. Startup takes an end mark of a later
             // view as a sign that a superblock is lost (rule 14).
             .filter(|critical| critical.hard_state.view >= wanted.critical.hard_state.view)

@@ -20,6 +20,9 @@ const CLOSED: &str =
 const ARCHIVE_GOES_FURTHER: &str = "has later entries than the disks that the cluster started from; if those are old \
     copies, stop every replica and start on the current disks; if a copy of the cluster wrote those entries, stop the \
     copy, and";
+const DOUBTED: &str = "if they are from a copy of the cluster, stop those replicas and move \
+    their directories aside; if this cluster did run there, start its other replicas, or delete \
+    the files `environment-0` and `environment-1` in those directories and restart them";
 const OWN_DISK_FULL: &str = "this replica's disk is full, and the others go on without it; it catches up when there is room";
 const DISK_STALLED: &str = "this replica acknowledges nothing, because writes to its disk fail or do not finish; its \
     log has any errors; repair or replace the disk";
@@ -52,6 +55,7 @@ impl Replica {
                 ));
             }
             None if self.health.is_full(&self.cx) => return Some(OWN_DISK_FULL.into()),
+            None if let Some(why) = self.why_doubted() => why,
             None if let Some(why) = self.why_unchecked() => return Some(why),
             None if let Some(failure) = self.acks.failure(&self.cx) => {
                 return Some(match failure {
@@ -92,6 +96,25 @@ impl Replica {
         let room = state_machine.and_then(|it| WindowRoom::of(it, &self.cx));
         let id_window = room.and_then(|room| room.warning());
         clocks.into_iter().chain(id_window).collect()
+    }
+
+    /// Why no view forms, if the best log is on a disk that may be from a copy (rule 17).
+    fn why_doubted(&self) -> Option<String> {
+        let cx = &self.cx;
+        if self.active.is_some() || cx.now - self.active_since < cx.tuning.normal_view_change() {
+            return None;
+        }
+        let doubted = self.environments.doubted(cx);
+        let durable = self.superblock_writer.durable();
+        let own = (durable.hard_state.log_view, durable.head.blocks);
+        let ranks = self.peers.gossip(cx).map(|(peer, it)| (it.rank, peer));
+        let (_, best) = ranks.chain([(own, cx.me)]).max()?;
+        doubted.contains(best).then(|| {
+            format!(
+                "the disks of replicas {doubted:?} last ran with other addresses or another CA than \
+                 the rest know of, and may have entries that the rest lack; {DOUBTED}"
+            )
+        })
     }
 
     /// Why this replica cannot take part, if its peers cannot compare its log with theirs (rule 17).
@@ -197,7 +220,7 @@ impl Replica {
             let reporters = self.alarmed(|alarms| alarms.archive_lost);
             return Some(format!(
                 "replicas {reporters:?} have found entries to be missing from the archive or from the disks; their \
-                 status says which"
+                 status says which; first check that --archive names the right stores"
             ));
         }
         Some(if self.halt? == Rejection::DataLoss {

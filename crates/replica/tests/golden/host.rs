@@ -58,6 +58,7 @@ impl Host {
     ) -> Self {
         let config = Config {
             cluster: cluster(),
+            environment: 0,
             me: ReplicaId(0),
             tuning: Tuning::default(),
             archive: ArchiveConfig {

@@ -321,6 +321,13 @@ impl Cluster {
         })
     }
 
+    /// Gives these replicas another list of addresses from their next start. They begin with 0.
+    pub fn readdress(&mut self, whom: impl IntoIterator<Item = u8>, list: u64) -> &mut Self {
+        self.each(whom, |world, replica| {
+            world.machine(replica).environment = list
+        })
+    }
+
     /// Copies a replica's disk as it is now, whether or not the replica is running.
     pub fn disk_image(&self, replica: u8) -> Image {
         self.world.machines[usize::from(replica)].image()

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use mendlog_archive::{BucketId, Identity, OutageCause};
 use mendlog_base::ReplicaSet;
-use mendlog_replica::{Call, Event, Reply, Status};
+use mendlog_replica::{Call, Event, Reply};
 use mendlog_store::{Address, FileName, LedgerId, TableKind};
 
 use crate::check::{Guarantee, ensure};
@@ -114,7 +114,7 @@ impl BucketFaults {
                 fault
             }
             // Never destroy objects in the last bucket. Pruned history exists only in the buckets,
-            // so one bucket must keep all its objects.
+            // and Durable needs one copy of each entry, so one bucket must keep all its objects.
             5 | 6
                 if nth + 1 < world.buckets.len() && bucket.service().foreign_objects.is_none() =>
             {
@@ -165,20 +165,6 @@ pub(super) fn heal_buckets(world: &mut World) {
 pub(super) fn heal_buckets_if_needed(cluster: &mut Cluster) {
     let is_on_no_replica = |event: &Event| matches!(event, Event::AwaitingArchive(_));
     if cluster.world.truth.pruned().0 > 0 && cluster.has_event(is_on_no_replica) {
-        heal_buckets(&mut cluster.world);
-    }
-}
-
-/// Heals the buckets if a replica of `core` has stopped in history that has since been pruned. If
-/// its peers have restarted too, only the archive can show that its log has not forked (rule 17), so
-/// it waits for the archive (known issue A32).
-pub(super) fn heal_buckets_for_laggards(cluster: &mut Cluster, core: ReplicaSet) {
-    let pruned = cluster.world.truth.pruned();
-    let is_below_floor = |status: Status| status.commit.0 > 0 && status.commit <= pruned;
-    let laggards = cluster
-        .world
-        .those(|it| it.status().is_some_and(is_below_floor));
-    if core.minus(laggards) != core {
         heal_buckets(&mut cluster.world);
     }
 }

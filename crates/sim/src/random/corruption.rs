@@ -355,7 +355,8 @@ impl World {
         let old = self.those(|machine| machine.condition.old).with(victim);
         let empty = self.those(|machine| machine.condition.empty).with(victim);
         // Wary allows one old disk at a time. Durable also needs one copy of each entry to survive,
-        // so the old disk and the empty ones together must not make up a quorum.
+        // so the old disk and the empty ones together must not make up a quorum. And "empty disks
+        // do not count" toward the four that keep serving, so a quorum is never empty.
         let faulty = self.those(|machine| machine.condition != DiskCondition::default());
         let has_old = condition.old
             || faulty

@@ -34,6 +34,11 @@ pub fn simulate_fork(seed: u64, replicas: u8, trace: Trace) -> Coverage {
     }
     let mut copy = Cluster::with(setup.clone());
     let mut cluster = Cluster::with(Setup { trace, ..setup });
+    let has_own_addresses = !rng.one_in(3);
+    if has_own_addresses {
+        copy.readdress(0..replicas, 1).reboot(0..replicas);
+        copy.assert_converges();
+    }
     go_own_way(&mut copy, 7, &mut rng);
     go_own_way(&mut cluster, 100, &mut rng);
     let victim = rng.of(&cluster.all());
@@ -45,11 +50,14 @@ pub fn simulate_fork(seed: u64, replicas: u8, trace: Trace) -> Coverage {
     let disk = copy.crash(copy.all()).disk_image(victim);
     let is_forked = !extends(&cluster, &copy);
 
-    // After a restart, a copy that extends the cluster's log cannot be told from the one holder of
-    // entries that several old disks have lost (known issue A30). And a cluster of three that has
-    // restarted needs all three disks (rule 3).
-    let is_ambiguous = is_forked && (has_later_view && extends(&copy, &cluster) || replicas == 3);
-    if !is_ambiguous && rng.one_in(2) {
+    // After a restart, a copy that extends the cluster's log looks like the one holder of entries
+    // that old disks have lost. If it ran "at the same addresses and with the same CA", it wins
+    // (the limits in docs/design/foundings.md, and known issue A30).
+    let may_win = is_forked && has_later_view && extends(&copy, &cluster);
+    // And after a restart "a new view needs all three" of a cluster of three (docs/guarantees.md).
+    let needs_every_disk = is_forked && replicas == 3;
+    let is_restarted = !needs_every_disk && (has_own_addresses || !may_win) && rng.one_in(2);
+    if is_restarted {
         let count = rng.of(&[1, 2, others.len(), others.len()]);
         cluster.crash(rng.several(count, others.clone()));
     }
@@ -71,8 +79,13 @@ pub fn simulate_fork(seed: u64, replicas: u8, trace: Trace) -> Coverage {
             .run_for(rng.span(micros(10), millis(300)));
     }
     cluster.run_for(rng.span(millis(100), seconds(5)));
-    heal_buckets(&mut cluster.world);
+    // Otherwise "no view forms until that replica is stopped" (the same limits, and A14).
+    if is_restarted && may_win {
+        cluster.stop([victim]).assert_served_by(others.clone());
+        cluster.assert_converges().start([victim]);
+    }
     cluster.assert_served_by(others);
+    heal_buckets(&mut cluster.world);
     if is_forked {
         cluster.run_until("the forked replica stops", |cluster| {
             cluster.status(victim).stopped.is_some()

@@ -23,7 +23,7 @@ mod upgrades;
 use std::time::Duration;
 
 pub use archive::scrub_despite_bucket_faults;
-use archive::{BucketFaults, assert_archive_recovers, heal_buckets, heal_buckets_for_laggards};
+use archive::{BucketFaults, assert_archive_recovers, heal_buckets};
 pub use disaster::simulate_disaster;
 pub use forks::simulate_fork;
 use mendlog_base::{Position, ReplicaId, ReplicaSet};
@@ -135,6 +135,9 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
         Duration::ZERO => nemesis.disturb_founding(&mut cluster),
         head_start => _ = cluster.run_for(head_start),
     }
+    if seed >= 1000 && seed % 5 < 2 {
+        change_addresses(&mut cluster, Rng::new(seed.rotate_left(29)));
+    }
     let mut entries_under_faults = 0;
     let mut slowest_recovery = Duration::ZERO;
     for _ in 0..rng.within(1..=3) {
@@ -183,6 +186,17 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
         entries_under_faults,
         slowest_recovery,
         shipped_timeouts,
+    }
+}
+
+/// Gives some or all replicas new addresses, which each takes up whenever it next starts. This is
+/// done once: after two changes, "a new view may wait for a disk that has seen the first".
+fn change_addresses(cluster: &mut Cluster, mut rng: Rng) {
+    let has_own_lists = rng.one_in(2);
+    let count = rng.of(&[1, cluster.all().len(), cluster.all().len()]);
+    for replica in rng.several(count, cluster.all()) {
+        let list = if has_own_lists { replica + 1 } else { 1 };
+        cluster.readdress([replica], list.into());
     }
 }
 
@@ -261,7 +275,6 @@ impl Nemesis {
             upgrades.prepare_core(&mut cluster.world, core);
         }
         core.iter().for_each(|replica| self.start(cluster, replica));
-        heal_buckets_for_laggards(cluster, core);
         core
     }
 

@@ -13,7 +13,8 @@ use crate::{
 
 /// The most reads that one outage makes fail. A starting replica retries unreadable sectors for ten
 /// seconds before it treats them as permanently bad, and makes more than this many reads in that
-/// time. So every such outage ends before the replica gives up.
+/// time. So every such outage ends before the replica gives up. A longer one would make the disk
+/// empty, which "Wary" in `docs/guarantees.md` allows for only so many.
 const MOST_FAILED_READS: u64 = 300;
 
 impl World {

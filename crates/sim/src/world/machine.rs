@@ -37,6 +37,8 @@ pub struct Machine {
     /// Whether the disk holds another ledger. If so, the replica must never count toward a quorum
     /// or answer a call.
     pub foreign: bool,
+    /// A digest of the addresses with which the replica runs from its next start.
+    pub environment: u64,
     /// The release that is installed, which the replica runs from its next start.
     pub release: Release,
     /// Whether faults strike this machine at random, so that their combinations must be limited.
@@ -126,6 +128,7 @@ impl Machine {
             crash_kind: CrashKind::PowerCut,
             forged: false,
             foreign: false,
+            environment: 0,
             release: Release::NEWEST,
             has_random_faults: false,
             stalled_lanes: Vec::new(),
@@ -275,6 +278,7 @@ impl World {
         let config = Config {
             cluster: self.setup.cluster(),
             me,
+            environment: self.machine(me).environment,
             tuning: self.setup.tuning.clone(),
             archive,
             key_seed: KEY_SEED,

@@ -5,7 +5,7 @@
 //! history.
 
 use mendlog_replica::recovery::RecoveryError;
-use mendlog_sim::{Cluster, Messages, millis, seconds, transfer};
+use mendlog_sim::{Cluster, Messages, Setup, millis, seconds, transfer};
 
 use crate::fixtures::*;
 use crate::startup::contents;
@@ -60,6 +60,26 @@ fn a_view_change_in_a_copy_of_the_cluster_does_not_depose_the_real_primary() {
     run_with_real_address_for_e(&mut real, &mut copy);
     assert!(copy.status(B).view > view);
     assert_eq!(ALL.map(|replica| real.status(replica).view), [view; 6]);
+}
+
+#[test]
+fn a_disk_of_another_cluster_is_not_written_to_although_that_cluster_sends_to_its_address() {
+    let mut real = six();
+    let mut other = Cluster::with(Setup {
+        seed: !real.world.setup.seed,
+        ..real.world.setup.clone()
+    });
+    other.assert_converges().crash([E]).run_for(millis(200));
+    other.hold(Messages::all().to([E]));
+    real.mount_foreign([E], &ALL.map(|replica| other.disk_image(replica)));
+    let before = contents(&real, E);
+
+    real.start([E]);
+    for _ in 0..5 {
+        run_with_real_address_for_e(&mut real, &mut other);
+    }
+    assert!(contents(&real, E) == before, "the disk was written to");
+    assert!(real.status(E).stopped.is_some());
 }
 
 /// The network splits into A, B and C, and D, E and F. A clone of C is started on the second side,

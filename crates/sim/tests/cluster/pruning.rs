@@ -12,9 +12,10 @@ use mendlog_sim::{
     scrub_despite_bucket_faults, seconds, transfer,
 };
 use mendlog_state::SegmentIndex;
-use mendlog_store::{FileName, TableKind, TableName};
+use mendlog_store::{FileName, NoteKind, TableKind, TableName};
 
 use crate::fixtures::*;
+use crate::rules::divergence::forget;
 
 /// The number of log blocks in an epoch, with the sizes of `Setup::tiny`.
 const EPOCH_BLOCKS: usize = 16;
@@ -406,7 +407,8 @@ fn four_serve_although_one_was_away_and_only_one_remembers_it_whatever_the_outag
             .service()
             .outage = outage;
 
-        cluster.reboot([C, D]).run_for(seconds(10)).crash([A, B]);
+        forget(cluster.crash([C, D]), [C, D], &[NoteKind::Hashes]);
+        cluster.start([C, D]).run_for(seconds(10)).crash([A, B]);
         cluster.start([F]).assert_served_by([C, D, E, F]);
     }
 }
@@ -415,9 +417,9 @@ fn four_serve_although_one_was_away_and_only_one_remembers_it_whatever_the_outag
 fn a_replica_that_nobody_remembers_says_that_it_needs_the_archive_and_then_rejoins() {
     let (mut cluster, paid) = pruned_past_f();
 
-    cut_off_from_archive(&mut cluster, ALL)
-        .reboot([A, B, C, D, E])
-        .start([F])
+    cut_off_from_archive(&mut cluster, ALL).crash(ALL);
+    forget(&mut cluster, ALL, &[NoteKind::Hashes])
+        .start(ALL)
         .assert_stay_suspect([F], seconds(15));
     assert!(cluster.status(F).trouble.contains("bring the archive back"));
     cut_off_from_archive(&mut cluster, [F]).assert_converges();
@@ -425,13 +427,41 @@ fn a_replica_that_nobody_remembers_says_that_it_needs_the_archive_and_then_rejoi
 }
 
 #[test]
-#[should_panic(expected = "the replica that was away has not rejoined")]
-fn known_bug_a32_a_replica_that_was_away_rejoins_restarted_peers_without_the_archive() {
+fn a_replica_that_was_away_rejoins_restarted_peers_without_the_archive() {
     let (mut cluster, _) = pruned_past_f();
 
     cut_off_from_archive(&mut cluster, ALL).reboot([A, B, C, D, E]);
     let has_rejoined = cluster.start([F]).run_for(seconds(30)).is_caught_up(F);
     assert!(has_rejoined, "the replica that was away has not rejoined");
+}
+
+#[test]
+fn four_start_cold_without_the_archive_although_two_left_long_before_the_others_pruned() {
+    let mut setup = archived(6, Duration::ZERO);
+    setup.tuning.parting_blocks = 4;
+    let mut cluster = Cluster::led_by(A, setup);
+    let paid = cluster.commit(transfer(1, 2, 100));
+    cluster
+        .commit_blocks(3)
+        .assert_converges()
+        .run_for(millis(200));
+
+    // F is last heard by processes that have ended before anything is pruned, and E by none.
+    cut_off_from_archive(&mut cluster, ALL).crash([F]);
+    pass_epochs(&mut cluster, 1).assert_converges().crash(ALL);
+    for _ in 0..2 {
+        pass_epochs(cluster.start([A, B, C, D]), 1).crash(ALL);
+    }
+    cut_off_from_archive(&mut cluster, []).start([A, B, C, D]);
+    prune(
+        &mut cluster,
+        [A, B, C, D],
+        Position(6 * EPOCH_BLOCKS as u64),
+    );
+
+    cut_off_from_archive(&mut cluster, ALL).crash(ALL);
+    cluster.start([C, D, E, F]).assert_served_by([C, D, E, F]);
+    cut_off_from_archive(&mut cluster, []).assert_holds(paid);
 }
 
 #[test]
@@ -442,8 +472,9 @@ fn a_forked_copy_from_below_the_floor_is_found_out_through_the_archive() {
     copy.assert_converges().run_for(millis(200)).crash(ALL);
     let forked = ALL.map(|replica| copy.disk_image(replica));
     prune(&mut cluster, ALL, Position(2 * EPOCH_BLOCKS as u64));
-    // Restart the replicas, so that only the archive has the hash.
-    cluster.reboot(ALL).assert_converges();
+    // Leave only the archive with the hash.
+    forget(cluster.crash(ALL), ALL, &[NoteKind::Hashes]);
+    cluster.start(ALL).assert_converges();
 
     cluster.mount_foreign([E], &forked).start([E]);
     cluster.run_until("the forked replica stops", |it| {

@@ -145,6 +145,7 @@ impl History {
         let setup = &cluster.world.setup;
         let config = Config {
             cluster: setup.cluster(),
+            environment: 0,
             me: ReplicaId(replica),
             tuning: setup.tuning.clone(),
             archive: Default::default(),

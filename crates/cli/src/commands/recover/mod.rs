@@ -523,6 +523,9 @@ fn explain(error: RecoveryError) -> Error {
         RecoveryError::OtherFounding(..) | RecoveryError::Conflict(..) => failure
             .help("run `mendlog recover` on each alone to see what it holds")
             .help("move the wrong one aside, keep it, and give an empty directory in its place"),
+        RecoveryError::OtherEnvironment(_) => failure
+            .help("if they are from a copy of the cluster, move them aside, and give empty directories")
+            .help("if they are its own, delete `environment-0` and `environment-1` in them, and plan again"),
         RecoveryError::Unchecked(_, behind) => {
             let numbers: Vec<_> = behind.iter().map(|replica| replica.to_string()).collect();
             failure

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
+use futures::FutureExt;
 use mendlog_base::ReplicaId;
 use mendlog_replica::{Message, WireVersion};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter};
@@ -50,7 +51,7 @@ pub async fn maintain(peer_links: Arc<PeerLinks>, peer: ReplicaId, class: Class)
     let mut down_since = Instant::now();
     let mut logged_as_outage = None;
     loop {
-        match dial(&peer_links, &link.address, peer, class).await {
+        match dial(&peer_links, link, peer, class).await {
             Ok((transport, grant, wire)) => {
                 if logged_as_outage.take().is_some() {
                     tracing::info!(event = "PeerReached", %peer, address = link.address, "reached a peer again");
@@ -84,11 +85,11 @@ pub async fn maintain(peer_links: Arc<PeerLinks>, peer: ReplicaId, class: Class)
 
 async fn dial(
     peer_links: &PeerLinks,
-    address: &str,
+    link: &Link,
     peer: ReplicaId,
     class: Class,
 ) -> Result<(impl Transport, ConnectionGrant, WireVersion), HelloError> {
-    let socket = connect(address).await?;
+    let socket = connect_again_when_seen(|| connect(&link.address), &link.seen).await?;
     socket.set_nodelay(true)?;
     enable_keepalive(&socket)?;
     let greet = async {
@@ -108,6 +109,23 @@ async fn dial(
     timeout(PEER_TIMEOUT, greet)
         .await
         .map_err(io::Error::from)?
+}
+
+/// Runs `connect`, and runs it again beside that if the peer is `seen` meanwhile. An attempt that
+/// began while the peer's machine was off gets no answer for a second, and a view change does not
+/// wait that long for a witness (rule 3).
+async fn connect_again_when_seen<F: Future>(connect: impl Fn() -> F, seen: &Notify) -> F::Output {
+    // An earlier sighting says nothing that the first attempt could have missed.
+    seen.notified().now_or_never();
+    let again = async {
+        seen.notified().await;
+        connect().await
+    };
+    tokio::select! {
+        biased;
+        first = connect() => first,
+        second = again => second,
+    }
 }
 
 /// Connects to `address`. The name is resolved on every attempt, because a replaced machine keeps
@@ -137,5 +155,34 @@ async fn send(transport: impl Transport, outbox: &Outbox, wire: WireVersion) -> 
             // connection has closed.
             ended = transport.read_u8() => return ended.map(drop),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_that_connects_to_us_is_dialled_without_waiting_for_an_unanswered_attempt() {
+        let seen = Notify::new();
+        seen.notify_one();
+        let is_up = Cell::new(false);
+        let connect = || async {
+            let was_up = is_up.get();
+            if !was_up {
+                tokio::time::sleep(PEER_CONNECT_TIMEOUT).await;
+            }
+            was_up
+        };
+        let start_peer = async {
+            tokio::time::sleep(PEER_CONNECT_TIMEOUT / 10).await;
+            is_up.set(true);
+            seen.notify_one();
+        };
+
+        let (is_connected, ()) = tokio::join!(connect_again_when_seen(connect, &seen), start_peer);
+        assert!(is_connected);
     }
 }

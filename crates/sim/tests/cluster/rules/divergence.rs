@@ -15,7 +15,7 @@ use mendlog_sim::{
     simulate_fork, transfer,
 };
 use mendlog_state::Query;
-use mendlog_store::FileName;
+use mendlog_store::{FileName, NoteKind};
 
 use crate::fixtures::*;
 use crate::pruning::{archived, prune};
@@ -67,7 +67,7 @@ fn every_fork() -> impl Iterator<Item = (Cluster, Paid, Vec<Image>)> {
 /// Asserts that the staging cluster's log is still on the replica's disk, and that the replica
 /// never began a state transfer.
 #[track_caller]
-fn assert_not_overwritten(cluster: &Cluster, replica: u8, staging: &[Image]) {
+pub fn assert_not_overwritten(cluster: &Cluster, replica: u8, staging: &[Image]) {
     let before = &staging[usize::from(replica)].medium;
     let after = cluster.disk_image(replica).medium;
     for file in before
@@ -90,7 +90,7 @@ fn assert_not_overwritten(cluster: &Cluster, replica: u8, staging: &[Image]) {
 }
 
 #[track_caller]
-fn assert_stops(cluster: &mut Cluster, replica: u8) {
+pub fn assert_stops(cluster: &mut Cluster, replica: u8) {
     cluster.run_until("the forked replica stops", |cluster| {
         cluster.status(replica).stopped.is_some()
     });
@@ -100,6 +100,21 @@ fn assert_stops(cluster: &mut Cluster, replica: u8) {
             .trouble
             .contains("have committed other entries")
     );
+}
+
+/// Deletes both copies of some notes from the disks of replicas that are down.
+pub fn forget<'a>(
+    cluster: &'a mut Cluster,
+    whom: impl IntoIterator<Item = u8>,
+    notes: &[NoteKind],
+) -> &'a mut Cluster {
+    for replica in whom {
+        let medium = &mut cluster.world.drive(ReplicaId(replica)).medium;
+        for &kind in notes {
+            (0..2).for_each(|copy| medium.lose_file(FileName::Note(kind, copy)));
+        }
+    }
+    cluster
 }
 
 fn read() -> Call {
@@ -347,7 +362,7 @@ fn rule_17_a_forked_candidate_reads_its_history_before_it_counts_a_promise() {
 }
 
 /// Restarts the primary `count` times, which raises the view and commits nothing.
-fn change_views(cluster: &mut Cluster, count: usize) -> &mut Cluster {
+pub fn change_views(cluster: &mut Cluster, count: usize) -> &mut Cluster {
     for _ in 0..count {
         let primary = cluster.primary();
         cluster.reboot([primary]).assert_converges();
@@ -397,8 +412,7 @@ fn rule_17_a_candidate_does_not_count_voters_whose_commit_points_it_has_pruned()
     let (mut cluster, x, staging) = pruned_fork();
 
     set_outage(&mut cluster, Some(OutageCause::Refused)).crash(ALL);
-    cluster
-        .mount_foreign([E], &staging)
+    forget(cluster.mount_foreign([E], &staging), [E], &NoteKind::ALL)
         .start(ALL)
         .run_for(seconds(10));
     let is_leading = |event: &Event| matches!(event, Event::Leading { .. });
@@ -417,14 +431,41 @@ fn rule_17_a_candidate_does_not_count_voters_whose_commit_points_it_has_pruned()
 }
 
 #[test]
-#[should_panic(expected = "the five real replicas have no primary")]
-fn known_bug_a14_five_replicas_start_beside_a_pruned_copy_while_the_archive_is_down() {
+fn rule_17_five_replicas_start_beside_a_pruned_copy_while_the_archive_is_down() {
     let (mut cluster, _, staging) = pruned_fork();
 
     set_outage(&mut cluster, Some(OutageCause::Refused)).crash(ALL);
     cluster.mount_foreign([E], &staging).start(ALL);
     let leader = cluster.run_for(seconds(30)).leader();
     assert!(leader.is_some(), "the five real replicas have no primary");
+}
+
+#[test]
+fn rule_17_a_pruned_copy_is_found_out_by_the_first_block_of_its_view() {
+    let (mut cluster, x, staging) = pruned_fork();
+    cluster.commit_blocks(3).assert_converges();
+
+    // The copy has no hash at the real commit point, as when that is far from its own.
+    set_outage(&mut cluster, Some(OutageCause::Refused)).crash(ALL);
+    let with_copy = cluster.mount_foreign([E], &staging);
+    forget(with_copy, [E], &[NoteKind::Hashes]).start([A, B, C, D, E]);
+    assert_stops(cluster.assert_served_by([A, B, C, D]), E);
+    assert_not_overwritten(&cluster, E, &staging);
+    cluster.stop([E]).assert_holds(x);
+}
+
+#[test]
+fn rule_17_a_pruned_copy_does_not_win_by_the_hashes_that_it_has_kept() {
+    let mut copy = six_archived();
+    let staging = disks_of(prune(change_views(&mut copy, 2), ALL, Position(32)));
+    for (copies, outage) in [(&[E][..], Some(OutageCause::Refused)), (&[E, F], None)] {
+        let mut cluster = six_archived();
+
+        set_outage(cluster.run_for(millis(200)), outage).crash(ALL);
+        cluster.mount_foreign(copies.iter().copied(), &staging);
+        cluster.start([A, B, E, F]).run_for(seconds(10));
+        assert_eq!(cluster.leader(), None);
+    }
 }
 
 /// A real cluster, and the disks of a copy that forked in history that the real one has pruned.
@@ -449,7 +490,8 @@ fn rule_17_a_forked_disk_from_below_the_floor_stops_if_its_peers_remember_their_
 #[test]
 fn rule_17_a_forked_disk_from_below_the_floor_waits_while_the_archive_is_down() {
     let (mut cluster, staging) = fork_below_the_floor();
-    cluster.reboot(ALL).assert_converges();
+    forget(cluster.crash(ALL), ALL, &[NoteKind::Hashes]);
+    cluster.start(ALL).assert_converges();
 
     set_outage(&mut cluster, Some(OutageCause::Refused));
     cluster
@@ -515,7 +557,7 @@ fn rule_17_a_copys_payment_in_an_earlier_view_does_not_hold_up_a_cold_start() {
 
 #[test]
 #[should_panic(expected = "have flushed block 1 while caught up")]
-fn known_bug_a30_a_copy_that_extends_an_idle_clusters_log_does_not_win_a_cold_start() {
+fn known_bug_a30_a_copy_at_the_same_addresses_does_not_win_a_cold_start() {
     let mut copy = six();
     change_views(&mut copy, 3).commit(transfer(2, 1, 7));
     let staging = disks_of(&mut copy);

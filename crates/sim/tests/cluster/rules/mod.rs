@@ -7,8 +7,9 @@
 
 mod cluster_sizes;
 mod committing;
-mod divergence;
+pub mod divergence;
 mod durability;
+mod environments;
 mod founding;
 mod levels;
 mod rejoining;

@@ -1,0 +1,186 @@
+//! *Notes*: small files in which a replica keeps what helps to tell its own cluster's disks from a
+//! copy's (rule 17).
+//!
+//! No acknowledged entry depends on a note. One that is missing or damaged is no evidence of
+//! anything, and one that cannot be written holds nothing up. Earlier releases ignore the files.
+//! Each note has two copies, which are written one after the other, so a power cut leaves one.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use mendlog_base::{Hash, Instant, Level, ReplicaId};
+use mendlog_store::{BLOCK_SIZE, Disk, FileName, NoteKind};
+
+use crate::Lane;
+use crate::context::Context;
+use crate::job::Finished;
+
+/// The most bytes in a note. It bounds the read that a damaged length could ask for.
+const MAX_SIZE: usize = 8 << 20;
+
+/// The contents of the `environment` note: where each replica last followed a view, by its number.
+pub(crate) type KnownEnvironments = [Option<u64>; ReplicaId::LIMIT as usize];
+
+/// What precedes the contents in each copy.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Header {
+    /// Covers the contents, the sequence number, the kind of note and the replica's number, so that
+    /// a misdirected write is not taken for the note.
+    checksum: Hash,
+    sequence: u64,
+    length: u32,
+}
+
+/// Keeps one note on the disk up to date.
+pub(crate) struct Note {
+    kind: NoteKind,
+    sequence: u64,
+    is_dirty: bool,
+    is_writing: bool,
+    /// Whether the last write failed, with no change since.
+    has_failed: bool,
+    not_before: Instant,
+}
+
+impl Note {
+    /// A note that is not on the disk.
+    pub fn absent(kind: NoteKind) -> Self {
+        Self {
+            kind,
+            sequence: 0,
+            is_dirty: false,
+            is_writing: false,
+            has_failed: false,
+            not_before: Instant(0),
+        }
+    }
+
+    /// Reads the newest intact copy. If the other differs, the note is due to be written again.
+    pub fn read<T: BorshDeserialize>(
+        disk: &dyn Disk,
+        me: ReplicaId,
+        kind: NoteKind,
+    ) -> (Self, Option<T>) {
+        let copies = [0, 1].map(|copy| read_copy(disk, me, kind, copy));
+        let is_dirty = copies[0] != copies[1];
+        let newest = copies.into_iter().flatten().max();
+        let note = Self {
+            sequence: newest.as_ref().map_or(0, |it| it.0),
+            is_dirty,
+            ..Self::absent(kind)
+        };
+        (note, newest.and_then(|it| borsh::from_slice(&it.1).ok()))
+    }
+
+    /// Whether this process keeps notes. One that acts as an earlier release does not.
+    pub fn are_kept(cx: &Context) -> bool {
+        cx.release.level >= Level::SAFEGUARDS && !cx.peers().is_empty()
+    }
+
+    /// Records that the contents have changed.
+    pub fn change(&mut self) {
+        self.is_dirty = true;
+        self.has_failed = false;
+    }
+
+    /// Whether a change is on its way to the disk. It is not once an attempt has failed.
+    pub fn is_pending(&self) -> bool {
+        (self.is_dirty || self.is_writing) && !self.has_failed
+    }
+
+    /// Starts a write of `contents`, if one is due.
+    pub fn poll(&mut self, cx: &mut Context, lane: Lane, contents: &impl BorshSerialize) {
+        if !self.is_dirty || self.is_writing || self.has_failed && !cx.due(self.not_before) {
+            return;
+        }
+        self.is_dirty = false;
+        self.is_writing = true;
+        self.sequence += 1;
+        let contents = borsh::to_vec(contents).expect("a note can be encoded");
+        let Self { kind, sequence, .. } = *self;
+        let me = cx.me;
+        cx.run(lane, "write note", move |store| {
+            let blocks = encode(me, kind, sequence, &contents);
+            let write = |copy| {
+                let file = FileName::Note(kind, copy);
+                store.disk().write(file, 0, &blocks)?;
+                store.disk().flush(file)
+            };
+            Finished::NoteWritten(kind, write(0).and_then(|()| write(1)))
+        });
+    }
+
+    /// Handles the result of a write. A failed one is retried after a pause.
+    pub fn on_written(&mut self, cx: &mut Context, result: io::Result<()>) {
+        self.is_writing = false;
+        self.has_failed = result.is_err();
+        if let Err(error) = result {
+            cx.write_failed(&error);
+            self.is_dirty = true;
+            self.not_before = cx.now + cx.tuning.note_period();
+        }
+    }
+}
+
+fn checksum(me: ReplicaId, kind: NoteKind, sequence: u64, contents: &[u8]) -> Hash {
+    let covered = [&[me.0, kind as u8], &sequence.to_le_bytes()[..], contents];
+    Hash::of(&covered.concat())
+}
+
+fn encode(me: ReplicaId, kind: NoteKind, sequence: u64, contents: &[u8]) -> Vec<Bytes> {
+    let header = Header {
+        checksum: checksum(me, kind, sequence, contents),
+        sequence,
+        length: contents.len() as u32,
+    };
+    let mut bytes = borsh::to_vec(&header).expect("a header can be encoded");
+    bytes.extend(contents);
+    bytes.resize(bytes.len().next_multiple_of(BLOCK_SIZE), 0);
+    bytes
+        .chunks(BLOCK_SIZE)
+        .map(Bytes::copy_from_slice)
+        .collect()
+}
+
+/// The sequence number and the contents of one copy, if it is intact.
+fn read_copy(disk: &dyn Disk, me: ReplicaId, kind: NoteKind, copy: u8) -> Option<(u64, Vec<u8>)> {
+    let file = FileName::Note(kind, copy);
+    let mut bytes = disk.read(file, 0, 1).ok()?;
+    let mut rest = &bytes[..];
+    let header = Header::deserialize(&mut rest).ok()?;
+    let start = bytes.len() - rest.len();
+    let end = start + MAX_SIZE.min(header.length as usize);
+    if end > BLOCK_SIZE {
+        bytes = disk.read(file, 0, end.div_ceil(BLOCK_SIZE)).ok()?;
+    }
+    let contents = bytes.get(start..end)?;
+    (checksum(me, kind, header.sequence, contents) == header.checksum)
+        .then(|| (header.sequence, contents.to_vec()))
+}
+
+#[cfg(test)]
+mod tests {
+    use mendlog_store::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn the_newest_intact_copy_counts_and_only_on_the_replica_that_wrote_it() {
+        let kind = NoteKind::Hashes;
+        let disk = MemoryDisk::default();
+        for (copy, byte) in [(0, 7_u8), (1, 8)] {
+            let contents = borsh::to_vec(&vec![byte; 5000]).unwrap();
+            let blocks = encode(ReplicaId(1), kind, u64::from(byte), &contents);
+            disk.write(FileName::Note(kind, copy), 0, &blocks).unwrap();
+        }
+        let read = |me| Note::read::<Vec<u8>>(&disk, ReplicaId(me), kind).1;
+
+        assert_eq!(read(1), Some(vec![8_u8; 5000]));
+        assert_eq!(read(2), None);
+        disk.edit(FileName::Note(kind, 1), |bytes| bytes[4500] ^= 1);
+        assert_eq!(read(1), Some(vec![7; 5000]));
+        disk.edit(FileName::Note(kind, 0), |bytes| bytes.fill(0xff));
+        assert_eq!(read(1), None);
+    }
+}

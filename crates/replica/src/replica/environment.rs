@@ -1,0 +1,188 @@
+//! Finds a disk whose log was last written in another *environment* than its cluster's (rule 17).
+//!
+//! A copy of the cluster that only extends an idle cluster's log has the same bytes as the last
+//! holder of entries that old disks have lost. But a copy nearly always runs with other addresses
+//! or another CA. So each disk notes a digest of the environment in which it last followed a view,
+//! and the same for each of its peers.
+//!
+//! A replica has *moved* if it was started in another environment than its disk's last. That is
+//! ordinary, since addresses do change. It is *doubted* only if its peers know nothing of that last
+//! one either. A doubted log never wins a view change. If it has entries that the others lack, no
+//! view forms, since it may still be their last holder. See `docs/design/foundings.md`.
+
+use std::io;
+
+use mendlog_base::{Instant, ReplicaId, ReplicaSet};
+use mendlog_store::NoteKind;
+use mendlog_vsr::BootId;
+
+use crate::Lane;
+use crate::cluster::failure_detector::is_recent;
+use crate::context::Context;
+use crate::message::{Body, EnvironmentClaim};
+use crate::note::{KnownEnvironments, Note};
+
+#[derive(Clone, Copy)]
+struct Heard {
+    claim: EnvironmentClaim,
+    boot: BootId,
+    at: Instant,
+}
+
+/// What this replica knows of where it and its peers run, and have run.
+pub(super) struct Environments {
+    /// The digest of this process's environment.
+    current: u64,
+    /// The contents of the note, which include this replica's own.
+    known: KnownEnvironments,
+    note: Note,
+    /// Whether the note has this process's environment, or could not be written.
+    is_noted: bool,
+    peers: [Option<Heard>; ReplicaId::LIMIT as usize],
+    sent_at: Option<Instant>,
+}
+
+impl Environments {
+    /// Reads the note, unless the disk `is_blank`.
+    pub fn open(cx: &Context, current: u64, is_blank: bool) -> Self {
+        let kind = NoteKind::Environment;
+        let (note, known) = if Note::are_kept(cx) && !is_blank {
+            Note::read(cx.store.disk(), cx.me, kind)
+        } else {
+            (Note::absent(kind), None)
+        };
+        let known: KnownEnvironments = known.unwrap_or_default();
+        let is_noted = known[cx.me.index()] == Some(current);
+        Self {
+            current,
+            known,
+            note,
+            is_noted: is_noted || !Note::are_kept(cx),
+            peers: Default::default(),
+            sent_at: None,
+        }
+    }
+
+    /// Whether the log may change in a view. Until then, the disk could come to hold entries
+    /// without saying where it got them.
+    pub fn is_noted(&self) -> bool {
+        self.is_noted
+    }
+
+    /// Brings the note up to date. Call it only once a view's log is known to continue this disk's,
+    /// so that a disk of a copy keeps the evidence against it.
+    pub fn poll(&mut self, cx: &mut Context) {
+        if !Note::are_kept(cx) {
+            return;
+        }
+        let mut known = self.known;
+        for (heard, known) in self.peers.iter().zip(&mut known) {
+            let settled = heard.filter(|it| !it.claim.has_moved());
+            *known = settled.and_then(|it| it.claim.last).or(*known);
+        }
+        known[cx.me.index()] = Some(self.current);
+        if std::mem::replace(&mut self.known, known) != known {
+            self.note.change();
+        }
+        self.note.poll(cx, Lane::Read, &self.known);
+    }
+
+    /// Handles the result of writing the note.
+    pub fn on_written(&mut self, cx: &mut Context, result: io::Result<()>) {
+        self.note.on_written(cx, result);
+        if !std::mem::replace(&mut self.is_noted, true) {
+            self.announce(cx, false);
+        }
+    }
+
+    /// Tells the peers this replica's environment. While `is_steady`, no view change needs to know
+    /// it, and it is sent less often.
+    pub fn announce(&mut self, cx: &mut Context, is_steady: bool) {
+        let is_due = |at| !is_steady || cx.now - at >= cx.tuning.note_period();
+        if Note::are_kept(cx) && self.sent_at.is_none_or(is_due) {
+            self.sent_at = Some(cx.now);
+            cx.broadcast(cx.peers(), Body::Environment(Box::new(self.claim(cx))));
+        }
+    }
+
+    /// Records what a peer's process says of its environment.
+    pub fn on_claim(&mut self, cx: &Context, from: ReplicaId, boot: BootId, it: EnvironmentClaim) {
+        self.peers[from.index()] = Some(Heard {
+            claim: it,
+            boot,
+            at: cx.now,
+        });
+    }
+
+    /// Which of the processes in a view change are doubted. `voters` are those, apart from this
+    /// one, whose release says where it runs. What one has yet to say is assumed to be the worst.
+    pub fn doubted_voters(&self, cx: &Context, voters: &[(ReplicaId, BootId)]) -> Vec<BootId> {
+        let has_said = |&(voter, boot): &(ReplicaId, BootId)| {
+            self.peers[voter.index()].is_some_and(|it| it.boot == boot)
+        };
+        let silent = voters.iter().filter(|it| !has_said(it));
+        let silent: ReplicaSet = silent.map(|it| it.0).collect();
+        let voting: ReplicaSet = voters.iter().map(|it| it.0).collect();
+        let doubted = self.doubted_beside(cx, voting, silent);
+        let all = voters.iter().copied().chain([(cx.me, cx.boot)]);
+        all.filter(|&(it, _)| silent.contains(it) || doubted.contains(it))
+            .map(|(_, boot)| boot)
+            .collect()
+    }
+
+    /// The replicas in reach that are doubted.
+    pub fn doubted(&self, cx: &Context) -> ReplicaSet {
+        self.doubted_beside(cx, ReplicaSet::NONE, ReplicaSet::NONE)
+    }
+
+    /// The replicas that have moved, from an environment which at least as many replicas deny as
+    /// know. Those that are `voting` count however long ago they spoke, and the `silent` deny all.
+    fn doubted_beside(&self, cx: &Context, voting: ReplicaSet, silent: ReplicaSet) -> ReplicaSet {
+        let heard = cx.peers().minus(silent).iter().filter_map(|peer| {
+            let heard = self.peers[peer.index()]?;
+            (voting.contains(peer) || is_recent(cx, heard.at)).then_some((peer, heard.claim))
+        });
+        let claims: Vec<_> = heard.chain([(cx.me, self.claim(cx))]).collect();
+        let is_doubted = |replica: ReplicaId, last: u64| {
+            let count = |opinion| {
+                let opinions = claims.iter().map(|(_, it)| opinion_of(it, replica, last));
+                opinions.filter(|it| *it == opinion).count()
+            };
+            count(Opinion::Denies) + silent.len() >= count(Opinion::Knows)
+        };
+        let moved = claims.iter().filter(|(_, claim)| claim.has_moved());
+        moved
+            .filter(|(replica, claim)| claim.last.is_some_and(|it| is_doubted(*replica, it)))
+            .map(|it| it.0)
+            .collect()
+    }
+
+    fn claim(&self, cx: &Context) -> EnvironmentClaim {
+        EnvironmentClaim {
+            current: self.current,
+            last: self.known[cx.me.index()],
+            known: self.known,
+        }
+    }
+}
+
+/// What one replica says about the environment that another has moved from.
+#[derive(Clone, Copy, PartialEq)]
+enum Opinion {
+    Knows,
+    Denies,
+    None,
+}
+
+/// Whether a `witness` knows the `last` environment of `replica`. Replicas may be given different
+/// lists of addresses, so it is enough either to have seen that replica there, or to share it.
+fn opinion_of(witness: &EnvironmentClaim, replica: ReplicaId, last: u64) -> Opinion {
+    let seen = witness.known[replica.index()];
+    if [seen, witness.last, Some(witness.current)].contains(&Some(last)) {
+        Opinion::Knows
+    } else if seen.is_some() || witness.last == Some(witness.current) {
+        Opinion::Denies
+    } else {
+        Opinion::None
+    }
+}

@@ -1,0 +1,232 @@
+//! Rule 17: a copy of the cluster that has run at other addresses, and a cluster whose own
+//! addresses change. No hash tells them apart if the copy only extends an idle cluster's log.
+//!
+//! The numbered rules are in `docs/design/protocol.md`.
+
+use mendlog_replica::Lane;
+use mendlog_replica::recovery::RecoveryError;
+use mendlog_sim::{Cluster, Corruption, Image, Messages, Paid, Setup, millis, seconds, transfer};
+use mendlog_store::{FileName, NoteKind};
+
+use super::divergence::{assert_not_overwritten, assert_stops, change_views, forget};
+use crate::fixtures::*;
+
+/// Lists of addresses. A cluster begins with the first.
+const FIRST: u64 = 0;
+const SECOND: u64 = 100;
+
+/// Restarts a whole cluster with another list of addresses.
+fn move_to(cluster: &mut Cluster, list: u64) -> &mut Cluster {
+    let all = cluster.all();
+    cluster.crash(all.clone()).readdress(all.clone(), list);
+    cluster.start(all).assert_converges().run_for(millis(200))
+}
+
+fn images(cluster: &Cluster) -> Vec<Image> {
+    let all = cluster.all().into_iter();
+    all.map(|replica| cluster.disk_image(replica)).collect()
+}
+
+/// Runs a copy of a cluster at other addresses, where it takes a payment. Returns its disks.
+fn staging(mut copy: Cluster, list: u64) -> Vec<Image> {
+    change_views(move_to(&mut copy, list), 3).commit(transfer(2, 1, 7));
+    copy.assert_converges().run_for(millis(200));
+    images(copy.crash(copy.all()))
+}
+
+/// Asserts that no view forms, and that every running replica blames these ones.
+#[track_caller]
+fn assert_waits_for<'a>(cluster: &'a mut Cluster, doubted: &str) -> &'a mut Cluster {
+    assert_eq!(cluster.run_for(seconds(10)).leader(), None);
+    let trouble = cluster.status(A).trouble;
+    let expected = format!("the disks of replicas {doubted} last ran with other addresses");
+    assert!(trouble.contains(&expected), "{trouble}");
+    cluster
+}
+
+#[test]
+fn rule_17_a_copy_that_extends_an_idle_clusters_log_does_not_win_a_cold_start() {
+    let staging = staging(six(), SECOND);
+    for (candidate, started) in [(B, &ALL[..]), (E, &ALL), (E, &[A, B, C, E])] {
+        let mut cluster = six();
+        cluster.crash(ALL).mount_foreign([E], &staging);
+        cluster.nominate(candidate).start(started.iter().copied());
+        assert_waits_for(&mut cluster, "{4}").heal();
+
+        assert_eq!(cluster.stop([E]).start([D, F]).balance(1), 0);
+        assert_stops(cluster.assert_converges().start([E]), E);
+        assert_not_overwritten(&cluster, E, &staging);
+    }
+}
+
+#[test]
+fn rule_17_a_copy_does_not_win_a_cold_start_of_three_or_five() {
+    for replicas in [3, 5] {
+        let start = || Cluster::led_by(A, Setup::of(replicas));
+        let mut cluster = start();
+        let all = cluster.all();
+        cluster.crash(all.clone());
+        cluster.mount_foreign([B], &staging(start(), SECOND));
+        assert_waits_for(cluster.start(all), "{1}");
+
+        cluster.wipe([B]).start([B]).assert_converges();
+        assert_eq!(cluster.balance(1), 0);
+    }
+}
+
+#[test]
+fn rule_17_two_disks_of_a_copy_do_not_vouch_for_each_other() {
+    let staging = staging(six(), SECOND);
+    let mut cluster = six();
+
+    cluster.crash(ALL).mount_foreign([E, F], &staging);
+    assert_waits_for(cluster.start([A, B, E, F]), "{4, 5}");
+    assert_eq!(cluster.stop([E, F]).start([C, D]).balance(1), 0);
+}
+
+#[test]
+fn rule_17_a_voter_that_has_not_said_where_it_ran_does_not_win() {
+    for candidate in [B, E] {
+        let mut cluster = six();
+        cluster.crash(ALL);
+        cluster.mount_foreign([E], &staging(six(), SECOND));
+        cluster
+            .nominate(candidate)
+            .lose(Messages::of("environment"));
+        assert_eq!(cluster.start(ALL).run_for(seconds(5)).leader(), None);
+    }
+}
+
+#[test]
+fn rule_17_a_copy_at_the_clusters_former_addresses_does_not_win() {
+    let moved = || {
+        let mut cluster = six();
+        move_to(&mut cluster, SECOND);
+        cluster
+    };
+    let mut cluster = moved();
+
+    cluster.crash(ALL);
+    cluster.mount_foreign([E], &staging(moved(), FIRST));
+    assert_waits_for(cluster.start(ALL), "{4}");
+}
+
+#[test]
+fn rule_17_a_copy_does_not_win_although_the_addresses_change_and_each_note_is_damaged() {
+    let mut cluster = six();
+    cluster.crash(ALL).readdress(ALL, SECOND + 1);
+    cluster.mount_foreign([E], &staging(six(), SECOND));
+
+    let note = (FileName::Note(NoteKind::Environment, 0), 0);
+    cluster.damage_block(ALL, note, Corruption::Zero);
+    assert_waits_for(cluster.start(ALL), "{4}");
+}
+
+#[test]
+fn rule_17_a_copy_with_nothing_of_its_own_does_not_hold_up_a_cold_start() {
+    let mut copy = six();
+    change_views(move_to(&mut copy, SECOND), 3).crash(ALL);
+    let mut cluster = six();
+    // The real replicas crash before their disks say that the payment is committed.
+    let x = cluster.settle().commit(transfer(1, 2, 100));
+
+    cluster.crash(ALL).roll_back(E, &copy.disk_image(E));
+    cluster.start(ALL).assert_converges().assert_holds(x);
+}
+
+#[test]
+fn rule_17_a_replica_notes_its_addresses_before_it_stores_an_entry() {
+    let mut cluster = six();
+    let before = cluster.stop([F]).commit(transfer(1, 2, 100)).position;
+
+    cluster.readdress([F], SECOND).stall([F], Lane::Read);
+    cluster.start([F]).assert_stay_suspect([F], seconds(2));
+    assert!(cluster.status(F).durable < before);
+    cluster.unstall([F], Lane::Read).assert_converges();
+}
+
+/// Has A, B, C and E commit a payment, cuts the power, and puts `old` disks in the first three.
+fn leave_only_e_with_a_payment(cluster: &mut Cluster, old: &[Image]) -> Paid {
+    let x = cluster.stop([D, F]).commit(transfer(1, 2, 100));
+    cluster.run_for(millis(200)).crash(ALL);
+    for replica in [A, B, C] {
+        cluster.roll_back(replica, &old[usize::from(replica)]);
+    }
+    x
+}
+
+#[test]
+fn rule_17_three_old_disks_are_survived_whenever_the_addresses_change() {
+    for (has_own_lists, is_rolling) in [(false, false), (false, true), (true, false), (true, true)]
+    {
+        // The change comes before the payment, or after it, on every replica or only on E.
+        for (before, after) in [(&ALL[..], &[][..]), (&[], &ALL), (&[E], &ALL), (&[], &[E])] {
+            let list = |first, replica| first + u64::from(replica * u8::from(has_own_lists));
+            let mut cluster = six();
+            for replica in cluster.crash(ALL).all() {
+                cluster.readdress([replica], list(FIRST, replica));
+            }
+            let old = images(cluster.start(ALL).assert_converges().run_for(seconds(1)));
+            for &replica in before {
+                cluster.readdress([replica], list(SECOND, replica));
+                if is_rolling {
+                    cluster.reboot([replica]).assert_converges();
+                }
+            }
+            cluster.reboot(ALL).assert_converges();
+            let x = leave_only_e_with_a_payment(&mut cluster, &old);
+
+            for &replica in after {
+                cluster.readdress([replica], list(SECOND, replica));
+            }
+            cluster.start(ALL).assert_converges().assert_holds(x);
+        }
+    }
+}
+
+/// These disks are the same as those of a copy beside an idle cluster.
+#[test]
+fn rule_17_a_last_holder_from_addresses_that_no_other_disk_knows_is_waited_for() {
+    let mut cluster = six();
+    let old = images(&cluster);
+    cluster.crash(ALL).readdress(ALL, SECOND);
+    cluster.start([A, B, C, E]).assert_converges();
+    let x = leave_only_e_with_a_payment(&mut cluster, &old);
+
+    assert_waits_for(cluster.readdress(ALL, FIRST).start(ALL), "{4}");
+    forget(cluster.stop([E]), [E], &[NoteKind::Environment]);
+    cluster.start([E]).assert_converges().assert_holds(x);
+}
+
+#[test]
+fn rule_17_a_recovery_does_not_keep_the_payment_of_a_copy_that_extends_the_log() {
+    let mut cluster = six();
+    cluster.crash(ALL);
+    cluster.mount_foreign([E], &staging(six(), SECOND));
+
+    let plan = cluster.plan_recovery(ALL);
+    assert!(matches!(plan, Err(RecoveryError::OtherEnvironment(_))));
+    cluster.wipe([E]).recover(ALL);
+    assert_eq!(cluster.start(ALL).balance(1), 0);
+}
+
+#[test]
+fn rule_17_a_recovery_keeps_a_payment_from_after_a_change_of_addresses() {
+    let mut cluster = six();
+    cluster.crash(ALL).readdress(ALL, SECOND);
+    let x = cluster.start([A, B, C, E]).commit(transfer(1, 2, 100));
+
+    cluster.crash(ALL).wipe([A]).recover(ALL);
+    cluster.start(ALL).assert_converges().assert_holds(x);
+}
+
+#[test]
+#[should_panic(expected = "the five real replicas have no primary")]
+fn known_bug_a14_five_replicas_start_beside_a_copy_that_extends_their_log() {
+    let mut cluster = six();
+    cluster.crash(ALL);
+    cluster.mount_foreign([E], &staging(six(), SECOND));
+
+    let leader = cluster.start(ALL).run_for(seconds(30)).leader();
+    assert!(leader.is_some(), "the five real replicas have no primary");
+}
