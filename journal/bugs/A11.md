@@ -27,3 +27,5 @@ since, it needs `mendlog open`, as the plan says.
 
 **Review.** The script passes. A level 2 ledger was recovered, run mixed, upgraded and rolled back, with equal state hashes. That showed the
 fault under an older primary, and a second review fixed it.
+A third review ran it on real processes: a ledger founded by the level 2 release was recovered or salvaged from a deposed primary's disk, started first on
+either release, run mixed, rebuilt and raised. State hashes agreed, and this release refused the right cursors. A later restore to a point did not: [A61](A61.md).

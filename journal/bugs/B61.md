@@ -13,3 +13,5 @@ after the recovery's fork and before its first entry. The plan ended at the fork
 `no_copy_or_abandoned_recovery_makes_a_plan_lose_an_entry_without_a_warning`
 
 **Cost.** One more part is read for each such incarnation.
+
+**Review.** On real processes, with an abandoned recovery that had no proof, every plan warned or was refused: to the end, to a time, and to each position around the fork.

@@ -15,3 +15,5 @@ restore without `--archive`, if they have all the history.
 `no_copy_or_abandoned_recovery_makes_a_plan_lose_an_entry_without_a_warning`
 
 **Cost.** Two more parts are read.
+
+**Review.** On real processes, with a copy's log in the store and one or three real disks, every plan warned: to the end, to a time, and to four positions after the fork.

@@ -12,3 +12,6 @@ warning, although it lacked whatever the restored cluster had acknowledged, and 
 **Test.** `a_salvage_without_the_archive_warns_that_its_disks_were_replaced`
 
 **Cost.** None.
+
+**Review.** On real processes, `--yes` was refused with all the disks, with some that had missed the restore, and with a target. It was not refused if a store that had
+missed the restore was given: [A62](A62.md).

@@ -55,6 +55,11 @@ impl Roster {
         self.add(archive, archive.started_key())
     }
 
+    /// Whether the listing shows what [`record_start`](Self::record_start) writes.
+    pub fn has_started(&self, archive: &Archive) -> bool {
+        self.keys.contains(&archive.started_key())
+    }
+
     fn add(&self, archive: &Archive, key: String) -> Result<(), Outage> {
         if self.keys.contains(&key) {
             return Ok(());

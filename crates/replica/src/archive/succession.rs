@@ -106,6 +106,26 @@ pub(super) fn check(
             return Ok(Standing::Superseded(by));
         }
     }
+    // Two restores that were given different stores have not told each other to stop. A restore is
+    // of a later generation than any that it knew of, so the one that is not the newer stops.
+    let is_rival = |other: u64| {
+        let is_rehearsal = |incarnation| {
+            Founding {
+                incarnation,
+                ..founding
+            }
+            .is_rehearsal()
+        };
+        lineage.is_some_and(|own| other != own && generation(other) >= generation(own))
+            && ![founding.incarnation, other].into_iter().any(is_rehearsal)
+            && other != founding.incarnation
+            && !descends_from(other)
+            && roster.has_started(&archive.for_incarnation(other))
+    };
+    let mut standing = listed.iter().filter(|it| !it.is_superseded);
+    if let Some(rival) = standing.find(|it| is_rival(it.incarnation)) {
+        return Ok(Standing::Superseded(rival.incarnation));
+    }
     // Ignore a failure of these writes, since a bucket that refuses writes can still be read. The
     // next probe tries again.
     if !founding.is_rehearsal() {

@@ -125,7 +125,9 @@ impl Plan {
             let foundings: Vec<Founding> = match report.previous {
                 Some(previous) => vec![previous],
                 None => candidates
-                    .filter(|it| (it.ledger, it.generation()) == (ledger, self.previous_generation))
+                    .filter(|it| {
+                        (it.ledger, it.generation()) == (ledger, report.previous_generation)
+                    })
                     .collect(),
             };
             archives.extend(foundings.into_iter().map(|founding| {

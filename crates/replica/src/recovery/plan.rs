@@ -32,8 +32,6 @@ pub struct Plan {
     pub(super) prefixes: BTreeMap<u64, Hash>,
     /// The disks whose commit points are too far back for the surveys to place in the kept log.
     pub(super) unplaced: ReplicaSet,
-    /// How many recoveries the disks had been through.
-    pub(super) previous_generation: u64,
     /// The block with the `Restored` entry, if one is to follow the kept log.
     pub(super) entry: Option<LogBlock>,
 }
@@ -193,6 +191,7 @@ impl Plan {
             cluster: cluster.clone(),
             founding,
             previous,
+            previous_generation: generation_of(newest),
             recovered_before: generation_of(newest) > 0,
             kept,
             holders: steps
@@ -225,7 +224,6 @@ impl Plan {
             steps,
             prefixes,
             unplaced,
-            previous_generation: generation_of(newest),
         })
     }
 

@@ -18,6 +18,8 @@ pub struct Report {
     /// The founding that the disks belonged to before, or `None` if no disk has a superblock that
     /// names it.
     pub previous: Option<Founding>,
+    /// The generation of that founding. Without a superblock, it is the latest that has logged a block.
+    pub previous_generation: u64,
     /// Whether the ledger has been recovered before. If so, `verdict` says nothing about entries
     /// that the earlier recovery dropped.
     pub recovered_before: bool,

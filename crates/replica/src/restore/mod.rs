@@ -141,9 +141,10 @@ pub enum RestoreError {
     MissingOrigin(u64),
     /// The surviving disks are from before a later restore or recovery.
     #[error(
-        "the salvaged disks are not of incarnation {0}, which is the one being restored, but of {1}"
+        "the salvaged disks are not of incarnation {0}, which is the one being restored{own}",
+        own = .1.map_or(String::new(), |own| format!(", but of {own}"))
     )]
-    StaleDisks(u64, u64),
+    StaleDisks(u64, Option<u64>),
     /// A surviving disk could not be surveyed, or the disks disagree. If a single disk is at fault,
     /// the first field is its index in [`Sources::disks`].
     #[error("{1}")]

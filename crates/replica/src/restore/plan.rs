@@ -423,15 +423,17 @@ impl Parent {
         }
 
         let surveyed = salvage::survey(&sources.disks, Some(archived.cluster.clone()))?;
-        let had_superblock = surveyed.report.previous.is_some();
+        let previous = surveyed.report.previous;
         let disks = Self::of_disks(surveyed);
         if disks.founding.ledger != founding.ledger {
             return Err(RestoreError::MixedLedgers);
         }
         let next_generation = next_generation.max(disks.next_generation);
-        let is_same = match had_superblock {
-            true => disks.founding == founding,
-            false => disks.next_generation == founding.generation() + 1,
+        // Without a superblock, the disks may show a later generation, from a recovery that was
+        // abandoned or never reached the archive. Their blocks count if they continue its log.
+        let is_same = match previous {
+            Some(previous) => previous == founding,
+            None => founding.generation() < disks.next_generation,
         };
         if let Some(unlisted) = unlisted {
             let named = Self {
@@ -458,7 +460,7 @@ impl Parent {
         } else {
             Err(RestoreError::StaleDisks(
                 founding.incarnation,
-                disks.founding.incarnation,
+                previous.map(|it| it.incarnation),
             ))
         }
     }

@@ -124,6 +124,12 @@ impl Cluster {
         plan
     }
 
+    /// Tells the checkers that a restore which they have not seen may have replaced this cluster.
+    pub fn may_be_superseded_by_any_restore(&mut self) -> &mut Self {
+        self.world.restored = None;
+        self
+    }
+
     /// Lets the restored ledger accept writes again, as `mendlog open` does.
     #[track_caller]
     pub fn open(&mut self, plan: &Plan) -> &mut Self {

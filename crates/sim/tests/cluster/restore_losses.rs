@@ -816,6 +816,33 @@ fn a_restore_to_an_entry_that_may_never_have_been_committed_still_refuses_cursor
 }
 
 #[test]
+fn a_disk_with_no_superblock_can_be_salvaged_after_a_recovery_was_abandoned_on_it() {
+    let mut cluster = with_bucket();
+    cluster.assert_archived().bucket(0).service().outage = Some(OutageCause::Full);
+    let paid = cluster.commit(transfer(1, 2, 100));
+    cluster.assert_converges().crash(ALL).bucket(0).heal();
+    let abandoned = cluster.plan_recovery(ALL).unwrap();
+    cluster.apply_recovery(&abandoned, A).unwrap();
+
+    let old = cluster.lose_superblocks([A]).destroy_all_disks();
+    let plan = cluster.restore(&Settings::default(), &old[..1]);
+    assert_eq!(plan.kept.position, paid.position);
+}
+
+#[test]
+fn a_disk_with_no_superblock_can_be_salvaged_after_a_recovery_that_never_reached_the_archive() {
+    let mut cluster = with_bucket();
+    cluster.assert_archived().crash(ALL).recover(ALL);
+    cluster.bucket(0).service().outage = Some(OutageCause::Full);
+    let paid = cluster.start(ALL).commit(transfer(1, 2, 100));
+    cluster.assert_converges().crash(ALL).bucket(0).heal();
+
+    let old = cluster.lose_superblocks([A]).destroy_all_disks();
+    let plan = cluster.restore(&Settings::default(), &old[..1]);
+    cluster.start(ALL).open(&plan).assert_holds(paid);
+}
+
+#[test]
 fn a_cursor_from_a_restore_that_was_redone_stands_as_far_as_the_logs_are_the_same() {
     for (first, second) in [(2, 5), (5, 2)] {
         let mut cluster = with_epochs(0);

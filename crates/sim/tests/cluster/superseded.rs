@@ -1,6 +1,7 @@
 //! Tests that a cluster which a restore has replaced never acknowledges a payment again.
 
 use mendlog_archive::OutageCause;
+use mendlog_base::Position;
 use mendlog_replica::recovery::RecoveryError;
 use mendlog_replica::restore::{History, Plan, RollCall, Sequential, Settings, Target, Warning};
 use mendlog_replica::{Call, OpenError, ROLL_CALL_WAIT, StopReason};
@@ -198,6 +199,33 @@ fn a_salvaged_cluster_that_the_archive_has_stopped_can_be_made_the_ledger_with_a
     assert!(plan.salvage.unwrap().is_complete);
     cluster.start(ALL).open(&plan).run_for(seconds(7));
     cluster.assert_serves().assert_holds(paid).assert_archived();
+}
+
+#[test]
+fn a_restored_cluster_stops_if_another_was_restored_from_a_store_that_it_could_not_reach() {
+    let [mut cluster, other] = [Target::End, Target::Position(Position(4))].map(|target| {
+        let mut cluster = with_bucket();
+        cluster
+            .assert_serves()
+            .assert_archived()
+            .destroy_all_disks();
+        let settings = Settings {
+            target,
+            ..Settings::default()
+        };
+        let plan = cluster.restore(&settings, &[]);
+        cluster.start(ALL).open(&plan).assert_serves();
+        cluster.run_for(seconds(7));
+        cluster
+    });
+
+    // The replicas hear from the other store.
+    let theirs = other.bucket(0).objects.with_objects(|it| it.clone());
+    cluster.bucket(0).service().is_harmed = true;
+    cluster.may_be_superseded_by_any_restore();
+    cluster.bucket(0).objects.with_objects(|it| *it = theirs);
+    cluster.run_for(seconds(7));
+    assert!(is_superseded(&cluster, A), "two restored clusters run on");
 }
 
 #[test]
