@@ -27,7 +27,8 @@ def p99s(report):
 
 
 position = lambda: int(c.status(c.primary())["commitPosition"])
-size = lambda i: sum(entry.stat().st_blocks * 512 for entry in os.scandir(c.data[i]))
+# The files that are kept for reuse take about 1 GB, however long the log is.
+size = lambda i: sum(it.stat().st_blocks * 512 for it in os.scandir(c.data[i]) if not it.name.startswith("recycled"))
 
 report = bench(*PEAK, "--duration", "15s")
 p50, p99 = report["wait_ms"]["p50"], p99s(report)[len(p99s(report)) // 2]

@@ -70,12 +70,16 @@ for later in (0, 2):
     connection = c.connect(primary)
     connection.connect()
     c.kill(*others, how=signal.SIGSTOP)
+    for i in others:
+        os.waitpid(c.process[i].pid, os.WUNTRACED)
     connection.request(
         "POST", "/mendlog.v1.LedgerService/CreateTransfers", json.dumps(alone), {"content-type": "application/json"}
     )
     time.sleep(1)
     c.kill(*ALL)
     first = last_position(acked) + 1
+    if any(c.cli("inspect", "--data", c.data[i], "--position", first)[0] == 0 for i in others):
+        set_up_failed("another replica got the payments before it stopped")
     doomed = bytes_of(c, primary, first)
     c.start(*others)
     c.primary()
@@ -101,7 +105,8 @@ for later in (0, 2):
     c.start(*ALL)
     c.await_spare()
     log = json.dumps(log_of(c)[1])
-    check("P126", "and nothing else is dropped", not missing(c, acked) and alone["transfers"][0]["id"] not in log)
+    check("P126", "they are gone", alone["transfers"][0]["id"] not in log)
+    check("P126", "and nothing else is", not (gone := missing(c, acked)), gone)
 
 # One committed entry is damaged on five disks, and then on the sixth.
 pay_batches(c, 3, 10, acked)
