@@ -5,6 +5,7 @@ how things stood when it was written; [docs/](../docs/design/architecture.md) te
 machine that was shared with other work, so compare them within a table only.
 
 [bugs/](bugs/README.md) has a page for each bug that the reviews of the level 2 release found.
+[suspicions/server.md](suspicions/server.md) says what became of their suspicions about the server, its operation and its tests.
 
 Many things have since been renamed. [names.md](names.md) has the old and new names, and how the comments were tested on readers.
 

@@ -12,3 +12,6 @@
 **Test.** `a_start_deletes_only_what_a_replay_left_in_its_own_directory`
 
 **Cost.** If `replay` holds anything else, that replica recomputes nothing, and its warning says why.
+
+**Review.** A real backup was killed during a replay. `verify` accepted its directory, and its restart removed what was left. A second `start` on the
+running replica failed and deleted nothing. With `replay` a link to a directory that held a file named like a table, a start left that file alone.

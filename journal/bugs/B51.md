@@ -12,3 +12,6 @@ After `archive accept-loss` the warning stayed, and a warning fails `status --wa
 **Test.** `an_index_whose_entries_are_lost_too_gives_no_warning_once_that_is_accepted`
 
 **Cost.** In those epochs, only `mendlog archive repair` recomputes an index.
+
+**Review.** Its test failed once its timing had shifted, because the loss of the entries was never found ([E64](E64.md), fixed). After that, 24 seeds passed, with
+a segment index or an epoch table lost, each kind of room for a replay, and restarts after `accept-loss`.

@@ -18,3 +18,4 @@ the primary.
 
 **Review.** Slow disks, a rebuild, a lost site and a primary that hears nobody gave no false trouble. One cut link gave the wrong
 advice ([D15](D15.md), fixed).
+The unit test of `--wait` fails without the checks of the flushed position and of the primary's hearing.

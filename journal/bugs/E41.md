@@ -13,3 +13,6 @@ search remembers how far it came. A look-up with no range of time does not resum
 **Test.** `a_search_finishes_although_no_call_can_read_all_its_pruned_entries_in_the_window`
 
 **Cost.** Entries in the window count towards the 40,000 that a search of the archive may find.
+
+**Review.** Six real replicas searched for 10,000 IDs spread over a million entries, with a store 50 ms away. The fourth call gave exactly those entries.
+74 more seeds of `a_resumed_search_gives_the_answer_that_a_whole_one_would_give_now` found no wrong answer.

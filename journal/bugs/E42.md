@@ -14,3 +14,6 @@ found invalid or unknown, cost the bank nothing.
 In a debug build the row now takes a third of the processor time. It still misses the limit on p99: see [D23](D23.md).
 
 **Cost.** A bank with over 2,000 invalid calls a second at one replica is read more slowly there.
+
+**Review.** The second test fails if the headers are not charged. Ten kinds of bad call were pipelined over HTTP/1.1 at a real replica, and none was answered
+faster than 2,000 a second. Three levelled off just below that. The machine was busy, so the slower rates prove little.

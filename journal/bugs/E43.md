@@ -12,3 +12,6 @@ joined a view. A restart with an unusable list would then forget the newer entri
 **Test.** `the_copy_of_the_deny_list_is_kept_current_during_an_outage`, `a_copy_of_the_deny_list_that_cannot_be_replaced_is_removed`
 
 **Cost.** A replica whose list changed while its disk was full needs a usable list to restart.
+
+**Review.** A real replica was killed from 0 to 3 s after a denial had taken effect, and restarted with that line mistyped. The bank stayed out each time. The copy
+is written by a thread that wakes every 500 ms, so by reading, a kill in that gap can leave a stale copy. The peers then supply the entry, as in [E44](E44.md).

@@ -22,4 +22,6 @@ ready, and `status --wait` fails. A cluster of one or two never spares a replica
 The backup gossips a read-back of zero epochs, which earlier releases ignore. The replay has not been run at full size.
 
 **Review.** The reviewer added the replay by a backup, and the merged run. A second review ran it in a real process, and under restarts with every
-segment index lost. The uploaded bytes were the lost ones. It found [B50](B50.md) and [B51](B51.md). Closing the state machine has not been reviewed.
+segment index lost. The uploaded bytes were the lost ones. It found [B50](B50.md) and [B51](B51.md).
+Closing the state machine has been tried only by its author. In 40 seeds of three to six replicas with crashes and partitions during held replays, the index
+was always recomputed. A real backup with 1.5 million accounts went from 194 to 41 MiB within six seconds of closing it.

@@ -13,3 +13,6 @@ room cannot rejoin until it has pruned. The fix of [E4](E4.md) makes that state 
 **Test.** `a_backup_that_restarts_with_no_room_at_all_makes_room_when_the_archive_returns`
 
 **Cost.** None.
+
+**Review.** In 16 seeds, one or two replicas restarted with no room. They pruned and rejoined if the store was whole, and also if it had lost log objects or
+indexes, with no objection from the checker of removals. Those that saw an empty store in its place pruned nothing. `checks/room.py` passed its restart on full disks.

@@ -2,6 +2,38 @@
 
 The reviews of the level 2 release listed these without showing them.
 
+## The server
+
+| Suspicion | Result |
+|---|---|
+| Tokio's `spawn_blocking` panics if it cannot start its first thread | Fixed for peers and stores with [E22](../bugs/E22.md). Still true of the main runtime: [E58](../bugs/E58.md), fixed |
+| `ulimit -f` kills a replica | True: [E56](../bugs/E56.md), fixed |
+| A panic with a full pipe as standard error leaves the process running | True: [E57](../bugs/E57.md), fixed |
+| A read of one TLS file that hangs stops every revocation and expiry | True: [E55](../bugs/E55.md), fixed |
+| A `repair-…` file of 1 TiB holds up a start | True: [E59](../bugs/E59.md), fixed |
+| The year 100,000, or a time before 1970, aborts a replica | Not changed, and not run again. It needs a faked clock: Linux refuses to set one before 1970 or after 2232, and the review ran at both of those |
+
+## Operations
+
+| Suspicion | Result |
+|---|---|
+| `RequiresMountsFor` on a store keeps every replica from starting | True by systemd's documents, and not run. The page is corrected: [E60](../bugs/E60.md) |
+| An unreadable `ca=` file, or a store's thread that cannot start, exits with 2 | True: [E60](../bugs/E60.md), fixed |
+| `scrub` can exit with 0 during a rebuild | True: [E61](../bugs/E61.md), fixed |
+| A replica on standby reports 0 bytes free | True: [E62](../bugs/E62.md), fixed |
+
+## Tests that might fail now and then
+
+| Suspicion | Result |
+|---|---|
+| A resent write shifts positions in `permissions.rs`, and in Python's test of a feed's progress | Fixed earlier: they ignore placeholders, or use one replica and `curl`, which does not resend |
+| A view change breaks `local.rs`, the probe of `/readyz` or the console's test | Fixed earlier: the first two run with a timeout of seconds, and the third waits for a primary |
+| The `cli` tests have 12,091 files open | True, and not changed. The attacks' tests alone reach about 9,900 on 32 threads. They raise the soft limit, and need a hard limit of about 16,000 with that many cores |
+| `with_three_sound_disks_as_well_as_s3_nothing_is_lost` outlasts its payers' 60 s | Not shown. It passed beside eleven other tests on two cores that were shared with a load of over 100, and took 72 s in all |
+| `an_import_that_is_killed_with_the_primary_is_finished_by_running_it_again` misses its moment | Fixed earlier: a proxy lets the import send only a megabyte for each look at the balance |
+| A new release of a stub fails `mypy` | It and its stubs were pinned earlier. Its own dependencies and the client's, whose types it reads, are now pinned too, in `clients/python/test-constraints.txt` |
+| The `cli` tests of the ID window time out under load | They had one limit of 60 s for up to 35 requests of 10,000 transfers, about 5 s of processor time. On two shared cores each test took 59 to 73 s. Each request now has its own limit. It is no hang: the window moves with no further write, even if the archive gets everything late |
+
 ## Advice to recover, restore or accept a loss
 
 Each can give up payments. No alert and no error that a bank gets names any of them. These places do:
@@ -15,6 +47,6 @@ Each can give up payments. No alert and no error that a bank gets names any of t
 | `mendlog dev`: `mendlog restore` | The directories of all its replicas are gone |
 | `mendlog restore`: `mendlog recover` | A restore is repeated on a directory that may have run, and only "if no view then forms" |
 
-`assert_no_last_resort` is the one check. The simulator's tests of E1 to E4, E8 to E12, E14, E15, E21 and E23 apply it to every status five times a second, through
+`assert_no_last_resort` is the one check. The simulator's tests of E1 to E5, E8 to E12, E14, E15, E19, E21 and E23 apply it to every status five times a second, through
 `Cluster::forbid_last_resorts`. Those of E6, E16 to E18 and E20 apply it to real replicas. E7's test asserts that `accept-loss` is advised, since nothing else
 helps. A stalled disk (E13) is one of E14's tests. The tests of E22 and of E24 to E31 bring no replica into trouble.
