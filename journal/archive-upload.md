@@ -76,5 +76,5 @@ In the simulator, a test holds payments to within a tenth of their usual time wh
 
 ## Left out
 
-- Splicing an entry from damaged copies in two buckets.
+- Splicing an entry from damaged copies in two buckets. It came later, with [B65](bugs/B65.md).
 - Recomputing a pruned table that both buckets have lost. It is reported, and writes go on.

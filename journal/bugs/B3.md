@@ -7,19 +7,24 @@ acknowledged up to 184 more payments, which the new ledger lacked.
 
 **Cause.** The restore watched only the part of the log that it kept, and an idle cluster shows nothing in the archive.
 
-**Fix.** Before it changes anything, a confirmed restore writes a roll call under `incarnations/`, which every probe lists
-anyway. A running replica answers it. The restore waits five seconds, also watches the real end of the log, and refuses on
-any sign of life, even with `--confirm`, unless `--stop-old-cluster` is given. A heartbeat object was rejected: it needs
-clocks, and would be overwritten for ever in a versioned bucket. What is left: a cluster that cannot write to the store cannot
-answer, and nor can an idle one of the previous release. In the store, either looks exactly like a cluster that has lost every
-disk. So the only complete fix is for `--yes` to refuse every plan without salvaged disks, which would leave scripts no way to
-restore from the archive alone. Next, try asking the replicas themselves, when the configuration has their addresses.
+**Fix.** Before it changes anything, a confirmed restore looks for the old cluster in two ways, and refuses on any sign of life, even with
+`--confirm`, unless `--stop-old-cluster` is given.
 
-**Test.** `a_restore_does_not_stop_an_idle_cluster_unless_it_is_told_to`,
-`a_running_cluster_answers_a_roll_call_even_if_it_is_idle`,
-`known_bug_b3_a_restore_notices_a_running_cluster_that_cannot_write_to_the_store`
+- It writes a roll call under `incarnations/`, which a running replica answers, and watches the real end of the log for five seconds.
+- It asks the replicas themselves, at the addresses that they have recorded in the store and at those in its configuration. A status names the
+  ledger, so empty replicas and other clusters at the same addresses do not count. A replica that gives no status is recognized by its
+  certificate or by its answer to a hello, and counts. So does a port that accepts and stays silent. The previous release answers all of these.
 
-**Cost.** A restore with an archive takes five seconds longer on its first machine, makes its plan twice, and leaves one or
-two small objects even if it is refused.
+What is left is a cluster that cannot answer through the store (it cannot write there, or is an idle one of the previous release), **and** of
+which the restoring machine can reach no replica at any address that it knows. No fix is possible. Take a second run in which every machine of that
+cluster was destroyed just after its last write to the store. The store holds the same bytes, and every connection fails in the same way, so the command
+sees the same in both. It must carry out `--yes` in the second, which is what the archive is for, and so it does in the first.
 
-**Review.** A cluster whose store refuses its writes is still stopped with no warning, so the status was changed from fixed.
+**Test.** `a_restore_does_not_stop_an_idle_cluster_unless_it_is_told_to`, `a_running_cluster_answers_a_roll_call_even_if_it_is_idle`,
+`a_restore_notices_a_running_cluster_that_cannot_write_to_the_store`, `a_restore_notices_a_replica_with_tls_unless_it_says_that_it_is_empty`,
+`a_restore_asks_the_configured_peers_of_a_release_that_records_no_addresses`,
+`known_bug_b3_a_restore_notices_a_cluster_that_it_cannot_reach_and_that_cannot_write`
+
+**Cost.** A restore with an archive takes five seconds longer on its first machine, and ten more if a dead machine's address drops packets. It makes its
+plan twice, and leaves one or two small objects even if it is refused. With TLS and no operator's certificate, it refuses while empty replicas
+run at the old addresses. Format: one small object for each replica and address, which earlier releases ignore.

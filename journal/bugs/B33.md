@@ -1,17 +1,18 @@
 # B33: a plan says that nothing is lost although old history has no copy
 
-**Status:** open, partly fixed
+**Status:** fixed
 
 **How it showed.** Found in review. An early log file was gone from every disk, or from the store. The plan said "Entries lost: none that
 was acknowledged", and `--yes` took it. Balances were right, and reads of those entries could never succeed.
 
-**Cause.** A plan reads the log only from its base checkpoint on.
+**Cause.** A plan read the log only from its base checkpoint on.
 
-**Fix.** Without an archive, the plan now reads all the history by hash, and warns of any that is lost. With one, it only says that it
-has not read the older history, and names `mendlog archive verify`. Reading years of it would hold up a restore for days. Next, list the
-keys of each epoch's log in parallel, and warn of a gap.
+**Fix.** A plan reads the older history by hash, from the stores and the disks, and warns of any that is lost. Where an index is lost, it follows the
+log's own hashes. Reading years of history would hold up a restore for days. So with over 4 GiB in an archive, it does so only for `--read-history` or `--yes`.
+Otherwise the unread history is itself a warning, and the plan claims only that nothing after the checkpoint is lost. A plan that is read back from
+a store claims nothing new. Listing the keys was rejected: it cannot show that an object is intact, so the warning would have to stay.
 
-**Test.** `a_salvage_alone_warns_of_old_history_that_no_disk_has`,
-`known_bug_b33_a_plan_warns_of_pruned_history_that_the_archive_has_lost`
+**Test.** `a_salvage_alone_warns_of_old_history_that_no_disk_has`, `a_plan_warns_of_pruned_history_that_the_archive_has_lost`,
+`a_plan_reads_archived_history_by_hash_and_takes_no_lost_index_for_lost_entries`, `a_plan_that_has_not_read_a_long_history_warns_of_that`
 
-**Cost.** Speed: without an archive, making a plan reads the whole log once more.
+**Cost.** Speed: making a plan reads up to 4 GiB more, and the whole log with `--yes` or without an archive.

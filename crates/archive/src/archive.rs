@@ -12,6 +12,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use mendlog_base::{Hash, ReplicaId, ReplicaSet, View};
 use mendlog_store::{Address, BLOCK_SIZE, Block, BlockRef, Geometry, LedgerId, LogBlock};
 use parking_lot::Mutex;
@@ -365,6 +366,31 @@ impl Archive {
         found
     }
 
+    /// The bytes that this bucket has in the places of these log blocks, which a [`read`](Self::read)
+    /// has just failed to find, each with its index. They are unverified, and good only for splicing.
+    pub fn damaged_copies(&self, names: &[BlockRef]) -> Result<Vec<(u64, Bytes)>, Outage> {
+        let mut copies = Vec::new();
+        let others = self.cache.lock().others.clone();
+        for run in names.chunk_by(|a, b| self.are_neighbors(a.address, b.address)) {
+            let Address::Log(start) = run[0].address else {
+                continue;
+            };
+            for &prefix in [self.prefix].iter().chain(&others) {
+                let objects = self.objects(prefix, run[0].address, Listing::Cached)?;
+                for object in objects.iter() {
+                    let end = object.blocks.end.min(start + run.len() as u64);
+                    let covered = object.blocks.start.max(start)..end;
+                    if !covered.is_empty() {
+                        let bytes = self.get_bytes(object, covered.clone())?;
+                        let chunks = bytes.chunks_exact(BLOCK_SIZE);
+                        copies.extend(covered.zip(chunks.map(|it| bytes.slice_ref(it))));
+                    }
+                }
+            }
+        }
+        Ok(copies)
+    }
+
     /// Divides sorted `items` between up to [`CONCURRENT_READS`] concurrent calls of `read`,
     /// keeping consecutive blocks together. Returns the results in order.
     pub(crate) fn concurrently<T: Sync, R: Send>(
@@ -481,18 +507,20 @@ impl Archive {
         Ok(())
     }
 
+    /// Downloads whatever an object has in the places of the blocks at `indexes`.
+    fn get_bytes(&self, object: &Object, indexes: Range<u64>) -> Result<Bytes, Outage> {
+        let offset = |index: u64| (index - object.blocks.start) * BLOCK_SIZE as u64;
+        let range = offset(indexes.start)..offset(indexes.end);
+        match self.bucket.get(&object.key, Some(range)) {
+            Err(BucketError::NotFound) => Ok(Bytes::new()),
+            other => other.map_err(BucketError::into_outage),
+        }
+    }
+
     /// Downloads the blocks at `indexes` from an object. Returns only those that match the hash in
     /// their own header, belong to this ledger, and have the expected index.
     fn get_blocks(&self, object: &Object, indexes: Range<u64>) -> Result<Vec<Block>, Outage> {
-        let offset = |index: u64| (index - object.blocks.start) * BLOCK_SIZE as u64;
-        let bytes = match self.bucket.get(
-            &object.key,
-            Some(offset(indexes.start)..offset(indexes.end)),
-        ) {
-            Ok(bytes) => bytes,
-            Err(BucketError::NotFound) => return Ok(Vec::new()),
-            Err(other) => return Err(other.into_outage()),
-        };
+        let bytes = self.get_bytes(object, indexes.clone())?;
         let sound = bytes
             .chunks(BLOCK_SIZE)
             .zip(indexes)

@@ -123,6 +123,8 @@ pub enum OutageCause {
     Unshared,
     /// The bucket holds entries of this ledger that are not in this cluster's log.
     Forked,
+    /// The bucket is the replica's other bucket, under another URL.
+    Duplicate,
 }
 
 impl OutageCause {
@@ -136,6 +138,7 @@ impl OutageCause {
             Self::Foreign => "foreign",
             Self::Unshared => "unshared",
             Self::Forked => "forked",
+            Self::Duplicate => "duplicate",
         }
     }
 }

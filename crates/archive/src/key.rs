@@ -8,8 +8,10 @@
 //! incarnations/L-I-plan                        the plan of the restore that made it
 //! incarnations/L-I-started                     the restored cluster has formed a view
 //! incarnations/L-I-call-N[-answered]           a restore's roll call, and a replica's answer
+//! incarnations/L-I-at-HASH                     where one of its replicas listens
 //! L-I/origin                                   a copy of incarnations/L-I, if it names a parent
 //! L-I/filled-R                                 the restore has made a directory for replica R
+//! L-I/twin-N                                   shows whether two URLs lead to one bucket
 //! L-I/log/GROUP/PART/FIRST-END-HASH            log blocks FIRST..END
 //! L-I/tables/KIND/GROUP/NAME/FIRST-END-HASH    blocks FIRST..END of a table
 //! L-I/epochs/COUNT-ROOT                        the epoch marker of a base checkpoint
@@ -71,6 +73,11 @@ impl Prefix {
     /// The key of the object that says that a restore has filled a directory for this replica.
     pub fn filled(self, replica: u8) -> String {
         format!("{}/filled-{replica}", self.name())
+    }
+
+    /// The key of an object that is written to one bucket, and looked for in the other.
+    pub fn twin(self, number: u64) -> String {
+        format!("{}/twin-{number}", self.name())
     }
 
     /// The key of the plan of the restore that made this incarnation.

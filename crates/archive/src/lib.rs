@@ -31,4 +31,4 @@ pub use metadata::{
     BucketId, EpochMarker, Fork, Identity, Incarnation, MetadataError, Origin, incarnations,
 };
 pub use reader::Reader;
-pub use roster::Roster;
+pub use roster::{Addresses, Roster};

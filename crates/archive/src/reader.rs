@@ -1,8 +1,10 @@
 //! Reads blocks from whichever of the archive's buckets has them.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use mendlog_store::{Address, Block, BlockRef, BlockSource, Flaw};
+use bytes::Bytes;
+use mendlog_store::{Address, Block, BlockRef, BlockSource, Flaw, splice};
 
 use crate::{Archive, Miss};
 
@@ -35,7 +37,7 @@ impl Reader {
     }
 
     /// Reads blocks by address and hash. A block's result is [`Miss::Missing`] only if every bucket
-    /// answered that it lacks the block.
+    /// answered that it lacks the block, and their damaged copies cannot be spliced.
     pub fn read(&self, names: &[BlockRef]) -> Vec<Result<Block, Miss>> {
         let mut results = vec![Err(Miss::Missing); names.len()];
         let first = self.preferred.load(Ordering::Relaxed);
@@ -58,7 +60,44 @@ impl Reader {
                 }
             }
         }
+        self.splice_missing(names, &mut results);
         results
+    }
+
+    /// Rebuilds each missing log block whose every entry is intact in some bucket. One bucket alone
+    /// is not spliced, so that a check of it reports all its damage.
+    fn splice_missing(&self, names: &[BlockRef], results: &mut [Result<Block, Miss>]) {
+        let mut buckets = self.archives.iter().map(|it| it.bucket().name());
+        let first = buckets.next();
+        if buckets.all(|name| Some(name) == first) {
+            return;
+        }
+        let is_open = |&slot: &usize| {
+            matches!(results[slot], Err(Miss::Missing))
+                && matches!(names[slot].address, Address::Log(_))
+        };
+        let open: Vec<usize> = (0..names.len()).filter(is_open).collect();
+        let wanted: Vec<BlockRef> = open.iter().map(|&slot| names[slot]).collect();
+        let mut copies = BTreeMap::<u64, Vec<Bytes>>::new();
+        let mut miss = Miss::Missing;
+        for archive in self.archives.iter().filter(|_| !open.is_empty()) {
+            match archive.damaged_copies(&wanted) {
+                Ok(found) => {
+                    for (index, copy) in found {
+                        copies.entry(index).or_default().push(copy);
+                    }
+                }
+                Err(outage) => miss = outage.into(),
+            }
+        }
+        for slot in open {
+            let ledger = self.archives[0].prefix().ledger;
+            let copies = copies.get(&names[slot].address.index());
+            // If no header is intact, the block that was asked for before this may be its parent.
+            let parents = Vec::from_iter(names[..slot].last().map(|it| it.hash));
+            let spliced = copies.and_then(|it| splice(ledger, names[slot], it, &parents));
+            results[slot] = spliced.ok_or_else(|| miss.clone());
+        }
     }
 }
 

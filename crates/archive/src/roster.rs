@@ -1,14 +1,19 @@
 //! The objects through which a restore and a running cluster learn of each other.
 //!
-//! The first two lie under `incarnations/`, which every replica lists in each probe, so they cost a
+//! The first three lie under `incarnations/`, which every replica lists in each probe, so they cost a
 //! cluster no extra requests until a restore is made.
 //!
 //! - A restore writes a *roll call* before it replaces a cluster. Any running replica of the ledger
 //!   answers it. This shows that a cluster is running even if it is idle, and needs no clock.
+//! - Each replica records its *addresses*, at which a restore asks it directly. That finds one that
+//!   can no longer write to the bucket.
 //! - A restored cluster writes a *started* object as soon as it has formed a view. From then on
 //!   its plan must not be carried out on any more disks.
 //! - A restore writes a *filled* object for each directory that it makes. Until there are enough
 //!   for a view, the cluster cannot have started, even if it could not have said so.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::Hash;
 
 use crate::bucket::list_all;
 use crate::key::{self, Prefix};
@@ -18,6 +23,18 @@ use crate::{Archive, Bucket, Incarnation, Outage};
 const CALL: &str = "-call-";
 const ANSWERED: &str = "-answered";
 const STARTED: &str = "-started";
+const AT: &str = "-at-";
+
+/// Where a replica listens. Each address is a `HOST:PORT`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Addresses {
+    /// The replica's number.
+    pub replica: u8,
+    /// Its address for its peers.
+    pub peer: String,
+    /// Its address for clients, if that is known.
+    pub client: Option<String>,
+}
 
 /// One listing of a bucket's objects under `incarnations/`.
 pub struct Roster {
@@ -58,6 +75,25 @@ impl Roster {
     /// Whether the listing shows what [`record_start`](Self::record_start) writes.
     pub fn has_started(&self, archive: &Archive) -> bool {
         self.keys.contains(&archive.started_key())
+    }
+
+    /// Records where a replica of `archive`'s incarnation listens, unless that is listed.
+    pub fn record_addresses(&self, archive: &Archive, addresses: &Addresses) -> Result<(), Outage> {
+        let bytes = borsh::to_vec(addresses).expect("a Vec takes any write");
+        let key = format!("{}{AT}{}", archive.prefix().origin(), Hash::of(&bytes));
+        if self.keys.contains(&key) {
+            return Ok(());
+        }
+        metadata::write(archive.bucket(), &key, addresses).map(drop)
+    }
+
+    /// Reads every intact record of a replica's addresses, of any incarnation.
+    pub fn addresses(&self, bucket: &dyn Bucket) -> Result<Vec<Addresses>, Outage> {
+        let mut found = Vec::new();
+        for key in self.keys.iter().filter(|key| key.contains(AT)) {
+            found.extend(MetadataError::allow_lost(metadata::read(bucket, key))?);
+        }
+        Ok(found)
     }
 
     fn add(&self, archive: &Archive, key: String) -> Result<(), Outage> {

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_archive::Bucket;
+use mendlog_archive::{Addresses, Bucket};
 use mendlog_base::{Position, ReplicaId};
 use mendlog_ledger::{IdWindow, KeySeed};
 use mendlog_store::{ClusterId, Geometry};
@@ -96,6 +96,8 @@ pub struct ArchiveConfig {
     pub keep: Duration,
     /// Where to recompute an archived index. Without it, that is left to the operator.
     pub scratch: Option<Arc<dyn Scratch>>,
+    /// Where this replica listens. It records that in the buckets, so that a restore can ask it.
+    pub addresses: Option<Addresses>,
 }
 
 impl ArchiveConfig {
@@ -110,6 +112,7 @@ impl Default for ArchiveConfig {
             buckets: Vec::new(),
             keep: Duration::MAX,
             scratch: None,
+            addresses: None,
         }
     }
 }
@@ -942,6 +945,10 @@ pub(crate) const BUCKET_PROBE_PERIOD: Duration = Duration::from_secs(3);
 /// The longest that a newly recovered cluster waits for its first probe of a bucket before it logs
 /// anything. That probe shows whether a restore had replaced the disks that were recovered.
 pub(crate) const FIRST_PROBE_WAIT: Duration = Duration::from_secs(2);
+
+/// The most blocks of archived history that a restore's plan reads unasked: 4 GiB, or under a
+/// minute. Years of history would hold up a restore for days, so a plan with more warns instead.
+pub(crate) const PLAN_HISTORY_BLOCKS: u64 = 1 << 20;
 
 /// How long a restore must wait for an answer to its roll call: one [`BUCKET_PROBE_PERIOD`], and
 /// time for the probe itself.

@@ -28,7 +28,7 @@ use crate::founding::Membership;
 use crate::levels::{LevelClaim, RecordedLevels};
 use crate::message::{
     Alarms, Announcement, ArchiveGossip, Blocks, Body, BucketGossip, CallId, Claim, ClockSample,
-    CommitHash, Gossip, LogEnd, Ping, RequestBlocks, TreeRoot, WantedTimeouts,
+    CommitHash, Fact, Finding, Gossip, LogEnd, Ping, RequestBlocks, TreeRoot, WantedTimeouts,
 };
 use crate::restore::Target;
 use crate::superblock::{Critical, Gap, Hints, Loss, State, Superblock};
@@ -197,6 +197,16 @@ impl Samples {
                 Claim::Member(FOUNDING),
             ],
         );
+        let continued = Fact::Continued {
+            blocks: 1,
+            last: head(2).hash,
+            next: head(3).hash,
+        };
+        let superseded = Fact::Superseded {
+            lineage: Some(1),
+            unlogged_ancestor: Some(2),
+        };
+        self.add_variants("fact", &[superseded, continued]);
         self.add_variants("caller", &[Caller::Operator, Caller::Bank(BankId(1))]);
         self.add_variants(
             "address",
@@ -748,6 +758,14 @@ fn bodies() -> Vec<Body> {
             root: [2; 32],
             signature: Some(([3; 32], [4; 64])),
         })),
+        Body::FirstLook(Finding {
+            bucket: 1,
+            fact: Fact::Continued {
+                blocks: 2,
+                last: head(3).hash,
+                next: head(4).hash,
+            },
+        }),
         Body::Archived { epochs: 1 },
         Body::Clock {
             sample: Box::new(gossip().clock_sample),

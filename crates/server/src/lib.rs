@@ -47,6 +47,7 @@ mod threads;
 pub use archive::{ArchiveUrl, ArchiveUrlError, IfAbsent, OpenStoreError};
 pub use disk::{ARCHIVE_URLS_FILE, DirectoryError, FileDisk, IoInUse, IoMode};
 pub use inbox::Handle;
+pub use net::knock::{Listening, knock};
 pub use net::security::{CertIdentity, Identity, Security, TlsError, TlsFiles};
 pub use receipt_key::{RECEIPT_KEY_FILE, ReceiptKeyFile};
 pub use scratch::ScratchDirectory;

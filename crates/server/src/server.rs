@@ -10,6 +10,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use mendlog_archive::Addresses;
 use mendlog_replica::{Config, OpenError, Replica, Status, StopReason};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
@@ -102,7 +103,7 @@ impl Server {
     /// Starts a replica on threads of its own.
     pub async fn start(options: Options) -> Result<Self, StartError> {
         let Options {
-            config,
+            mut config,
             data,
             receipt_key,
             peers,
@@ -129,6 +130,7 @@ impl Server {
         let client_listener = bind(&runtimes.handshakes, "clients", listen).await?;
         handshakes::limit_segment_size(&client_listener);
         let address = client_listener.local_addr()?;
+        config.archive.addresses = Some(own_addresses(&config, &peers, address));
         let monitor_runtime = spawn_runtime("monitor".into(), ThreadPriority::Background)?;
         let http_listener = match http {
             Some(http) => Some(bind(&monitor_runtime, "operators", http).await?),
@@ -284,6 +286,20 @@ impl Server {
             .await
             .ok();
         tokio::time::sleep(SHUTDOWN_LINGER).await;
+    }
+}
+
+/// Where another machine can reach this replica, which listens for clients on `listen`.
+fn own_addresses(config: &Config, peers: &[String], listen: SocketAddr) -> Addresses {
+    let peer = peers[config.me.index()].clone();
+    let client = match peer.rsplit_once(':') {
+        Some((host, _)) if listen.ip().is_unspecified() => format!("{host}:{}", listen.port()),
+        _ => listen.to_string(),
+    };
+    Addresses {
+        replica: config.me.0,
+        peer,
+        client: Some(client),
     }
 }
 

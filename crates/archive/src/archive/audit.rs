@@ -35,6 +35,16 @@ impl Archive {
         ))
     }
 
+    /// Whether `other` leads to this very bucket. Equal IDs do not show that, since a copy of a
+    /// bucket has its ID too. So this writes an object here, and looks for it there. `number` must
+    /// be freshly random.
+    pub fn is_same_bucket(&self, other: &Self, number: u64) -> Result<bool, Outage> {
+        let key = self.prefix.twin(number);
+        metadata::write(self.bucket(), &key, &number)?;
+        let found = MetadataError::allow_lost(metadata::read::<u64>(other.bucket(), &key))?;
+        Ok(found.is_some())
+    }
+
     /// The log objects that have blocks at or after index `from`, in order of their first blocks.
     pub fn list_log(&self, from: u64) -> Result<Vec<ListedLog>, Outage> {
         let mut listed = Vec::new();

@@ -156,6 +156,7 @@ impl Args {
             buckets: self.archive.open(IfAbsent::Create)?,
             keep: self.keep,
             scratch: Some(Arc::new(ScratchDirectory::in_data_directory(&data))),
+            ..ArchiveConfig::default()
         })
     }
 

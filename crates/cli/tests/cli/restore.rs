@@ -73,6 +73,88 @@ async fn a_restore_does_not_stop_an_idle_cluster_unless_it_is_told_to() {
     Ran::of(&mut cluster.start_command(0)).assert_fails(2, "restored elsewhere");
 }
 
+/// Runs a cluster of one with an archive in `archive`, and then again without it, so that nothing
+/// in the archive can show that it is running.
+async fn cut_off_from_its_archive(mut cluster: Cluster) -> Cluster {
+    let flags = (cluster.flags)(0);
+    let archive = cluster.root().join("archive");
+    let flag = format!("--archive=file://{}", archive.display());
+    cluster.add_flags([flag.clone()]).start([0]).settle().await;
+    open_accounts(&cluster.client()).await;
+    eventually(async || {
+        let ran = cluster.run(&format!("restore {flag}"));
+        let has_log = ran.stdout.contains("positions 1 to");
+        has_log.then_some(()).ok_or(format!("{ran:?}"))
+    })
+    .await;
+    cluster.stop([0]).flags = Box::new(move |_| flags.clone());
+    cluster.start([0]).settle().await;
+    cluster
+}
+
+/// Runs `restore --yes` with no address of the cluster, unless `flags` gives one.
+fn restore_unasked(cluster: &Cluster, flags: &str) -> Ran {
+    let mut command = cluster.command();
+    command.env_remove("MENDLOG_ADDRESSES");
+    command.args(format!("restore --yes --data new {flags}").split_whitespace());
+    let archive = cluster.root().join("archive");
+    Ran::of(command.arg(format!("--archive=file://{}", archive.display())))
+}
+
+/// Starts the cluster's only replica again on an empty directory, as after the loss of its disk.
+async fn restart_empty(cluster: &mut Cluster) {
+    cluster.stop([0]);
+    std::fs::remove_dir_all(cluster.data(0)).unwrap();
+    cluster.start([0]);
+    let replica = cluster.replica(0);
+    eventually(async || replica.status().await.map_err(|it| it.to_string())).await;
+}
+
+#[tokio::test]
+async fn a_restore_notices_a_running_cluster_that_cannot_write_to_the_store() {
+    let cluster = cut_off_from_its_archive(Cluster::formatted(1)).await;
+
+    let running = format!("is still running, at {}", cluster.address(0));
+    restore_unasked(&cluster, "").assert_fails(1, &running);
+
+    cluster.signal(0, rustix::process::Signal::STOP);
+    restore_unasked(&cluster, "--deadline 2s").assert_fails(1, "unless what listens at");
+    cluster.signal(0, rustix::process::Signal::CONT);
+    assert!(!cluster.root().join("new").exists());
+    pay(&cluster, 1).await;
+}
+
+#[tokio::test]
+async fn a_restore_notices_a_replica_with_tls_unless_it_says_that_it_is_empty() {
+    let mut cluster = cut_off_from_its_archive(Cluster::certified(1)).await;
+
+    restore_unasked(&cluster, "").assert_fails(1, "unless what listens at");
+
+    restart_empty(&mut cluster).await;
+    let operator =
+        "--tls-ca certs/ca.pem --tls-cert certs/operator.pem --tls-key certs/operator.key";
+    restore_unasked(&cluster, operator).assert_ok();
+}
+
+#[tokio::test]
+async fn a_restore_asks_the_configured_peers_of_a_release_that_records_no_addresses() {
+    let mut cluster = cut_off_from_its_archive(Cluster::formatted(1)).await;
+    let records = cluster.root().join("archive/incarnations").read_dir();
+    for path in records.unwrap().map(|it| it.unwrap().path()) {
+        if path.file_name().unwrap().to_string_lossy().contains("-at-") {
+            std::fs::remove_file(path).unwrap();
+        }
+    }
+
+    let peers = format!("--peers {}", cluster.peer_address(0));
+    restore_unasked(&cluster, &peers).assert_fails(1, "unless what listens at");
+
+    restart_empty(&mut cluster).await;
+    let config = format!("listen = {:?}", cluster.address(0));
+    std::fs::write(cluster.root().join("replica.toml"), config).unwrap();
+    restore_unasked(&cluster, &format!("{peers} --config replica.toml")).assert_ok();
+}
+
 #[tokio::test]
 async fn a_restore_that_was_cut_short_is_not_finished_unasked_or_after_more_payments() {
     let mut cluster = running(&[]).await;

@@ -22,11 +22,13 @@ use mendlog_state::SegmentIndex;
 use mendlog_store::{Address, LogBlock, Store};
 
 use super::{ColdStart, ReplicaContext};
+use crate::cluster::gossip::Peers;
 use crate::config::{
     BUCKET_PROBE_PERIOD, COLD_START_LOOKS, FOREIGN_OBJECTS_TO_READ, LOG_AHEAD_SETTLE,
     LOG_RELIST_PERIOD,
 };
 use crate::context::Context;
+use crate::log::Log;
 use crate::message::LogEnd;
 
 /// What the audits of one bucket have shown. It is dropped when the bucket's ID changes.
@@ -130,7 +132,7 @@ impl LogAudit {
     /// Judges the blocks that were beyond this replica's log when they were found. The log may have
     /// reached them since.
     pub fn review(&mut self, cx: &Context, replica: ReplicaContext) {
-        let reach = reach(cx, replica);
+        let reach = reach(cx, replica.log, replica.peers);
         // A primary has every committed block. A backup may lag, so it waits for newer gossip.
         let is_settled = |since: Instant| {
             replica.is_trusted
@@ -186,7 +188,7 @@ impl LogAudit {
             own: OwnHashes::from(replica, first_hash.saturating_sub(1)),
             supposed: from..supposed_end,
             marked,
-            reach: reach(cx, replica),
+            reach: reach(cx, replica.log, replica.peers),
             is_relist,
             is_trusted: replica.is_trusted,
             may_record: self.allows_uploads(replica) && self.has_two_logs,
@@ -224,9 +226,9 @@ impl LogAudit {
 }
 
 /// The length of the longest log that this replica knows any of the cluster's replicas to have.
-fn reach(cx: &Context, replica: ReplicaContext) -> u64 {
-    let peers = replica.peers.gossip(cx).map(|(_, gossip)| gossip);
-    let own = replica.log.head().max(replica.log.heard_commit()).blocks;
+pub(super) fn reach(cx: &Context, log: &Log, peers: &Peers) -> u64 {
+    let peers = peers.gossip(cx).map(|(_, gossip)| gossip);
+    let own = log.head().max(log.heard_commit()).blocks;
     peers
         .filter(|gossip| gossip.is_proven_unforked)
         .map(|gossip| gossip.rank.1)

@@ -16,6 +16,7 @@
 //! | Module | Purpose |
 //! |---|---|
 //! | `target` | Tracks one bucket's health, and drives the modules below for it |
+//! | `first_look` | Asks the buckets, while the replica starts, whether its cluster may run |
 //! | `probe` | Checks which ledger a bucket belongs to, and lists what is new in it |
 //! | `succession` | Finds out whether a restore has replaced this cluster |
 //! | `log_upload` | Uploads the committed log, a few times a second |
@@ -35,6 +36,7 @@
 
 mod backlog;
 mod epoch_markers;
+mod first_look;
 mod log_audit;
 mod log_upload;
 mod pass;
@@ -52,12 +54,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_archive::{Archive, BucketId, Identity, Reader};
-use mendlog_base::{Hash, Head, Instant, ReplicaId, View};
+use mendlog_base::{Hash, Head, Instant, ReplicaId, ReplicaSet, View};
 use mendlog_ledger::Control;
 use mendlog_state::{ArchiveMarks, Epoch};
 use mendlog_store::{Address, Damage, FileName, Store};
 
 use backlog::Backlog;
+use first_look::{FirstLook, Looked};
 pub(crate) use prune::{Conditions, Pruner, removable};
 use recompute::{Attempt, REPLAYING, Recompute};
 use removal::Removal;
@@ -72,7 +75,7 @@ use crate::config::{
 };
 use crate::context::Context;
 use crate::log::Log;
-use crate::message::ArchiveGossip;
+use crate::message::{ArchiveGossip, Fact, Finding};
 use crate::{ArchiveConfig, ArchiveLoss, ArchiveStatus, BucketStatus, Cluster, Event, Founding};
 
 /// One replica's part in keeping the archive.
@@ -93,6 +96,7 @@ pub(crate) struct Archiver {
     /// remembered across cold starts, since whatever was logged after that one would hide it.
     continued_from: Option<u64>,
     lineage: Lineage,
+    first_look: FirstLook,
 }
 
 /// The archiver's state once it knows which ledger it holds, and so which keys to use.
@@ -179,6 +183,8 @@ pub(crate) struct ArchiveJob(JobResult);
 enum JobResult {
     /// The job used the bucket with this index in the configuration.
     Target(usize, Outcome),
+    /// The job was part of the first look at the bucket with this index.
+    Look(usize, Looked),
     Recompute(Attempt),
 }
 
@@ -205,7 +211,87 @@ impl Archiver {
             lost_block: None,
             continued_from: None,
             lineage: Lineage::default(),
+            first_look: FirstLook::default(),
         }
+    }
+
+    /// Begins the [`first_look`] at each bucket, if the disk holds a ledger. `end` is the end of the
+    /// disk's log.
+    pub fn begin_first_look(&self, cx: &mut Context, end: Head) {
+        let Some(founding) = cx.founding else {
+            return;
+        };
+        for (nth, bucket) in self.config.buckets.iter().cloned().enumerate() {
+            let geometry = self.cluster.geometry;
+            let archive = Archive::new(bucket, founding.ledger, founding.incarnation, geometry);
+            FirstLook::begin(cx, nth, &archive, founding, end);
+        }
+    }
+
+    /// Takes note of what a peer has found in a bucket, if this replica has one in that place.
+    pub fn on_finding(&mut self, cx: &Context, peer: ReplicaId, finding: Finding) {
+        if let Fact::Superseded {
+            lineage: Some(it),
+            unlogged_ancestor,
+        } = finding.fact
+        {
+            self.lineage.adopt(cx, it, unlogged_ancestor);
+        }
+        if usize::from(finding.bucket) < self.config.buckets.len() {
+            self.first_look.record(peer, finding);
+        }
+    }
+
+    /// Tells a peer what this replica has found. A peer that has just started has missed it.
+    pub fn tell_findings(&self, cx: &mut Context, peer: ReplicaId) {
+        self.first_look.tell(cx, ReplicaSet::NONE.with(peer));
+    }
+
+    /// If the first look has shown that a restore has replaced this cluster, tells the peers, and
+    /// returns the new incarnation.
+    pub fn announce_replacement(&mut self, cx: &mut Context) -> Option<u64> {
+        let (nth, by) = self.replacement(cx)?;
+        self.announce_superseded(cx, nth);
+        Some(by)
+    }
+
+    fn announce_superseded(&mut self, cx: &mut Context, nth: usize) {
+        let bucket = nth as u8;
+        let fact = Fact::Superseded {
+            lineage: self.lineage.get(),
+            unlogged_ancestor: self.lineage.unlogged_ancestor,
+        };
+        self.first_look.announce(cx, Finding { bucket, fact });
+    }
+
+    fn replacement(&self, cx: &Context) -> Option<(usize, u64)> {
+        self.first_look.replacement(cx.founding?, &self.lineage)
+    }
+
+    /// A replica that has found that a restore has replaced this cluster, unless this replica's own
+    /// bucket has said otherwise since it started.
+    pub fn said_replaced_by(&self, cx: &Context) -> Option<ReplicaId> {
+        let has_answered = |nth: usize| {
+            self.first_look.has_answered(nth) && self.lineage.get().is_some()
+                || self.targets().get(nth).is_some_and(Target::knows_standing)
+        };
+        let mut finders = self.first_look.superseded();
+        let peer = finders.find(|&(_, nth)| !has_answered(nth)).map(|it| it.0);
+        self.replacement(cx).map(|_| cx.me).or(peer)
+    }
+
+    /// Whether some replica's first look has found that a bucket continues the log of the cold
+    /// start, and no audit has found otherwise.
+    pub fn doubts_start(
+        &self,
+        cx: &Context,
+        start: Option<ColdStart>,
+        log: &Log,
+        peers: &Peers,
+    ) -> bool {
+        let reach = || log_audit::reach(cx, log, peers);
+        start.is_some_and(|start| self.first_look.continues(start, log, reach))
+            && !peers.gossip(cx).any(|it| it.1.archive.misses_nothing())
     }
 
     /// Whether there is an archive.
@@ -380,6 +466,7 @@ impl Archiver {
         if std::mem::replace(&mut self.was_trusted, replica.is_trusted) != replica.is_trusted {
             self.review_at = cx.now;
         }
+        self.review_first_look(cx, replica);
         let was_known = self.lineage.get().is_some();
         self.lineage.observe(cx, founding, replica);
         if self.lineage.get().is_some() == was_known && !cx.due(self.review_at) {
@@ -410,6 +497,22 @@ impl Archiver {
         self.review_loss(cx, replica, lost_block);
         self.review_cold_start(replica);
         self.review_removal(cx, replica);
+    }
+
+    /// Acts on a first look that has found the log of the cold start to be continued. A backup may
+    /// only be lagging, so it waits until it has committed another block in that place.
+    fn review_first_look(&mut self, cx: &Context, replica: ReplicaContext) {
+        let targets = self.connected.as_ref().map_or(&[][..], |it| &it.targets);
+        let is_sound = |it: &Target| replica.is_trusted && it.audit().allows_uploads(replica);
+        self.first_look
+            .forget_successors(|nth| targets.get(nth).is_some_and(is_sound));
+        let has_own_next = (replica.cold_start)
+            .is_some_and(|start| self.first_look.note_own_next(start, replica.log));
+        if (has_own_next || replica.primary == Some(cx.me))
+            && self.doubts_start(cx, replica.cold_start, replica.log, replica.peers)
+        {
+            self.continued_from = replica.cold_start.map(|start| start.blocks);
+        }
     }
 
     /// Records that a bucket continues the log of the cold start, or forgets that one did.
@@ -487,6 +590,10 @@ impl Archiver {
         self.review_at = cx.now;
         let (target, outcome) = match job.0 {
             JobResult::Target(target, outcome) => (target, outcome),
+            JobResult::Look(nth, looked) => {
+                self.first_look.on_looked(cx, nth, looked);
+                return None;
+            }
             JobResult::Recompute(attempt) => {
                 if let Some(address) = attempt.missing {
                     self.suspect(checkpoints, address);
@@ -498,7 +605,11 @@ impl Archiver {
         let part_blocks = mendlog_archive::part_blocks(cx.store.geometry());
         self.lost_block
             .take_if(|&mut index| outcome.has_found(Address::Log(index), part_blocks));
-        self.connected.as_mut()?.targets[target].on_finished(cx, outcome)
+        let discovery = self.connected.as_mut()?.targets[target].on_finished(cx, outcome);
+        if let Some(Discovery::Superseded(_)) = discovery {
+            self.announce_superseded(cx, target);
+        }
+        discovery
     }
 
     /// The archive's part of this replica's gossip.
@@ -585,7 +696,9 @@ impl Connected {
             geometry: cluster.geometry,
         };
         let target = |(nth, archive): (usize, &Archive)| {
-            Target::new(cx, nth, archive.clone(), identity.clone())
+            let mut target = Target::new(cx, nth, archive.clone(), identity.clone());
+            target.addresses.clone_from(&config.addresses);
+            target
         };
         let targets = archives.iter().enumerate().map(target).collect();
         let reader = Arc::new(Reader::new(archives));
@@ -627,6 +740,9 @@ impl Connected {
             self.sources.reader.prefer(healthy);
         }
         self.inspect_missing(cx, replica, recompute);
+        if let [first, second] = &mut self.targets[..] {
+            second.compare_with(cx, first);
+        }
         let ids: BucketIds = std::array::from_fn(|nth| self.targets.get(nth)?.id());
         for target in &mut self.targets {
             target.poll(cx, replica, &self.backlog, &self.sources, ids);

@@ -4,8 +4,8 @@
 use std::collections::BTreeSet;
 
 use mendlog_archive::{
-    Archive, BucketId, Fork, Identity, Incarnation, ListedEpochMarker, MetadataError, Origin,
-    Outage, OutageCause, Roster,
+    Addresses, Archive, BucketId, Fork, Identity, Incarnation, ListedEpochMarker, MetadataError,
+    Origin, Outage, OutageCause, Roster,
 };
 use mendlog_base::{Hash, Head};
 use mendlog_state::Checkpoint;
@@ -64,6 +64,8 @@ pub(super) struct ProbeRequest {
     pub lineage: Option<u64>,
     pub unlogged_ancestor: Option<u64>,
     pub may_write: bool,
+    /// Where this replica listens, to be recorded if it may write.
+    pub addresses: Option<Addresses>,
     /// What to do if the bucket has no identity object.
     pub if_unused: IfUnused,
     /// The bucket's ID at the last probe.
@@ -144,6 +146,13 @@ impl ProbeRequest {
             }
             None if is_new => return Ok(Probed::Unclaimed),
             _ => {}
+        }
+        if let Some(addresses) = &self.addresses
+            && self.may_write
+            && !founding.is_rehearsal()
+        {
+            // A bucket that refuses writes can still be read. The next probe tries again.
+            _ = roster.record_addresses(archive, addresses);
         }
         let from = if is_new { 0 } else { self.verified };
         let epoch_markers =

@@ -8,7 +8,7 @@
 //! given up entries logs such an entry too, and so does a restore without the archive. Those do not
 //! count, since they have told no other cluster to stop. Their incarnation numbers show which they are.
 
-use mendlog_archive::{Archive, Outage, Roster};
+use mendlog_archive::{Archive, Incarnation, Outage, Roster};
 use mendlog_base::Instant;
 
 use super::ReplicaContext;
@@ -52,6 +52,14 @@ impl Lineage {
         }
     }
 
+    /// Takes the lineage from a peer of the same incarnation, which has read it in the same log.
+    pub fn adopt(&mut self, cx: &Context, lineage: u64, unlogged_ancestor: Option<u64>) {
+        if self.known.is_none() {
+            self.known = Some((lineage, cx.now));
+            self.unlogged_ancestor = unlogged_ancestor;
+        }
+    }
+
     /// The lineage, once it is known.
     pub fn get(&self) -> Option<u64> {
         self.known.map(|(lineage, _)| lineage)
@@ -74,18 +82,16 @@ pub(super) enum Standing {
     Undecided,
 }
 
-/// Judges the cluster's standing. If it has not been replaced, this also tells any restore that
-/// the cluster is running.
-pub(super) fn check(
-    archive: &Archive,
-    roster: &Roster,
+/// The incarnation that has replaced this cluster, if any has. `listed` is the ledger's incarnations
+/// in a bucket, and `superseded_by` gives what the bucket says has replaced one of them.
+pub(super) fn replacement<E>(
+    listed: &[Incarnation],
     founding: Founding,
     lineage: Option<u64>,
     unlogged_ancestor: Option<u64>,
-    is_trusted: bool,
-) -> Result<Standing, Outage> {
-    let mut listed = roster.incarnations();
-    listed.retain(|it| it.ledger == founding.ledger);
+    superseded_by: impl Fn(u64) -> Result<Option<u64>, E>,
+    has_started: impl Fn(u64) -> bool,
+) -> Result<Option<u64>, E> {
     let generation = |incarnation| {
         Founding {
             incarnation,
@@ -100,10 +106,10 @@ pub(super) fn check(
     for it in listed.iter().filter(|it| it.is_superseded) {
         let is_own = it.incarnation == founding.incarnation;
         if (is_own || [lineage, ancestor].contains(&Some(it.incarnation)))
-            && let Some(by) = archive.for_incarnation(it.incarnation).superseded_by()?
+            && let Some(by) = superseded_by(it.incarnation)?
             && (is_own || !descends_from(by))
         {
-            return Ok(Standing::Superseded(by));
+            return Ok(Some(by));
         }
     }
     // Two restores that were given different stores have not told each other to stop. A restore is
@@ -120,11 +126,36 @@ pub(super) fn check(
             && ![founding.incarnation, other].into_iter().any(is_rehearsal)
             && other != founding.incarnation
             && !descends_from(other)
-            && roster.has_started(&archive.for_incarnation(other))
+            && has_started(other)
     };
     let mut standing = listed.iter().filter(|it| !it.is_superseded);
-    if let Some(rival) = standing.find(|it| is_rival(it.incarnation)) {
-        return Ok(Standing::Superseded(rival.incarnation));
+    let rival = standing.find(|it| is_rival(it.incarnation));
+    Ok(rival.map(|it| it.incarnation))
+}
+
+/// Judges the cluster's standing. If it has not been replaced, this also tells any restore that
+/// the cluster is running.
+pub(super) fn check(
+    archive: &Archive,
+    roster: &Roster,
+    founding: Founding,
+    lineage: Option<u64>,
+    unlogged_ancestor: Option<u64>,
+    is_trusted: bool,
+) -> Result<Standing, Outage> {
+    let mut listed = roster.incarnations();
+    listed.retain(|it| it.ledger == founding.ledger);
+    let by_of = |it| archive.for_incarnation(it).superseded_by();
+    let has_started = |it| roster.has_started(&archive.for_incarnation(it));
+    if let Some(by) = replacement(
+        &listed,
+        founding,
+        lineage,
+        unlogged_ancestor,
+        by_of,
+        has_started,
+    )? {
+        return Ok(Standing::Superseded(by));
     }
     // Ignore a failure of these writes, since a bucket that refuses writes can still be read. The
     // next probe tries again.

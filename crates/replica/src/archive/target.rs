@@ -7,10 +7,11 @@
 //! the new ID forgets what it knew of the old contents, and so fills the bucket again.
 //!
 //! A bucket that only this replica sees, such as a bare mount point, is reported as `unshared`.
+//! One that is the other bucket under a second URL is reported as `duplicate`.
 
 use std::time::Duration;
 
-use mendlog_archive::{Archive, BucketId, Identity, Outage, OutageCause};
+use mendlog_archive::{Addresses, Archive, BucketId, Identity, Outage, OutageCause};
 use mendlog_base::{Instant, ReplicaSet};
 use mendlog_store::{Address, Damage, Flaw, Store, Table};
 
@@ -41,6 +42,8 @@ pub(super) struct Target {
     archive: Archive,
     /// The identity object to write if the bucket has none.
     identity: Identity,
+    /// Where this replica listens, which probes record in the bucket.
+    pub addresses: Option<Addresses>,
     /// The bucket's ID, or `None` unless it is known to belong to this ledger.
     id: Option<BucketId>,
     probe: Probing,
@@ -63,6 +66,7 @@ pub(super) struct Target {
     outnumbered_since: Option<Instant>,
     /// Whether a majority of the replicas uses this very bucket.
     is_shared: bool,
+    twin: Twin,
     /// The consecutive failures of log uploads and of the steps of passes.
     writes: Streak,
     health: BucketHealth,
@@ -88,6 +92,20 @@ pub(super) struct Target {
     /// written. A change in the total triggers a probe.
     peers_marker_writes: u64,
     counters: BucketCounters,
+}
+
+/// How a bucket is related to an earlier one in the configuration that has the same ID.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Twin {
+    /// There is no such bucket.
+    None,
+    /// The two are to be compared at this time.
+    Due(Instant),
+    Comparing,
+    /// One began as a copy of the other.
+    Copy,
+    /// They are one bucket.
+    Same,
 }
 
 #[derive(Default)]
@@ -146,6 +164,8 @@ pub(super) enum Outcome {
         first: u64,
         result: Result<LogEnd, Failure>,
     },
+    /// Whether the bucket is the same as its [`Twin`].
+    Compared(Result<bool, Outage>),
     Stepped(Box<(Step, Progress, Result<(), Failure>)>),
 }
 
@@ -164,6 +184,7 @@ impl Target {
             nth,
             archive,
             identity,
+            addresses: None,
             id: None,
             probe: Probing::default(),
             lineage: None,
@@ -176,6 +197,7 @@ impl Target {
             is_unreadable: false,
             outnumbered_since: None,
             is_shared: false,
+            twin: Twin::None,
             writes: Streak::default(),
             health: BucketHealth::Unknown,
             is_fit: false,
@@ -246,7 +268,8 @@ impl Target {
     pub fn verified_epochs(&self) -> u32 {
         let is_current =
             self.health == BucketHealth::Healthy && self.epoch_markers.omissions() == 0;
-        if is_current {
+        // Until it is known to be a second bucket, it is no second copy of the history.
+        if is_current && matches!(self.twin, Twin::None | Twin::Copy) {
             self.epoch_markers.verified()
         } else {
             0
@@ -342,6 +365,27 @@ impl Target {
         }
     }
 
+    /// Finds out whether this bucket is `earlier` under another URL, if the two have one ID.
+    pub fn compare_with(&mut self, cx: &mut Context, earlier: &Self) {
+        // A rehearsal may have no right to write.
+        let is_rehearsal = cx.founding.is_some_and(|it| it.is_rehearsal());
+        let has_twin = self.id.is_some() && self.id == earlier.id && !is_rehearsal;
+        match self.twin {
+            Twin::Comparing => {}
+            _ if !has_twin => self.twin = Twin::None,
+            Twin::None => self.twin = Twin::Due(cx.now),
+            Twin::Due(at) if self.is_trusted && cx.now >= at => {
+                self.twin = Twin::Comparing;
+                let earlier = earlier.archive.clone();
+                let number = draw(cx, self.nth);
+                self.spawn(cx, "compare buckets", move |_, archive| {
+                    Outcome::Compared(archive.is_same_bucket(&earlier, number))
+                });
+            }
+            _ => {}
+        }
+    }
+
     /// Recomputes the bucket's health from the recent failures, and reports a change as an event.
     fn update_health(&mut self, cx: &mut Context) {
         // Forget write failures that are old enough to have been retried. If the write were still
@@ -364,11 +408,16 @@ impl Target {
             let detail = "the other replicas are using a different store in its place";
             Outage::new(OutageCause::Unshared, detail)
         };
+        let duplicate = || {
+            let detail = "it is the other store, under another URL";
+            Outage::new(OutageCause::Duplicate, detail)
+        };
         let outage = self.probes.outage().or(self.writes.outage()).cloned();
         let health = match outage
             .or(is_hung.then(|| Outage::new(OutageCause::Unreachable, "it does not answer")))
             .or(is_unshared.then(unshared))
             .or(self.audit.outage())
+            .or((self.twin == Twin::Same).then(duplicate))
         {
             Some(outage) => BucketHealth::Failing(outage),
             // Keep the previous health while probes are failing but have not yet failed often
@@ -485,6 +534,7 @@ impl Target {
             lineage: self.lineage,
             unlogged_ancestor: self.unlogged_ancestor,
             may_write,
+            addresses: self.addresses.clone(),
             known: self.id,
             verified: self.epoch_markers.verified(),
             uploaded: self.log.end().blocks,
@@ -626,6 +676,14 @@ impl Target {
                 result,
             } => self.on_audited(cx, id, was_relist, result),
             Outcome::Uploaded { id, first, result } => self.on_uploaded(cx, id, first, result),
+            Outcome::Compared(result) => {
+                self.twin = match result {
+                    Ok(true) => Twin::Same,
+                    Ok(false) => Twin::Copy,
+                    Err(_) => Twin::Due(cx.now + BUCKET_PROBE_PERIOD),
+                };
+                None
+            }
             Outcome::Stepped(stepped) => self.on_stepped(cx, stepped.0, stepped.1, stepped.2),
         }
     }

@@ -7,6 +7,7 @@
 //! The encoding of every message is frozen, and `golden_tests` pins its bytes. To send something
 //! new, add a variant to [`Body`] with the next tag, and give its wire version in [`Body::since`].
 
+mod finding;
 mod gossip;
 
 use std::fmt;
@@ -21,6 +22,7 @@ use mendlog_store::{Batch, Block, BlockRef, ClusterId};
 use mendlog_vsr::BootId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+pub(crate) use finding::{Fact, Finding};
 pub(crate) use gossip::{
     Alarms, ArchiveGossip, BucketGossip, ClockSample, Gossip, LogEnd, Ping, WantedTimeouts,
 };
@@ -140,6 +142,8 @@ pub(crate) enum Body {
 
     /// A lower bound on the time that the sender remembers, and that the clocks no longer give.
     KnownTime { earliest: Timestamp } = 21,
+    /// What the sender has found in a store, which may mean that the cluster must not run.
+    FirstLook(Finding) = 20,
 }
 
 impl Body {
@@ -161,6 +165,7 @@ impl Body {
             | Self::Announce(_)
             | Self::CommitHash(_) => WireVersion::FIRST,
             Self::KnownTime { .. } => WireVersion::SAFEGUARDS,
+            Self::FirstLook(_) => WireVersion::SAFEGUARDS,
             Self::TreeRoot(_) => WireVersion::RECEIPTS,
             Self::Environment(_) | Self::EarlierHash(_) => WireVersion::SAFEGUARDS,
             Self::Clock { .. } | Self::Archived { .. } | Self::WindowCapacity { .. } => {
@@ -351,6 +356,7 @@ impl Message {
             Body::CommitHash(_) => "commit-hash",
             Body::EarlierHash(_) => "earlier-hash",
             Body::Environment(_) => "environment",
+            Body::FirstLook(_) => "first-look",
             Body::TreeRoot(_) => "tree-root",
             Body::Archived { .. } => "archived",
             Body::KnownTime { .. } => "known-time",

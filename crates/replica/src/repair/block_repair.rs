@@ -73,6 +73,8 @@ pub(super) struct BlockRepair {
     /// Each bucket's last log block before the wanted one, from which splicing can start if no
     /// replica has an intact block that is nearer.
     pub splice_starts: [Option<Block>; ArchiveConfig::MAX_BUCKETS],
+    /// Each bucket's damaged copies of the wanted block.
+    pub archived_copies: [Vec<(u64, Bytes)>; ArchiveConfig::MAX_BUCKETS],
     /// The block and any preceding log blocks that this repair has tried to write, oldest first.
     /// Every retry writes them all again, because after a failed flush a block may read back intact
     /// without being on the disk.
@@ -169,6 +171,7 @@ impl BlockRepair {
             reach: 0,
             chain_splicer: None,
             splice_starts: Default::default(),
+            archived_copies: Default::default(),
             chain: Vec::new(),
             last_ready_at: Instant(0),
         }
@@ -284,6 +287,7 @@ impl BlockRepair {
         });
         let archived = self.splice_starts.clone().into_iter().flatten();
         let archived = archived.map(|block| (block.address().index(), block.bytes().clone()));
+        let archived = archived.chain(self.archived_copies.clone().into_iter().flatten());
         self.add_damaged_copies(examined.damaged_copies.into_iter().chain(archived))
     }
 

@@ -6,11 +6,13 @@
 //! still used. An entry counts as lost only when every bucket has said that it lacks the block. An
 //! outage alone is never treated as a loss.
 //!
-//! A bucket that lacks a log block can still help to splice it. Splicing needs an earlier intact
-//! block to start from, and the only one left may be the last that was archived.
+//! A bucket that lacks a log block can still help to splice it. It may have a damaged copy. And
+//! splicing needs an earlier intact block to start from, and the only one left may be the last that
+//! was archived.
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use mendlog_archive::{Archive, Miss};
 use mendlog_store::{Address, Block, BlockRef};
 
@@ -48,6 +50,7 @@ struct Answer {
     /// The block and the preceding blocks that were requested with it, newest first.
     chain: Result<Vec<Block>, Miss>,
     splice_start: Option<Block>,
+    damaged_copies: Vec<(u64, Bytes)>,
 }
 
 impl ArchiveFetcher {
@@ -109,6 +112,9 @@ impl ArchiveFetcher {
             if let Some(block) = answer.splice_start {
                 repair.splice_starts[bucket] = Some(block);
             }
+            if !answer.damaged_copies.is_empty() {
+                repair.archived_copies[bucket] = answer.damaged_copies;
+            }
             match answer.chain {
                 Ok(chain) => {
                     cx.counters.blocks_from_archive += chain.len() as u64;
@@ -133,6 +139,10 @@ fn fetch(archive: &Archive, requests: &[Request]) -> Vec<Answer> {
                     last_block_before(archive, index)
                 }
                 _ => None,
+            },
+            damaged_copies: match &block {
+                Err(Miss::Missing) => archive.damaged_copies(&[request.name]).unwrap_or_default(),
+                _ => Vec::new(),
             },
             chain: block.map(|it| with_ancestors(archive, it, request.ancestors)),
         })

@@ -281,6 +281,13 @@ impl Replica {
         alarmed.len() > content.count()
     }
 
+    /// Whether a first look at a store has shown that the disks may be old copies. This stops
+    /// payments and reads until the audits have decided.
+    pub(super) fn doubts_start(&self) -> bool {
+        self.archiver
+            .doubts_start(&self.cx, self.cold_start, &self.log, &self.peers)
+    }
+
     /// Whether writes are halted because the disks may be old copies. Reads would then be wrong.
     pub(super) fn may_be_on_old_disks(&self) -> bool {
         self.archiver.has_other_log()

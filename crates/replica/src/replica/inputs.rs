@@ -361,6 +361,8 @@ impl Replica {
                         .on_pulled(cx, from, start, batches, &mut self.log);
                 }
             }
+            // `accepts` has dealt with it.
+            Body::FirstLook(_) => {}
             Body::TreeRoot(root) => {
                 let state_machine = self.applier.checkpoints.state_machine();
                 self.notary.on_root(cx, from, *root, state_machine);

@@ -259,6 +259,7 @@ impl Replica {
         wall: Timestamp,
     ) -> Self {
         let state = *superblock_writer.state();
+        archiver.begin_first_look(&mut cx, state.head);
         let log = Log::open(&mut cx, &state, used);
         archiver.resume_loss(state.lost_in_archive);
         archiver.resume_continued_from(state.continued_from);
@@ -840,6 +841,7 @@ impl Replica {
             .applier
             .applied()
             .filter(|_| self.node.is_caught_up() && self.log.is_anchored())
+            .filter(|_| !self.doubts_start() && self.archiver.said_replaced_by(&self.cx).is_none())
             .filter(|_| !self.may_be_on_old_disks());
         self.tail_reader.poll(
             &mut self.cx,
@@ -922,7 +924,8 @@ impl Replica {
 
     /// On the primary, seals queued writes into batches and sends them to the backups.
     fn seal_batches(&mut self) {
-        let has_archive_loss = self.sequencer.is_some() && self.archive_loss_halts();
+        let has_archive_loss =
+            self.sequencer.is_some() && (self.archive_loss_halts() || self.doubts_start());
         // The operator may accept the loss of an archived entry that is lost on the disks too. That
         // takes a control entry.
         let may_accept =
@@ -943,6 +946,9 @@ impl Replica {
             if !can_log || control.is_none() {
                 return;
             }
+        }
+        if self.archiver.said_replaced_by(cx).is_some() {
+            return sequencer.shed(cx, false);
         }
         if self.archiver.awaits_first_probe(cx, self.first_log_view) {
             return sequencer.shed(cx, false);

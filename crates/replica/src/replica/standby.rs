@@ -49,6 +49,11 @@ impl Replica {
                 offered: self.cx.release.level,
             });
         }
+        if self.stopped.is_none()
+            && let Some(by) = self.archiver.announce_replacement(&mut self.cx)
+        {
+            self.supersede(by);
+        }
         self.poll_mark();
         let stopped = self.stopped.is_some();
         if self.founder.is_running() && !stopped {
@@ -108,6 +113,14 @@ impl Replica {
         }
         self.founder.observe(&mut self.cx, from, message);
         let is_ours = message.founding.is_some() && message.founding == self.cx.founding;
+        // These need no echo, since a replica that has stopped gives none.
+        match message.body {
+            Body::FirstLook(finding) if is_ours => {
+                self.archiver.on_finding(&self.cx, from, finding)
+            }
+            Body::Announce(_) if is_ours => self.archiver.tell_findings(&mut self.cx, from),
+            _ => {}
+        }
         if !is_ours || matches!(message.body, Body::Announce(_)) {
             return false;
         }

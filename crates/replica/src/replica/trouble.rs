@@ -191,6 +191,12 @@ impl Replica {
                     .into(),
             );
         }
+        if let Some(peer) = self.archiver.said_replaced_by(&self.cx) {
+            return Some(format!(
+                "replica {peer} has found that a restore has replaced this cluster, and this one's store has not \
+                 answered yet; if that replica's --archive was wrong, restart the others one at a time"
+            ));
+        }
         let is_halted_by_archive = self.archive_loss_halts();
         if let Some(store) = self
             .archiver

@@ -1,4 +1,5 @@
-//! Puts back into the archive the history that only the salvaged disks still have.
+//! Checks the history before a plan's base checkpoint, and puts back into the archive the part of it
+//! that only the salvaged disks still have.
 //!
 //! A restored cluster reads old history from the archive, and the old disks may then be erased. So
 //! an object that the archive has lost since it was read back would otherwise be lost for good.
@@ -8,7 +9,7 @@ use mendlog_base::Head;
 use mendlog_state::{Checkpoint, Manifest, SegmentIndex};
 use mendlog_store::{Block, BlockRef, FileName, Table};
 
-use super::extent::{Extent, Needed};
+use super::extent::Extent;
 use super::source::Source;
 use super::{Host, RestoreError, Stage, map_in_waves};
 
@@ -56,24 +57,54 @@ pub(super) fn upload_lacking(
     Ok(())
 }
 
-/// Reads the whole log before `base`, and counts the blocks of which no source has an intact copy.
+/// Reads the whole log before `base`, and counts the blocks of which no source has a copy that can
+/// be verified.
 pub(super) fn count_lost(
     source: &Source,
     host: &dyn Host,
     base: Checkpoint,
 ) -> Result<u64, RestoreError> {
     let manifest = Manifest::read_listing(source.store(), base).map_err(|it| source.explain(it))?;
-    let extents = Extent::of_log(source, &Needed::of(source, &manifest, 0)?.segments);
-    let count = |extent: &Extent| {
+    let mut lost = 0;
+    let mut segments = Vec::new();
+    for epoch in &manifest.epochs {
+        let listed = epoch.segments(source.store());
+        match unless_missing(listed.map_err(|it| source.explain(it)))? {
+            Some(listed) => segments.extend(listed),
+            None => lost += count_unlinked(source, epoch.start.blocks, epoch.end)?,
+        }
+    }
+    segments.extend(&manifest.segments);
+    let count = |segment: &SegmentIndex| {
         let mut lost = 0;
-        for result in source.store().read_each(&extent.names(source)?) {
-            let block = unless_missing(result.map_err(|it| source.explain(it)))?;
-            lost += u64::from(block.is_none());
+        for extent in Extent::of_log(source, &[*segment]) {
+            let Some(names) = unless_missing(extent.names(source))? else {
+                return count_unlinked(source, segment.start.blocks, segment.end);
+            };
+            for result in source.store().check(&names) {
+                let block = unless_missing(result.map_err(|it| source.explain(it)))?;
+                lost += u64::from(block.is_none());
+            }
         }
         Ok(lost)
     };
-    let counts = map_in_waves(host, Stage::Verifying, &extents, Extent::blocks, count)?;
-    Ok(counts.into_iter().sum())
+    let blocks = |it: &SegmentIndex| it.end.blocks - it.start.blocks;
+    let counts = map_in_waves(host, Stage::Verifying, &segments, blocks, count)?;
+    Ok(lost + counts.into_iter().sum::<u64>())
+}
+
+/// Follows the log back from `end` to block `first` by its parent hashes, and counts the blocks
+/// that cannot be reached. This is for history whose index is lost, which by itself loses no entry.
+fn count_unlinked(source: &Source, first: u64, mut end: Head) -> Result<u64, RestoreError> {
+    while end.blocks > first {
+        let start = first.max((end.blocks - 1) / source.part_blocks() * source.part_blocks());
+        let Some(blocks) = unless_missing(source.log_run(start, end))? else {
+            break;
+        };
+        end.blocks = start;
+        end.hash = blocks[0].parent();
+    }
+    Ok(end.blocks - first)
 }
 
 /// The tables and log of each epoch before `base` of which some disk has a log file.

@@ -15,6 +15,8 @@ use super::{Plan, RestoreError, Target, salvage};
 pub enum Lost {
     /// None, as this many disks prove, unless they are old copies.
     Nothing(u8),
+    /// None after the base checkpoint, as this many disks prove. The history before it is unread.
+    NothingRecent(u8),
     /// Exactly those after the target.
     AfterTarget,
     /// Any that had not reached the archive. The plan keeps all that the archive has.
@@ -42,9 +44,16 @@ pub enum Warning {
     /// This many log blocks before the base checkpoint have no intact copy.
     #[error(
         "{0} blocks of history have no intact copy; the balances are right, but those entries are \
-         lost; give more disks with --salvage, or the archive, if you have them"
+         lost; give every store, and more disks with --salvage, if you have them"
     )]
     LostHistory(u64),
+    /// The archived log up to this position, that of the base checkpoint, has not been read.
+    #[error(
+        "the history up to position {0} has not been read, so some of it may be lost; the balances \
+         are right either way; add --read-history, which takes long, or go on and then run \
+         `mendlog archive verify`"
+    )]
+    UnreadHistory(Position),
     /// The newest epoch marker cannot be read, so it is not known how far the log went.
     #[error(
         "the archive's newest epoch marker cannot be read, so the log may have gone further; run \
@@ -142,7 +151,14 @@ impl Plan {
         }
         let is_explained = |it: &Warning| *it == Warning::EmptyStore && proof.is_some();
         let lost = match (self.target, proof, &self.findings) {
+            (Target::End, Some(proof), _)
+                if matches!(warnings[..], [Warning::UnreadHistory(_)]) =>
+            {
+                Lost::NothingRecent(proof.witnesses)
+            }
             _ if !warnings.iter().all(is_explained) => Lost::Unknown,
+            // A stored plan does not say what was found of the history before its checkpoint.
+            (_, _, None) if self.base.is_some() => Lost::AsConfirmed,
             (Target::End, Some(proof), _) => Lost::Nothing(proof.witnesses),
             (_, _, None) => Lost::AsConfirmed,
             (Target::End, None, _) => Lost::Unarchived,
@@ -173,8 +189,10 @@ impl Plan {
     fn doubts(&self, findings: &Findings) -> Vec<Warning> {
         let mut warnings = Vec::new();
         warnings.extend(findings.has_two_logs.then_some(Warning::TwoLogs));
-        if findings.lost_history > 0 {
-            warnings.push(Warning::LostHistory(findings.lost_history));
+        match (findings.lost_history, self.base) {
+            (Some(lost @ 1..), _) => warnings.push(Warning::LostHistory(lost)),
+            (None, Some(base)) => warnings.push(Warning::UnreadHistory(base.head.position)),
+            _ => {}
         }
         let is_proven = findings.is_end_proven;
         if !is_proven && !findings.reaches_target {

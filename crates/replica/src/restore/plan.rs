@@ -15,6 +15,7 @@ use super::salvage::{self, SalvageReport, Surveyed};
 use super::search::{Cut, Findings, Found, Search, disks_differ, has_block, other_logs};
 use super::source::{Contents, Epochs, Source, Sources, expect_no_later_log};
 use super::{History, Host, RestoreError, Stage, history, map_in_waves, search, unproven};
+use crate::config::PLAN_HISTORY_BLOCKS;
 use crate::{Cluster, Founding};
 
 /// What the operator asks of a restore.
@@ -31,6 +32,9 @@ pub struct Settings {
     /// Whether to make only a copy for a drill. If so, nothing is written to the archive, and the
     /// real cluster keeps running.
     pub is_rehearsal: bool,
+    /// The most blocks of archived history that the plan reads unasked, or `None` for the default.
+    /// If there are more, it warns until [`Plan::read_history`] is called.
+    pub history_limit: Option<u64>,
 }
 
 /// What a restored cluster will hold.
@@ -211,14 +215,16 @@ impl Plan {
         if let Some(salvage) = &mut salvage {
             salvage.is_complete &= others.is_empty() && stranded_blocks == 0;
         }
+        let history_limit = settings.history_limit.unwrap_or(PLAN_HISTORY_BLOCKS);
         let findings = Findings {
             reaches_target,
             is_end_proven,
             has_two_logs: forked_from.is_some() || !sources.branches.is_empty() || disks_differ,
             committed,
-            lost_history: match base.filter(|_| !has_archive) {
-                Some(base) => history::count_lost(&source, host, base)?,
-                None => 0,
+            lost_history: match base {
+                Some(base) if has_archive && base.head.blocks > history_limit => None,
+                Some(base) => Some(history::count_lost(&source, host, base)?),
+                None => Some(0),
             },
             has_unreadable_marker: !epochs.unreadable_markers.is_empty(),
             other_logs: others.iter().map(|it| it.incarnation).collect(),
@@ -308,17 +314,37 @@ impl Plan {
             return Ok(None);
         }
         let settings = Settings {
+            // A plan that this run made has read the history already, if it was going to.
+            history_limit: self.findings.as_ref().map(|_| 0),
             target: self.target,
             from,
             name: Some(self.cluster.name.clone()),
             replicas: Some(self.cluster.replicas),
             is_rehearsal: false,
         };
-        let now = Self::new(sources, &settings, host)?;
+        let mut now = Self::new(sources, &settings, host)?;
         if now.founding != self.founding {
             return Err(RestoreError::StalePlan(now.kept.position));
         }
+        if let Some((theirs, ours)) = now.findings.as_mut().zip(self.findings.as_ref())
+            && now.base == self.base
+        {
+            theirs.lost_history = theirs.lost_history.or(ours.lost_history);
+        }
         Ok(Some(now))
+    }
+
+    /// Reads the history before the base checkpoint by hash, if the plan was made without doing so
+    /// because there is too much of it.
+    pub fn read_history(&mut self, sources: &Sources, host: &dyn Host) -> Result<(), RestoreError> {
+        let unread = (self.findings.as_mut()).filter(|it| it.lost_history.is_none());
+        if let Some((findings, base)) = unread.zip(self.base) {
+            let sources = sources.without_unused_stores()?;
+            let ledger = self.founding.ledger;
+            let source = Source::new(&sources, ledger, self.cluster.geometry, &[self.parent])?;
+            findings.lost_history = Some(history::count_lost(&source, host, base)?);
+        }
+        Ok(())
     }
 
     /// The log blocks that the restore which made an incarnation created, if a restore made it.

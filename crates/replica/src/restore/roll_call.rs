@@ -3,6 +3,8 @@
 //! Such a cluster goes on acknowledging payments until its next probe of the archive, and the
 //! restored ledger would lack them.
 
+use mendlog_archive::{Addresses, Roster};
+
 use super::search::listed_end;
 use super::source::Sources;
 use super::{Plan, RestoreError};
@@ -28,6 +30,16 @@ impl RollCall {
             number,
             log_end,
         })
+    }
+
+    /// Where the ledger's replicas have said that they listen. The caller should ask there too,
+    /// since a replica that can no longer write to the archive cannot answer the request.
+    pub fn addresses(&self) -> Result<Vec<Addresses>, RestoreError> {
+        let mut found = Vec::new();
+        for bucket in self.archives.iter().map(|it| it.bucket()) {
+            found.extend(Roster::read(bucket)?.addresses(bucket)?);
+        }
+        Ok(found)
     }
 
     /// Whether a replica has shown itself. A running one does so within

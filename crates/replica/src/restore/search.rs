@@ -53,9 +53,9 @@ pub(super) struct Findings {
     pub is_end_proven: bool,
     /// How far the log that was found is known to be committed.
     pub committed: Head,
-    /// How many log blocks before the base checkpoint are known to have no intact copy. They are
-    /// read only if there is no archive.
-    pub lost_history: u64,
+    /// How many log blocks before the base checkpoint have no intact copy, or `None` if they have
+    /// not been read.
+    pub lost_history: Option<u64>,
     pub has_unreadable_marker: bool,
     /// The other incarnations that have entries which the log lacks.
     pub other_logs: Vec<u64>,

@@ -65,6 +65,7 @@ impl Host {
                 buckets: vec![bucket.clone()],
                 keep: Duration::MAX,
                 scratch: None,
+                addresses: None,
             },
             key_seed: KeySeed([7; 32]),
             hash_seed: mendlog_replica::HashSeed(1),

@@ -2,5 +2,6 @@
 //! ([`security`]), and the links between replicas ([`peers`]).
 
 pub(crate) mod handshakes;
+pub(crate) mod knock;
 pub(crate) mod peers;
 pub(crate) mod security;

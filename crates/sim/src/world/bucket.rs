@@ -130,7 +130,11 @@ impl SimulatedBucket {
     /// Makes these replicas reach a new, empty store in place of this one, as they would through a
     /// bare mount point or a mistyped URL. That store has no faults.
     pub fn divert(&self, whom: impl IntoIterator<Item = u8>) {
-        let other = Arc::<MemoryBucket>::default();
+        self.divert_to(whom, Arc::default());
+    }
+
+    /// Like [`divert`](Self::divert), but to a store that may have objects.
+    pub fn divert_to(&self, whom: impl IntoIterator<Item = u8>, other: Arc<MemoryBucket>) {
         let whom = whom.into_iter().map(|it| (ReplicaId(it), other.clone()));
         self.service().diverted.extend(whom);
     }

@@ -272,6 +272,7 @@ impl World {
             scratch: Some(Arc::new(MemoryScratch {
                 room: self.replay_room,
             })),
+            addresses: None,
         };
         let release = self.machine(me).release;
         let seed = self.rng.any();

@@ -13,7 +13,7 @@ use mendlog_replica::restore::{
 };
 use mendlog_replica::{Event, Lane, Rejection, ReplayRoom, Role};
 use mendlog_sim::{Cluster, Corruption, Paid, Setup, millis, seconds, transfer};
-use mendlog_store::{FileName, MemoryDisk, TableKind};
+use mendlog_store::{Address, BLOCK_SIZE, FileName, MemoryDisk, TableKind};
 
 use crate::fixtures::*;
 use crate::pruning::{archived, pass_epochs, prune};
@@ -370,6 +370,49 @@ fn lost_manifests_are_recomputed_from_one_store_while_the_other_is_empty_or_down
     }
 }
 
+/// Stops the cluster in the middle of an epoch, and damages every manifest on every disk.
+fn lose_manifests(cluster: &mut Cluster) -> &mut Cluster {
+    while cluster.world.truth.committed().len() % 16 != 8 {
+        cluster.commit_blocks(1);
+    }
+    cluster.assert_converges().assert_archived().stop(ALL);
+    for replica in ALL {
+        for file in cluster.files(replica) {
+            if matches!(file, FileName::Table(it) if it.kind == TableKind::Manifest) {
+                cluster.damage_block([replica], (file, 0), Corruption::FlipBit);
+            }
+        }
+    }
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "the replay needs room for the whole log")]
+fn known_bug_b68_lost_manifests_are_recomputed_on_disks_that_cannot_hold_the_whole_log() {
+    let (mut cluster, _) = pruned(1);
+    pass_epochs(&mut cluster, 40);
+    cluster.world.setup.tuning.reserve_bytes = 256 * BLOCK_SIZE as u64;
+
+    // The log has over 700 blocks.
+    lose_manifests(&mut cluster).leave_room(ALL, 600 * BLOCK_SIZE as u64);
+
+    let paid = pay(cluster.start(ALL).run_for(seconds(60)));
+    assert!(paid.is_ok(), "the replay needs room for the whole log");
+}
+
+#[test]
+#[should_panic(expected = "a payment waited for the archive")]
+fn known_bug_b69_no_payment_waits_for_the_archive_when_every_checkpoint_is_lost() {
+    let (mut cluster, _) = pruned(1);
+    lose_manifests(&mut cluster).bucket(0).service().outage = Some(OutageCause::Unreachable);
+
+    let during_outage = pay(cluster.start(ALL).run_for(seconds(20)));
+
+    cluster.bucket(0).heal();
+    assert_eq!(pay(cluster.run_for(seconds(20))), Ok(()));
+    assert!(during_outage.is_ok(), "a payment waited for the archive");
+}
+
 /// A restored cluster is in this state if a block of its newest epoch was lost in the archive.
 #[test]
 fn the_loss_of_an_archived_entry_that_has_not_been_pruned_can_be_accepted() {
@@ -447,6 +490,50 @@ fn a_restore_from_a_store_with_two_logs_keeps_only_the_one_that_the_operator_cho
 fn read_is_answered(cluster: &mut Cluster, paid: Paid) -> bool {
     let token = cluster.look_up(C, paid.transfer.id);
     cluster.response(token).is_ok()
+}
+
+/// Flips a bit at `offset` in every log block that a store has.
+fn damage_log_blocks(cluster: &Cluster, nth: usize, offset: usize) {
+    let mut objects = cluster.bucket(nth).remove("/log/");
+    for (_, object) in &mut objects {
+        let mut bytes = object.to_vec();
+        (bytes.chunks_mut(BLOCK_SIZE)).for_each(|block| block[offset] ^= 1);
+        *object = bytes.into();
+    }
+    add_objects(cluster, nth, objects);
+}
+
+/// Offsets in a block's header, and in its first entry.
+const IN_HEADER: usize = 1;
+const IN_FIRST_ENTRY: usize = 70;
+
+#[test]
+fn pruned_history_is_spliced_from_two_stores_that_both_have_it_damaged() {
+    let (mut cluster, paid) = pruned(2);
+    cluster.reboot(ALL).assert_archived();
+    damage_log_blocks(&cluster, 0, IN_HEADER);
+    damage_log_blocks(&cluster, 1, IN_FIRST_ENTRY);
+    assert!((0..2).all(|nth| !cluster.verify_archive(nth).is_empty()));
+
+    assert!(read_is_answered(&mut cluster, paid));
+
+    cluster.scrub(C);
+    assert_eq!(pay(cluster.run_for(seconds(30))), Ok(()));
+    assert!(!cluster.has_event(|event| matches!(event, Event::ArchivedEntriesLost(_))));
+    let first = |nth| cluster.verify_archive(nth).first().map(|it| it.first);
+    assert!((0..2).all(|nth| first(nth) != Some(Address::Log(0))));
+}
+
+#[test]
+fn an_entry_that_every_disk_has_lost_is_spliced_from_a_damaged_object() {
+    let mut cluster = Cluster::led_by(A, one_bucket());
+    let paid = cluster.commit(transfer(1, 2, 100));
+    cluster.commit_blocks(3).assert_archived().crash(ALL);
+    damage_log_blocks(&cluster, 0, IN_HEADER);
+
+    cluster.damage(ALL, paid.position).start(ALL);
+
+    cluster.assert_serves().assert_holds(paid);
 }
 
 #[test]

@@ -18,6 +18,7 @@ mod duplicates;
 mod evaluation;
 mod failover;
 mod feeds;
+mod first_look;
 mod fixtures;
 mod flow_control;
 mod full_disks;

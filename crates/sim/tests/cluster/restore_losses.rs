@@ -679,8 +679,7 @@ fn a_salvage_alone_warns_of_old_history_that_no_disk_has() {
 }
 
 #[test]
-#[should_panic(expected = "the plan does not warn of the lost history")]
-fn known_bug_b33_a_plan_warns_of_pruned_history_that_the_archive_has_lost() {
+fn a_plan_warns_of_pruned_history_that_the_archive_has_lost() {
     let mut cluster = with_epochs(0);
     prune(&mut cluster, ALL, Position(64));
     let old = cluster.assert_archived().destroy_all_disks();
@@ -691,6 +690,57 @@ fn known_bug_b33_a_plan_warns_of_pruned_history_that_the_archive_has_lost() {
         !warnings.is_empty(),
         "the plan does not warn of the lost history"
     );
+}
+
+#[test]
+fn a_plan_reads_archived_history_by_hash_and_takes_no_lost_index_for_lost_entries() {
+    for index in ["/segment-00000000-", "/epoch-00000000-"] {
+        let mut cluster = with_epochs(0);
+        prune(&mut cluster, ALL, Position(64));
+        let old = cluster.assert_archived().destroy_all_disks();
+
+        assert!(!cluster.bucket(0).remove(index).is_empty());
+        let (_, assessment) = assess(&cluster, Target::End, &old);
+        assert_eq!(assessment.lost, Lost::Nothing(6));
+
+        assert!(cluster.bucket(0).corrupt("/log/0000000000/000/") > 0);
+        let (_, assessment) = assess(&cluster, Target::End, &old);
+        assert_eq!(assessment.lost, Lost::Unknown);
+        assert!(matches!(assessment.warnings[..], [Warning::LostHistory(_)]));
+    }
+}
+
+#[test]
+fn a_plan_that_has_not_read_a_long_history_warns_of_that() {
+    let mut cluster = with_epochs(0);
+    prune(&mut cluster, ALL, Position(64));
+    let old = cluster.assert_archived().destroy_all_disks();
+    let sources = cluster.restore_sources(&old);
+    let settings = Settings {
+        history_limit: Some(8),
+        ..Settings::default()
+    };
+    let unread = Plan::new(&sources, &settings, &Sequential).unwrap();
+    let assess = |plan: &Plan| plan.assess(&sources).unwrap();
+    assert_eq!(assess(&unread).lost, Lost::NothingRecent(6));
+    assert!(matches!(
+        assess(&unread).warnings[..],
+        [Warning::UnreadHistory(_)]
+    ));
+
+    let mut intact = unread.clone();
+    intact.read_history(&sources, &Sequential).unwrap();
+    let renewed = intact.renew(&sources, None, &Sequential).unwrap().unwrap();
+    assert_eq!(assess(&intact).lost, Lost::Nothing(6));
+    assert_eq!(assess(&renewed), assess(&intact));
+
+    assert!(cluster.bucket(0).corrupt("/log/0000000000/000/") > 0);
+    let mut damaged = unread;
+    damaged.read_history(&sources, &Sequential).unwrap();
+    assert!(matches!(
+        assess(&damaged).warnings[..],
+        [Warning::LostHistory(_)]
+    ));
 }
 
 #[test]

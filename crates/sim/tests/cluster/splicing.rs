@@ -82,6 +82,30 @@ fn blocks_with_no_header_left_are_spliced_from_the_last_block_in_the_archive() {
     cluster.assert_repairs();
 }
 
+/// Destroys the headers of a row of blocks on a lone replica, and returns whether it serves again.
+fn serves_without_headers(blocks: usize) -> bool {
+    let mut cluster = Cluster::of(1);
+    let first = cluster.world.truth.commit_position().0 + 1;
+    cluster.commit_blocks(blocks).run_for(seconds(1)).crash([A]);
+    for position in (first..=cluster.world.truth.commit_position().0).map(Position) {
+        cluster
+            .damage_with([A], position, Corruption::Zero)
+            .put_back([A], position);
+    }
+    cluster.start([A]).run_for(seconds(10));
+    let token = cluster.submit(A, transfer(1, 2, 1));
+    cluster.response(token).is_ok()
+}
+
+#[test]
+#[should_panic(expected = "intact entries were called lost")]
+fn known_bug_b67_a_row_of_over_4000_blocks_with_no_header_is_spliced() {
+    assert!(
+        serves_without_headers(4_010),
+        "intact entries were called lost"
+    );
+}
+
 #[test]
 fn a_new_primary_rewrites_the_uncommitted_blocks_that_it_had_to_splice() {
     let mut cluster = Cluster::of(6);

@@ -396,7 +396,7 @@ fn a_rehearsal_stays_one_if_it_is_recovered_without_its_superblocks() {
 
 #[test]
 #[should_panic(expected = "the running cluster went unnoticed")]
-fn known_bug_b3_a_restore_notices_a_running_cluster_that_cannot_write_to_the_store() {
+fn known_bug_b3_a_restore_notices_a_cluster_that_it_cannot_reach_and_that_cannot_write() {
     let mut cluster = with_bucket();
     let sources = cluster.restore_sources([]);
     let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();

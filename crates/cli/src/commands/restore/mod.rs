@@ -2,8 +2,10 @@
 //! disks.
 //!
 //! `mendlog_replica::restore` makes all the decisions. This module finds or makes the plan, asks
-//! for confirmation, and explains errors. `report` formats the plan.
+//! for confirmation, and explains errors. `report` formats the plan, and `old_cluster` looks for
+//! old replicas that are still running.
 
+mod old_cluster;
 mod report;
 
 use std::io::{ErrorKind, IsTerminal};
@@ -24,6 +26,7 @@ use crate::archive::{ArchiveFlags, Progress, explain};
 use crate::data;
 use crate::error::{Context, Error, Exit, Result};
 use crate::output::Format;
+use old_cluster::OldCluster;
 
 /// How many files of each directory are kept open. Twelve directories then fit in the usual limit
 /// of 1,024 descriptors.
@@ -98,6 +101,10 @@ pub struct Args {
     /// How much history to copy to the disks [default: recent, or all for a rehearsal]
     #[arg(long, value_name = "HOW_MUCH")]
     history: Option<HistoryFlag>,
+    /// Check all the archived history while planning, and not only if there is under 4 GiB of it.
+    /// That can take days. --yes implies this
+    #[arg(long)]
+    read_history: bool,
     /// Carry out the plan without a prompt, if this is the number of the incarnation that it
     /// creates
     #[arg(long, value_name = "INCARNATION")]
@@ -115,6 +122,8 @@ pub struct Args {
     never_started: bool,
     #[command(flatten)]
     format: Format,
+    #[command(flatten)]
+    old_cluster: OldCluster,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -175,7 +184,7 @@ pub fn run(args: Args) -> Result {
         .map_err(explain)?;
     // `is_new` is false only for a plan that has been published, or that publishes nothing because
     // it is a rehearsal. Any other stored plan is made again, and must be confirmed again.
-    let (plan, is_new) = match existing {
+    let (mut plan, is_new) = match existing {
         Some(plan) => {
             args.check_matches(&plan)?;
             let renewed = plan.renew(&sources, args.from_incarnation, &progress);
@@ -189,6 +198,10 @@ pub fn run(args: Args) -> Result {
     progress.clear();
     args.check_confirms(&plan)?;
     let replicas = args.replica_numbers(&plan)?;
+    if args.read_history || args.yes {
+        plan.read_history(&sources, &progress).map_err(explain)?;
+        progress.clear();
+    }
     let assessment = plan.assess(&sources).map_err(explain)?;
     let mut concerns: Vec<_> = assessment.warnings.iter().map(Warning::to_string).collect();
     concerns.extend(args.drill_concern(&plan));
@@ -205,15 +218,15 @@ pub fn run(args: Args) -> Result {
     args.check_never_started(&plan)?;
     // A rehearsal is expected to lag the real cluster, and does not stop it.
     if is_new && plan.has_archive && !plan.is_rehearsal && !args.stop_old_cluster {
-        let is_running = is_old_cluster_running(&plan, &sources).map_err(explain)?;
+        let objection = args.look_for_old_cluster(&plan, &sources)?;
         let now = plan.renew(&sources, args.from_incarnation, &progress);
         progress.clear();
         check_unchanged(now, &assessment, &sources).map_err(|error| match error {
             RestoreError::StalePlan(end) => archive_changed(end),
             other => explain(other),
         })?;
-        if is_running {
-            return Err(still_running());
+        if let Some(objection) = objection {
+            return Err(objection);
         }
     }
 
@@ -265,13 +278,6 @@ pub fn run(args: Args) -> Result {
         eprintln!("The check has finished.");
     }
     Ok(())
-}
-
-/// Asks through the archive whether any replica of the ledger is running, and waits for an answer.
-fn is_old_cluster_running(plan: &Plan, sources: &Sources) -> Result<bool, RestoreError> {
-    let call = RollCall::begin(plan, sources, rand::random())?;
-    std::thread::sleep(ROLL_CALL_WAIT);
-    call.is_answered()
 }
 
 /// Fails if the plan, as it has been made again `now`, differs from the one that was `shown`.
@@ -367,7 +373,19 @@ impl Args {
             name: self.cluster.clone(),
             replicas: self.replicas,
             is_rehearsal: self.rehearsal,
+            ..Settings::default()
         }
+    }
+
+    /// Asks whether any replica of the ledger is running, both through the archive and directly.
+    /// Returns the error with which to refuse, if one is.
+    fn look_for_old_cluster(&self, plan: &Plan, sources: &Sources) -> Result<Option<Error>> {
+        let call = RollCall::begin(plan, sources, rand::random()).map_err(explain)?;
+        std::thread::sleep(ROLL_CALL_WAIT);
+        let recorded = call.addresses().map_err(explain)?;
+        let sign = self.old_cluster.find(plan.founding, recorded)?;
+        let answer = call.is_answered().map_err(explain)?.then(still_running);
+        Ok(answer.or(sign.map(|it| it.refusal())))
     }
 
     /// Fails if a flag contradicts a plan that already exists.
@@ -378,6 +396,7 @@ impl Args {
             name,
             replicas,
             is_rehearsal,
+            ..
         } = self.settings();
         let differences = [
             (

@@ -44,12 +44,6 @@ pub fn describe(plan: &Plan, lost: Lost, concerns: &[String]) -> String {
         format!("  Replayed from    {base}"),
         format!("  The old cluster  {old_cluster}"),
     ];
-    if plan.has_archive && plan.base.is_some() {
-        lines.push(
-            "  Older history    has not been read. `mendlog archive verify` shows if any before that checkpoint is lost"
-                .to_owned(),
-        );
-    }
     lines.extend(concerns.iter().map(|concern| format!("warning: {concern}")));
     lines.join("\n")
 }
@@ -58,6 +52,9 @@ fn losses(lost: Lost) -> String {
     match lost {
         Lost::Nothing(witnesses) => format!(
             "none that was acknowledged, as {witnesses} disks show, provided that they are not old copies"
+        ),
+        Lost::NothingRecent(witnesses) => format!(
+            "none after the checkpoint, as {witnesses} disks show, provided that they are not old copies"
         ),
         Lost::AfterTarget => "all after those, as you asked".to_owned(),
         Lost::Unarchived => {

@@ -134,6 +134,17 @@ pub async fn offer(
     Ok(wire)
 }
 
+/// Whether the other end answers a hello. The hello is of no cluster, so no link is made.
+pub async fn answers_hello(mut transport: impl Transport) -> bool {
+    let hello = Hello {
+        magic: MAGIC,
+        version: WireVersion::FIRST.0,
+        ..Hello::new_zeroed()
+    };
+    send(&mut transport, hello.as_bytes()).await.is_ok()
+        && Hello::read(&mut transport).await.is_ok()
+}
+
 /// Performs the listener's side of the exchange. Returns the replica number that the dialer claims,
 /// and the link's class.
 pub async fn answer(

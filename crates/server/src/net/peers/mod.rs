@@ -35,6 +35,7 @@ use crate::inbox::Handle;
 use crate::metrics::{Metrics, QueueName};
 use dial::Link;
 use hello::Speaker;
+pub(super) use hello::answers_hello;
 
 const LENGTH_SIZE: usize = 4;
 

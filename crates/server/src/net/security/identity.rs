@@ -155,6 +155,16 @@ impl CertIdentity {
     }
 }
 
+/// Whether a DER certificate claims to be that of a replica, of any cluster.
+pub fn names_a_replica(certificate: &[u8]) -> bool {
+    let Ok((_, certificate)) = X509Certificate::from_der(certificate) else {
+        return false;
+    };
+    let is_replica = |name: &GeneralName| matches!(name, GeneralName::URI(uri) if uri.starts_with(PREFIX) && uri.contains(":replica-"));
+    let names = certificate.subject_alternative_name().ok().flatten();
+    names.is_some_and(|names| names.value.general_names.iter().any(is_replica))
+}
+
 fn identify<'a>(uris: impl Iterator<Item = &'a str>, cluster: &str) -> Result<Identity, String> {
     let uris: Vec<_> = uris.filter(|uri| uri.starts_with(PREFIX)).collect();
     let [uri] = uris[..] else {

@@ -28,11 +28,13 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use cert_reloader::CertReloader;
 pub(crate) use cert_reloader::{CertStats, ConnectionGrant};
 use deny_list::DenyList;
+pub(super) use identity::names_a_replica;
 pub use identity::{CertIdentity, Identity};
 pub use last_deny_list::LAST_DENY_LIST_FILES;
 use last_deny_list::LastDenyList;
 use socket::Socket;
 use trust::Trust;
+pub(super) use trust::provider;
 
 use crate::config::{BANK_READ_BUFFER, BANK_UNSENT_BYTES, REFUSAL_LINGER, TLS_READ_BUFFER};
 

@@ -123,7 +123,8 @@ fn authority(pem: &[u8]) -> Result<Arc<dyn ClientCertVerifier>, Box<dyn std::err
     Ok(WebPkiClientVerifier::builder_with_provider(roots.into(), provider()).build()?)
 }
 
-fn provider() -> Arc<CryptoProvider> {
+/// The cryptography of every TLS connection to a replica.
+pub fn provider() -> Arc<CryptoProvider> {
     #[allow(
         deprecated,
         reason = "ring has no post-quantum key exchange, but builds anywhere"

@@ -1,0 +1,176 @@
+//! Asks the old replicas themselves whether they are running.
+//!
+//! The roll call in the archive misses a replica that cannot write there, or that is of an earlier
+//! release. So each known address is asked for its status, which names the ledger. A replica that
+//! is listening and will not give its status, as with TLS and no operator's certificate, counts as
+//! running. One that gives it and holds no ledger, another ledger or a rehearsal does not count.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use futures::future::join_all;
+use mendlog_archive::Addresses;
+use mendlog_client::api::GetStatusResponse;
+use mendlog_client::{Options, Replica, Tls};
+use mendlog_replica::Founding;
+use mendlog_server::{Listening, knock};
+
+use crate::error::{Error, Result};
+use crate::settings;
+
+/// Where to look for old replicas, besides the addresses that they have recorded in the archive.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Checking that the old cluster has stopped")]
+pub struct OldCluster {
+    /// Where the old replicas listened for clients
+    #[arg(long, value_name = "HOST:PORT,...", env = "MENDLOG_ADDRESSES")]
+    #[arg(value_delimiter = ',', hide_env_values = true)]
+    addresses: Vec<String>,
+    /// Where they listened for their peers, in order
+    #[arg(long, value_name = "HOST:PORT,...", env = "MENDLOG_PEERS")]
+    #[arg(value_delimiter = ',')]
+    peers: Vec<String>,
+    /// How long to wait for each to answer
+    #[arg(long, value_name = "TIME", env = "MENDLOG_DEADLINE")]
+    #[arg(default_value = "10s", value_parser = humantime::parse_duration)]
+    deadline: Duration,
+    /// The cluster's CA certificate
+    #[arg(long, value_name = "FILE", env = "MENDLOG_TLS_CA")]
+    tls_ca: Option<PathBuf>,
+    /// The operator's certificate. Without it, any replica that listens with TLS is taken for an old
+    /// one, even if its directory is empty
+    #[arg(long, value_name = "FILE", env = "MENDLOG_TLS_CERT")]
+    tls_cert: Option<PathBuf>,
+    /// That certificate's private key
+    #[arg(long, value_name = "FILE", env = "MENDLOG_TLS_KEY")]
+    tls_key: Option<PathBuf>,
+}
+
+/// A sign that the old cluster may be running, and the address that gave it.
+pub enum Sign {
+    /// A replica says that it holds the ledger.
+    Running(String),
+    /// Something that may be a replica is listening, and does not say what it holds.
+    Unidentified(String),
+}
+
+impl Sign {
+    /// The error with which the restore refuses.
+    pub fn refusal(&self) -> Error {
+        let what = match self {
+            Self::Running(at) => format!("a replica of the old cluster is still running, at {at}"),
+            Self::Unidentified(at) => format!(
+                "a replica of the old cluster is still running, unless what listens at {at} is not one"
+            ),
+        };
+        let error = Error::new(format!("{what}, so nothing was changed"))
+            .help("stop every old replica, or add --rehearsal if this is a drill");
+        match self {
+            Self::Running(_) => error,
+            Self::Unidentified(_) => error.help(
+                "it did not say which ledger it holds; if that is another, or none, stop it, or give the operator's --tls-cert and --tls-key",
+            ),
+        }
+        .help("only if you cannot stop it, give --confirm and --stop-old-cluster")
+    }
+}
+
+impl OldCluster {
+    /// Looks for a replica that the restore to `new` would stop, at the addresses that were given
+    /// and at the `recorded` ones.
+    pub fn find(&self, new: Founding, mut recorded: Vec<Addresses>) -> Result<Option<Sign>> {
+        recorded.extend(self.configured());
+        if recorded.is_empty() && self.addresses.is_empty() {
+            eprintln!(
+                "\nNo address of the old cluster is known, so it is asked only through the archive. \
+                 --peers or --addresses would give some."
+            );
+        }
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
+        let sign = runtime.block_on(self.ask_all(new, &recorded));
+        // Do not wait for a look-up of a name that hangs.
+        runtime.shutdown_background();
+        Ok(sign)
+    }
+
+    /// The addresses of `--peers`. Each is guessed to serve clients on this machine's port for them.
+    fn configured(&self) -> impl Iterator<Item = Addresses> {
+        let listen = settings::get("MENDLOG_LISTEN").unwrap_or_default();
+        self.peers.iter().zip(0..=u8::MAX).map(move |(peer, nth)| {
+            let port = listen.rsplit_once(':').map(|(_, port)| port);
+            Addresses {
+                replica: nth,
+                peer: peer.clone(),
+                client: port.map(|port| format!("{}:{port}", host(peer))),
+            }
+        })
+    }
+
+    async fn ask_all<'a>(&'a self, new: Founding, replicas: &'a [Addresses]) -> Option<Sign> {
+        let clients = replicas.iter().filter_map(|it| it.client.as_ref());
+        let clients: BTreeSet<&String> = clients.chain(&self.addresses).collect();
+        let peers = replicas.iter().map(|it| &it.peer);
+        let all: BTreeSet<&String> = peers.chain(clients.iter().copied()).collect();
+        let ask = async |&address: &&'a String| Some((address, self.status(address).await?));
+        let try_port = async |&address: &&String| knock(address, self.deadline).await;
+        let (answers, listening) = tokio::join!(
+            join_all(clients.iter().map(ask)),
+            join_all(all.iter().map(try_port))
+        );
+        let answers: Vec<(&String, GetStatusResponse)> = answers.into_iter().flatten().collect();
+        if let Some((address, _)) = answers.iter().find(|it| is_replaced(&it.1.founding, new)) {
+            return Some(Sign::Running((*address).clone()));
+        }
+
+        // Every replica that has answered is harmless, and so is its peer port.
+        let mut harmless: BTreeSet<&String> = answers.iter().map(|it| it.0).collect();
+        for (address, status) in &answers {
+            let is_same = |it: &&Addresses| {
+                u32::from(it.replica) == status.replica
+                    && (it.client.as_ref() == Some(address) || host(&it.peer) == host(address))
+            };
+            harmless.extend(replicas.iter().filter(is_same).map(|it| &it.peer));
+        }
+        let mut found = all.into_iter().zip(listening);
+        found
+            .find(|(address, it)| *it != Listening::NoReplica && !harmless.contains(address))
+            .map(|(address, _)| Sign::Unidentified(address.clone()))
+    }
+
+    /// The status of the replica at a client address, asked for with and without TLS.
+    async fn status(&self, address: &str) -> Option<GetStatusResponse> {
+        let ask = async |tls| {
+            let options = Options {
+                deadline: self.deadline,
+                tls,
+                ..Options::default()
+            };
+            Replica::new(address, &options).ok()?.status().await.ok()
+        };
+        let (plain, secure) = tokio::join!(ask(None), async { ask(Some(self.tls()?)).await });
+        plain.or(secure)
+    }
+
+    /// The credentials, if they can be read. A restore must not fail for the lack of them.
+    fn tls(&self) -> Option<Tls> {
+        let (ca, cert) = self.tls_ca.as_ref().zip(self.tls_cert.as_ref())?;
+        Tls::from_files(ca, cert, self.tls_key.as_ref()?).ok()
+    }
+}
+
+fn host(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host)
+}
+
+/// Whether the restore to `new` replaces a replica whose status gives this `founding`.
+fn is_replaced(founding: &str, new: Founding) -> bool {
+    let (ledger, incarnation) = founding.split_once('-').unwrap_or((founding, "0"));
+    let Ok(incarnation) = u64::from_str_radix(incarnation, 16) else {
+        return false;
+    };
+    let theirs = Founding { incarnation, ..new };
+    ledger == new.ledger.to_string() && theirs != new && theirs.is_rehearsal() == new.is_rehearsal()
+}
