@@ -1,24 +1,26 @@
-# B30: a cluster that was replaced while it was down takes payments until its first probe
+# B30: a cluster that was replaced while it was down takes payments until its store answers
 
-**Status:** open, tried and failed
+**Status:** open, partly fixed
 
 **How it showed.** Found while fixing B1. Four replicas that were off during a restore start together. They acknowledge
-payments until the store first answers them, which is a few calls if it is healthy. Then they stop for good.
+payments until the store first answers them. Then they stop for good.
 
-**Cause.** Only the store knows of the restore, and a start does not wait for the store.
+**Cause.** Only the store knows of the restore, and no payment may wait for the store. A replica did not ask until it had met its peers, and
+then took three round trips.
 
-**Fix.** Holding writes until the first probe had ended, for two seconds at most, closed the window for a healthy store. It
-also broke the promise that no payment waits for the archive:
-`no_outcome_waits_for_the_archive_and_nothing_is_forgotten_while_it_is_out` and
-`a_failing_bucket_delays_no_payment_and_no_start_and_then_catches_up` failed. A replica cannot tell a store that is about to
-answer from one that hangs, so it cannot keep both. The hold was kept only for the first start after `recover`. The
-guarantees already say that a replica which has not reached the archive must be stopped by hand. To go further, choose
-between the two promises, perhaps by holding only after a long time down.
+**Fix.** Each process takes a *first look* as soon as it has read its superblock. One read shows that its incarnation is superseded, and two show it for a
+recovered cluster's lineage. It tells its peers, which refuse payments and reads until their own store has answered. They do not mark their disks on its
+word, since it may have the wrong store. So there is no window if the store answers any one replica before the view has formed.
+[B40](B40.md) has the measurements.
 
-**Test.** `known_bug_b30_a_cluster_that_was_replaced_while_it_was_down_acknowledges_nothing`
+What is left is a store that is down, or slower than the start. No fix keeps the rule that no payment waits for the archive. Take two runs from the same disks,
+with such a store. In one a restore was made meanwhile. Until the store answers, no replica can tell them apart. The rule requires the run without a
+restore to acknowledge a payment by then, so the other does too. A bounded hold was tried, and failed
+`no_outcome_waits_for_the_archive_and_nothing_is_forgotten_while_it_is_out`. It is kept only for the first start after `recover`.
 
-**Cost.** None.
+**Test.** `a_replaced_cluster_serves_nothing_if_one_round_trip_fits_in_its_start`, `one_replica_that_reaches_the_store_keeps_the_others_from_serving`,
+`replaced_disks_that_were_recovered_serve_nothing_at_a_later_start`, `one_replica_with_the_wrong_store_does_not_stop_a_healthy_cluster`,
+`known_bug_b30_a_cluster_that_was_replaced_while_it_was_down_acknowledges_nothing`
 
-**Review.** No fix keeps the rule that no payment waits for the archive. Take two runs that start from the same disks, with a store that is slow
-to answer. In one a restore was made meanwhile. Until the store answers, no replica can tell them apart. The rule requires the run without a
-restore to acknowledge a payment by then, so the other does too. A hold after a long time down breaks the rule for every long outage.
+**Cost.** About six small calls to each store at each start. Protocol: the message `FirstLook`, from wire version 11. Availability: a replica with a wrong
+store that calls the cluster superseded holds up those of its peers whose own store has not answered since they started.

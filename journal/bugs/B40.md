@@ -3,15 +3,31 @@
 **Status:** open, partly fixed
 
 **How it showed.** After the fix of [B4](B4.md), a cluster that starts on old copies of all its disks stops once it has read its store. A
-payment that arrives before that is taken, on a ledger that lacks acknowledged entries.
+payment or a read that arrives before that is served, from a ledger that lacks acknowledged entries.
 
-**Cause.** Nothing but the store shows that the disks are old, and no payment may wait for the archive.
+**Cause.** Nothing but the store shows that the disks are old, and no payment may wait for the archive. The check began only once the view had formed,
+so even a directory left a window.
 
-**Fix.** None is possible while a cold start must serve beside a store that is down. A bounded wait at each cold start would close the
-window for a healthy store, and is the thing to try next. It was not taken, because it breaks the promise that no payment waits.
+**Fix.** The first look of [B30](B30.md) also asks whether a block follows the end of the replica's own log, which takes two round trips. If the cluster then
+starts from that log, every replica that has heard of the block refuses payments and reads, until the audits have decided.
 
-**Test.** `known_bug_b40_a_cluster_on_old_disks_takes_no_payment_before_its_store_answers`
+Six processes were started five times for each row, with a client paying at each. These are the runs in which a payment was acknowledged, and the most
+in one run. They used debug builds on a very busy machine, where a start took from 0.2 s to over 1 s. A quicker start leaves the store less time.
 
-**Cost.** None.
+| Store, and the delay of each call | Replaced (B30), before | After | Old disks, before | After |
+|---|---|---|---|---|
+| A directory | 0 | 0 | 5, up to 26 | 0 |
+| S3 test server, none | 0 | 0 | 5, up to 125 | 0 |
+| 10 ms | 1, up to 12 | 0 | 5, up to 214 | 0 |
+| 30 ms | 1, up to 94 | 0 | 5, up to 265 | 0 |
+| 100 ms | 4, up to 103 | 0 | 5, up to 556 | 2, up to 232 |
 
-**Review.** The window is as described. It now also applies to reads. A restart after the store has answered no longer reopens it ([B43](B43.md)).
+What is left is a store that is down, or slower than the start. No fix is possible. Take two runs from the same disks, with such a store. In one the disks are
+current, and in the other the cluster went on after they were copied. Until the store answers, no replica can tell them apart. The first must
+acknowledge a payment without waiting for the store, so the second does too.
+
+**Test.** `a_cluster_on_old_disks_serves_nothing_if_two_round_trips_fit_in_its_start`, `one_replica_that_reaches_the_store_keeps_the_others_from_serving`,
+`a_replica_that_starts_late_does_not_take_the_clusters_own_entries_for_a_later_log`,
+`known_bug_b40_a_cluster_on_old_disks_takes_no_payment_before_its_store_answers`
+
+**Cost.** As for B30. A replica whose wrong store continues the log makes a cold start refuse payments until its peers have audited theirs.
