@@ -70,7 +70,8 @@ enum Source {
     /// The commit point in the peer's `DoViewChange` to this replica.
     DoViewChange,
     /// The commit point in the peer's gossip. `needs_reply` is set if the peer believes that this
-    /// replica has forked. Only a reply with a matching hash can correct that belief.
+    /// replica has forked. Only a reply with a matching hash can correct that belief. It is also
+    /// set if the peer's disk is full, since it then cannot compare the logs by copying.
     Gossip { needs_reply: bool },
     /// A `CommitHash` from the peer's process with this boot ID, in reply to this replica's gossip.
     Reply(BootId),
@@ -424,7 +425,7 @@ impl Divergence {
             });
         }
         let source = Source::Gossip {
-            needs_reply: gossip.diverged.contains(cx.me),
+            needs_reply: gossip.diverged.contains(cx.me) || gossip.alarms.full,
         };
         self.compare(
             cx,

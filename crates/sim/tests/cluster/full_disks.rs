@@ -374,3 +374,15 @@ fn a_restarted_replica_is_not_taken_for_a_fork_because_three_full_peers_have_sho
     assert_eq!(cluster.status(B).stopped, None);
     assert_reads_go_on(&mut cluster, &[B]);
 }
+
+#[test]
+fn reads_go_on_when_two_full_disks_are_far_behind_but_not_behind_a_checkpoint() {
+    let mut setup = Setup::of(6);
+    setup.tuning.window_blocks = 8;
+    let mut cluster = Cluster::led_by(A, setup);
+    cluster.leave_room([E, F], 0).run_for(seconds(2));
+    cluster.commit_blocks(20).stop([A]).run_for(seconds(5));
+
+    assert_eq!(cluster.status(B).checkpoint.0, 0);
+    assert_reads_go_on(&mut cluster, &[B, C, D]);
+}
