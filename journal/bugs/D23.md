@@ -1,15 +1,18 @@
 # D23: five more attacks raise an honest bank's p99 above 50 ms
 
-**Status:** open, untouched
+**Status:** open, partly fixed
 
 **How it showed.** In [one run of nine rows](../../results/2027-01-02-after-the-first-fixes.md#attacks) of `make attacks`, an honest bank's p99 was 61 to 167 ms under
-`stalled_connections`, `unread_errors_of_health_checks`, `unread_errors_of_unknown_methods`, `expiry_flood` and `duplicate_flood`. No honest call failed,
-and no replica passed 510 MiB.
+`stalled_connections`, `unread_errors_of_health_checks`, `unread_errors_of_unknown_methods`, `expiry_flood` and `duplicate_flood`. No honest call failed.
 
-**Cause.** Not known, and it may be the machine. In most of these rows only a few seconds were slow. `stalled_connections`, the only one that was run again, then passed.
+**Cause.** A connection that had used its time slice returned `Pending` once, but HTTP/2 reads again after each call that it accepts, and each read began
+a new slice. So one poll took all that the socket held, and a client thread served only the attackers for up to 170 ms.
+Other failures came in the same second as a stall of the disk, which other work shared.
 
-**Fix.** None yet. The same page compares three rows with the previous release. Do that for all of `make attacks`, to see which rows the fixes have made worse.
+**Fix.** Reading now waits until the connection's task has really yielded. On a busy machine, that took the p99 under
+`unread_errors_of_unknown_methods` from between 47 and 96 ms to 23. The bug stays open until every row has passed on an idle machine.
 
-**Test.** `known_bug_d23_unread_errors_do_not_delay_an_honest_bank`. It needs an idle machine, so CI does not run it.
+**Test.** `a_connection_that_has_used_its_time_slice_reads_no_more_until_its_task_has_yielded`.
+`known_bug_d23_unread_errors_do_not_delay_an_honest_bank` needs an idle machine, so CI does not run it.
 
-**Cost.** None yet.
+**Cost.** One empty task for every 200 µs that a bank's connection reads without a break.

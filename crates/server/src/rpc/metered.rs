@@ -15,6 +15,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::task::JoinHandle;
 use tokio::time::Sleep;
 
 use super::CallerContext;
@@ -39,6 +40,9 @@ pub struct Metered {
     scanner: Option<FrameScanner>,
     /// When a bank's current uninterrupted run of reads began.
     reading_since: Option<Instant>,
+    /// An empty task, for which reading waits once it has used its time slice. Returning `Pending`
+    /// once would not do, because HTTP/2 reads again after each call that it accepts.
+    yielding: Option<JoinHandle<()>>,
     /// Pauses reading until the bank is back within its rate of control frames.
     pause: Option<Pin<Box<Sleep>>>,
     header_table: Reservation,
@@ -61,6 +65,7 @@ impl Metered {
             heard: Arc::default(),
             scanner: (is_http2 && caller_context.is_bank()).then(FrameScanner::default),
             reading_since: None,
+            yielding: None,
             pause: None,
             header_table: caller_context.quota.overdraw(0),
             stall: None,
@@ -73,13 +78,18 @@ impl Metered {
     /// slice, and pauses while the bank is over its rate of control frames.
     fn poll_may_read(&mut self, context: &mut Context) -> Poll<()> {
         while self.caller_context.is_bank() {
+            if let Some(task) = &mut self.yielding {
+                ready!(Pin::new(task).poll(context)).ok();
+                self.yielding = None;
+            }
             if let Some(pause) = &mut self.pause {
                 ready!(pause.as_mut().poll(context));
             }
             let now = Instant::now();
             if now - *self.reading_since.get_or_insert(now) >= TIME_SLICE {
-                context.waker().wake_by_ref();
-                return Poll::Pending;
+                self.reading_since = None;
+                self.yielding = Some(tokio::spawn(async {}));
+                continue;
             }
             let paused_until = self.caller_context.limits.spend_control_frames(0, now);
             self.pause = paused_until.map(|until| Box::pin(tokio::time::sleep_until(until.into())));
@@ -215,5 +225,29 @@ impl AsyncWrite for Metered {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
         Pin::new(&mut self.transport).poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use mendlog_ledger::{BankId, Caller};
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_connection_that_has_used_its_time_slice_reads_no_more_until_its_task_has_yielded() {
+        let (mut client, server) = tokio::io::duplex(100);
+        client.write_all(b"POST /more").await.unwrap();
+        let bank = CallerContext::alone(Caller::Bank(BankId(1)));
+        let (mut server, _) = Metered::open(Box::new(server), bank).await.unwrap();
+        server.read_exact(&mut [0; 5]).await.unwrap();
+        std::thread::sleep(TIME_SLICE);
+
+        for _ in 0..3 {
+            assert!(server.read_u8().now_or_never().is_none());
+        }
+        assert_eq!(server.read_u8().await.unwrap(), b'/');
     }
 }
