@@ -148,7 +148,8 @@ fn rule_17_a_replica_notes_its_addresses_before_it_stores_an_entry() {
 /// Has A, B, C and E commit a payment, cuts the power, and puts `old` disks in the first three.
 fn leave_only_e_with_a_payment(cluster: &mut Cluster, old: &[Image]) -> Paid {
     let x = cluster.stop([D, F]).commit(transfer(1, 2, 100));
-    cluster.run_for(millis(200)).crash(ALL);
+    // E's disk does not yet say that it is committed, which would hold up any shorter log anyway.
+    cluster.crash(ALL);
     for replica in [A, B, C] {
         cluster.roll_back(replica, &old[usize::from(replica)]);
     }
