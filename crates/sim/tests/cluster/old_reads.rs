@@ -387,12 +387,13 @@ fn reads_and_late_retries_that_find_no_job_are_told_of_overload_and_not_of_an_ou
     let tokens = calls.map(|call| [(); 2].map(|()| cluster.call(A, call.clone())));
     cluster.run_for(seconds(1));
 
-    for [_, waiting] in tokens {
-        let answer = cluster.response(waiting);
-        assert!(
-            matches!(answer, Err(Rejection::Overloaded(_))),
-            "{answer:?}"
-        );
+    // Either call of a pair may get the job, since a retry is first looked up on the disk.
+    for pair in tokens {
+        let answers = pair.map(|token| cluster.response(token));
+        let overloaded = answers
+            .iter()
+            .filter(|answer| matches!(answer, Err(Rejection::Overloaded(_))));
+        assert_eq!(overloaded.count(), 1, "{answers:?}");
     }
     assert_eq!(cluster.unstall([A], Lane::OldRead).write(&request), receipt);
 }

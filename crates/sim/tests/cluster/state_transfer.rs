@@ -362,11 +362,13 @@ fn a_backup_that_is_far_behind_pulls_from_other_backups_and_one_that_is_near_fro
         let mut setup = Setup::of(6).tiny();
         setup.tuning.window_blocks = 40;
         let mut cluster = Cluster::led_by(A, setup);
-        cluster
-            .cut(ALL, [F])
-            .allow(Messages::of("gossip"))
-            .commit_blocks(behind)
-            .run_for(millis(100));
+        cluster.cut(ALL, [F]).allow(Messages::of("gossip"));
+        // A payment that was sent to F would be forwarded again later, and take another block.
+        for _ in 0..behind {
+            let token = cluster.submit(A, transfer(3, 4, 1));
+            assert!(cluster.response(token).is_ok());
+        }
+        cluster.run_for(millis(100));
         cluster.heal().tap(Messages::of("pull")).assert_converges();
 
         let pulls = (
