@@ -14,4 +14,5 @@
 **Cost.** None.
 
 **Review.** By reading: the first fix also skipped the IDs if the look-up needed a pruned block, which a bank could use to get round D5. Such a request
-is now screened as before. That case has no test.
+is now screened as before. `a_request_is_screened_although_the_look_up_of_its_original_fails` runs that attack, with a damaged block in place of a pruned one,
+and fails with the first fix.

@@ -13,3 +13,6 @@ in memory whenever it is added one machine at a time, which is the advice for a 
 
 **Cost.** Protocol: a new message, `WindowCapacity`, from wire version 11, which each replica sends about as often as its gossip. A value of
 `--max-window-entries` that is too low on any one replica now refuses banks, and not only while that replica leads.
+
+**Review.** The smallest replica was stopped, the window flooded, and the primary then stopped too. The new primary kept the bound
+(`the_bound_and_the_reservations_in_the_id_window_outlast_a_failover`).

@@ -13,4 +13,4 @@ and the lag are still shown.
 
 **Cost.** None.
 
-**Review.** Read only. A bank is not shown the warnings either.
+**Review.** A bank is not shown the warnings either. One `trouble` text still had a store's address, which is fixed ([D24](D24.md)).

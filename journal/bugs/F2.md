@@ -13,3 +13,6 @@ context, and that derives a key with PBKDF2.
 **Test.** `aFailoverDoesNotSetUpTlsAgain`, and the verdict *clients* of the black-box checker.
 
 **Cost.** Building a client with TLS takes longer, by that set-up for each further address.
+
+**Review.** The test fails if a failover sets up TLS again. With TLS and six addresses that were closed or silent, 400 calls with a deadline of 500 ms ended up to 55 ms late on a busy machine,
+and the client's thread used 0.4 s of processor time. With the old `Route` that was 423 ms and 3.3 s.

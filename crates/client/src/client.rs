@@ -116,7 +116,9 @@ impl Client {
     ///
     /// # Panics
     ///
-    /// If called outside a Tokio runtime.
+    /// If called outside a Tokio runtime. That runtime must keep running while the client is used,
+    /// since it sends the payments and enforces their deadlines. If it is shut down, a payment that
+    /// is in flight panics in its caller, and may have run.
     pub fn new(
         addresses: impl IntoIterator<Item = impl AsRef<str>>,
         options: Options,

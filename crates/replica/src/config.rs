@@ -1155,6 +1155,8 @@ pub(crate) const MAX_RESOLVE_AHEAD_BLOCKS: u64 = 1024;
 /// When applying is about to wait for a flush, a tenant's requests wait once it has sent one part in
 /// this many of a segment, which is a quarter of the room that was left.
 pub(crate) const NEAR_STALL_SHARES: usize = 16;
+/// A little more than the bytes that the log adds to each entry, with its part of a block's header.
+pub(crate) const LOGGED_ENTRY_OVERHEAD: usize = 16;
 /// Applying waits while this many finished segments have yet to be flushed.
 pub(crate) const MAX_UNFLUSHED_SEGMENTS: usize = 2;
 /// About how many blocks one step of a flush, compaction or checkpoint reads or writes, unless a

@@ -17,6 +17,9 @@ use crate::Entry;
 /// lowest nodes of the receipt tree, which are not stored.
 const PROOF_ITEMS: usize = 64;
 
+/// About how many reads it takes to find a time in the log, or a place in an account's statement.
+const SEEK_ITEMS: usize = 64;
+
 /// A read request. Its sizes must already have been checked against the API's limits.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Query {
@@ -167,8 +170,8 @@ pub enum NoProof {
 impl Query {
     /// Estimates the query's cost in items, for queueing. For most queries it is the most items
     /// that the answer can have, although an ID that several senders have used may return an item
-    /// for each sender. A query about limits or settlement counts as one item, and a proof as
-    /// `PROOF_ITEMS`.
+    /// for each sender. A query about limits or settlement counts as one item, a proof as
+    /// `PROOF_ITEMS`, and one that must first find its place as at least `SEEK_ITEMS`.
     pub fn items(&self) -> usize {
         match self {
             Self::Accounts(ids) => ids.len(),
@@ -176,12 +179,17 @@ impl Query {
             | Self::TransfersFrom(_, ids)
             | Self::TransfersDuring { ids, .. } => ids.len(),
             Self::Holds(positions) => positions.len(),
+            Self::Statement {
+                before: Some(_),
+                limit,
+                ..
+            }
+            | Self::StatementDuring { limit, .. } => SEEK_ITEMS.max(*limit),
             Self::Statement { limit, .. }
-            | Self::StatementDuring { limit, .. }
             | Self::OpenHolds { limit, .. }
             | Self::AccountList { limit, .. }
             | Self::Log { limit, .. } => *limit,
-            Self::PositionAt(_) | Self::FeedStart { .. } => 1,
+            Self::PositionAt(_) | Self::FeedStart { .. } => SEEK_ITEMS,
             Self::Receipt { .. } | Self::Consistency { .. } => PROOF_ITEMS,
             Self::Limits(_) | Self::Restores => 1,
             Self::Positions(_) | Self::Cycle { .. } | Self::Returnable(_) => 1,

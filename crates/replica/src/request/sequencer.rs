@@ -20,7 +20,7 @@ use mendlog_store::{BLOCK_SIZE, Batch};
 use mendlog_vsr::BootId;
 
 use super::batch_timer::{BatchTimer, DiskActivity};
-use super::fair_queue::{FairQueue, Tenant};
+use super::fair_queue::{FairQueue, SMALL_ITEMS, Tenant};
 use super::hold_gate::HoldGate;
 use super::inflight_dedup::InflightDedup;
 use super::rate_limits::RateLimits;
@@ -31,8 +31,8 @@ use crate::apply::Applied;
 use crate::cluster::clock::{Clocks, Time};
 use crate::cluster::gossip::Peers;
 use crate::config::{
-    DATE_ALLOWANCE_MARGIN, EXPIRY_BATCH_INTERVAL, FULL_BATCH_TRANSFERS, MAX_BATCH_TRANSFERS,
-    NEAR_STALL_SHARES,
+    DATE_ALLOWANCE_MARGIN, EXPIRY_BATCH_INTERVAL, FULL_BATCH_TRANSFERS, LOGGED_ENTRY_OVERHEAD,
+    MAX_BATCH_TRANSFERS, NEAR_STALL_SHARES,
 };
 use crate::context::Context;
 use crate::job::Finished;
@@ -65,6 +65,8 @@ pub(crate) struct Sequencer {
     /// If the state machine is about to stop applying until it has flushed a segment, how many more
     /// bytes of requests it can take, beyond those that have been queued since then.
     room_before_stall: Option<usize>,
+    /// How many that was at first.
+    first_room_before_stall: usize,
     /// How many bytes of requests each tenant has had queued since then.
     sent_near_stall: BTreeMap<Tenant, usize>,
     /// The requests that are held back meanwhile. They wait apart from `queue`, where they would in
@@ -177,6 +179,7 @@ impl Sequencer {
             rate_limits: RateLimits::default(),
             screening: Screening::default(),
             room_before_stall: None,
+            first_room_before_stall: 0,
             sent_near_stall: BTreeMap::new(),
             parked: FairQueue::default(),
             timer: BatchTimer::default(),
@@ -351,13 +354,19 @@ impl Sequencer {
         if let Some(room) = &mut self.room_before_stall {
             let segment_bytes = cx.store.geometry().segment_blocks as usize * BLOCK_SIZE;
             let sent = self.sent_near_stall.entry(tenant).or_default();
-            // Fixed shares alone would let a few tenants use all the room between them.
-            let leaves_too_little = *sent > 0 && *sent + 2 * request.size() > *room;
+            // Fixed shares alone would let a few tenants use all the room between them. What is
+            // left in the end is for tenants' first small requests. In a ledger's first, short
+            // segments, a request may be larger than any share, and holding it back would only
+            // leave the disk idle.
+            let fits_no_share = request.size() > self.first_room_before_stall / 4;
+            let is_exempt = *sent == 0 && (request.count() <= SMALL_ITEMS || fits_no_share);
+            let leaves_too_little = !is_exempt && *sent + 2 * request.size() > *room;
             if *sent >= segment_bytes / NEAR_STALL_SHARES || leaves_too_little {
                 queue = &mut self.parked;
             } else {
                 *sent += request.size();
-                *room = room.saturating_sub(request.size());
+                let logged = request.size() + request.count() * LOGGED_ENTRY_OVERHEAD;
+                *room = room.saturating_sub(logged);
             }
         }
         queue.push(cx.now, tenant, request.count(), (origin, request));
@@ -369,7 +378,15 @@ impl Sequencer {
     fn update_near_stall(&mut self, cx: &Context, primary: &PrimaryState) {
         let blocks = primary.state_machine.blocks_before_stall(primary.head);
         let room = blocks.map(|blocks| blocks as usize * BLOCK_SIZE);
+        let has_begun = room.is_some() && self.room_before_stall.is_none();
         self.room_before_stall = room.map(|it| it.min(self.room_before_stall.unwrap_or(it)));
+        if let Some(room) = room.filter(|_| has_begun) {
+            self.first_room_before_stall = room;
+            // The queue may already hold more than there is room for.
+            for (origin, request) in self.queue.drain(cx.now) {
+                self.enqueue(cx, origin, request);
+            }
+        }
         if room.is_none() && !self.sent_near_stall.is_empty() {
             self.sent_near_stall.clear();
             for (origin, request) in self.parked.drain(cx.now) {

@@ -6,6 +6,7 @@
     reason = "naming the messages is clearer than the generated bounds"
 )]
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use connectrpc::{ConnectError, RequestContext, Response, ServiceRequest, ServiceResult};
@@ -96,6 +97,13 @@ impl api::ReplicaService for Replica {
 fn redact(status: &mut Status) {
     status.warnings.clear();
     status.notices.clear();
+    // One address may begin with another, so the longest must go first.
+    let buckets = status.archive.iter().flat_map(|it| &it.buckets);
+    let mut names: Vec<&str> = buckets.map(|bucket| bucket.name.as_str()).collect();
+    names.sort_by_key(|name| Reverse(name.len()));
+    for name in names {
+        status.trouble = status.trouble.replace(name, "a store of the archive");
+    }
     for bucket in status.archive.iter_mut().flat_map(|it| &mut it.buckets) {
         bucket.name.clear();
         if let BucketHealth::Failing(outage) = &mut bucket.health {

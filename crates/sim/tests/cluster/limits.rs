@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use mendlog_base::ReplicaId;
 use mendlog_ledger::{
-    Account, BankId, Caller, ClientId, Control, IdWindow, Limit, Operation, Outcome, Request,
-    RequestId, SetLimit, Transfer, TransferId, TransferKind,
+    Account, AccountId, BankId, Caller, ClientId, Control, IdWindow, Limit, Operation, Outcome,
+    Request, RequestId, SetLimit, Transfer, TransferId, TransferKind,
 };
 use mendlog_replica::{Call, Lane, Rejection, Reply};
 use mendlog_sim::{Cluster, Response, Setup, account, hold, millis, seconds, transfer};
@@ -385,6 +385,86 @@ fn a_retry_from_a_client_that_is_only_on_disk_does_not_look_its_old_ids_up_again
 }
 
 #[test]
+fn a_request_is_screened_although_the_look_up_of_its_original_fails() {
+    let mut setup = Setup::of(6);
+    setup.geometry.clients = 1;
+    setup.geometry.segment_blocks = 64;
+    setup.tuning.cache_blocks = 0;
+    let mut cluster = with_two_banks(Cluster::led_by(A, setup));
+    let from_client = |cluster: &mut Cluster, client, ids: std::ops::Range<u128>| {
+        let Call::Write(request) = with_ids(cluster, ids) else {
+            unreachable!()
+        };
+        let id = RequestId {
+            client: ClientId(client),
+            ..request.id()
+        };
+        Call::Write(Request::new(id, &request.operations().collect::<Vec<_>>()).unwrap())
+    };
+    let first = cluster.settle().status(A).commit + 1;
+    for client in 0..4 {
+        let ids = client * 10_000 + 1..client * 10_000 + 10_001;
+        let call = from_client(&mut cluster, 101 + client, ids);
+        cluster.ask(A, call).unwrap();
+        cluster.run_for(seconds(2));
+    }
+
+    // The look-up reads the entry that owns the request's first ID. Pruning hides it as damage does.
+    let call = from_client(&mut cluster, 105, 1..2001);
+    cluster.damage([A], first).stall([A], Lane::Resolve);
+    let blocks_read =
+        |cluster: &mut Cluster| cluster.world.machine(ReplicaId(A)).disk.drive().blocks_read;
+    let repeated = cluster.call(A, call);
+    let screened = blocks_read(cluster.run_for(seconds(1)));
+    let Ok(Reply::Written(receipt)) = cluster.unstall([A], Lane::Resolve).response(repeated) else {
+        panic!("the request was refused");
+    };
+    assert_eq!(*receipt.outcomes, [Outcome::DuplicateId; 2000]);
+    let read = blocks_read(&mut cluster) - screened;
+    assert!(read < 100, "later payments waited for {read} reads");
+}
+
+#[test]
+fn one_line_statements_from_far_back_take_no_more_than_their_banks_share_of_the_disk() {
+    let mut setup = Setup::of(6);
+    setup.geometry.segment_blocks = 64;
+    setup.tuning.cache_blocks = 0;
+    let mut cluster = with_two_banks(Cluster::led_by(A, setup));
+    // Each of account 1's lines is in a block of its own.
+    let mut positions = Vec::new();
+    for _ in 0..200 {
+        let filling = [Operation::Transfer(transfer(3, 4, 1)); 100];
+        positions.push(cluster.commit(transfer(1, 2, 1)).position);
+        cluster.commit_all(filling);
+    }
+    cluster.run_for(seconds(2));
+    let line_before = |bank, account, before| {
+        let query = Query::Statement {
+            account: AccountId(account),
+            before,
+            limit: 1,
+        };
+        Call::Read(Caller::Bank(BankId(bank)), query)
+    };
+    let blocks_read =
+        |cluster: &mut Cluster| cluster.world.machine(ReplicaId(A)).disk.drive().blocks_read;
+
+    // Jobs take no simulated time for their reads, so count those that go ahead of the other bank's.
+    cluster.stall([A], Lane::Read);
+    let before = blocks_read(&mut cluster);
+    for nth in 0..2000 {
+        cluster.call(A, line_before(1, 1, Some(positions[nth % 128])));
+    }
+    let other = cluster
+        .run_for(millis(20))
+        .call(A, line_before(2, 10, None));
+    cluster.run_for(millis(20)).unstall([A], Lane::Read);
+    assert!(cluster.response(other).is_ok());
+    let read = blocks_read(&mut cluster) - before;
+    assert!(read < 10_000, "it waited for {read} reads");
+}
+
+#[test]
 fn a_bank_at_its_limit_of_holds_cannot_keep_the_replicas_busy_refusing_more() {
     let mut setup = Setup::of(6);
     setup.tuning.refusals_per_second = 1500;
@@ -500,4 +580,56 @@ fn one_banks_flood_does_not_get_the_busiest_bank_refused() {
     assert_eq!(refusal, Some(Rejection::IdWindowFull));
     let paid = pay(&mut cluster, 1, 1, 1);
     assert!(paid.is_ok(), "the busiest honest bank is refused: {paid:?}");
+}
+
+#[test]
+fn the_bound_and_the_reservations_in_the_id_window_outlast_a_failover() {
+    let mut cluster = with_window_capacity(1_000_000);
+    cluster.world.setup.tuning.max_window_entries = Some(10_000);
+    cluster.reboot([E]).assert_converges().run_for(seconds(1));
+    cluster.stop([E]);
+    for (bank, requests) in [(1, 236), (3, 59)] {
+        (0..requests).for_each(|_| assert!(pay(&mut cluster, bank, 1, 20).is_ok()));
+    }
+    let flood = |cluster: &mut Cluster| {
+        (0..250).find_map(|_| pay(cluster.run_for(millis(20)), 2, 1, 20).err())
+    };
+    assert_eq!(flood(&mut cluster), Some(Rejection::IdWindowFull));
+
+    cluster.stop([A]).assert_serves();
+    assert_eq!(flood(&mut cluster), Some(Rejection::IdWindowFull));
+    assert!(pay(&mut cluster, 1, 1, 1).is_ok());
+}
+
+#[test]
+fn floods_that_are_all_in_flight_at_once_do_not_stop_another_banks_payments() {
+    // To scale, each request is one of 10,000 transfers.
+    for (banks, in_flight) in [(30, 1), (8, 4), (8, 12)] {
+        let mut setup = Setup::of(1);
+        setup.geometry.segment_blocks = 2048;
+        let mut cluster = with_two_banks(Cluster::led_by(A, setup));
+        let payments = |cluster: &mut Cluster, bank, count| {
+            Call::Write(request(cluster, bank, 1, transfer(10, 2, 1), count))
+        };
+        // The first segments are smaller.
+        for _ in 0..10 {
+            let call = payments(&mut cluster, 2, 10_000);
+            cluster.ask(A, call).unwrap();
+        }
+        cluster.run_for(seconds(2)).stall([A], Lane::Background);
+
+        let mut is_held_back = false;
+        for _ in 0..10 {
+            let floods = (0..banks * in_flight).map(|nth| {
+                let call = payments(&mut cluster, 3 + nth % banks, 1600);
+                cluster.call(A, call)
+            });
+            for flood in floods.collect::<Vec<_>>() {
+                is_held_back |= cluster.response(flood).is_err();
+            }
+            let call = payments(&mut cluster, 2, 1);
+            assert!(cluster.ask(A, call).is_ok(), "applying has stalled");
+        }
+        assert!(is_held_back);
+    }
 }

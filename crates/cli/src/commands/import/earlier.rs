@@ -115,7 +115,10 @@ impl Comparison<'_> {
         if self.lines.items.iter().zip(self.derived).all(is_plain) {
             return self.mark(client, &uses).await;
         }
-        uses.look_up(client, &self.lines.items).await?;
+        let looked_up = uses.look_up(client, &self.lines.items).await;
+        looked_up.map_err(|error| {
+            error.help("if the file is older than the ID window, its lines are searched for in the archive, which needs a long --deadline")
+        })?;
         if !self.is_new {
             let searched = self.look_before_dates(client, &mut uses).await;
             searched.map_err(|error| {
