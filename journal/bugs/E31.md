@@ -19,3 +19,4 @@ search.
 
 **Review.** `TOO_OLD` was compared with the window at the end of the run, which in a long run excuses nearly any refusal. The window is now read just
 after the refusal.
+The test of the look-ups was run with the old search put back, and passed, as it did with the archived indexes taken away. So it does not yet guard the fix.
