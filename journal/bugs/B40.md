@@ -12,15 +12,17 @@ so even a directory left a window.
 starts from that log, every replica that has heard of the block refuses payments and reads, until the audits have decided.
 
 Six processes were started five times for each row, with a client paying at each. These are the runs in which a payment was acknowledged, and the most
-in one run. They used debug builds on a very busy machine, where a start took from 0.2 s to over 1 s. A quicker start leaves the store less time.
+in one run. They used debug builds on a very busy machine, where a start took from 0.3 s to over 1 s. A quicker start leaves the store less time.
 
 | Store, and the delay of each call | Replaced (B30), before | After | Old disks, before | After |
 |---|---|---|---|---|
-| A directory | 0 | 0 | 5, up to 26 | 0 |
-| S3 test server, none | 0 | 0 | 5, up to 125 | 0 |
-| 10 ms | 1, up to 12 | 0 | 5, up to 214 | 0 |
-| 30 ms | 1, up to 94 | 0 | 5, up to 265 | 0 |
-| 100 ms | 4, up to 103 | 0 | 5, up to 556 | 2, up to 232 |
+| A directory | 0 | 0 | 4, up to 22 | 0 |
+| S3 test server, none | 0 | 0 | 4, up to 122 | 0 |
+| 10 ms | 1, up to 6 | 0 | 5, up to 260 | 0 |
+| 30 ms | 1, up to 33 | 0 | 5, up to 157 | 1, with 11 |
+| 100 ms | 5, up to 100 | 0 | 5, up to 351 | 0 |
+
+The one run that took payments did so for 36 ms. It was not traced. The archive's threads have a low priority, so on a busy machine a first look can take longer than its calls.
 
 What is left is a store that is down, or slower than the start. No fix is possible. Take two runs from the same disks, with such a store. In one the disks are
 current, and in the other the cluster went on after they were copied. Until the store answers, no replica can tell them apart. The first must
