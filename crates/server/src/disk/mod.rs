@@ -180,8 +180,7 @@ impl FileDisk {
             return;
         };
         if self.is_own.load(Relaxed) {
-            let spare = free.saturating_sub(reserve_bytes);
-            let taken = overflow::allocate(&self.directory, spare).unwrap_or(0);
+            let taken = overflow::allocate(&self.directory, free, reserve_bytes).unwrap_or(0);
             self.ballast
                 .top_up(&self.directory, free - taken, reserve_bytes)
                 .ok();

@@ -18,9 +18,19 @@ pub const FILE: &str = "overflow";
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 
-/// Allocates the whole area, unless that takes more than `spare_bytes`. Returns the bytes taken.
-pub fn allocate(directory: &Directory, spare_bytes: u64) -> io::Result<u64> {
-    preallocate(directory, FILE, OVERFLOW_BLOCKS * BLOCK, spare_bytes)
+/// Allocates the whole area, unless that would take free space below the reserve. Returns the bytes
+/// taken. An operator who sets a reserve smaller than the area has a disk that cannot spare it.
+pub fn allocate(directory: &Directory, free_bytes: u64, reserve_bytes: u64) -> io::Result<u64> {
+    let size = OVERFLOW_BLOCKS * BLOCK;
+    if size > reserve_bytes {
+        return Ok(0);
+    }
+    preallocate(
+        directory,
+        FILE,
+        size,
+        free_bytes.saturating_sub(reserve_bytes),
+    )
 }
 
 /// Writes blocks at these indexes, and flushes the file.
