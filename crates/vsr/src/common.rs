@@ -6,7 +6,7 @@ use std::time::Duration;
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
 use crate::{
-    BootId, HardState, LogState, Message, Quorums, Reason, Report, Timing, TrustLevel, Vouched,
+    BootId, HardState, LogState, Message, Quorums, Reason, Remnant, Report, Timing, TrustLevel, Vouched,
 };
 
 /// An action for the caller to carry out. The caller must also keep flushing
@@ -79,6 +79,8 @@ pub(crate) struct Common {
     /// Whether this replica has caught up since it started, so that it counts in quorums. It is
     /// false after every restart (rule 1).
     pub caught_up: bool,
+    /// The log that this replica reports while it is empty, if that outranks its own.
+    pub remnant: Option<Remnant>,
     /// The highest view that any peer has mentioned. This replica campaigns only for a higher one.
     pub seen: View,
     /// How many times this replica has resigned, abandoned a view change or received a pre-vote too
@@ -152,7 +154,14 @@ impl Common {
     /// still change.
     pub fn report(&self, log_state: &LogState) -> Option<Report> {
         let trust_level = self.trust_level();
-        let (log_view, head) = log_state.durable.reported();
+        let (mut log_view, mut head) = log_state.durable.reported();
+        if let Some(remnant) = self.remnant
+            && trust_level == TrustLevel::Empty
+            && remnant.rank() > (log_view, head.blocks)
+        {
+            log_view = remnant.log_view;
+            head = remnant.head;
+        }
         let report = Report {
             boot: self.boot,
             trust_level,

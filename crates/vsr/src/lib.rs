@@ -53,7 +53,7 @@ mod voter;
 
 pub use common::Effect;
 pub use config::Timing;
-pub use log_state::{Durable, HardState, LogState, Matched, Vouched};
+pub use log_state::{Durable, HardState, LogState, Matched, Remnant, Vouched};
 pub use message::{BootId, Message, Progress, ReadId, Report, TrustLevel};
 pub use node::{Node, RoleInfo};
 pub use quorum::Quorums;

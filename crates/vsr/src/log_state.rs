@@ -44,6 +44,23 @@ pub struct Vouched {
     pub head: Head,
 }
 
+/// A log whose last block an empty replica has found on its disk. The replica does not take it for
+/// its own log, but reports it, since it may hold the only copy of an acknowledged entry (rule 3).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Remnant {
+    /// The view in which the last block was written.
+    pub log_view: View,
+    /// The end of the log.
+    pub head: Head,
+}
+
+impl Remnant {
+    /// The key by which logs are compared (rule 8).
+    pub fn rank(self) -> (View, u64) {
+        (self.log_view, self.head.blocks)
+    }
+}
+
 /// What the last flushed superblock says. Promises, reports and acks are based only on this state
 /// (rule 13).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -12,7 +12,9 @@ use crate::election_timer::ElectionTimer;
 use crate::primary::Primary;
 use crate::read_index::ReadIndexRequests;
 use crate::voter::Voter;
-use crate::{BootId, Effect, HardState, LogState, Message, Quorums, ReadId, Reason, Timing};
+use crate::{
+    BootId, Effect, HardState, LogState, Message, Quorums, ReadId, Reason, Remnant, Timing,
+};
 
 /// One replica's part in the protocol.
 ///
@@ -93,6 +95,7 @@ impl Node {
             now,
             hard_state,
             caught_up: false,
+            remnant: None,
             seen,
             failed_view_changes: 0,
             catch_up_timeouts: 0,
@@ -124,6 +127,14 @@ impl Node {
     pub fn join(&mut self, empty: bool) {
         self.common.hard_state.lost_state |= empty;
         self.election_timer = ElectionTimer::expired(&self.common);
+    }
+
+    /// Call before the first poll, if this replica is empty but has found a log on its disk. The
+    /// replica had followed that log's view, so it must not promise that view or an earlier one.
+    pub fn recall(&mut self, remnant: Remnant) {
+        let view = self.common.hard_state.view.max(remnant.log_view);
+        self.common.set_view(view);
+        self.common.remnant = Some(remnant);
     }
 
     /// How far this replica's report can be trusted.

@@ -52,7 +52,7 @@ use crate::request::{
 };
 use crate::scrub::Scrubber;
 use crate::superblock::{
-    Critical, Hints, Recovered, State, Superblock, SuperblockWriter, UsedBlocks, recover,
+    Critical, Hints, Recovered, Remnants, State, Superblock, SuperblockWriter, UsedBlocks, recover,
 };
 use crate::{
     Call, CallToken, Config, Counters, Effect, Event, Now, OpenError, PruneReason, Rejection, Role,
@@ -70,6 +70,8 @@ pub struct Replica {
     /// fields are idle placeholders.
     unreadable: Option<Unreadable>,
     founder: Founder,
+    /// What is left of the log, if this replica started as empty.
+    remnants: Remnants,
     /// The ID window that was given to `mendlog format`. It is kept in the superblock.
     formatted_id_window: Option<IdWindow>,
     /// The ID window as of the last poll, so that changes can be reported.
@@ -185,6 +187,7 @@ impl Replica {
             reading,
             used,
             logged,
+            remnants,
             absent,
             ..
         } = found;
@@ -238,7 +241,7 @@ impl Replica {
         let founder = Founder::new(membership, logged);
         let is_blank = !has_superblock && !founder.has_only_a_log();
         let environments = Environments::open(&cx, environment, is_blank);
-        Self::assemble(
+        let mut replica = Self::assemble(
             cx,
             superblock_writer,
             (founder, environments),
@@ -246,7 +249,17 @@ impl Replica {
             Notary::new(receipt_key),
             used,
             now.wall,
-        )
+        );
+        replica.remnants = remnants;
+        replica.recall_remnant();
+        replica
+    }
+
+    /// Tells the protocol what is left of this ledger's log, once the ledger is known.
+    fn recall_remnant(&mut self) {
+        if let Some(remnant) = self.remnants.of(self.cx.store.ledger()) {
+            self.node.recall(remnant);
+        }
     }
 
     fn assemble(
@@ -278,6 +291,7 @@ impl Replica {
             }),
             unreadable: None,
             founder,
+            remnants: Remnants::default(),
             formatted_id_window: state.critical.id_window,
             reported_id_window: None,
             divergence: Divergence::open(&cx, &state, archiver.is_configured()),

@@ -235,5 +235,6 @@ impl Replica {
             .for_ledger(founding.ledger, self.cx.tuning.cache_blocks);
         self.cx.levels.learn(founding.ledger.founding_level());
         self.node.join(empty);
+        self.recall_remnant();
     }
 }

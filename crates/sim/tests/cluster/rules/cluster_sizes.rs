@@ -1,7 +1,8 @@
 //! The quorum rules in clusters of one, three, five and six replicas.
 
+use mendlog_base::ReplicaId;
 use mendlog_replica::Event;
-use mendlog_sim::{Cluster, Messages, Paid, Setup, millis, seconds, transfer};
+use mendlog_sim::{Cluster, Corruption, Messages, Paid, Setup, millis, seconds, transfer};
 
 /// Starts a cluster led by replica 0, and stops all but a bare majority. Returns the cluster and
 /// the numbers of the replicas that are still up.
@@ -164,11 +165,63 @@ fn a_holder_whose_last_block_is_lost_is_not_set_aside_beside_an_old_disk() {
 }
 
 #[test]
-#[should_panic(expected = "broke the guarantee Durable")]
-fn known_bug_a31_three_replicas_wait_if_one_disk_is_old_and_another_has_lost_its_superblock() {
-    let (mut cluster, holders) = bare_majority(3);
-    let (_, intact) = roll_one_back(&mut cluster, &holders);
+fn a_payment_is_kept_if_one_holder_is_old_and_the_others_have_lost_their_superblocks() {
+    for replicas in [3, 5] {
+        for candidate in 0..replicas {
+            let (mut cluster, holders) = bare_majority(replicas);
+            let (x, intact) = roll_one_back(&mut cluster, &holders);
 
-    cluster.lose_superblocks(intact);
-    cluster.start(0..3).assert_refuses_writes();
+            cluster.lose_superblocks(intact).nominate(candidate);
+            cluster.start(cluster.all()).run_for(seconds(1)).heal();
+            cluster.assert_serves().assert_repairs().assert_holds(x);
+        }
+    }
+}
+
+#[test]
+fn a_holder_that_has_lost_its_superblock_still_reports_its_log_after_a_restart() {
+    let (mut cluster, holders) = bare_majority(3);
+    let (x, intact) = roll_one_back(&mut cluster, &holders);
+
+    // The holder joins, and writes a superblock that records no log.
+    cluster
+        .lose_superblocks(intact)
+        .lose(Messages::of("do-view-change"));
+    cluster.start(0..3).run_for(seconds(2)).crash(0..3).heal();
+    cluster.start(0..3).assert_serves().assert_holds(x);
+}
+
+#[test]
+fn a_holder_that_has_lost_its_superblock_keeps_a_view_that_no_other_disk_remembers() {
+    for candidate in 0..3 {
+        let mut cluster = Cluster::led_by(0, Setup::of(3));
+        let before = cluster.run_for(millis(200)).disk_image(1);
+        // Replica 2 is left with another entry, from a view that the other two then abandon.
+        cluster.nominate(2).stop([0]).run_until_leading(2).heal();
+        cluster.start([0]).assert_converges();
+        cluster.write_uncommitted(2, [], transfer(1, 2, 7));
+        cluster.crash([2]).heal();
+        let x = cluster.commit(transfer(1, 2, 100));
+        cluster.crash(0..3).roll_back(1, &before);
+
+        cluster.lose_superblocks([0]).nominate(candidate);
+        cluster.start(0..3).run_for(seconds(1)).heal();
+        cluster.assert_serves().assert_repairs().assert_holds(x);
+    }
+}
+
+#[test]
+fn a_holder_that_has_lost_its_superblock_waits_for_a_log_that_it_cannot_read_at_first() {
+    let (mut cluster, holders) = bare_majority(3);
+    let before = cluster.commit_blocks(3).disk_image(1);
+    let x = cluster.commit_and_crash(0, transfer(1, 2, 100));
+    cluster.crash(holders).roll_back(1, &before);
+    let (block, _) = cluster.world.find_entry(ReplicaId(0), x.position).unwrap();
+
+    cluster
+        .lose_superblocks([0])
+        .damage_block([0], block, Corruption::Unreadable);
+    cluster.start(0..3).run_for(seconds(5));
+    cluster.put_back([0], x.position);
+    cluster.assert_serves().assert_holds(x);
 }

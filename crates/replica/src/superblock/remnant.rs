@@ -1,0 +1,100 @@
+//! Finds the best log that is left on a disk which counts as empty (rule 3).
+//!
+//! Three or five replicas can form a view from a bare majority and an empty replica. If one of that
+//! majority has an old disk, the empty replica's blocks may be the only copy of an acknowledged
+//! entry. So the empty replica reports them, and the candidate fetches them by hash like any other
+//! log. Six replicas always have another holder, and do not look.
+//!
+//! Any intact block that ends a batch is a true head of its view's log, and that log includes all
+//! that earlier views committed. So the report is one that an old disk could have made.
+
+use std::io;
+
+use bytes::Bytes;
+use mendlog_store::{BLOCK_SIZE, Block, Disk, FileName, Geometry, LedgerId, LogBlock};
+use mendlog_vsr::Remnant;
+
+use super::log_end::STRIDE;
+
+/// For each ledger that has blocks near the end of a disk's log, the highest-ranking of its heads.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Remnants(Vec<(LedgerId, Remnant)>);
+
+impl Remnants {
+    /// Reads the log's files from the last, until it has seen more intact blocks than the
+    /// `leftovers` that an abandoned view can have left. Also returns an error if a block beyond
+    /// the last intact batch could not be read.
+    pub fn read(
+        disk: &dyn Disk,
+        geometry: Geometry,
+        leftovers: u64,
+    ) -> io::Result<(Self, Option<String>)> {
+        let mut remnants = Self::default();
+        let mut failure = None;
+        let mut intact = 0;
+        let size = u64::from(geometry.log_file_blocks);
+        for file in disk.list()?.into_iter().rev() {
+            if !matches!(file, FileName::LogFile(_)) {
+                continue;
+            }
+            disk.check_access(file)?;
+            for first in (0..size.div_ceil(STRIDE)).rev().map(|nth| nth * STRIDE) {
+                let count = STRIDE.min(size - first);
+                for found in read_blocks(disk, file, first, count).into_iter().rev() {
+                    match found {
+                        Ok(Some(block)) => {
+                            intact += 1;
+                            remnants.consider(&block);
+                        }
+                        Err(error) if remnants.0.is_empty() => {
+                            failure = Some(format!("cannot read {file}: {error}"));
+                        }
+                        _ => {}
+                    }
+                }
+                if intact > leftovers {
+                    return Ok((remnants, failure));
+                }
+            }
+        }
+        Ok((remnants, failure))
+    }
+
+    /// The best log of this ledger.
+    pub fn of(&self, ledger: LedgerId) -> Option<Remnant> {
+        self.0.iter().find(|it| it.0 == ledger).map(|it| it.1)
+    }
+
+    fn consider(&mut self, block: &LogBlock) {
+        let ledger = block.block().ledger();
+        let found = Remnant {
+            log_view: block.stamp().view,
+            head: block.head(),
+        };
+        if block.ends_batch() && self.of(ledger).is_none_or(|it| it.rank() < found.rank()) {
+            self.0.retain(|it| it.0 != ledger);
+            self.0.push((ledger, found));
+        }
+    }
+}
+
+/// Reads some blocks of a log file. They are read twice, and one by one after an error, so that
+/// neither one wrong read nor a bad neighbour hides a block.
+fn read_blocks(
+    disk: &dyn Disk,
+    file: FileName,
+    first: u64,
+    count: u64,
+) -> Vec<io::Result<Option<LogBlock>>> {
+    let parse = |bytes| LogBlock::parse(Block::verify(bytes).ok()?);
+    let rows = [(); 2].map(|()| disk.read(file, first, count as usize));
+    let nth_block = |nth: u64| {
+        let span = nth as usize * BLOCK_SIZE..(nth as usize + 1) * BLOCK_SIZE;
+        let in_row = |row: &Bytes| parse(row.slice_ref(row.get(span.clone())?));
+        match rows.iter().flatten().find_map(in_row) {
+            None if rows.iter().any(Result::is_err) => disk.read(file, first + nth, 1).map(parse),
+            found => Ok(found),
+        }
+    };
+    (0..count).map(nth_block).collect()
+}
