@@ -593,7 +593,10 @@ impl Log {
         let first = &self.recent[self.written];
         self.writing_end = first.batch.start() + blocks.len() as u64;
         if first.extends {
-            let last = last.filter(|_| self.writing_end >= self.debris_end);
+            // Write no marks where the rest of the view's starting log belongs, either. An operator
+            // may have put the only copy of an entry back there since startup looked for debris.
+            let is_clear = self.writing_end >= self.debris_end && self.short_of_start() == 0;
+            let last = last.filter(|_| is_clear);
             self.marked_end = last.map(|_| self.writing_end);
             let write = match last {
                 Some(last) => cx.store.plan_marked_append(blocks, last),

@@ -734,6 +734,11 @@ impl Sequencer {
                 let latency = cx.now - inflight_batch.sealed_at;
                 let transfers = inflight_batch.requests.iter().map(Request::count).sum();
                 self.window.on_latency(&cx.tuning, transfers, latency);
+                // `update_draining` misses an overdue batch if the log is so far ahead of the state
+                // machine that nothing may be sealed, and one job then applies the whole backlog.
+                if latency > cx.tuning.call_timeout {
+                    self.window.start_slowly();
+                }
                 self.worst_latency = self.worst_latency.max(latency);
                 for (nth, (origin, request)) in inflight_batch
                     .origins

@@ -113,6 +113,14 @@ impl GroundTruth {
         self.committed.last().map_or(Position(0), LogBlock::last)
     }
 
+    /// The blocks of the log that ends at `head` which lie beyond the committed log, newest first.
+    pub(crate) fn uncommitted_through(&self, head: Head) -> Vec<LogBlock> {
+        let find = |hash| self.blocks.get(&hash).map(|it| it.0.clone());
+        std::iter::successors(find(head.hash), |block| find(block.block().parent()))
+            .take_while(|block| block.index() >= self.committed.len() as u64)
+            .collect()
+    }
+
     /// Where a log block is stored, which is the same on every replica.
     pub fn location(&self, block: &LogBlock) -> BlockLocation {
         self.geometry.place(Address::Log(block.index()))

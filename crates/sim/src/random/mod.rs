@@ -315,6 +315,11 @@ impl Nemesis {
         {
             losses.extend(doubtful);
         }
+        if sound.len() < world.setup.cold_start_quorum() {
+            for replica in core.minus(sound).iter() {
+                world.put_back_recorded_blocks(replica, core);
+            }
+        }
         for loss in losses {
             let holder = self
                 .rng

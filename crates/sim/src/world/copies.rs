@@ -7,11 +7,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use mendlog_base::{Position, ReplicaId, ReplicaSet};
-use mendlog_store::{Address, FileName, LogBlock};
+use mendlog_replica::RecordedLog;
+use mendlog_store::{Address, FileName, LogBlock, superblock};
 
 use super::World;
 use crate::check::{is_copy, parse};
-use crate::{BlockLocation, Loss};
+use crate::{BlockLocation, Loss, Rng, SimulatedDisk};
 
 impl World {
     /// The replicas in `among` that wrote this block and have not overwritten it. A replica is
@@ -82,6 +83,30 @@ impl World {
         self.drive(holder)
             .medium
             .put_back(loss.location, loss.span.clone());
+    }
+
+    /// Restores the uncommitted blocks that a replica's superblock records but that no replica of
+    /// `among` holds. That happens when an old superblock is put on a disk that has been wiped
+    /// since. The blocks may have been acknowledged, just like any others that a superblock records.
+    pub(crate) fn put_back_recorded_blocks(&mut self, replica: ReplicaId, among: ReplicaSet) {
+        let files = self.drive(replica).medium.superblock_files();
+        let newest = superblock::read(&SimulatedDisk::new(files, Rng::new(0))).newest;
+        let Some(recorded) = newest.and_then(|it| RecordedLog::from_contents(&it.contents)) else {
+            return;
+        };
+        for block in self.truth.uncommitted_through(recorded.head) {
+            let location = self.truth.location(&block);
+            let is_free = self.log_block(replica, location).is_none();
+            if is_free && self.holders(&block, among).is_empty() {
+                self.trace(format_args!(
+                    "block {} is put back on r{replica}",
+                    block.index()
+                ));
+                let medium = &mut self.drive(replica).medium;
+                medium.write(location, block.block().bytes(), true);
+                medium.flush(location.0);
+            }
+        }
     }
 
     /// The committed entries that are intact on no replica of `among`, leaving out those that some

@@ -7,7 +7,7 @@ use mendlog_replica::recovery::{Assignment, Survey, Verdict};
 use mendlog_replica::{Call, Event, Lane};
 use mendlog_sim::{Cluster, Corruption, Files, Messages, Outage, Paid, Rng, Setup, is_superblock};
 use mendlog_sim::{millis, seconds, transfer};
-use mendlog_store::{BLOCK_SIZE, FileName};
+use mendlog_store::{BLOCK_SIZE, EndMark, FileName};
 
 use crate::fixtures::*;
 use crate::startup::{SLOTS, contents, copy_sectors, next_copies};
@@ -88,6 +88,28 @@ fn an_end_mark_is_not_written_over_a_block_that_a_replica_has_forgotten() {
             assert!(written == block.block().bytes(), "{:?}", block.block());
         }
     }
+}
+
+#[test]
+fn an_end_mark_is_not_written_over_an_entry_that_is_put_back_beyond_a_rebuilding_replicas_head() {
+    let mut cluster = six();
+    cluster.commit_blocks(300).assert_converges().crash(ALL);
+    let start = cluster.world.truth.committed().len() as u64;
+
+    // Any block of the view's starting log could be put back on F at any moment of its rebuild.
+    cluster.wipe([F]);
+    cluster.tamper([F], |drive| drive.journal = Some(vec![Vec::new()]));
+    cluster.start(ALL).assert_repairs();
+    let journal = cluster.world.drive(ReplicaId(F)).journal.take().unwrap();
+    let writes = journal.iter().flatten();
+    let appends = writes.filter(|it| it.file == FileName::LogFile(0));
+    assert!(appends.clone().count() > 2, "the log took only one write");
+    let blocks = appends.flat_map(|it| it.blocks.iter().zip(it.first_block..));
+    let first_mark = blocks
+        .filter(|it| EndMark::is_in(it.0))
+        .map(|it| it.1)
+        .min();
+    assert_eq!(first_mark, Some(start));
 }
 
 #[test]
