@@ -11,7 +11,7 @@ use std::os::fd::AsRawFd;
 
 use bytes::BufMut;
 use io_uring::{IoUring, Probe, opcode, squeue, types};
-use mendlog_store::{BLOCK_SIZE, DurableWrite};
+use mendlog_store::{BLOCK_SIZE, DurableWrite, Extent};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
@@ -21,9 +21,9 @@ use super::file::{Pages, RingFile};
 /// The largest write that the ring accepts, in blocks. The blocks are copied on the driver's
 /// thread, and for a larger write that costs more than the saved wake-up.
 const MAX_BLOCKS: usize = 64;
-/// The most extents in one write. A superblock update has two, one for each copy, and an append
-/// within one file has one.
-const MAX_EXTENTS: u32 = 2;
+/// The most extents in one write. A superblock update has three, for two slots and the stamp, and
+/// an append within one file has two.
+const MAX_EXTENTS: u32 = 3;
 
 /// The result of offering a write to the ring.
 pub enum Outcome {
@@ -66,19 +66,24 @@ impl Ring {
         })
     }
 
-    /// Writes durably to `file`, or declines if the write is not the common case.
+    /// Writes durably to `files`, or declines if the write is not the common case.
     pub async fn write(
         &mut self,
         disk: &FileDisk,
-        file: &RingFile,
+        files: &[RingFile],
         write: &DurableWrite,
     ) -> Outcome {
+        let is_in_place = || {
+            let holds =
+                |extent| file_of(files, extent).is_some_and(|it| it.holds(&disk.directory, extent));
+            write.extents.iter().all(holds)
+        };
         let is_small = write.blocks() <= MAX_BLOCKS && write.extents.len() <= MAX_EXTENTS as usize;
-        if !is_small || !file.holds(&disk.directory, &write.extents) {
+        if !is_small || !is_in_place() {
             return Outcome::Declined;
         }
         let failed_flushes = disk.unflushed.failures();
-        self.queue(file, write);
+        self.queue(files, write);
         let (submitted, refusal) = self.submit(write.extents.len());
         let mut results = Vec::with_capacity(submitted);
         while results.len() < submitted {
@@ -94,7 +99,7 @@ impl Ring {
                 Ok(bytes) => is_whole &= bytes == write.extents[extent].blocks.len() * BLOCK_SIZE,
                 Err(error) => {
                     // The failure may also have lost other threads' unflushed writes to this file.
-                    disk.unflushed.lose(file.name());
+                    disk.unflushed.lose(write.extents[extent].file);
                     return Outcome::of_error(error);
                 }
             }
@@ -103,15 +108,14 @@ impl Ring {
         // flight, the data may have been lost. Decline the write in that case, so that it is
         // repeated with blocking calls.
         let is_undisturbed = disk.unflushed.failures() == failed_flushes;
-        let is_in_place = file.holds(&disk.directory, &write.extents);
-        if is_whole && is_undisturbed && is_in_place {
+        if is_whole && is_undisturbed && is_in_place() {
             Outcome::Finished(Ok(()))
         } else {
             Outcome::Declined
         }
     }
 
-    fn queue(&mut self, file: &RingFile, write: &DurableWrite) {
+    fn queue(&mut self, files: &[RingFile], write: &DurableWrite) {
         let mut free = self.buffer.as_mut();
         for (nth, extent) in write.extents.iter().enumerate() {
             let (bytes, rest) = free.split_at_mut(extent.blocks.len() * BLOCK_SIZE);
@@ -121,6 +125,7 @@ impl Ring {
                 .blocks
                 .iter()
                 .for_each(|block| unfilled.put_slice(block));
+            let file = file_of(files, extent).expect("the extent is in place");
             let entry = opcode::Write::new(
                 types::Fd(file.as_raw_fd()),
                 bytes.as_ptr(),
@@ -174,6 +179,10 @@ impl Ring {
     }
 }
 
+fn file_of<'a>(files: &'a [RingFile], extent: &Extent) -> Option<&'a RingFile> {
+    files.iter().find(|file| file.name() == extent.file)
+}
+
 impl Outcome {
     fn of_error(error: io::Error) -> Self {
         match error.kind() {
@@ -200,7 +209,7 @@ mod tests {
 
     use bytes::Bytes;
     use futures::FutureExt;
-    use mendlog_store::{Disk, Extent, FileName};
+    use mendlog_store::{Disk, FileName};
     use tempfile::TempDir;
 
     use super::*;
@@ -224,7 +233,7 @@ mod tests {
     }
 
     /// A disk on which `FILE` has four blocks. `None` if io_uring or direct I/O is unavailable.
-    fn disk_with_ring() -> Option<(TempDir, FileDisk, Ring, RingFile)> {
+    fn disk_with_ring() -> Option<(TempDir, FileDisk, Ring, [RingFile; 1])> {
         let directory = TempDir::new().unwrap();
         let disk = FileDisk::open(directory.path()).unwrap();
         write_at(&[3]).perform(&disk).unwrap();
@@ -232,7 +241,7 @@ mod tests {
             .inspect_err(|error| eprintln!("skipped: {error}"))
             .ok()?;
         let file = disk.open_for_ring(FILE, None)?;
-        Some((directory, disk, ring, file))
+        Some((directory, disk, ring, [file]))
     }
 
     #[tokio::test]

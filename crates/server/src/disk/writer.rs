@@ -107,10 +107,7 @@ struct Task {
 /// The files that the ring may write. Opening or closing a file can block, so only the blocking
 /// thread opens or replaces these files.
 #[derive(Default)]
-struct RingFiles {
-    log: Option<RingFile>,
-    superblock: Option<RingFile>,
-}
+struct RingFiles(Vec<RingFile>);
 
 /// A write for the blocking thread. If io_uring is in use, its set of open files is passed along
 /// too, because opening a file can block, and so only this thread may update the set.
@@ -122,10 +119,8 @@ struct BlockingWrite {
 
 impl Task {
     async fn write(&mut self, write: Write) -> Done {
-        if let Some(ring) = &mut self.ring
-            && let Some(file) = self.files.slot(last_file(&write))
-        {
-            match ring.write(&self.disk, file, write.data()).await {
+        if let Some(ring) = &mut self.ring {
+            match ring.write(&self.disk, &self.files.0, write.data()).await {
                 Outcome::Finished(result) => return write.finish(result),
                 Outcome::Declined => {}
                 Outcome::Broken(error) => {
@@ -152,24 +147,20 @@ impl Task {
 }
 
 impl RingFiles {
-    fn slot(&mut self, name: FileName) -> &mut Option<RingFile> {
-        if name == FileName::Superblock {
-            &mut self.superblock
-        } else {
-            &mut self.log
+    /// Opens the files of a write, since the next write of the same kind will most likely go there
+    /// too. Only the last log file is kept.
+    fn open_for(&mut self, disk: &FileDisk, write: &Write) {
+        let is_log = |name| matches!(name, FileName::LogFile(_));
+        let mut names: Vec<_> = write.data().extents.iter().map(|it| it.file).collect();
+        names.dedup();
+        for name in names {
+            let is_replaced =
+                |it: &RingFile| it.name() == name || is_log(it.name()) && is_log(name);
+            let earlier = self.0.iter().position(is_replaced);
+            let earlier = earlier.map(|nth| self.0.swap_remove(nth));
+            self.0.extend(disk.open_for_ring(name, earlier));
         }
     }
-}
-
-/// The file of a write's last extent. The next write of the same kind will most likely go there
-/// too.
-fn last_file(write: &Write) -> FileName {
-    write
-        .data()
-        .extents
-        .last()
-        .expect("a write is never empty")
-        .file
 }
 
 fn spawn_thread(disk: Arc<FileDisk>) -> io::Result<mpsc::Sender<BlockingWrite>> {
@@ -186,9 +177,7 @@ fn spawn_thread(disk: Arc<FileDisk>) -> io::Result<mpsc::Sender<BlockingWrite>> 
             {
                 let result = write.data().perform(&*disk);
                 if let Some(files) = &mut files {
-                    let name = last_file(&write);
-                    let slot = files.slot(name);
-                    *slot = disk.open_for_ring(name, slot.take());
+                    files.open_for(&disk, &write);
                 }
                 reply.send((write.finish(result), files)).ok();
             }

@@ -11,9 +11,7 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use mendlog_replica::RecordedLog;
-use mendlog_store::superblock::{SuperblockCopy, decode_first_copy};
-use mendlog_store::{BLOCK_SIZE, Block, EndMark, FileName, TableKind};
+use mendlog_store::{BLOCK_SIZE, FileName, TableKind};
 
 use crate::{Fault, Rng};
 
@@ -586,67 +584,6 @@ impl Medium {
                 actual: slot.intended.clone(),
                 ..Slot::default()
             };
-        }
-    }
-
-    /// Whether neither the superblock nor the log shows where the log ends: a slot for the next
-    /// superblock has no intact copy, and the log is torn or damaged beyond the last one's head.
-    pub(crate) fn hides_end_of_log(&self) -> bool {
-        let files = [FileName::Superblock, FileName::SpareSuperblock];
-        let slots_of = |file| self.written(file).into_iter().map(move |it| (file, it));
-        let slots = files.into_iter().flat_map(slots_of);
-        let copies = slots.filter_map(|it| self.own_copy(it));
-        let Some(newest) = copies.max_by_key(|it| it.sequence) else {
-            return false;
-        };
-        let next = (newest.sequence + 1) % 2;
-        let is_bad = |index| self.own_copy((FileName::Superblock, index)).is_none();
-        let recorded = RecordedLog::from_contents(&newest.contents);
-        (is_bad(next) || is_bad(next + 256))
-            && !recorded.is_some_and(|it| self.log_is_clean_from(it.head.blocks))
-    }
-
-    /// The newest intact copy in a slot of the superblock, among those that were written to it.
-    fn own_copy(&self, (file, index): BlockLocation) -> Option<SuperblockCopy> {
-        /// The byte of a copy that names its slot.
-        const SLOT: usize = 40;
-        let intended = self.intended((file, index))?;
-        let owner = (decode_first_copy(intended)?.directory, intended[SLOT]);
-        let bytes = self.read(file, index, 1).ok()?;
-        let own =
-            |sector| decode_first_copy(sector).filter(|it| (it.directory, sector[SLOT]) == owner);
-        let copies = bytes.chunks_exact(SECTOR_SIZE).filter_map(own);
-        copies.max_by_key(|it| it.sequence)
-    }
-
-    /// Whether the log ends in two end marks, with no damage and no hole from block `first` on.
-    fn log_is_clean_from(&self, first: u64) -> bool {
-        let read = |(file, index): BlockLocation| {
-            let bytes = self.read(file, index, 1).ok()?;
-            let is_intended = self.intended((file, index)) == Some(&bytes);
-            Block::verify_block_or_mark(bytes)
-                .ok()
-                .filter(|_| is_intended)
-        };
-        let mut backwards = self.written_in_log().into_iter().rev().map(read);
-        let last = backwards.next().flatten();
-        let Some(mark) = last.as_ref().and_then(EndMark::parse) else {
-            return false;
-        };
-        let is_next = |index| {
-            let expected = (index == mark.blocks).then_some(mark);
-            let block = backwards.next().flatten();
-            block.is_some_and(|it| it.address().index() == index && EndMark::parse(&it) == expected)
-        };
-        first <= mark.blocks && (first..=mark.blocks).rev().all(is_next)
-    }
-
-    /// Undoes the damage to the main superblock file, apart from writes that a power cut destroyed.
-    pub(crate) fn undo_damage_to_main_slots(&mut self) {
-        for index in self.written(FileName::Superblock) {
-            if !self.files[&FileName::Superblock].slots[&index].destroyed {
-                self.put_back((FileName::Superblock, index), 0..BLOCK_SIZE);
-            }
         }
     }
 

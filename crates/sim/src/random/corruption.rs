@@ -27,9 +27,6 @@ impl Nemesis {
     /// Injects a disk fault on the victim, and possibly on other replicas too.
     pub(super) fn inject_disk_fault(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
         use Fault::*;
-        for machine in &mut world.machines {
-            machine.has_random_faults = true;
-        }
         match fault {
             BitFlip => self.corrupt_random_blocks(world, victim, Corruption::FlipBit),
             GarbledSector => self.corrupt_random_blocks(world, victim, Corruption::GarbleSector),

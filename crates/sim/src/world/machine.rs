@@ -41,8 +41,6 @@ pub struct Machine {
     pub environment: u64,
     /// The release that is installed, which the replica runs from its next start.
     pub release: Release,
-    /// Whether faults strike this machine at random, so that their combinations must be limited.
-    pub(crate) has_random_faults: bool,
     pub(super) stalled_lanes: Vec<Lane>,
     pub(super) process: Option<Process>,
     pub(super) boots: u64,
@@ -130,7 +128,6 @@ impl Machine {
             foreign: false,
             environment: 0,
             release: Release::NEWEST,
-            has_random_faults: false,
             stalled_lanes: Vec::new(),
             process: None,
             boots: 0,
@@ -183,11 +180,6 @@ impl Machine {
     /// too, the replica may have to start as empty, which the guarantees allow for only a few
     /// replicas. So unless this disk is already counted as empty, the destroyed superblock slot is
     /// restored to its previous contents.
-    ///
-    /// A destroyed slot of the next pair, beside a log that is torn or damaged beyond its recorded
-    /// head, leaves a replica unsure or empty too (rule 14). On three disks that stops the cluster,
-    /// which is the open bug A22. So random faults are kept from that combination in the same way.
-    /// The nemesis draws both on purpose, on as many disks as the guarantees allow to be empty.
     pub(super) fn limit_destroyed_writes(&mut self) {
         let medium = &mut self.disk.drive().medium;
         if medium.destroys_writes
@@ -195,9 +187,6 @@ impl Machine {
             && medium.has_damage_besides_destroyed_writes()
         {
             medium.undo_destroyed_superblock_writes();
-        }
-        if self.has_random_faults && !self.condition.empty && medium.hides_end_of_log() {
-            medium.undo_damage_to_main_slots();
         }
     }
 

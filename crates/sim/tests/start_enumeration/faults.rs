@@ -6,7 +6,7 @@ use bytes::Bytes;
 use mendlog_sim::SECTOR_SIZE;
 use mendlog_store::{BLOCK_SIZE, Disk, FileName};
 
-use crate::history::{FILE_BLOCKS, History, LOG, PLACES, Place, SLOTS, location, name, place};
+use crate::history::{FILE_BLOCKS, History, LOG, PLACES, Place, STAMP, location, name, place};
 
 /// How many of the last steps may have faulty writes. That covers a batch and the superblocks on
 /// both sides of it, or both pairs of a critical version and the step before.
@@ -80,7 +80,7 @@ impl Fault {
             faults.extend(fates.into_iter().map(|fate| Self::Write(nth, fate)));
         }
         // A slot has eight copies, so one kind of damage to a single sector stands for all.
-        for slot in 0..SLOTS {
+        for slot in 0..=STAMP {
             faults.extend([HeaderBit, Zeroed, Garbled, Unreadable].map(|it| Self::Rot(slot, it)));
         }
         for block in log {

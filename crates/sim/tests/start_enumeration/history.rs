@@ -15,20 +15,24 @@ const ME: u8 = 2;
 /// The length of a log file, which is small so that the history crosses into a second file.
 pub const FILE_BLOCKS: usize = 8;
 const FILES: usize = 3;
+/// Where a sector of the stamp has its sequence number.
+const SEQUENCE: usize = 25;
 
 /// A block of the disk: one of [`OUTSIDE_LOG`], or else log block `place - LOG`.
 pub type Place = usize;
-/// The six slots, pair by pair, and then a block of the superblock's file that is not in use.
-const OUTSIDE_LOG: [(FileName, u64); 7] = [
+/// The six slots, pair by pair, the stamp, and a block of the superblock's file that is not in use.
+const OUTSIDE_LOG: [(FileName, u64); 8] = [
     (FileName::Superblock, 0),
     (FileName::Superblock, 256),
     (FileName::Superblock, 1),
     (FileName::Superblock, 257),
     (FileName::SpareSuperblock, 0),
     (FileName::SpareSuperblock, 256),
+    superblock::STAMP,
     (FileName::Superblock, 2),
 ];
 pub const SLOTS: usize = 6;
+pub const STAMP: Place = SLOTS;
 pub const LOG: Place = OUTSIDE_LOG.len();
 pub const PLACES: usize = LOG + FILES * FILE_BLOCKS;
 
@@ -53,7 +57,8 @@ pub fn location(place: Place) -> (FileName, u64) {
 pub fn name(place: Place) -> String {
     match place {
         ..SLOTS => format!("{} slot {}", ["even", "odd", "spare"][place / 2], place % 2),
-        SLOTS => "free space".into(),
+        STAMP => "the stamp".into(),
+        _ if place < LOG => "free space".into(),
         _ => format!("log block {}", place - LOG),
     }
 }
@@ -67,6 +72,8 @@ pub struct Content {
     pub step: usize,
     /// If it is a superblock, its sequence number.
     pub sequence: Option<u64>,
+    /// If it is a stamp, its sequence number.
+    pub stamp: Option<u64>,
     pub log_block: Option<LogBlock>,
     pub end_mark: Option<EndMark>,
 }
@@ -236,6 +243,8 @@ impl Content {
         Self {
             end_mark: block.as_ref().and_then(EndMark::parse),
             sequence: superblock::decode_first_copy(&bytes).map(|it| it.sequence),
+            stamp: (home == STAMP)
+                .then(|| u64::from_le_bytes(*bytes[SEQUENCE..].first_chunk().unwrap())),
             log_block: block.and_then(LogBlock::parse),
             bytes,
             home,
