@@ -125,6 +125,9 @@ pub enum FileName {
     /// The mark that a restore has replaced this disk's cluster, named by the incarnation that the
     /// restore began. Its contents do not matter, and it is never removed.
     Superseded(u64),
+    /// The mark that names this directory's [ID](crate::superblock::DirectoryId). Its contents do
+    /// not matter.
+    Directory(u64),
     /// One of the two copies of a note, which helps to tell the cluster's disks from a copy's.
     Note(NoteKind, u8),
 }
@@ -162,6 +165,7 @@ impl fmt::Display for FileName {
             Self::LogFile(number) => write!(f, "log-{number:08}"),
             Self::Recovery(incarnation) => write!(f, "recovery-{incarnation:x}"),
             Self::Superseded(by) => write!(f, "superseded-{by:x}"),
+            Self::Directory(id) => write!(f, "directory-{id:016x}"),
             Self::Note(kind, copy) => write!(f, "{}-{copy}", kind.word()),
             Self::Table(TableName { kind, first, end }) => {
                 write!(f, "{}-{first:08}-{end:08}", kind.word())
@@ -191,6 +195,7 @@ impl FromStr for FileName {
                 Some(Self::Recovery(u64::from_str_radix(incarnation, 16).ok()?))
             }
             ["superseded", by] => Some(Self::Superseded(u64::from_str_radix(by, 16).ok()?)),
+            ["directory", id] => Some(Self::Directory(u64::from_str_radix(id, 16).ok()?)),
             [word, copy @ ("0" | "1")] => {
                 let kind = NoteKind::ALL.into_iter().find(|kind| kind.word() == word)?;
                 Some(Self::Note(kind, copy.parse().ok()?))

@@ -2,7 +2,8 @@
 //!
 //! Misdirected writes can leave sectors of a peer's superblock in the slots, or of an earlier use
 //! of the disk, and damage can destroy the directory's own. So a superblock that fills only a few
-//! slots is believed only if the log supports it. See `docs/design/start.md`.
+//! slots is believed only if the directory's mark and the log support it. See
+//! `docs/design/start.md`.
 
 use std::io;
 
@@ -10,6 +11,7 @@ use mendlog_base::ReplicaId;
 use mendlog_store::superblock::{self, DirectoryId, Reading};
 use mendlog_store::{Disk, FileName, LedgerId};
 
+use super::directory_mark::is_marked_as;
 use super::misplaced::find_misplaced_copies;
 use super::origin::ledgers_in_log;
 use super::{LogOrigin, Superblock};
@@ -79,9 +81,18 @@ impl Judge<'_> {
         if !has_few_slots(self.reading) && !self.reading.has_strays && !self.is_alone_and_new() {
             return Ok(None);
         }
-        match owner {
-            Some(owner) if is_of(self.reading, owner) == Some(false) => self.judge_by_name(owner),
-            _ => self.judge_by_log(),
+        let newest = self.reading.newest.as_ref();
+        let is_marked = match newest.filter(|_| has_few_slots(self.reading)) {
+            Some(copy) => is_marked_as(self.disk, copy.directory)?,
+            None => None,
+        };
+        let rightful = owner.filter(|&owner| is_of(self.reading, owner) == Some(false));
+        match (is_marked, rightful) {
+            (Some(false), _) => Ok(Some(self.rest())),
+            // The directory really is another replica's, however little is left of its superblock.
+            (Some(true), Some(_)) => Ok(None),
+            (None, Some(owner)) => self.judge_by_name(owner),
+            (_, None) => self.judge_by_log(),
         }
     }
 
@@ -96,9 +107,10 @@ impl Judge<'_> {
         superblock::read_without(self.disk, self.without)
     }
 
-    /// Judges a superblock that names another replica or cluster. It is a stray if it fills one
-    /// slot, as one misdirected write can. It is also one if it fills a few slots, and either the
-    /// rightful owner has a slot too, or it is only the pair that one update writes.
+    /// Judges a superblock that names another replica or cluster, in a directory that an earlier
+    /// release has left without a mark. It is a stray if it fills one slot, as one misdirected write
+    /// can. It is also one if it fills a few slots, and either the rightful owner has a slot too, or
+    /// it is only the pair that one update writes.
     fn judge_by_name(&self, owner: Owner) -> io::Result<Option<Reading>> {
         if !has_few_slots(self.reading) {
             return Ok(None);

@@ -10,6 +10,7 @@ use mendlog_base::Instant;
 use mendlog_store::superblock::{Change, Reading, Writer};
 use mendlog_vsr::Durable;
 
+use super::directory_mark::mark_directory;
 use super::origin::record_incarnation;
 use super::{Critical, State, Superblock};
 use crate::config::SUPERBLOCK_CHECK_PERIOD;
@@ -177,9 +178,11 @@ impl SuperblockWriter {
         let membership = state.critical.membership;
         let is_new = !self.has_flushed || membership != self.state().critical.membership;
         let joined = membership.founding().filter(|_| is_new);
+        let unmarked = (!self.has_flushed).then(|| writer.directory());
         cx.run(Lane::Superblock, "write superblock", move |store| {
             let result = joined
                 .map_or(Ok(()), |it| record_incarnation(store.disk(), it))
+                .and_then(|()| unmarked.map_or(Ok(()), |it| mark_directory(store.disk(), it)))
                 .and_then(|()| writer.write(store.disk(), &contents, change));
             Finished::SuperblockWritten(writer, result)
         });

@@ -92,7 +92,7 @@ impl OpenFile {
         let inode = file.metadata()?.ino();
         let pattern = match name {
             FileName::LogFile(_) => Pattern::Log(Mutex::default()),
-            FileName::Repair { .. } | FileName::Note(..) => Pattern::Table,
+            FileName::Repair { .. } | FileName::Note(..) | FileName::Directory(_) => Pattern::Table,
             FileName::Superblock | FileName::SpareSuperblock => {
                 Pattern::Superblock { cached: open()? }
             }

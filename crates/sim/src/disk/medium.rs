@@ -128,11 +128,6 @@ pub struct Medium {
     /// Whether a power cut may destroy the blocks that are being written. Otherwise it only keeps,
     /// drops or tears them.
     pub destroys_writes: bool,
-    /// Whether another disk's sectors have replaced the superblock, and it has not been whole
-    /// since. A power cut then garbles a slot, but never leaves it unreadable: that could be a
-    /// peer's directory with bad sectors, and "a replica refuses the wrong data directory". That
-    /// the two look alike is the open part of bug A12.
-    pub(crate) has_only_strays: bool,
     /// Whether a fault has ever damaged this disk, even if the damage has since been repaired.
     /// Losing or tearing unflushed writes in a power cut does not count.
     pub(crate) tampered: bool,
@@ -220,8 +215,6 @@ impl Medium {
         if !std::mem::replace(&mut file.name_is_durable, true) {
             self.removed.clear();
         }
-        // A flush does not show that the strays are gone, since its writes may have been lost.
-        self.has_only_strays = self.has_only_strays && !self.superblock_is_whole();
     }
 
     pub(crate) fn remove(&mut self, name: FileName) {
@@ -337,12 +330,7 @@ impl Medium {
                 .remove(&index)
                 .expect("it is unflushed")
                 .swap_remove(0);
-            let mut slot = before.into_destroyed(rng);
-            if self.has_only_strays && is_superblock(name) && slot.unreadable {
-                slot.unreadable = false;
-                slot.actual = vec![0xa5; BLOCK_SIZE].into();
-            }
-            file.slots.insert(index, slot);
+            file.slots.insert(index, before.into_destroyed(rng));
             file.durable_length = file.durable_length.max((index + 1) * BLOCK);
             self.tampered = true;
             self.struck.push((Fault::DestroyedWrite, name));

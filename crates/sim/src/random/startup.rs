@@ -3,6 +3,7 @@
 //! superblock.
 
 use mendlog_base::ReplicaId;
+use mendlog_store::superblock::STAMP;
 use mendlog_store::{BLOCK_SIZE, EndMark, FileName};
 
 use super::nemesis::{Action, Nemesis};
@@ -235,9 +236,9 @@ impl Nemesis {
         }
     }
 
-    /// Kills the victim, zeroes all of its superblock but perhaps one slot, and fills two slots
-    /// from `source`. Three slots of a peer would be what that peer's own directory may look like,
-    /// and "a replica refuses the wrong data directory". That is the open part of bug A12.
+    /// Kills the victim, destroys all of its superblock but perhaps one slot, and fills two or three
+    /// slots from `source`. Four could be a peer's whole `superblock` file, which is refused just as
+    /// its whole directory would be.
     fn replace_superblock_with_strays(
         &mut self,
         world: &mut World,
@@ -250,19 +251,26 @@ impl Nemesis {
             format_args!("r{victim}, in place of its own"),
         );
         let medium = &mut world.drive(victim).medium;
-        medium.has_only_strays = true;
         let files = [FileName::Superblock, FileName::SpareSuperblock];
         let slots_of = |file| medium.written(file).into_iter().map(move |it| (file, it));
-        let slots: Vec<_> = files.into_iter().flat_map(slots_of).collect();
+        let slots: Vec<_> = files
+            .into_iter()
+            .flat_map(slots_of)
+            .filter(|&it| it != STAMP)
+            .collect();
+        let strays = self.rng.of(&[2, 3]);
         let count = slots.len().saturating_sub(self.rng.below(2));
         for (nth, slot) in self.rng.several(count, slots).into_iter().enumerate() {
             let length = self.rng.of(&[SECTOR_SIZE, BLOCK_SIZE]);
             medium.edit(slot, |bytes| {
                 bytes.fill(0);
-                if let Some(stray) = source.intended(slot).filter(|_| nth < 2) {
+                if let Some(stray) = source.intended(slot).filter(|_| nth < strays) {
                     bytes[..length].copy_from_slice(&stray[..length]);
                 }
             });
+            if nth >= strays && self.rng.one_in(4) {
+                medium.make_unreadable(slot);
+            }
         }
     }
 }

@@ -295,14 +295,12 @@ fn stray_slots_of_peers_do_not_make_a_replica_refuse_its_own_directory() {
 }
 
 #[test]
-#[should_panic(expected = "would not start on its own disk")]
-fn known_bug_a12_three_stray_slots_do_not_make_a_replica_refuse_its_own_directory() {
+fn three_stray_slots_do_not_make_a_replica_refuse_its_own_directory() {
     assert_repairs_slots("111xxx");
 }
 
 #[test]
-#[should_panic(expected = "F does not rejoin")]
-fn known_bug_a12_stray_slots_beside_unreadable_ones_do_not_keep_a_replica_waiting() {
+fn stray_slots_beside_unreadable_ones_do_not_keep_a_replica_waiting() {
     assert_repairs_slots("11xxuu");
 }
 
