@@ -4,13 +4,13 @@
 
 use mendlog_base::ReplicaId;
 use mendlog_replica::recovery::{Assignment, Survey, Verdict};
-use mendlog_replica::{Call, Event, Lane};
+use mendlog_replica::{Call, Event, Lane, StopReason};
 use mendlog_sim::{Cluster, Corruption, Files, Messages, Outage, Paid, Rng, Setup, is_superblock};
 use mendlog_sim::{millis, seconds, transfer};
 use mendlog_store::{BLOCK_SIZE, EndMark, FileName};
 
 use crate::fixtures::*;
-use crate::startup::{SLOTS, contents, copy_sectors, next_copies};
+use crate::startup::{SLOTS, contents, copy_sectors, next_copies, unmark};
 
 /// The ways in which the end of a log can vanish.
 #[derive(Clone, Copy)]
@@ -194,21 +194,27 @@ fn strays_in_two_slots_are_not_believed_on_a_disk_that_has_no_log() {
 
 #[test]
 fn strays_in_a_few_slots_do_not_outweigh_the_log() {
-    for (slots, damaged_blocks) in [(2, 0), (3, 0), (2, 8)] {
-        let mut cluster = six();
-        let earlier = cluster.earlier_founding(5).remove(usize::from(E)).medium;
-        let x = cluster.commit(transfer(1, 2, 100));
-        cluster.commit_blocks(10).assert_converges().crash([E]);
-        zero_slots(&mut cluster, E).tamper([E], |drive| {
-            for &slot in &SLOTS[6 - slots..] {
-                copy_sectors(&earlier, &mut drive.medium, slot, 1);
-            }
-        });
-        for index in 0..damaged_blocks {
-            cluster.damage_block([E], (FileName::LogFile(0), index), Corruption::Zero);
-        }
+    for is_marked in [true, false] {
+        for (slots, damaged_blocks) in [(2, 0), (3, 0), (2, 8)] {
+            let mut cluster = six();
+            let earlier = cluster.earlier_founding(5).remove(usize::from(E)).medium;
+            let x = cluster.commit(transfer(1, 2, 100));
+            cluster.commit_blocks(10).assert_converges().crash([E]);
+            zero_slots(&mut cluster, E).tamper([E], |drive| {
+                if !is_marked {
+                    unmark(&mut drive.medium);
+                }
 
-        cluster.start([E]).assert_repairs().assert_holds(x);
+                for &slot in &SLOTS[6 - slots..] {
+                    copy_sectors(&earlier, &mut drive.medium, slot, 1);
+                }
+            });
+            for index in 0..damaged_blocks {
+                cluster.damage_block([E], (FileName::LogFile(0), index), Corruption::Zero);
+            }
+
+            cluster.start([E]).assert_repairs().assert_holds(x);
+        }
     }
 }
 
@@ -262,10 +268,13 @@ fn a_lone_replica_does_not_overwrite_its_log_on_the_word_of_stray_sectors() {
 
 /// Damages F's superblock, and asserts that F repairs it. `case` gives for each slot the peer whose
 /// copy is there, x for zeros, u if it is unreadable, or . for the replica's own.
-fn assert_repairs_slots(case: &str) {
+fn assert_repairs_slots(case: &str, is_marked: bool) {
     let mut cluster = six();
     let x = cluster.commit(transfer(1, 2, 100));
     cluster.assert_converges().crash([F]).may_be_empty([F]);
+    if !is_marked {
+        cluster.tamper([F], |drive| unmark(&mut drive.medium));
+    }
     for (slot, what) in SLOTS.into_iter().zip(case.bytes()) {
         match what {
             b'.' => {}
@@ -290,18 +299,39 @@ fn assert_repairs_slots(case: &str) {
 #[test]
 fn stray_slots_of_peers_do_not_make_a_replica_refuse_its_own_directory() {
     for case in ["11xxx.", "1x2xxx", "11xxxx", "1122xx", "111xx."] {
-        assert_repairs_slots(case);
+        assert_repairs_slots(case, true);
+        assert_repairs_slots(case, false);
     }
 }
 
 #[test]
 fn three_stray_slots_do_not_make_a_replica_refuse_its_own_directory() {
-    assert_repairs_slots("111xxx");
+    assert_repairs_slots("111xxx", true);
 }
 
 #[test]
 fn stray_slots_beside_unreadable_ones_do_not_keep_a_replica_waiting() {
-    assert_repairs_slots("11xxuu");
+    assert_repairs_slots("11xxuu", true);
+}
+
+#[test]
+fn a_peers_directory_is_refused_however_few_of_its_slots_are_left() {
+    for left in 1..=2 {
+        let mut cluster = six();
+        let peers = cluster.assert_converges().crash([F]).disk_image(A).medium;
+        cluster.tamper([F], |drive| drive.medium = peers.clone());
+        for &slot in &SLOTS[left..] {
+            cluster.damage_block([F], slot, Corruption::Zero);
+        }
+        let before = contents(&cluster, F);
+        cluster.world.machine(ReplicaId(F)).foreign = true;
+
+        // An outage makes the replica refuse after it has started, where the test can see it.
+        cluster.outage([F], Some(Outage::List)).start([F]);
+        cluster.outage([F], None).run_for(seconds(2));
+        assert_eq!(cluster.status(F).stopped, Some(StopReason::WrongDirectory));
+        assert!(contents(&cluster, F) == before);
+    }
 }
 
 #[test]

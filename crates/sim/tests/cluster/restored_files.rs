@@ -10,7 +10,9 @@ use mendlog_sim::{
 use mendlog_store::{FileName, MAX_BATCH_BLOCKS};
 
 use crate::fixtures::*;
-use crate::startup::{SLOTS, contents, copy_sectors};
+use crate::startup::{
+    unmark, {SLOTS, contents, copy_sectors},
+};
 
 /// A number of log blocks that is greater than the most that a crash can leave beyond the head
 /// recorded in the superblock.
@@ -196,18 +198,24 @@ fn the_file_superblock_from_an_earlier_founding_is_only_damage() {
 
 #[test]
 fn a_stray_sector_from_an_earlier_founding_is_not_believed_when_the_superblock_is_destroyed() {
-    let mut cluster = six();
-    let earlier = cluster.earlier_founding(5).remove(usize::from(E)).medium;
-    let x = cluster.commit(transfer(1, 2, 100));
-    cluster.settle().crash([E]).may_be_empty([E]);
-    for slot in SLOTS {
-        cluster.damage_block([E], slot, Corruption::Zero);
-    }
-    cluster.tamper([E], |drive| {
-        copy_sectors(&earlier, &mut drive.medium, SLOTS[0], 1)
-    });
+    for is_marked in [true, false] {
+        let mut cluster = six();
+        let earlier = cluster.earlier_founding(5).remove(usize::from(E)).medium;
+        let x = cluster.commit(transfer(1, 2, 100));
+        cluster.settle().crash([E]).may_be_empty([E]);
+        for slot in SLOTS {
+            cluster.damage_block([E], slot, Corruption::Zero);
+        }
+        cluster.tamper([E], |drive| {
+            if !is_marked {
+                unmark(&mut drive.medium);
+            }
 
-    cluster.start([E]).assert_repairs().assert_holds(x);
+            copy_sectors(&earlier, &mut drive.medium, SLOTS[0], 1)
+        });
+
+        cluster.start([E]).assert_repairs().assert_holds(x);
+    }
 }
 
 #[test]

@@ -48,6 +48,15 @@ pub fn contents(cluster: &Cluster, replica: u8) -> Vec<(BlockLocation, Vec<u8>)>
         .collect()
 }
 
+/// Removes the file that names the directory's ID, which earlier releases do not write.
+pub fn unmark(medium: &mut Medium) {
+    for file in medium.list() {
+        if let FileName::Directory(_) = file {
+            medium.lose_file(file);
+        }
+    }
+}
+
 /// The two slots to which a replica will write its next superblock.
 pub fn next_copies(cluster: &Cluster, replica: u8) -> [BlockLocation; 2] {
     let newest = superblock::read(&*cluster.world.machines[usize::from(replica)].disk)
@@ -576,20 +585,26 @@ fn stray_sectors_from_a_peer_or_an_earlier_founding_are_only_damage() {
 
 #[test]
 fn a_stray_block_does_not_stop_a_start_even_if_it_is_most_of_what_is_left_of_the_superblock() {
-    for own_sectors in [0, 1] {
-        let mut cluster = six();
-        let x = cluster.commit(transfer(1, 2, 100));
-        let own = cluster.assert_converges().crash([F]).disk_image(F).medium;
-        let peers = cluster.disk_image(A).medium;
-        for slot in SLOTS {
-            cluster.damage_block([F], slot, Corruption::Zero);
-        }
-        cluster.may_be_empty([F]).tamper([F], |drive| {
-            copy_sectors(&peers, &mut drive.medium, SLOTS[4], 8);
-            copy_sectors(&own, &mut drive.medium, SLOTS[5], own_sectors);
-        });
+    for is_marked in [true, false] {
+        for own_sectors in [0, 1] {
+            let mut cluster = six();
+            let x = cluster.commit(transfer(1, 2, 100));
+            let own = cluster.assert_converges().crash([F]).disk_image(F).medium;
+            let peers = cluster.disk_image(A).medium;
+            for slot in SLOTS {
+                cluster.damage_block([F], slot, Corruption::Zero);
+            }
+            cluster.may_be_empty([F]).tamper([F], |drive| {
+                if !is_marked {
+                    unmark(&mut drive.medium);
+                }
 
-        cluster.start([F]).assert_repairs().assert_holds(x);
+                copy_sectors(&peers, &mut drive.medium, SLOTS[4], 8);
+                copy_sectors(&own, &mut drive.medium, SLOTS[5], own_sectors);
+            });
+
+            cluster.start([F]).assert_repairs().assert_holds(x);
+        }
     }
 }
 
@@ -701,40 +716,46 @@ fn three_slots_from_an_earlier_founding_are_not_believed_while_no_other_can_be_r
 
 /// Puts an earlier founding's sectors in these slots, and makes the others unreadable for a while.
 fn assert_readable_strays_are_not_believed(strays: &[usize]) {
-    let others = (0..SLOTS.len()).filter(|nth| !strays.contains(nth));
-    let others: Vec<_> = others.map(|nth| SLOTS[nth]).collect();
-    // Use small segments, so that the earlier cluster takes checkpoints. Each checkpoint updates
-    // the spare superblock, which then records a log that is not empty.
-    let mut setup = Setup::of(6);
-    setup.geometry.segment_blocks = 16;
-    let mut cluster = Cluster::led_by(A, setup);
-    let earlier = cluster.earlier_founding(40).remove(usize::from(F)).medium;
-    // Give F a newly formatted disk, with superblock slots from the earlier cluster. The disk has
-    // no log blocks, so none can reveal that the slots belong to another ledger.
-    cluster.crash([F]).format([F]).tamper([F], |drive| {
-        for &nth in strays {
-            copy_sectors(&earlier, &mut drive.medium, SLOTS[nth], 8);
-        }
-    });
-    for &slot in &others {
-        cluster.damage_block([F], slot, Corruption::Unreadable);
-    }
-    let outage = Outage::Reads {
-        files: Files::Log,
-        failures: u32::MAX,
-        succeeds_one_in: u64::MAX,
-    };
+    for is_marked in [true, false] {
+        let others = (0..SLOTS.len()).filter(|nth| !strays.contains(nth));
+        let others: Vec<_> = others.map(|nth| SLOTS[nth]).collect();
+        // Use small segments, so that the earlier cluster takes checkpoints. Each checkpoint updates
+        // the spare superblock, which then records a log that is not empty.
+        let mut setup = Setup::of(6);
+        setup.geometry.segment_blocks = 16;
+        let mut cluster = Cluster::led_by(A, setup);
+        let earlier = cluster.earlier_founding(40).remove(usize::from(F)).medium;
+        // Give F a newly formatted disk, with superblock slots from the earlier cluster. The disk has
+        // no log blocks, so none can reveal that the slots belong to another ledger.
+        cluster.crash([F]).format([F]).tamper([F], |drive| {
+            if !is_marked {
+                unmark(&mut drive.medium);
+            }
 
-    cluster
-        .outage([F], Some(outage))
-        .start([F])
-        .run_for(millis(500));
-    cluster.outage([F], None).tamper([F], |drive| {
+            for &nth in strays {
+                copy_sectors(&earlier, &mut drive.medium, SLOTS[nth], 8);
+            }
+        });
         for &slot in &others {
-            drive.medium.put_back(slot, 0..0);
+            cluster.damage_block([F], slot, Corruption::Unreadable);
         }
-    });
-    cluster.assert_repairs();
+        let outage = Outage::Reads {
+            files: Files::Log,
+            failures: u32::MAX,
+            succeeds_one_in: u64::MAX,
+        };
+
+        cluster
+            .outage([F], Some(outage))
+            .start([F])
+            .run_for(millis(500));
+        cluster.outage([F], None).tamper([F], |drive| {
+            for &slot in &others {
+                drive.medium.put_back(slot, 0..0);
+            }
+        });
+        cluster.assert_repairs();
+    }
 }
 
 #[test]

@@ -300,3 +300,17 @@ fn no_series_of_power_cuts_that_spare_some_slots_damages_more_than_one_pair() {
         }
     }
 }
+
+#[test]
+fn the_stamp_stands_in_for_a_destroyed_slot_only_if_it_is_recent_and_not_newer() {
+    for (stamped, is_proof) in [(1, false), (2, true), (3, true), (4, false)] {
+        let source = FallibleDisk::default();
+        superblock::write(&source, stamped, &[], Change::Critical).unwrap();
+        let stamp = source.copy_of(superblock::STAMP);
+        let disk = disk_after(&[]).destroy(&[EVEN[0]]);
+        disk.tamper(superblock::STAMP, |bytes| bytes.copy_from_slice(&stamp));
+
+        let silent = superblock::read(&disk).silent_slot();
+        assert_eq!(silent.is_none(), is_proof, "{stamped}");
+    }
+}
