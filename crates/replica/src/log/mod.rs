@@ -107,6 +107,8 @@ struct Install {
     /// The head of the log that the view started from. This is cleared once the local log matches
     /// that far, and any local blocks beyond it have been truncated.
     start: Option<Head>,
+    /// The length of the log that the view started from.
+    start_blocks: u64,
     /// A head that is known to be in the view's log. If the local log contains the same head, the
     /// two logs match up to it, and those blocks need not be copied.
     shortcut: Option<Head>,
@@ -364,6 +366,7 @@ impl Log {
             log_view,
             matched: self.commit,
             start: (!installed).then_some(start),
+            start_blocks: start.blocks,
             shortcut,
             ancestry: if self.commit == Head::GENESIS {
                 Ancestry::Proven
@@ -593,10 +596,11 @@ impl Log {
         let first = &self.recent[self.written];
         self.writing_end = first.batch.start() + blocks.len() as u64;
         if first.extends {
+            let last = last.filter(|_| self.writing_end >= self.debris_end);
             // Write no marks where the rest of the view's starting log belongs, either. An operator
             // may have put the only copy of an entry back there since startup looked for debris.
-            let is_clear = self.writing_end >= self.debris_end && self.short_of_start() == 0;
-            let last = last.filter(|_| is_clear);
+            let start_blocks = self.install.as_ref().map_or(0, |it| it.start_blocks);
+            let last = last.filter(|_| self.writing_end >= start_blocks);
             self.marked_end = last.map(|_| self.writing_end);
             let write = match last {
                 Some(last) => cx.store.plan_marked_append(blocks, last),
