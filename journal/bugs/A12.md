@@ -1,31 +1,24 @@
 # A12: stray sectors in two slots give a replica another identity
 
-**Status:** open, partly fixed
+**Status:** fixed
 
 **How it showed.** With its own superblock destroyed, a replica believed two sectors of an earlier founding. It stopped as foreign, or,
-if alone, served an empty ledger and overwrote its log. Two slots of a peer made it refuse its own directory.
+if alone, served an empty ledger and overwrote its log. Two or three slots of a peer made it refuse its own directory, and beside
+unreadable slots they kept it waiting for ever.
 
-**Cause.** Only a superblock in a single slot was doubted, and only one stray was ever dropped.
+**Cause.** Only a superblock in a single slot was doubted, and only one stray was ever dropped. And the slots alone cannot tell a few
+strays from a peer's own damaged directory.
 
-**Fix.** Strays are dropped in a loop. A superblock in three slots or fewer needs an intact log block of its ledger. One that names
-another replica is dropped if it is one update's pair, or if the rightful owner has a slot too. A lone replica also disbelieves any
-superblock that has no entries, beside another ledger's log. Three or more slots of a peer, with none of the replica's own, are still
-refused: that is what the peer's own damaged directory looks like.
-
-One or two slots of a peer beside unreadable slots, with none of the replica's own, look like that too. The replica then waits for the
-unreadable slots, and `recover` refuses the directory.
-
-Both remainders stop one replica and lose nothing. The slots alone cannot settle them, but something that no sector fault can forge
-would: a file whose *name* gives the replica's number. That is what to try next. Until then random simulations avoid both.
+**Fix.** Strays are dropped in a loop. Each directory has a file whose name gives its ID, which no fault in a sector can forge, and that
+settles whose a superblock in three slots or fewer is. Such a superblock also needs an intact log block of its ledger. A lone replica
+disbelieves any superblock that has no entries, beside another ledger's log. Random simulations now draw three strays, and unreadable
+slots beside them.
 
 **Test.** `strays_in_a_few_slots_do_not_outweigh_the_log`, `strays_in_two_slots_are_not_believed_on_a_disk_that_has_no_log`,
 `a_lone_replica_does_not_overwrite_its_log_on_the_word_of_stray_sectors`,
-`stray_slots_of_peers_do_not_make_a_replica_refuse_its_own_directory`. Still failing:
-`known_bug_a12_three_stray_slots_do_not_make_a_replica_refuse_its_own_directory`,
-`known_bug_a12_stray_slots_beside_unreadable_ones_do_not_keep_a_replica_waiting`
+`stray_slots_of_peers_do_not_make_a_replica_refuse_its_own_directory`, `three_stray_slots_do_not_make_a_replica_refuse_its_own_directory`,
+`stray_slots_beside_unreadable_ones_do_not_keep_a_replica_waiting`, `a_peers_directory_is_refused_however_few_of_its_slots_are_left`
 
-**Cost.** A disk with no log and three destroyed slots is empty. A peer's directory that has four destroyed slots and is started under
-the wrong number is rebuilt, and not refused.
-
-**Review.** The two remainders are bugs, not proved limits, and now have expected failures. One planted bug was no longer caught, and has a new test.
-A random simulation reached the second through lost superblock writes, so its restraint now lasts until the superblock is whole again.
+**Cost.** Format: one file at every level, which the level 2 release ignores unless the directory holds nothing else. A directory has
+none until this release has run on it, and is judged by its slots meanwhile. A disk with no log and three destroyed slots is empty.
+Four or more slots of a peer are still refused, as a copied `superblock` file must be.

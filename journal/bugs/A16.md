@@ -16,7 +16,7 @@ below, for one more write in each commit.
 `a_lost_log_write_and_a_power_cut_stop_nothing`
 
 **Cost.** Availability. One destroyed slot of the next pair, together with a torn or erased end of the log, now leaves a replica unsure
-or empty, because the same bytes can mean an acknowledged batch. Three such disks in one cold start need `recover` ([A22](A22.md)).
-One such slot beside a destroyed spare pair leaves a replica empty, because a promise may be lost.
+or empty, because the same bytes can mean an acknowledged batch. One such slot beside a destroyed spare pair leaves a replica empty, because a promise may be lost.
+Since the fix of [A22](A22.md), both also take a fault on the stamp.
 
-**Review.** The test of the stall fails if the second mark is ignored. The fix causes [A22](A22.md), which is open, and caused [A23](A23.md), which is fixed.
+**Review.** The test of the stall fails if the second mark is ignored. The fix caused [A22](A22.md) and [A23](A23.md), which are fixed.

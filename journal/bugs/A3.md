@@ -23,5 +23,5 @@ Availability at odd sizes. Unless a majority has stayed up, a view needs all of 
 does the first view after `recover` or `restore`. Three replicas wait ten seconds for one whose superblock is unreadable. Nothing
 changes for six.
 
-**Review.** The scripts pass. Every threshold is unchanged for six replicas. The exception for when all have answered also loses an
+**Review.** The scripts pass. Every threshold is unchanged for six replicas. The exception for when all have answered also lost an
 entry that is intact on a disk without a superblock: see A31.

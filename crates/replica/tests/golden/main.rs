@@ -135,6 +135,15 @@ impl Golden {
                 .remove(mendlog_store::FileName::Table(run.name))
                 .unwrap();
         }
+        // Nor did they mark the directory, or stamp the superblock.
+        for file in self.disk.list().unwrap() {
+            if let FileName::Directory(_) = file {
+                self.disk.remove(file).unwrap();
+            }
+        }
+        let (file, block) = mendlog_store::superblock::STAMP;
+        let zeros = vec![0; mendlog_store::BLOCK_SIZE].into();
+        self.disk.write(file, block, &[zeros]).unwrap();
         // Nor did they record which directories they had filled.
         self.bucket
             .with_objects(|objects| objects.retain(|key, _| !key.ends_with("/filled-0")));

@@ -288,7 +288,7 @@ impl Nemesis {
             _ => return,
         };
         // At an odd size, a rollback that meets the loss of an entry's other copies leaves nothing to
-        // show that the entry was committed. That is known issue A31.
+        // show that the entry was committed. Durable needs one copy to survive. See bug A31.
         let could_hide_loss = self.may_lose_entries && world.machines.len() % 2 == 1;
         if !world.may_put_in_condition(victim, condition) || condition.old && could_hide_loss {
             return;
@@ -304,10 +304,14 @@ impl Nemesis {
                         if only_blocks { "blocks" } else { "superblock" }
                     ),
                 );
+                // The directory's mark is neither superblock nor blocks, and only its name matters.
+                let is_chosen = |file| {
+                    !matches!(file, FileName::Directory(_)) && is_superblock(file) != only_blocks
+                };
                 world
                     .drive(victim)
                     .medium
-                    .roll_back(&image.medium, |file| is_superblock(file) != only_blocks);
+                    .roll_back(&image.medium, is_chosen);
             }
             (Fault::WipedDisk, _) => return world.wipe(victim),
             _ => {

@@ -671,34 +671,44 @@ fn a_peers_directory_that_cannot_be_read_at_first_is_refused_once_it_can() {
 
 #[test]
 fn a_stray_sector_is_not_believed_while_the_rest_of_the_superblock_cannot_be_read() {
-    let mut cluster = six();
-    let peers = cluster.disk_image(A).medium;
-    cluster.crash([F]).tamper([F], |drive| {
-        copy_sectors(&peers, &mut drive.medium, SLOTS[0], 8)
-    });
-    SLOTS[1..]
-        .iter()
-        .for_each(|&slot| _ = cluster.damage_block([F], slot, Corruption::Unreadable));
-
-    cluster.start([F]).run_for(seconds(20));
-    assert!(
-        cluster
-            .replica_events(F)
-            .any(|event| matches!(event, Event::Unreadable(_)))
-    );
-    cluster.tamper([F], |drive| {
+    for is_marked in [true, false] {
+        let mut cluster = six();
+        let peers = cluster.disk_image(A).medium;
+        cluster.crash([F]).tamper([F], |drive| {
+            copy_sectors(&peers, &mut drive.medium, SLOTS[0], 8)
+        });
         SLOTS[1..]
             .iter()
-            .for_each(|&slot| drive.medium.put_back(slot, 0..0))
-    });
-    cluster.assert_repairs();
-    assert!(
-        cluster
-            .files(F)
-            .into_iter()
-            .filter(|&file| is_superblock(file))
-            .all(|file| cluster.disk_image(F).medium.is_whole(file))
-    );
+            .for_each(|&slot| _ = cluster.damage_block([F], slot, Corruption::Unreadable));
+
+        // Only the directory's mark can show that the stray is one. With it, the replica gives up on
+        // its own slots after ten seconds, as it would if there were no stray.
+        if is_marked {
+            cluster.may_be_empty([F]);
+        } else {
+            cluster.tamper([F], |drive| unmark(&mut drive.medium));
+        }
+
+        cluster.start([F]).run_for(seconds(20));
+        assert!(
+            cluster
+                .replica_events(F)
+                .any(|event| matches!(event, Event::Unreadable(_)))
+        );
+        cluster.tamper([F], |drive| {
+            SLOTS[1..]
+                .iter()
+                .for_each(|&slot| drive.medium.put_back(slot, 0..0))
+        });
+        cluster.assert_repairs();
+        assert!(
+            cluster
+                .files(F)
+                .into_iter()
+                .filter(|&file| is_superblock(file))
+                .all(|file| cluster.disk_image(F).medium.is_whole(file))
+        );
+    }
 }
 
 #[test]

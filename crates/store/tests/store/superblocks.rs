@@ -215,23 +215,25 @@ fn a_read_that_fails_once_is_no_damage() {
 #[test]
 fn no_series_of_destroyed_writes_costs_more_than_one_pair() {
     const CUTS: u32 = 4;
-    for history in 0..3usize.pow(CUTS) {
+    for history in 0..5usize.pow(CUTS) {
         let disk = disk_after(&[]);
         disk.faults.lock().flushes = 1;
         superblock::write(&disk, 4, &[4; 100], Change::AppendOnly).unwrap_err();
 
-        for good_flushes in (0..CUTS).map(|cut| history / 3usize.pow(cut) % 3) {
+        for good_flushes in (0..CUTS).map(|cut| history / 5usize.pow(cut) % 5) {
             let mut writer = Writer::resume(&superblock::read(&disk), DirectoryId(1));
             disk.faults.lock().good_flushes = good_flushes;
             disk.faults.lock().flushes = 1;
             while writer.write(&disk, &[9; 100], Change::Critical).is_ok() {}
 
             let reading = superblock::read(&disk);
-            assert_eq!(
-                (reading.damaged.len(), reading.doubt == Doubt::Anything),
-                (2, false),
-                "{history}"
-            );
+            // A cut destroys one pair, or else the stamp, which has a flush of its own.
+            let slots = reading
+                .damaged
+                .iter()
+                .filter(|&&it| it != superblock::STAMP);
+            let is_one = slots.count() == 2 || reading.damaged == [superblock::STAMP];
+            assert!(is_one && reading.doubt != Doubt::Anything, "{history}");
         }
     }
 }
@@ -282,9 +284,9 @@ impl Disk for CutDisk<'_> {
 #[test]
 fn no_series_of_power_cuts_that_spare_some_slots_damages_more_than_one_pair() {
     const CUTS: u32 = 3;
-    for history in 0..9usize.pow(CUTS) {
+    for history in 0..12usize.pow(CUTS) {
         let disk = disk_after(&[]);
-        for fate in (0..CUTS).map(|cut| history / 9usize.pow(cut) % 9) {
+        for fate in (0..CUTS).map(|cut| history / 12usize.pow(cut) % 12) {
             let cut = CutDisk {
                 disk: &disk,
                 good_flushes: AtomicUsize::new(fate / 3),
@@ -293,7 +295,8 @@ fn no_series_of_power_cuts_that_spare_some_slots_damages_more_than_one_pair() {
             let mut writer = Writer::resume(&superblock::read(&disk), DirectoryId(1));
             while writer.write(&cut, &[9; 100], Change::Critical).is_ok() {}
 
-            let damaged = superblock::read(&disk).damaged;
+            let mut damaged = superblock::read(&disk).damaged;
+            damaged.retain(|&it| it != superblock::STAMP);
             let pair = |&(file, block): &(FileName, u64)| (file, block % 256);
             let is_one_pair = damaged.iter().all(|it| pair(it) == pair(&damaged[0]));
             assert!(is_one_pair, "{history}: {damaged:?}");
