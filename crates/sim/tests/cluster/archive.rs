@@ -172,6 +172,10 @@ fn a_failing_bucket_delays_no_payment_and_no_start_and_then_catches_up() {
         OutageCause::Full,
     ] {
         let mut cluster = with_buckets(1);
+        // After the restart, the lag is worked out from the last entry that the bucket has.
+        if cause == OutageCause::Full {
+            cluster.assert_archived();
+        }
         match cause {
             OutageCause::Unreachable => cluster.bucket(0).service().hangs_for = replicas(ALL),
             _ => cluster.bucket(0).service().outage = Some(cause),

@@ -232,7 +232,9 @@ fn no_series_of_destroyed_writes_costs_more_than_one_pair() {
                 .damaged
                 .iter()
                 .filter(|&&it| it != superblock::STAMP);
-            let is_one = slots.count() == 2 || reading.damaged == [superblock::STAMP];
+            let lacks_stamp = disk.copy_of(superblock::STAMP) == [0; BLOCK_SIZE];
+            let slots = slots.count();
+            let is_one = slots == 2 || slots == 0 && lacks_stamp;
             assert!(is_one && reading.doubt != Doubt::Anything, "{history}");
         }
     }
