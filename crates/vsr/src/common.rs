@@ -6,7 +6,8 @@ use std::time::Duration;
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
 use crate::{
-    BootId, HardState, LogState, Message, Quorums, Reason, Remnant, Report, Timing, TrustLevel, Vouched,
+    BootId, HardState, LogState, Message, Quorums, Reason, Remnant, Report, Timing, TrustLevel,
+    Vouched,
 };
 
 /// An action for the caller to carry out. The caller must also keep flushing

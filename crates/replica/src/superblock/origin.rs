@@ -92,6 +92,7 @@ impl LogOrigin {
                 Err(_) => (first..)
                     .take(STRIDE)
                     .filter_map(|index| disk.read(file, index, 1).ok())
+                    .take_while(|bytes| !bytes.is_empty())
                     .collect(),
             };
             let blocks = reads

@@ -88,13 +88,17 @@ fn read_blocks(
 ) -> Vec<io::Result<Option<LogBlock>>> {
     let parse = |bytes| LogBlock::parse(Block::verify(bytes).ok()?);
     let rows = [(); 2].map(|()| disk.read(file, first, count as usize));
+    // Returns `None` at the end of the file.
     let nth_block = |nth: u64| {
         let span = nth as usize * BLOCK_SIZE..(nth as usize + 1) * BLOCK_SIZE;
         let in_row = |row: &Bytes| parse(row.slice_ref(row.get(span.clone())?));
         match rows.iter().flatten().find_map(in_row) {
-            None if rows.iter().any(Result::is_err) => disk.read(file, first + nth, 1).map(parse),
-            found => Ok(found),
+            None if rows.iter().any(Result::is_err) => match disk.read(file, first + nth, 1) {
+                Ok(bytes) if bytes.is_empty() => None,
+                read => Some(read.map(parse)),
+            },
+            found => Some(Ok(found)),
         }
     };
-    (0..count).map(nth_block).collect()
+    (0..count).map_while(nth_block).collect()
 }

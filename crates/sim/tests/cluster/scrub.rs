@@ -76,7 +76,8 @@ fn the_background_scrub_resumes_where_it_was_after_a_restart() {
 #[test]
 fn the_background_scrub_reaches_the_end_of_the_log_and_its_progress_only_grows_until_then() {
     let mut setup = Setup::of(6);
-    setup.tuning.scrub_period = seconds(4);
+    // The first pass begins after a sixteenth of this, by when the log must have been written.
+    setup.tuning.scrub_period = seconds(8);
     setup.tuning.stride_blocks = 2;
     let mut cluster = Cluster::led_by(A, setup);
     let x = cluster.commit_blocks(20).commit(transfer(1, 2, 100));
@@ -90,7 +91,10 @@ fn the_background_scrub_reaches_the_end_of_the_log_and_its_progress_only_grows_u
         .repaired_blocks
         == 0
     {
-        assert!(cluster.world.now() < seconds(5), "it was not found in time");
+        assert!(
+            cluster.world.now() < seconds(10),
+            "it was not found in time"
+        );
         progress.push(cluster.status(F).scrub_progress);
     }
     assert!(

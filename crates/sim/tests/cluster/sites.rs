@@ -73,8 +73,10 @@ fn a_frontend_that_has_heard_three_acks_answers_nothing() {
     let mut cluster = three_sites();
     cluster.stall([B, E, F], Lane::Superblock);
     let token = cluster.submit(C, transfer(1, 2, 1));
+    cluster.assert_unanswered(token, millis(100));
+    // B is beside the primary, so the primary's answer could overtake B's ack.
     cluster
-        .assert_unanswered(token, millis(100))
+        .lose(Messages::of("answer"))
         .unstall([B], Lane::Superblock);
     cluster.response(token).unwrap();
     assert_eq!(early_answers(&cluster), 1);

@@ -136,8 +136,10 @@ fn a_candidate_waits_for_a_peer_that_was_silent_before_it_sets_a_report_aside() 
         .damage([A, B, D, E, F], x.position)
         .look_up(B, x.transfer.id);
 
+    // Without F's report B needs C's, which could otherwise come too late to count.
     cluster
         .run_for(millis(200))
+        .lose(Messages::of("do-view-change").from([F]))
         .nominate(B)
         .stop([A])
         .clear_rules_for("blocks")
