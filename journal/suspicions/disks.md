@@ -9,5 +9,6 @@ All were judged by reading the code, unless a test is named.
 | One failed read of the previous manifest at startup drops that checkpoint | True if the store's second read fails too, and not fixed. The next checkpoint replaces it. Until then, recomputing a table that no peer has starts from further back |
 | Three replicas give up unreadable superblocks, and a fourth restarts | True, and not fixed. The cluster then needs `recover`, and loses nothing. Giving up in turn would help only if the sectors came back |
 | `DATA_LOSS` for 10 s while the only copy's replica waits for its superblock | True, and not fixed. It is a refusal, and ends with no help. Until then the replica does not know whose blocks it would serve |
+| The ten seconds for unreadable sectors last longer on a slow disk | True, and only shortened. An attempt counts for a second at most, and in one random run of three replicas each took 3.5 s, so the run timed out. Attempts now stop reading where a file ends |
 | A restart forgets blocks that a scrub skipped | True, and not fixed. The next background pass, read or requested scrub finds them, and Convergent has no time limit |
 | `verify` reports damage after a crash while a hole is rewritten | True if the new blocks are of a view no later than the log view, and not fixed. The head then names blocks that the disk lacks, and the next view repairs them |

@@ -124,6 +124,8 @@ fn read() -> Call {
 #[test]
 fn rule_17_a_replica_whose_committed_log_has_forked_stops() {
     for (mut cluster, x, staging) in every_fork() {
+        // E stops once three peers differ, so a peer that is slower to reach never hears from it.
+        cluster.delay([E], [B, C, D, F], millis(2));
         cluster.mount_foreign([E], &staging).start([E]);
         assert!(cluster.ask(E, read()).is_err());
         assert_stops(&mut cluster, E);
@@ -137,6 +139,7 @@ fn rule_17_a_replica_whose_committed_log_has_forked_stops() {
         );
 
         cluster
+            .heal()
             .reboot([E, A])
             .assert_served_by([A, B, C, D, F])
             .stop([E])
