@@ -10,6 +10,6 @@ seal while the log is a whole window of blocks ahead of the state machine, and o
 
 **Fix.** A batch that turns out to have been overdue when it is applied begins a slow start too. The seed passes, and is the same up to that moment.
 
-**Test.** `an_overdue_backlog_of_many_small_batches_starts_the_window_small_too`
+**Test.** `an_overdue_batch_that_fills_the_log_starts_the_window_small_too`
 
 **Cost.** None.

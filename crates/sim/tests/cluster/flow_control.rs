@@ -175,19 +175,15 @@ fn after_an_overdue_batch_the_window_starts_small_and_grows_back() {
 }
 
 #[test]
-fn an_overdue_backlog_of_many_small_batches_starts_the_window_small_too() {
+fn an_overdue_batch_that_fills_the_log_starts_the_window_small_too() {
     let mut setup = Setup::of(1);
     setup.tuning.window_blocks = 4;
     let mut cluster = Cluster::with(setup);
     let usual = cluster.status(A).flow.window_limit;
-    // These batches put the log so far ahead of the state machine that no more may be sealed.
-    cluster.stall([A], Lane::Resolve).stall([A], Lane::Apply);
-    for _ in 0..4 {
-        send(&mut cluster, A, 1, 1);
-        cluster.run_for(millis(20));
-    }
-    let overdue = cluster.world.setup.tuning.call_timeout + seconds(1);
-    cluster.unstall([A], Lane::Resolve).run_for(overdue);
+    // This batch puts the log so far ahead of the state machine that no more may be sealed.
+    let overdue = send(cluster.stall([A], Lane::Apply), A, 1, 1_000);
+    assert!(cluster.response(overdue).is_err());
+    cluster.run_for(seconds(1));
 
     cluster.unstall([A], Lane::Apply).run_for(millis(100));
     assert!(cluster.status(A).flow.window_limit < usual / 100);
