@@ -843,6 +843,7 @@ impl Replica {
         self.deliver_loopback();
         self.admit_holds();
         self.seal_batches();
+        self.answer_refused();
         let durable = self.superblock_writer.durable().head;
         let need = if self.sequencer.is_some() || self.frontend.expects_results() {
             Need::Answers
@@ -932,6 +933,18 @@ impl Replica {
         for lookup in
             sequencer.admit_holds(&mut self.cx, &self.clocks, reachable, logged, state_machine)
         {
+            self.queries.submit(&self.cx, lookup);
+        }
+    }
+
+    /// On the primary, answers the writes that cannot be logged now, or looks up their first answers.
+    fn answer_refused(&mut self) {
+        let Some(sequencer) = &mut self.sequencer else {
+            return;
+        };
+        let state_machine = self.applier.checkpoints.state_machine();
+        let state_machine = state_machine.filter(|_| self.node.is_caught_up());
+        for lookup in sequencer.answer_refused(&mut self.cx, state_machine) {
             self.queries.submit(&self.cx, lookup);
         }
     }

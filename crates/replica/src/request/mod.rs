@@ -58,8 +58,8 @@ pub(crate) enum Lookup {
     Query(CallId, Caller, Query),
     /// The original answer to a write that has already run.
     Retry(Origin, Request),
-    /// A write that is over its bank's rate limit. It gets its original answer if it has already
-    /// run, and otherwise this rejection.
+    /// A write that is over its bank's rate limit, or that the cluster cannot log now. It gets its
+    /// original answer if it has already run, and otherwise this rejection.
     OverLimit(Origin, Request, Rejection),
 }
 

@@ -44,6 +44,8 @@ pub(crate) struct Sequencer {
     view: View,
     /// The requests with holds that have yet to be admitted.
     pub hold_gate: HoldGate,
+    /// The requests that are being refused for the state of the cluster, and have no answer yet.
+    refused: Vec<(Origin, Request, Rejection)>,
     queue: FairQueue<(Origin, Request)>,
     /// The operator's request to raise the level. It bypasses the queue, because it is sealed in a
     /// batch of its own.
@@ -168,6 +170,7 @@ impl Sequencer {
         Self {
             view,
             hold_gate: HoldGate::default(),
+            refused: Vec::new(),
             queue: FairQueue::default(),
             raise: None,
             refused_raises: Vec::new(),
@@ -320,25 +323,44 @@ impl Sequencer {
             ));
         }
         if time.latest.is_none() && matches!(self.doubt, Some((Doubt::Lasting, _))) {
-            self.refuse_holds(cx, Rejection::Unavailable(Unavailability::ClockInDoubt));
+            self.refuse_holds(Rejection::Unavailable(Unavailability::ClockInDoubt));
         }
         lookups
     }
 
     /// Rejects the requests that wait for readings of the clocks.
-    fn refuse_holds(&mut self, cx: &mut Context, rejection: Rejection) {
-        let mut answers = Answers::default();
+    fn refuse_holds(&mut self, rejection: Rejection) {
         while let Some(holds) = self.hold_gate.pop() {
-            for (call, _) in holds.requests {
+            for (call, request) in holds.requests {
                 let origin = Origin {
                     replica: holds.replica,
                     frontend: holds.frontend,
                     call,
                 };
+                self.refused.push((origin, request, rejection));
+            }
+        }
+    }
+
+    /// Answers the requests that have been refused since the last call. One that has run must get
+    /// its first answer instead, and only the disk may know whether it has. So this returns
+    /// look-ups for those that may have.
+    pub fn answer_refused(
+        &mut self,
+        cx: &mut Context,
+        state_machine: Option<&StateMachine>,
+    ) -> Vec<Lookup> {
+        let mut answers = Answers::default();
+        let mut lookups = Vec::new();
+        for (origin, request, rejection) in std::mem::take(&mut self.refused) {
+            if state_machine.is_some_and(|it| !it.has_never_run(request.id())) {
+                lookups.push(Lookup::OverLimit(origin, request, rejection));
+            } else {
                 answers.add(origin, Err(rejection));
             }
         }
         answers.send(cx);
+        lookups
     }
 
     /// Queues the request whose IDs have just been looked up.
@@ -397,7 +419,7 @@ impl Sequencer {
 
     /// Rejects every queued request.
     pub fn refuse(&mut self, cx: &mut Context, rejection: Rejection) {
-        self.refuse_holds(cx, rejection);
+        self.refuse_holds(rejection);
         let waiting = self.queue.drain(cx.now).chain(self.raise.take());
         let waiting = waiting.chain(self.screening.queue.drain(cx.now));
         let waiting = waiting.chain(self.parked.drain(cx.now));
@@ -436,8 +458,15 @@ impl Sequencer {
         let mut answers = Answers::default();
         for (origin, request) in requests {
             let origins = self.duplicates.conclude(origin, &request);
-            if let Some(rejection) = rejection {
-                origins.for_each(|origin| answers.add(origin, Err(rejection)));
+            match rejection {
+                Some(rejection @ (Rejection::Overloaded(_) | Rejection::LevelNotOffered(_))) => {
+                    origins.for_each(|origin| answers.add(origin, Err(rejection)));
+                }
+                Some(rejection) => {
+                    let refused = origins.map(|origin| (origin, request.clone(), rejection));
+                    self.refused.extend(refused);
+                }
+                None => {}
             }
         }
         answers.send(cx);
@@ -479,7 +508,7 @@ impl Sequencer {
             taken = self.only_controls(cx, taken, rejection);
         }
         let (origins, requests) = if primary.time.latest.is_none() {
-            self.without_holds(cx, primary, taken)
+            self.without_holds(primary, taken)
         } else {
             taken
         };
@@ -887,12 +916,7 @@ impl Sequencer {
     ///
     /// If the clocks leave it possible that such a date is right, an `AllowDates` entry is logged,
     /// and the request is taken when its frontend sends it again.
-    fn without_holds(
-        &mut self,
-        cx: &mut Context,
-        primary: &PrimaryState,
-        (origins, requests): Taken,
-    ) -> Taken {
+    fn without_holds(&mut self, primary: &PrimaryState, (origins, requests): Taken) -> Taken {
         let stats = primary.state_machine.stats();
         let latest_date = stats.window.latest_date(self.time);
         let possible = primary
@@ -901,7 +925,6 @@ impl Sequencer {
             .filter(|_| stats.level >= Level::SAFEGUARDS);
         let allowable = possible.map(|it| (it + MAX_DATE_LEAD).min(self.time + MAX_ALLOWED_LEAD));
         let mut kept = Taken::default();
-        let mut rejections = Answers::default();
         for (origin, request) in origins.into_iter().zip(requests) {
             let dates = request
                 .operations()
@@ -916,18 +939,14 @@ impl Sequencer {
                 self.window.release(&request);
                 let waiting = self.duplicates.conclude(origin, &request);
                 if is_refused && matches!(self.doubt, Some((Doubt::Lasting, _))) {
-                    waiting.for_each(|origin| {
-                        rejections.add(
-                            origin,
-                            Err(Rejection::Unavailable(Unavailability::ClockInDoubt)),
-                        )
-                    });
+                    let rejection = Rejection::Unavailable(Unavailability::ClockInDoubt);
+                    self.refused
+                        .extend(waiting.map(|origin| (origin, request.clone(), rejection)));
                 }
             } else {
                 kept.extend([(origin, request)]);
             }
         }
-        rejections.send(cx);
         kept
     }
 

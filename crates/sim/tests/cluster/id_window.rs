@@ -259,6 +259,34 @@ fn forgotten_runs_and_compacted_client_tables_leave_the_disk() {
 }
 
 #[test]
+fn a_client_that_has_left_memory_gets_its_first_answer_while_writes_are_refused() {
+    let mut cluster = Cluster::led_by(A, with_window());
+    let [old, new] = [1, 2].map(|number| {
+        let request = cluster.request(transfer(1, 2, 1));
+        let id = RequestId {
+            client: mendlog_ledger::ClientId(77),
+            number,
+            ..request.id()
+        };
+        Request::new(id, &request.operations().collect::<Vec<_>>()).unwrap()
+    });
+    let receipt = cluster.write(&old);
+    forget(&mut cluster);
+    forget(&mut cluster);
+
+    let room = cluster.world.setup.tuning.reserve_bytes / 2;
+    cluster.run_for(seconds(5)).leave_room([A, B, C], room);
+    cluster.run_for(seconds(3));
+
+    for replica in [A, B, C] {
+        let answer = cluster.ask(replica, Call::Write(new.clone()));
+        assert_eq!(answer, Err(Rejection::DisksFull));
+        let answer = cluster.ask(replica, Call::Write(old.clone()));
+        assert_eq!(answer, Ok(Reply::Written(receipt.clone())));
+    }
+}
+
+#[test]
 fn a_client_that_has_left_memory_carries_on_where_it_stopped() {
     let mut cluster = Cluster::led_by(A, with_window());
     let of_idle_client = |cluster: &mut Cluster, number| {
