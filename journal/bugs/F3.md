@@ -15,4 +15,4 @@ room cannot rejoin until it has pruned. The fix of [E4](E4.md) makes that state 
 **Cost.** None.
 
 **Review.** In 16 seeds, one or two replicas restarted with no room. They pruned and rejoined if the store was whole, and also if it had lost log objects or
-indexes, with no objection from the checker of removals. Those that saw an empty store in its place pruned nothing. `checks/room.py` passed its restart on full disks.
+indexes, with no objection from the checker of removals. Those that saw an empty store in its place pruned nothing. `checks/room.py` passed its restart on full disks, before the fix of [E5](E5.md).
