@@ -326,7 +326,7 @@ fault() {
     shun) both_ways "$who" "$others" blackhole && sleep $((time * 3)) ;;
     deafen) route "$others" "$who" blackhole && sleep "$time" ;;
     mute) route "$who" "$others" blackhole && sleep "$time" ;;
-    link) route "$who" "${others:0:3}" blackhole && sleep "$time" ;;
+    link) each "${others:0:3}" tell severed && route "$who" "${others:0:3}" blackhole && sleep "$time" && each "${others:0:3}" tell joined ;;
     muffle) muffle "$who" "$(shuf -n 3 -e $others)" "$time" ;;
     blur) both_ways "$who" "$others" table 9 && sleep "$time" ;;
     choke) each "$who" choke && sleep "$time" && each "$who" unchoke ;;

@@ -109,11 +109,12 @@ func checkReadsServed(h *History, given Given, v *Verdict) {
 		where := fmt.Sprintf(" at replica %d", replica)
 		isServing := func(s ClusterState) bool { return s.mustWrite() && s[replica].isFree() }
 		hasArchive := func(s ClusterState) bool { return isServing(s) && s[replica].offline == 0 }
+		mustAnswer := func(s ClusterState) bool { return hasArchive(s) && s[replica].severed == 0 }
 		check(Reading, "reads", where, func(call *Call) bool { return call.Replica == replica && call.Method == GetAccounts }, isServing)
 		for what, method := range map[string]Method{"late retries": CreateTransfers, "reads of old entries": ReadLog} {
 			counts := func(call *Call) bool { return call.Replica == replica && call.Old && call.Method == method }
 			check(OldReads, what, where, counts, hasArchive)
-			for _, call := range faults.unexcused(h, counts, hasArchive) {
+			for _, call := range faults.unexcused(h, counts, mustAnswer) {
 				v.Count(what+" that had to be answered", 1)
 				if !call.ok() {
 					v.Break(OldReads, "%v, one of the %s, ended with %v, and no fault excuses it: %s", call, what, call.Code, call.Message)

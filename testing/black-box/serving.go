@@ -24,7 +24,7 @@ const (
 	doubt = 2 * time.Second
 )
 
-var changeKinds = []string{"struck", "spared", "behind", "clock", "full", "roomy", "offline", "online", "lost", "found"}
+var changeKinds = []string{"struck", "spared", "behind", "clock", "full", "roomy", "offline", "online", "lost", "found", "severed", "joined"}
 
 // A Change is one line of the file given to --faults. README.md lists the kinds.
 type Change struct {
@@ -81,6 +81,7 @@ type ReplicaState struct {
 	full       int // faults that fill its disk, which excuse writes and not reads
 	offline    int // faults that keep it from every sound store
 	lost       int // faults that may have left it no intact copy of some entry in reach
+	severed    int // cuts in its link from a replica that is struck, which excuse single calls and no pause
 	clockError time.Duration
 }
 
@@ -107,6 +108,10 @@ func (s ClusterState) apply(change Change) {
 		replica.lost++
 	case "found":
 		replica.lost--
+	case "severed":
+		replica.severed++
+	case "joined":
+		replica.severed--
 	case "clock":
 		replica.clockError = time.Duration(change.seconds) * time.Second
 	}
