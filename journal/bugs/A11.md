@@ -20,6 +20,7 @@ run again or replaced. Disks that were recovered in the first way still get thei
 `a_recovery_that_is_cut_short_never_serves_without_its_entry_and_can_be_finished_later`,
 `a_block_that_an_abandoned_plans_entry_replaced_is_put_back_for_a_better_plan`,
 `an_abandoned_plans_entry_outranks_no_log_even_if_its_disk_has_lost_its_superblock`,
+`a_disk_that_was_recovered_without_its_restored_entry_gets_it_when_it_starts`,
 `a_recovery_without_a_proof_leaves_a_restored_ledger_as_open_or_closed_as_it_was`
 
 **Cost.** Two positions. Consumers of feeds see a new incarnation. If the ledger has been restored or recovered before, and no disk shows that it has been open
@@ -29,3 +30,4 @@ since, it needs `mendlog open`, as the plan says.
 fault under an older primary, and a second review fixed it.
 A third review ran it on real processes: a ledger founded by the level 2 release was recovered or salvaged from a deposed primary's disk, started first on
 either release, run mixed, rebuilt and raised. State hashes agreed, and this release refused the right cursors. A later restore to a point did not: [A61](A61.md).
+A fourth started disks that were recovered in the first way, recovered them again, and rolled back after both ways. It held, and the first way now has a test.

@@ -23,4 +23,8 @@ rollback just after a disaster, and a replica on an empty disk would get round i
 `rule_18_an_old_release_may_be_the_first_to_lead_after_a_recovery_that_gave_up_entries`
 
 **Cost.** A count above 31 is rounded up by at most a sixteenth, so a bank may reconcile a few more entries. Two such plans that keep the same number
-of entries have 1 chance in 262,144 of sharing an incarnation. A restore by an older release has the same chance of seeming to have flags.
+of entries have 1 chance in 262,144 of sharing an incarnation. A restore by an older release has the same chance of seeming to have flags, and may then
+refuse cursors from before it.
+
+**Review.** Seeming flags could stop a healthy cluster: [A66](A66.md). A shared incarnation matters only if the two plans also keep different entries up to the very
+same position, or disagree on whether the ledger is open. The replaced plan's disks would then pass for the new one's. That chance remains, and was not tested.

@@ -12,19 +12,20 @@ dropped nothing, although the archive had them all.
 is checked even if `--archive` is left out. `--no-archive` is for stores that are gone for good. A third of the random
 disasters now have an archive.
 
-A replica that has never had an archive notes that too. So a note that is absent or damaged is no longer taken to mean that there is none, and
-a plan with no proof is then refused until it is given one of the two flags. The stores of all the notes are read, and not only the first's.
-A disk cannot know of an archive that was added after its replica last ran with none. The runbook gives `recover` the replicas' settings,
-which name it, and without them the plan still says that no archive was read.
+A note may be lost, and cannot name a store that was added after its replica last ran. So a plan with no proof is refused until it is given one
+of the two flags. The stores of all the notes are read, and not only the first's.
 
 **Test.** `a_recovery_is_refused_if_the_archive_has_more_than_the_disks`,
 `a_recovery_reads_the_archive_that_the_replicas_ran_with_and_gives_up_nothing_in_it`,
 `a_proof_from_old_disks_does_not_excuse_a_recovery_from_reading_the_archive`,
 `a_recovery_without_a_proof_asks_for_the_archive_if_an_older_release_may_have_run`,
 `a_recovery_asks_for_the_archive_if_every_disk_has_lost_its_note_of_it`,
+`a_recovery_asks_for_the_archive_if_its_disks_last_ran_before_a_store_was_added`,
 `a_recovery_reads_a_store_that_only_a_later_directory_has_noted`
 
-**Cost.** A new file, `archive-urls`, which older releases ignore. A recovery needs the stores to answer, or a flag.
+**Cost.** A new file, `archive-urls`, which older releases ignore. A recovery needs the stores to answer, or a flag. Without a proof it needs a flag even
+if the ledger never had an archive, since its disks are then the same as those that missed the adding of one.
 
 **Review.** Two ways round it are now closed. A proof from old disks skipped the noted stores. Disks of an older release note none, and
 got only a warning. A second review showed the lost notes.
+A third showed that disks from before a store was added still got only a warning, so no note now excuses the flag.

@@ -13,3 +13,5 @@ of, and a disk with no superblock shows its generation only by its blocks' views
 **Test.** `a_plan_does_not_inherit_the_views_of_an_abandoned_one_of_a_later_generation`
 
 **Cost.** None.
+
+**Review.** The fix was read, and the random steps of an operator were run on fresh seeds. Nothing was found.

@@ -12,3 +12,5 @@ that no acknowledged entry was lost, and `--yes` carried it out, although the re
 **Test.** `a_salvage_with_a_store_that_missed_the_restore_warns_that_its_disks_were_replaced`
 
 **Cost.** None.
+
+**Review.** The fix was read, and the random steps of an operator were run on fresh seeds. Nothing was found.

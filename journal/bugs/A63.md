@@ -13,3 +13,5 @@ incarnation, whatever flags it was given, so the payments that only they held co
 `no_interrupted_or_abandoned_step_loses_an_entry_without_a_warning`
 
 **Cost.** None.
+
+**Review.** The fix was read, and the random steps of an operator were run on fresh seeds. Nothing was found.

@@ -19,3 +19,5 @@ cluster the ledger, with all its payments. The status points to the runbook for 
 `a_salvage_of_the_rightful_disks_is_not_stopped_by_the_restores_before_it`
 
 **Cost.** To undo a restore without the archive and then use that archive again takes a second restore.
+
+**Review.** The way out was followed on real processes, and kept every payment of the salvaged cluster. The fix caused [A66](A66.md).

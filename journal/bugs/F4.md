@@ -14,3 +14,5 @@ also be kept. The simulator's checker had the same exemption, and has lost it.
 **Test.** `an_abandoned_block_from_before_the_furthest_commit_point_is_reported_and_copied`, `recovery_reports_are_true_whatever_the_disaster`
 
 **Cost.** A disk that is far behind may have blocks copied that were committed.
+
+**Review.** The checker was read, and is stricter than it was. It holds in the random disasters.

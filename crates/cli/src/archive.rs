@@ -44,9 +44,6 @@ const FOUNDING_CHECK_PERIOD: Duration = Duration::from_millis(50);
 /// of the two is wrong.
 const DISK_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// What a replica that has no archive notes in place of its stores. Damage cannot produce it.
-const NO_STORES: &str = "none\n";
-
 /// The `--archive` flag, which names the archive's stores. The URLs are parsed here and not by
 /// clap, which would quote a malformed URL in its error, including any secret in it.
 #[derive(clap::Args, Clone, Default)]
@@ -90,13 +87,10 @@ impl ArchiveFlags {
         Ok(urls)
     }
 
-    /// The stores that the replica in a data directory last ran with, which are none if it has only
-    /// run without an archive. Returns `None` if the note is absent or damaged.
+    /// The stores that the replica in a data directory last ran with. Returns `None` if the note is
+    /// absent or damaged.
     pub fn remembered(data: &Path) -> Option<Self> {
         let text = std::fs::read_to_string(data.join(ARCHIVE_URLS_FILE)).ok()?;
-        if text == NO_STORES {
-            return Some(Self::default());
-        }
         let noted = Self {
             archive: text.lines().map(String::from).collect(),
         };
@@ -104,11 +98,13 @@ impl ArchiveFlags {
         is_intact.then_some(noted)
     }
 
-    /// Notes the stores in a replica's data directory, or that there are none, so that `mendlog
-    /// recover` reads them even if it is not told to. This waits until the replica has caught up, so
-    /// a wrong disk is not changed.
+    /// Notes the stores in a replica's data directory, so that `mendlog recover` reads them even if
+    /// it is not told to. This waits until the replica has caught up, so a wrong disk is not changed.
     pub async fn remember(mut self, data: PathBuf, replica: Handle) {
         self.archive.retain(|url| !url.is_empty());
+        if self.archive.is_empty() {
+            return;
+        }
         while replica.status().await.role == Role::Recovering {
             tokio::time::sleep(FOUNDING_CHECK_PERIOD).await;
         }
@@ -116,13 +112,7 @@ impl ArchiveFlags {
             if Self::remembered(&data).is_some_and(|it| it.archive == self.archive) {
                 return Ok(());
             }
-            // One start without `--archive` does not show that the ledger has none, so it replaces
-            // no note, not even a damaged one.
-            let text = match self.archive.is_empty() {
-                true if data.join(ARCHIVE_URLS_FILE).try_exists()? => return Ok(()),
-                true => NO_STORES.into(),
-                false => self.archive.join("\n"),
-            };
+            let text = self.archive.join("\n");
             let mut options = File::options();
             options.write(true).create(true).truncate(true).mode(0o600);
             let mut file = options.open(data.join(ARCHIVE_URLS_FILE))?;

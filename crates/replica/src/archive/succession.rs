@@ -25,6 +25,8 @@ pub(super) struct Lineage {
     whole_at: Option<u64>,
     /// A later ancestor than the lineage, whose own entry was cut off by a restore to a point.
     pub unlogged_ancestor: Option<u64>,
+    /// The first incarnation after the lineage, whose number says that it replaced no cluster.
+    pub passed_over: Option<u64>,
 }
 
 impl Lineage {
@@ -49,6 +51,7 @@ impl Lineage {
         } else if logged == founding.incarnation || is_whole {
             self.known = Some((last, cx.now));
             self.unlogged_ancestor = state_machine.and_then(|it| it.stats().unlogged_ancestor);
+            self.passed_over = state_machine.and_then(|it| it.stats().passed_over);
         }
     }
 
@@ -85,6 +88,41 @@ pub(super) enum Standing {
 /// The incarnation that has replaced this cluster, if any has. `listed` is the ledger's incarnations
 /// in a bucket, and `superseded_by` gives what the bucket says has replaced one of them.
 pub(super) fn replacement<E>(
+    listed: &[Incarnation],
+    founding: Founding,
+    lineage: Option<u64>,
+    unlogged_ancestor: Option<u64>,
+    passed_over: Option<u64>,
+    superseded_by: impl Fn(u64) -> Result<Option<u64>, E>,
+    has_started: impl Fn(u64) -> bool,
+) -> Result<Option<u64>, E> {
+    let judge = |lineage, ancestor| {
+        replacement_of_lineage(
+            listed,
+            founding,
+            lineage,
+            ancestor,
+            &superseded_by,
+            &has_started,
+        )
+    };
+    let found = judge(lineage, unlogged_ancestor)?;
+    if found.is_none() {
+        return Ok(found);
+    }
+    // An older release's number may seem to have flags by chance. If the bucket says that it has
+    // replaced a cluster, it has none, and it is the true lineage.
+    for it in listed.iter().rev().filter(|it| it.is_superseded) {
+        if let Some(by) = superseded_by(it.incarnation)?
+            && (by == founding.incarnation || Some(by) == passed_over)
+        {
+            return judge(Some(by), unlogged_ancestor.filter(|&it| it > by));
+        }
+    }
+    Ok(found)
+}
+
+fn replacement_of_lineage<E>(
     listed: &[Incarnation],
     founding: Founding,
     lineage: Option<u64>,
@@ -141,6 +179,7 @@ pub(super) fn check(
     founding: Founding,
     lineage: Option<u64>,
     unlogged_ancestor: Option<u64>,
+    passed_over: Option<u64>,
     is_trusted: bool,
 ) -> Result<Standing, Outage> {
     let mut listed = roster.incarnations();
@@ -152,6 +191,7 @@ pub(super) fn check(
         founding,
         lineage,
         unlogged_ancestor,
+        passed_over,
         by_of,
         has_started,
     )? {

@@ -51,6 +51,8 @@ pub(super) struct Target {
     pub lineage: Option<u64>,
     /// See [`Lineage::unlogged_ancestor`](super::succession::Lineage::unlogged_ancestor).
     pub unlogged_ancestor: Option<u64>,
+    /// See [`Lineage::passed_over`](super::succession::Lineage::passed_over).
+    pub passed_over: Option<u64>,
     /// The incarnation that the last successful probe took for this replica's lineage.
     probed_lineage: Option<u64>,
     /// Whether a probe has found that nothing may be written until the lineage is known.
@@ -189,6 +191,7 @@ impl Target {
             probe: Probing::default(),
             lineage: None,
             unlogged_ancestor: None,
+            passed_over: None,
             probed_lineage: None,
             is_undecided: false,
             has_announced_start: false,
@@ -533,6 +536,7 @@ impl Target {
             incarnation: cx.founding.map_or(0, |founding| founding.incarnation),
             lineage: self.lineage,
             unlogged_ancestor: self.unlogged_ancestor,
+            passed_over: self.passed_over,
             may_write,
             addresses: self.addresses.clone(),
             known: self.id,

@@ -216,21 +216,9 @@ impl Survey {
         Some(founded_at.max(levels.required).max(levels.in_force))
     }
 
-    /// The level that the ledger is known to have reached, from this disk alone.
-    pub fn ledger_level(&self) -> Level {
-        let metadata = &self.original.as_ref().unwrap_or(&self.current).metadata;
-        let in_force = metadata.state.critical.levels.in_force;
-        in_force.max(metadata.ledger.founding_level())
-    }
-
     /// Whether the disk holds any entry, or its superblock says that it should.
     pub fn has_entries(&self) -> bool {
         self.current.has_entries()
-    }
-
-    /// Whether history has been deleted from the disk, which shows that there is an archive.
-    pub fn has_pruned(&self) -> bool {
-        self.current.metadata.floor.blocks > 0
     }
 
     /// The bytes of a survey file. They may include ledger entries, since the survey carries the

@@ -35,6 +35,9 @@ pub struct Settings {
     /// The most blocks of archived history that the plan reads unasked, or `None` for the default.
     /// If there are more, it warns until [`Plan::read_history`] is called.
     pub history_limit: Option<u64>,
+    /// Whether to number the incarnation as earlier releases did, without regard to which store it
+    /// is restored from. That is only for comparing a restore with theirs, byte for byte.
+    pub has_old_numbering: bool,
 }
 
 /// What a restored cluster will hold.
@@ -243,17 +246,22 @@ impl Plan {
             true => kept.position,
             false => kept.position.min(committed.position),
         };
-        if (reaches_target || stranded_blocks > 0) && parent.founding.generation() > 0 {
+        if parent.founding.generation() > 0 {
+            let ancestry = [&[parent.founding], &parent.others[..]].concat();
             let on_disks = parent.disks.as_ref().map_or(0, |it| it.report.kept.blocks);
             let cut_off = cut.end().blocks..search::listed_end(source.archives())?.max(on_disks);
-            let earlier = unproven::vouched_for(&source, parent.founding, cut_off)?;
+            let earlier = unproven::vouched_for(sources, &source, &ancestry, kept, cut_off)?;
             vouched_for = earlier.map_or(vouched_for, |it| it.min(vouched_for));
         }
         let unproven = kept.position.0 - vouched_for.0;
         flags.unproven = unproven.try_into().unwrap_or(u32::MAX);
         if level >= Level::SAFEGUARDS {
             // The entry has room for the exact count.
-            cursors.unproven = std::mem::take(&mut flags.unproven);
+            cursors.unproven = flags.unproven;
+            // Without the archive there is no stored plan, in case the entry's block is lost.
+            if has_archive {
+                flags.unproven = 0;
+            }
             let shared = abandoned(sources, &source, &parent.others, &cut, incarnation, kept)?;
             let slots = cursors.abandoned.iter_mut().zip(shared);
             slots.for_each(|(slot, shared)| *slot = shared);
@@ -266,8 +274,13 @@ impl Plan {
         // and logged others there. So the entry must not vouch for the recovered cluster's cursors.
         let ends_in = ends_in.filter(|_| kept.position > archived.position);
         identity.extend(ends_in.iter().flat_map(|it| it.to_le_bytes()));
-        let identity = Hash::of(&identity).short();
         let is_copy = settings.is_rehearsal || parent.founding.is_rehearsal();
+        // Two sites that each restore the same log from a store of their own make two clusters.
+        // Only different numbers let those notice each other.
+        if !is_copy && !settings.has_old_numbering {
+            identity.extend(source.home_store()?.bytes());
+        }
+        let identity = Hash::of(&identity).short();
         flags.is_unpublished = !has_archive && !is_copy;
         let founding = Founding::recovered(ledger, parent.next_generation, identity, is_copy)
             .with_flags(flags, kept);
@@ -321,6 +334,7 @@ impl Plan {
             name: Some(self.cluster.name.clone()),
             replicas: Some(self.cluster.replicas),
             is_rehearsal: false,
+            has_old_numbering: false,
         };
         let mut now = Self::new(sources, &settings, host)?;
         if now.founding != self.founding {

@@ -368,6 +368,19 @@ impl Source {
         })
     }
 
+    /// A name for the first store that has the incarnation's origin, or else for the first store. It
+    /// stays the same while a plan is being published, even to a store that was empty.
+    pub fn home_store(&self) -> Result<String, Outage> {
+        for archive in (0..ATTEMPTS).flat_map(|_| self.archives()) {
+            if let Some(origin) = MetadataError::allow_lost(archive.origin())? {
+                let id = origin.identity.bucket.0;
+                return Ok(format!("{} {id}", archive.bucket().name()));
+            }
+        }
+        let first = self.archives().first();
+        Ok(first.map_or("", |it| it.bucket().name()).into())
+    }
+
     /// If a replica has found two logs in some bucket, the block from which to look for the fork.
     pub fn forked_from(&self) -> Result<Option<u64>, Outage> {
         let mut recorded = Vec::new();

@@ -6,52 +6,114 @@
 
 use std::ops::Range;
 
-use mendlog_base::Position;
+use mendlog_base::{Head, Position};
 use mendlog_ledger::{Control, IncarnationFlags, Operation};
 use mendlog_store::{Address, LogBlock};
 
-use super::RestoreError;
-use super::source::{ATTEMPTS, Source};
+use super::source::{ATTEMPTS, Source, Sources};
+use super::{Plan, RestoreError};
 use crate::Founding;
 
+/// How many positions after the kept log are tried as that of a lost entry, if no later block shows
+/// where it can have been. Each has a small chance of making a number seem to have flags.
+const POSITIONS_TRIED: u64 = 4096;
+
+/// The most that are tried if a later block does show it.
+const POSITIONS_TRIED_IN_HOLE: u64 = 1 << 20;
+
 /// The last position that the first `Restored` entry in these blocks of the log vouches for, if
-/// there is such an entry. `parent` is the incarnation whose log it is.
+/// there is such an entry. The blocks follow `kept`. `ancestry` is the incarnation whose log it is,
+/// and then any that it may descend from.
 ///
 /// Such an entry is the first of its generation, and generations only rise along the log. So this
 /// bisects, and reads nothing more if the block before `blocks` is of the parent's own generation.
 pub(super) fn vouched_for(
+    sources: &Sources,
     source: &Source,
-    parent: Founding,
+    ancestry: &[Founding],
+    kept: Head,
     mut blocks: Range<u64>,
 ) -> Result<Option<Position>, RestoreError> {
     let mut generation = match blocks.start.checked_sub(1) {
         Some(last) => block_at(source, last)?.as_ref().map_or(0, generation_of),
         None => 0,
     };
-    while generation < parent.generation() {
-        let Some(first) = first_after(source, generation, blocks.clone())? else {
+    let mut vouched = Vec::new();
+    while generation < ancestry[0].generation() {
+        let (boundary, first) = first_after(source, generation, blocks.clone())?;
+        let next = first.as_ref();
+        if next.is_none_or(|it| it.index() > boundary) {
+            // The entry may have been in a block that is lost.
+            let end = next.map_or(kept.position.0 + 1 + POSITIONS_TRIED, |it| {
+                (it.stamp().first.0).min(kept.position.0 + POSITIONS_TRIED_IN_HOLE)
+            });
+            let begun = generation + 1..=next.map_or(ancestry[0].generation(), generation_of);
+            for &it in ancestry
+                .iter()
+                .filter(|it| begun.contains(&it.generation()))
+            {
+                vouched.extend(without_the_log(
+                    sources,
+                    source,
+                    it,
+                    kept.position.0 + 1..end,
+                )?);
+            }
+        }
+        let Some(first) = first else {
             break;
         };
-        let operation = mendlog_state::operations(&first).next();
-        if let Some(Operation::Control(Control::Restored(restored))) = operation {
-            let position = first.stamp().first;
-            let flags = IncarnationFlags::read(restored.incarnation, position);
-            let unproven = u64::from(flags.unproven.max(restored.cursors.unproven));
-            return Ok(Some(Position(position.0.saturating_sub(1 + unproven))));
+        if let Some(position) = vouched_for_by(&first) {
+            vouched.push(position);
+            break;
         }
         // A recovery with a proof began this generation, and logged no entry.
         generation = generation_of(&first);
         blocks.start = first.index();
     }
-    Ok(None)
+    Ok(vouched.into_iter().min())
 }
 
-/// The first intact one of `blocks` that is of a later generation than `generation`.
+/// The last position that a block vouches for, if it begins with a `Restored` entry.
+fn vouched_for_by(block: &LogBlock) -> Option<Position> {
+    let operation = mendlog_state::operations(block).next()?;
+    let Operation::Control(Control::Restored(restored)) = operation else {
+        return None;
+    };
+    let position = block.stamp().first;
+    let flags = IncarnationFlags::read(restored.incarnation, position);
+    let unproven = u64::from(flags.unproven.max(restored.cursors.unproven));
+    Some(Position(position.0.saturating_sub(1 + unproven)))
+}
+
+/// The last position that an incarnation's entry vouched for, if it had one at one of `positions`.
+/// A published plan has a copy of the entry. Otherwise the number's flags have the count, and
+/// their checksum shows the position.
+fn without_the_log(
+    sources: &Sources,
+    source: &Source,
+    founding: Founding,
+    mut positions: Range<u64>,
+) -> Result<Option<Position>, RestoreError> {
+    if let Some(plan) = Plan::read(sources, founding, source.store().geometry())? {
+        let entry = plan.new_blocks().last();
+        let entry = entry.filter(|it| it.stamp().first.0 >= positions.start);
+        return Ok(entry.and_then(vouched_for_by));
+    }
+    Ok(positions.find_map(|position| {
+        let flags = IncarnationFlags::read(founding.incarnation, Position(position));
+        let vouched = position.checked_sub(1 + u64::from(flags.unproven));
+        vouched.filter(|_| flags.is_unpublished).map(Position)
+    }))
+}
+
+/// The index in `blocks` at which a later generation than `generation` may begin, and the first
+/// intact block of a later one that was found from there on.
 fn first_after(
     source: &Source,
     generation: u64,
     mut blocks: Range<u64>,
-) -> Result<Option<LogBlock>, RestoreError> {
+) -> Result<(u64, Option<LogBlock>), RestoreError> {
     let mut first = None;
     while !blocks.is_empty() {
         let middle = blocks.start.midpoint(blocks.end - 1);
@@ -67,7 +129,7 @@ fn first_after(
             first = block.or(first);
         }
     }
-    Ok(first)
+    Ok((blocks.start, first))
 }
 
 /// The log block at `index`. Of several, it is that of the latest view, since a disk may still have

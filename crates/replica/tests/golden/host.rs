@@ -56,8 +56,19 @@ impl Host {
         release: Release,
         wall: Timestamp,
     ) -> Self {
+        Self::start_in(cluster(), disk, bucket, release, wall)
+    }
+
+    /// Like [`start`](Self::start), for a disk of another cluster than the golden one.
+    pub fn start_in(
+        cluster: Cluster,
+        disk: &Arc<MemoryDisk>,
+        bucket: &Arc<MemoryBucket>,
+        release: Release,
+        wall: Timestamp,
+    ) -> Self {
         let config = Config {
-            cluster: cluster(),
+            cluster,
             environment: 0,
             me: ReplicaId(0),
             tuning: Tuning::default(),
@@ -161,7 +172,11 @@ pub fn restore(bucket: &Arc<MemoryBucket>) -> (Plan, Arc<MemoryDisk>) {
         seed: 1,
         is_never_started: false,
     }];
-    let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+    let settings = Settings {
+        has_old_numbering: true,
+        ..Settings::default()
+    };
+    let plan = Plan::new(&sources, &settings, &Sequential).unwrap();
     plan.claim(&sources, &destinations).unwrap();
     plan.publish(&sources, &Sequential).unwrap();
     plan.install(&sources, &destinations, History::All, &Sequential)

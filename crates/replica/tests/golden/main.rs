@@ -15,6 +15,7 @@ use mendlog_archive::MemoryBucket;
 use mendlog_base::{Hash, Level, Position};
 use mendlog_ledger::{AccountId, Operation, Outcome, TransferId, TransferKind};
 use mendlog_replica::Release;
+use mendlog_replica::recovery::Survey;
 use mendlog_replica::restore::{ArchiveCheck, Replay, Sequential};
 use mendlog_state::{Entry, Found, Query, ReceiptOf};
 use mendlog_store::{Disk, FileName, MemoryDisk};
@@ -257,6 +258,31 @@ fn a_golden_ledger_keeps_its_promises_and_its_level_as_it_grows() {
 fn a_golden_ledger_gives_the_same_receipts_and_consistency_proofs() {
     for golden in Golden::all().filter(|golden| golden.level >= Level::RECEIPTS) {
         golden.expect("proofs:", &golden.proofs());
+    }
+}
+
+/// The first builds of level 3 left that entry to the primary. These disks have three entries, and
+/// had lost their superblocks.
+#[test]
+fn a_disk_that_was_recovered_without_its_restored_entry_gets_it_when_it_starts() {
+    for (level, vouched_for) in [(Level(2), 3), (Level(3), 0)] {
+        let path = Golden::path(level, &format!("../recovered-at-level-{level}.txt"));
+        let disk = dump::to_disk(&std::fs::read_to_string(path).unwrap());
+        let survey = Survey::take(disk.clone(), None).unwrap();
+        assert_eq!(survey.level(), Some(Level::SAFEGUARDS));
+
+        let cluster = survey.cluster().clone();
+        let bucket = Arc::default();
+        let mut host = Host::start_in(cluster, &disk, &bucket, Release::NEWEST, FOUNDED_AT);
+        host.run_for(Duration::from_secs(5));
+        let Found::Restores(restores) = host.read(Query::Restores) else {
+            panic!("that is not the list of restores");
+        };
+        assert_eq!(restores.restored_at(), Some(Position(4)));
+        assert!(!restores.is_closed());
+        assert!(restores.check_cursor(0, Position(vouched_for)).is_ok());
+        assert!(restores.check_cursor(0, Position(vouched_for + 1)).is_err());
+        assert_eq!(host.replica.status().required_level, level);
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use mendlog_archive::{Bucket, OutageCause, PutMode};
 use mendlog_base::{Position, ReplicaId, Timestamp};
+use mendlog_ledger::Operation;
 use mendlog_replica::restore::{
     ArchiveCheck, Assessment, Destination, History, Installed, Lost, Plan, RestoreError, RollCall,
     Sequential, Settings, Sources, Target, Warning,
@@ -12,7 +13,7 @@ use mendlog_replica::restore::{
 use mendlog_replica::{Founding, ROLL_CALL_WAIT};
 use mendlog_sim::{Cluster, CrashKind, Image, Paid, Setup, millis, replicas, seconds, transfer};
 use mendlog_state::{Found, Query};
-use mendlog_store::{Disk, FileName, MemoryDisk};
+use mendlog_store::{BLOCK_SIZE, Disk, FileName, LogBlock, MemoryDisk};
 
 use crate::fixtures::*;
 use crate::pruning::{pass_epochs, prune};
@@ -862,6 +863,81 @@ fn a_restore_to_an_entry_that_may_never_have_been_committed_still_refuses_cursor
         let restores = restores(cluster.start(ALL));
         assert!(restores.check_cursor(0, Position(replaced.0 - 1)).is_ok());
         assert!(restores.check_cursor(0, replaced).is_err());
+    }
+}
+
+/// Destroys some of the committed log's blocks in the store.
+fn destroy_archived(cluster: &mut Cluster, is_lost: impl Fn(&&LogBlock) -> bool) {
+    let log = cluster.world.truth.committed();
+    let lost: Vec<_> = log.iter().filter(is_lost).cloned().collect();
+    cluster.bucket(0).service().is_harmed = true;
+    cluster.bucket(0).objects.with_objects(|objects| {
+        objects.retain(|key, bytes| {
+            let is_block = |it: &LogBlock| {
+                let header = &it.block().bytes()[..64];
+                bytes.windows(64).position(|found| found == header)
+            };
+            let found: Vec<_> = lost.iter().filter_map(is_block).collect();
+            let mut damaged = bytes.to_vec();
+            for &start in found.iter().filter(|_| key.contains("/log/")) {
+                let end = damaged.len().min(start + BLOCK_SIZE);
+                damaged[start..end].fill(0xff);
+            }
+            *bytes = damaged.into();
+            true
+        });
+    });
+}
+
+#[test]
+#[should_panic(expected = "a cursor that the recovery refused is accepted")]
+fn known_bug_a61_a_restore_keeps_a_doubt_whose_entry_was_lost_with_thousands_before_it() {
+    let mut cluster = with_bucket();
+    let first = cluster.commit(transfer(1, 2, 1)).position;
+    cluster.commit_all((0..5000).map(|_| Operation::Transfer(transfer(1, 2, 1))));
+    cluster.lose_superblocks(ALL).recover(ALL);
+    assert!(restores(cluster.start(ALL)).check_cursor(0, first).is_err());
+    cluster.assert_archived().destroy_all_disks();
+
+    destroy_archived(&mut cluster, |it| it.stamp().first > first);
+    cluster.restore(&Settings::default(), &[]);
+    let checked = restores(cluster.start(ALL)).check_cursor(0, first);
+    assert!(
+        checked.is_err(),
+        "a cursor that the recovery refused is accepted"
+    );
+}
+
+#[test]
+fn a_restore_keeps_a_doubt_even_if_the_entry_that_recorded_it_is_lost() {
+    for (is_salvaged, is_last) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut cluster = with_bucket();
+        cluster.assert_archived().run_for(millis(200));
+        cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+        let replaced = cluster.write_uncommitted(A, [], transfer(2, 1, 7)).position;
+        cluster.crash([A]).heal().commit(transfer(1, 2, 100));
+        cluster.crash(ALL).bucket(0).heal();
+        if is_salvaged {
+            let old = cluster.destroy_all_disks();
+            let plan = cluster.restore(&Settings::default(), &old[..1]);
+            cluster.start(ALL).open(&plan);
+        } else {
+            cluster.wipe([B, C, D, E, F]).recover(ALL);
+            cluster.start(ALL);
+        }
+        cluster.commit_blocks(5).assert_archived();
+        cluster.destroy_all_disks();
+
+        destroy_archived(&mut cluster, |it| match is_last {
+            true => it.stamp().first > replaced,
+            false => it.stamp().first == replaced + 1,
+        });
+        let plan = cluster.restore(&Settings::default(), &[]);
+        assert_eq!(plan.kept.position, replaced);
+        let restores = restores(cluster.start(ALL));
+        assert!(restores.check_cursor(0, Position(replaced.0 - 1)).is_ok());
+        let checked = restores.check_cursor(0, replaced);
+        assert!(checked.is_err(), "a cursor at a replaced entry is accepted");
     }
 }
 

@@ -229,6 +229,63 @@ fn a_restored_cluster_stops_if_another_was_restored_from_a_store_that_it_could_n
 }
 
 #[test]
+fn two_restores_of_one_log_from_different_stores_notice_each_other() {
+    let [mut cluster, other] = [0, 1].map(|nth| {
+        let setup = Setup {
+            buckets: 2,
+            ..Setup::of(6)
+        };
+        let mut cluster = Cluster::led_by(A, setup);
+        cluster.assert_archived().run_for(seconds(7));
+        cluster.destroy_all_disks();
+        cluster.bucket(1 - nth).service().outage = Some(OutageCause::Unreachable);
+        let mut sources = cluster.restore_sources([]);
+        sources.buckets.remove(1 - nth);
+        let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+        (cluster.carry_out_restore(&plan, &sources, ALL, History::All)).unwrap();
+        cluster.accept_restore(&plan, replicas(ALL), &[]);
+        cluster.start(ALL).open(&plan).assert_serves();
+        cluster.run_for(seconds(7));
+        cluster
+    });
+
+    let theirs = other.bucket(1).objects.with_objects(|it| it.clone());
+    cluster.bucket(1).objects.with_objects(|it| *it = theirs);
+    cluster.bucket(1).service().outage = None;
+    cluster.bucket(1).service().is_harmed = true;
+    cluster.may_be_superseded_by_any_restore();
+    cluster.run_for(seconds(30));
+    assert!(is_superseded(&cluster, A), "two restored clusters run on");
+}
+
+#[test]
+fn a_restore_whose_number_only_seems_to_have_flags_does_not_stop_its_own_cluster() {
+    let mut cluster = with_bucket_at_level_2();
+    let old = cluster.destroy_all_disks();
+    let sources = cluster.restore_sources(&old);
+    let mut disks_alone = sources.clone();
+    disks_alone.buckets.clear();
+    // An older release could publish a plan with such a number, by chance.
+    let mut plan = Plan::new(&disks_alone, &Settings::default(), &Sequential).unwrap();
+    plan.has_archive = true;
+    (cluster.carry_out_restore(&plan, &sources, ALL, History::All)).unwrap();
+    cluster.accept_restore(&plan, replicas(ALL), &old);
+
+    cluster.start(ALL).run_for(seconds(7)).open(&plan);
+    for lost in [&[][..], &[C, D, E, F], &[A, B, C, D]] {
+        cluster.assert_archived().assert_converges().crash(ALL);
+        cluster.wipe(lost.iter().copied()).recover(ALL);
+        cluster.start(ALL).run_for(seconds(7)).assert_serves();
+        assert!(ALL.iter().all(|&it| !is_superseded(&cluster, it)));
+    }
+
+    // A later restore still stops it, even after one more recovery.
+    restore_elsewhere(cluster.assert_archived().crash(ALL));
+    cluster.recover(ALL);
+    assert!(is_superseded(cluster.start(ALL).run_for(seconds(7)), A));
+}
+
+#[test]
 fn a_salvage_of_the_rightful_disks_is_not_stopped_by_the_restores_before_it() {
     for (restores, rewinds) in [(0, false), (1, false), (1, true), (2, true)] {
         let mut cluster = with_bucket();

@@ -102,6 +102,8 @@ pub struct Stats {
     pub last_restores: [u64; 2],
     /// See [`Restores::unlogged_ancestor`](mendlog_ledger::Restores::unlogged_ancestor).
     pub unlogged_ancestor: Option<u64>,
+    /// See [`Restores::passed_over`](mendlog_ledger::Restores::passed_over).
+    pub passed_over: Option<u64>,
     /// The position of the last `Restored` entry.
     pub restored_at: Option<Position>,
     /// Whether the ledger has been restored and the operator has not yet reopened it for writes.
@@ -131,6 +133,7 @@ impl Stats {
             incarnation: ledger.restores().incarnation(),
             last_restores: ledger.restores().last_restores(),
             unlogged_ancestor: ledger.restores().unlogged_ancestor(),
+            passed_over: ledger.restores().passed_over(),
             restored_at: ledger.restores().restored_at(),
             closed: ledger.restores().is_closed(),
             archive,

@@ -14,7 +14,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use mendlog_base::{Hash, Level, ReplicaId};
+use mendlog_base::{Hash, ReplicaId};
 use mendlog_replica::recovery::{Assignment, Plan, RecoveryError, Survey, Verdict};
 use mendlog_replica::{Cluster, OpenError};
 use mendlog_server::{DirectoryError, FileDisk};
@@ -158,9 +158,6 @@ fn verify(args: &Args, plan: &Plan, directories: &[Directory]) -> Result<Vec<Str
         (false, true) => args.archive.archive.clone(),
         (false, false) => noted_stores(directories),
     };
-    if urls.is_empty() && !args.no_archive && !is_proven {
-        expect_no_archive_noted(directories)?;
-    }
 
     // A proof holds only if the disks are not old, which the archive can disprove. But a proof is
     // enough to go on without a store that the operator did not name.
@@ -185,6 +182,10 @@ fn verify(args: &Args, plan: &Plan, directories: &[Directory]) -> Result<Vec<Str
     }
     caveats.dedup();
     let unplaced = plan.verify(&disks, &buckets).map_err(explain)?;
+    let can_be_applied = plan.report().disks_needed == 0;
+    if !is_given && !args.no_archive && !is_proven && can_be_applied {
+        expect_no_holder(directories)?;
+    }
     if !unplaced.is_empty() {
         caveats.push(format!(
             "NOT COMPARED YET: the kept log is taken to continue those of replicas {unplaced:?}. That is checked on \
@@ -209,17 +210,12 @@ fn noted_stores(directories: &[Directory]) -> Vec<String> {
     urls.into_iter().collect()
 }
 
-/// Fails if a directory holds some of the ledger, and none shows that the ledger has no archive.
-/// Below level 3 no note shows that, since a release that keeps none may have run last.
-fn expect_no_archive_noted(directories: &[Directory]) -> Result {
-    let mut holders = directories.iter().filter(|it| it.survey.has_entries());
-    let is_noted = holders.clone().any(|it| {
-        ArchiveFlags::remembered(&it.path).is_some()
-            && it.survey.ledger_level() >= Level::SAFEGUARDS
-    });
-    match holders.find(|it| !is_noted || it.survey.has_pruned()) {
+/// Fails if a directory holds some of the ledger. Its note of the stores is not enough for a plan
+/// with no proof, since a store may have been added after its replica last ran.
+fn expect_no_holder(directories: &[Directory]) -> Result {
+    match directories.iter().find(|it| it.survey.has_entries()) {
         Some(Directory { path, .. }) => Err(Error::new(format!(
-            "the plan has no proof, and {} does not say whether the ledger has an archive",
+            "the plan has no proof, and {} cannot say which stores the ledger has now",
             path.display()
         ))
         .help("give --archive each store that still works; if there is none, give --no-archive")
