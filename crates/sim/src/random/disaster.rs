@@ -274,6 +274,10 @@ impl Nemesis {
         let began = cluster.start(cluster.all()).world.now();
         let serve = |cluster: &mut Cluster| {
             if report.leaves_closed {
+                assert!(
+                    report.recovered_before,
+                    "a first recovery closed the ledger"
+                );
                 let incarnation = report.founding.incarnation;
                 cluster.commit_all([Operation::Control(Control::Open { incarnation })]);
             }
