@@ -250,7 +250,11 @@ impl Plan {
             let ancestry = [&[parent.founding], &parent.others[..]].concat();
             let on_disks = parent.disks.as_ref().map_or(0, |it| it.report.kept.blocks);
             let cut_off = cut.end().blocks..search::listed_end(source.archives())?.max(on_disks);
-            let earlier = unproven::vouched_for(sources, &source, &ancestry, kept, cut_off)?;
+            let planned_entry = |it| {
+                let plan = Self::read(sources, it, geometry)?;
+                Ok(plan.and_then(|plan| plan.new_blocks().last().cloned()))
+            };
+            let earlier = unproven::vouched_for(&source, &ancestry, kept, cut_off, planned_entry)?;
             vouched_for = earlier.map_or(vouched_for, |it| it.min(vouched_for));
         }
         let unproven = kept.position.0 - vouched_for.0;

@@ -10,8 +10,8 @@ use mendlog_base::{Head, Position};
 use mendlog_ledger::{Control, IncarnationFlags, Operation};
 use mendlog_store::{Address, LogBlock};
 
-use super::source::{ATTEMPTS, Source, Sources};
-use super::{Plan, RestoreError};
+use super::RestoreError;
+use super::source::{ATTEMPTS, Source};
 use crate::Founding;
 
 /// How many positions after the kept log are tried as that of a lost entry, if no later block shows
@@ -23,16 +23,17 @@ const POSITIONS_TRIED_IN_HOLE: u64 = 1 << 20;
 
 /// The last position that the first `Restored` entry in these blocks of the log vouches for, if
 /// there is such an entry. The blocks follow `kept`. `ancestry` is the incarnation whose log it is,
-/// and then any that it may descend from.
+/// and then any that it may descend from. `planned_entry` gives the copy of an incarnation's entry
+/// that is in its published plan.
 ///
 /// Such an entry is the first of its generation, and generations only rise along the log. So this
 /// bisects, and reads nothing more if the block before `blocks` is of the parent's own generation.
 pub(super) fn vouched_for(
-    sources: &Sources,
     source: &Source,
     ancestry: &[Founding],
     kept: Head,
     mut blocks: Range<u64>,
+    planned_entry: impl Fn(Founding) -> Result<Option<LogBlock>, RestoreError>,
 ) -> Result<Option<Position>, RestoreError> {
     let mut generation = match blocks.start.checked_sub(1) {
         Some(last) => block_at(source, last)?.as_ref().map_or(0, generation_of),
@@ -52,12 +53,8 @@ pub(super) fn vouched_for(
                 .iter()
                 .filter(|it| begun.contains(&it.generation()))
             {
-                vouched.extend(without_the_log(
-                    sources,
-                    source,
-                    it,
-                    kept.position.0 + 1..end,
-                )?);
+                let positions = kept.position.0 + 1..end;
+                vouched.extend(without_the_log(it, planned_entry(it)?, positions));
             }
         }
         let Some(first) = first else {
@@ -90,21 +87,18 @@ fn vouched_for_by(block: &LogBlock) -> Option<Position> {
 /// A published plan has a copy of the entry. Otherwise the number's flags have the count, and
 /// their checksum shows the position.
 fn without_the_log(
-    sources: &Sources,
-    source: &Source,
     founding: Founding,
+    planned: Option<LogBlock>,
     mut positions: Range<u64>,
-) -> Result<Option<Position>, RestoreError> {
-    if let Some(plan) = Plan::read(sources, founding, source.store().geometry())? {
-        let entry = plan.new_blocks().last();
-        let entry = entry.filter(|it| it.stamp().first.0 >= positions.start);
-        return Ok(entry.and_then(vouched_for_by));
+) -> Option<Position> {
+    if let Some(entry) = planned {
+        return vouched_for_by(&entry).filter(|_| entry.stamp().first.0 >= positions.start);
     }
-    Ok(positions.find_map(|position| {
+    positions.find_map(|position| {
         let flags = IncarnationFlags::read(founding.incarnation, Position(position));
         let vouched = position.checked_sub(1 + u64::from(flags.unproven));
         vouched.filter(|_| flags.is_unpublished).map(Position)
-    }))
+    })
 }
 
 /// The index in `blocks` at which a later generation than `generation` may begin, and the first

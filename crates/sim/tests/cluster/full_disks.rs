@@ -335,6 +335,29 @@ fn a_view_waits_for_a_log_that_was_vouched_for_if_the_overflow_areas_are_lost_to
 }
 
 #[test]
+fn a_recovery_beside_disks_that_have_vouched_survives_a_power_cut_at_any_step() {
+    for calls in (0..).step_by(1) {
+        let cluster = Cluster::led_by(A, with_a_small_window());
+        let (mut cluster, _) = lose_the_primary_beside_two_full_disks(cluster);
+        make_room(cluster.crash(ALL), ALL).wipe([A, C, D]);
+        let plan = cluster.plan_recovery(ALL).unwrap();
+        assert_eq!(plan.report().verdict, Verdict::NotProven);
+        let mut is_finished = true;
+        for it in [B, E] {
+            cluster.crash_after([it], calls);
+            is_finished &= cluster.apply_recovery(&plan, it).is_ok();
+        }
+
+        cluster.crash(ALL).recover(ALL);
+        assert_eq!(cluster.start(ALL).balance(2), 100, "{calls} calls");
+        cluster.assert_serves().assert_converges();
+        if is_finished {
+            break;
+        }
+    }
+}
+
+#[test]
 fn no_replica_vouches_for_a_view_while_the_older_release_could_start_on_its_disk() {
     let cluster = before_the_raise(with_a_small_window());
     let (mut cluster, _) = lose_the_primary_beside_two_full_disks(cluster);
