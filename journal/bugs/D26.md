@@ -11,6 +11,10 @@ segment, and another bank's payment failed.
 in a ledger's first few segments. Without that last rule, the overloaded cluster of [D16](D16.md) kept 0.86 of its peak. Enough banks with one small request each can still
 use up the room, which is plain overload.
 
-**Test.** `floods_that_are_all_in_flight_at_once_do_not_stop_another_banks_payments`
+**Test.** `floods_that_are_all_in_flight_at_once_do_not_stop_another_banks_payments`,
+`a_new_primary_that_has_little_room_left_holds_back_floods_that_are_in_flight_at_once`
 
 **Cost.** When the flushes are behind, large requests wait a little sooner. What that costs under overload with full-sized segments was not measured. Those that were queued may wait up to twice as long before they are refused.
+
+**Review.** A share was measured from the room that was left when the shortage was noticed. If that was late, as on a new primary, large requests were exempt, and stalled every bank.
+It is now a sixteenth of the open segment, which no request exceeds once segments have their default size.

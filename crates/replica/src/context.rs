@@ -1,12 +1,12 @@
 //! The context that is passed to every module of the replica: its identity, the time, the settings,
 //! the block store, and the queue of effects.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
 use mendlog_base::{Instant, ReplicaId, ReplicaSet};
-use mendlog_ledger::{BankId, KeySeed};
+use mendlog_ledger::KeySeed;
 use mendlog_state::WindowUse;
 use mendlog_store::{DurableWrite, Store};
 use mendlog_vsr::{BootId, Quorums};
@@ -14,6 +14,7 @@ use mendlog_vsr::{BootId, Quorums};
 use crate::job::{Finished, Purpose};
 use crate::levels::Levels;
 use crate::message::Body;
+use crate::message::Division;
 use crate::{
     Counters, Effect, Event, Founding, HashSeed, Job, Lane, Message, Release, Tuning, Write,
 };
@@ -21,9 +22,9 @@ use crate::{
 /// The room that is kept for each bank while the ID window is nearly full. `WindowRoom` decides it.
 #[derive(Default)]
 pub(crate) struct WindowReservations {
-    /// How many entries each bank may have in the window, whatever the others send.
-    pub by_bank: BTreeMap<BankId, u64>,
-    /// How many of those the banks have yet to send, in all.
+    /// It has no banks unless the window is tight.
+    pub division: Division,
+    /// How many of their reserved entries the banks have yet to send, in all.
     pub unused: u64,
     /// The measurement of the window from which `unused` was computed.
     pub as_of: Arc<WindowUse>,

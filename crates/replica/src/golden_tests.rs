@@ -772,6 +772,13 @@ fn bodies() -> Vec<Body> {
             wants_reply: true,
         },
         Body::WindowCapacity { entries: 1 },
+        Body::WindowDivision {
+            entries: 4,
+            division: crate::message::Division {
+                free: 1,
+                by_bank: [(BankId(2), 3)].into(),
+            },
+        },
         Body::KnownTime {
             earliest: Timestamp(1),
         },

@@ -10,12 +10,13 @@
 mod finding;
 mod gossip;
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use mendlog_base::{Hash, Head, ReplicaId, ReplicaSet, Timestamp, View};
-use mendlog_ledger::Request;
+use mendlog_ledger::{BankId, Request};
 use mendlog_receipt::{Signature, TreeHash};
 use mendlog_state::Receipt;
 use mendlog_store::{Batch, Block, BlockRef, ClusterId};
@@ -144,6 +145,13 @@ pub(crate) enum Body {
     KnownTime { earliest: Timestamp } = 21,
     /// What the sender has found in a store, which may mean that the cluster must not run.
     FirstLook(Finding) = 20,
+
+    /// How the sender has divided a tight ID window, for a peer that has restarted since.
+    WindowDivision {
+        /// The number of entries in the sender's window, as last measured.
+        entries: u64,
+        division: Division,
+    } = 22,
 }
 
 impl Body {
@@ -165,7 +173,7 @@ impl Body {
             | Self::Announce(_)
             | Self::CommitHash(_) => WireVersion::FIRST,
             Self::KnownTime { .. } => WireVersion::SAFEGUARDS,
-            Self::FirstLook(_) => WireVersion::SAFEGUARDS,
+            Self::FirstLook(_) | Self::WindowDivision { .. } => WireVersion::SAFEGUARDS,
             Self::TreeRoot(_) => WireVersion::RECEIPTS,
             Self::Environment(_) | Self::EarlierHash(_) => WireVersion::SAFEGUARDS,
             Self::Clock { .. } | Self::Archived { .. } | Self::WindowCapacity { .. } => {
@@ -182,6 +190,15 @@ impl Body {
             _ => None,
         }
     }
+}
+
+/// A division of the free room in a tight ID window between the banks.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Division {
+    /// How much room was free. An earlier division had more.
+    pub free: u64,
+    /// How many entries each bank may have in the window, whatever the others send.
+    pub by_bank: BTreeMap<BankId, u64>,
 }
 
 /// A request for blocks.
@@ -362,6 +379,7 @@ impl Message {
             Body::KnownTime { .. } => "known-time",
             Body::Clock { .. } => "clock",
             Body::WindowCapacity { .. } => "window-capacity",
+            Body::WindowDivision { .. } => "window-division",
         }
     }
 }

@@ -357,9 +357,7 @@ impl Replica {
         self.observe_acks();
         self.report_archived_epochs();
         self.report_window_capacity();
-        if let Some(state_machine) = self.applier.checkpoints.state_machine() {
-            WindowRoom::reserve(state_machine, &mut self.cx);
-        }
+        self.reserve_window_room();
         self.report_known_time();
         self.prune();
         if self.has_working_state_machine()
@@ -475,6 +473,20 @@ impl Replica {
             let entries = WindowRoom::own_capacity(state_machine, tuning);
             self.cx
                 .broadcast(self.cx.peers(), Body::WindowCapacity { entries });
+        }
+    }
+
+    /// Brings the reservations in the ID window up to date, and tells the peers of them, if any.
+    fn reserve_window_room(&mut self) {
+        let Some(state_machine) = self.applier.checkpoints.state_machine() else {
+            return;
+        };
+        WindowRoom::reserve(state_machine, &mut self.cx);
+        let division = self.cx.window_reservations.division.clone();
+        if !division.by_bank.is_empty() {
+            let entries = self.cx.window_reservations.as_of.entries;
+            self.cx
+                .broadcast(self.cx.peers(), Body::WindowDivision { entries, division });
         }
     }
 

@@ -16,6 +16,7 @@ use crate::job::Finished;
 use crate::log::pass_on;
 use crate::message::{Body, CallId, RequestBlocks};
 use crate::repair::StepId;
+use crate::request::WindowRoom;
 use crate::{Call, CallToken, Done, Message, Now};
 
 impl Replica {
@@ -369,6 +370,11 @@ impl Replica {
             }
             Body::Archived { epochs } => self.applier.checkpoints.archived_at_primary = epochs,
             Body::WindowCapacity { entries } => cx.window_capacities[from.index()] = Some(entries),
+            Body::WindowDivision { entries, division } => {
+                if let Some(state_machine) = self.applier.checkpoints.state_machine() {
+                    WindowRoom::adopt(state_machine, cx, entries, division);
+                }
+            }
             Body::RequestBlocks(request) => self.on_request_blocks(from, request),
             Body::Blocks(response) if response.asker == cx.boot => {
                 self.repairer

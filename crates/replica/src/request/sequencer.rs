@@ -67,8 +67,8 @@ pub(crate) struct Sequencer {
     /// If the state machine is about to stop applying until it has flushed a segment, how many more
     /// bytes of requests it can take, beyond those that have been queued since then.
     room_before_stall: Option<usize>,
-    /// How many that was at first.
-    first_room_before_stall: usize,
+    /// The size of the open segment then, in bytes.
+    open_segment_bytes: usize,
     /// How many bytes of requests each tenant has had queued since then.
     sent_near_stall: BTreeMap<Tenant, usize>,
     /// The requests that are held back meanwhile. They wait apart from `queue`, where they would in
@@ -182,7 +182,7 @@ impl Sequencer {
             rate_limits: RateLimits::default(),
             screening: Screening::default(),
             room_before_stall: None,
-            first_room_before_stall: 0,
+            open_segment_bytes: 0,
             sent_near_stall: BTreeMap::new(),
             parked: FairQueue::default(),
             timer: BatchTimer::default(),
@@ -380,7 +380,7 @@ impl Sequencer {
             // left in the end is for tenants' first small requests. In a ledger's first, short
             // segments, a request may be larger than any share, and holding it back would only
             // leave the disk idle.
-            let fits_no_share = request.size() > self.first_room_before_stall / 4;
+            let fits_no_share = request.size() > self.open_segment_bytes / NEAR_STALL_SHARES;
             let is_exempt = *sent == 0 && (request.count() <= SMALL_ITEMS || fits_no_share);
             let leaves_too_little = !is_exempt && *sent + 2 * request.size() > *room;
             if *sent >= segment_bytes / NEAR_STALL_SHARES || leaves_too_little {
@@ -402,8 +402,9 @@ impl Sequencer {
         let room = blocks.map(|blocks| blocks as usize * BLOCK_SIZE);
         let has_begun = room.is_some() && self.room_before_stall.is_none();
         self.room_before_stall = room.map(|it| it.min(self.room_before_stall.unwrap_or(it)));
-        if let Some(room) = room.filter(|_| has_begun) {
-            self.first_room_before_stall = room;
+        if has_begun {
+            let blocks = primary.state_machine.open_segment_blocks();
+            self.open_segment_bytes = blocks as usize * BLOCK_SIZE;
             // The queue may already hold more than there is room for.
             for (origin, request) in self.queue.drain(cx.now) {
                 self.enqueue(cx, origin, request);

@@ -11,7 +11,6 @@
 //! tight, most of the room that is left is *reserved* for the banks, in proportion to their
 //! entries. A bank keeps its reservation while the window moves, until it is no longer tight.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mendlog_base::Level;
@@ -20,6 +19,7 @@ use mendlog_state::{StateMachine, WindowUse};
 
 use crate::Tuning;
 use crate::context::{Context, WindowReservations};
+use crate::message::Division;
 
 /// How many entries a bank may have in the window, for each entry that the window has room for.
 const SHARE_PER_FREE_ENTRY: u64 = 8;
@@ -71,30 +71,54 @@ impl<'a> WindowRoom<'a> {
         }
     }
 
+    /// Takes a peer's division in place of a later one of this replica's. Otherwise each restart
+    /// would give a flooding bank more, and leave the busiest bank less. The peer's window must
+    /// have as many `entries`, since one that is far behind may have that of an earlier flood.
+    pub fn adopt(state_machine: &StateMachine, cx: &mut Context, entries: u64, division: Division) {
+        if let Some(room) = WindowRoom::of(state_machine, cx)
+            && room.is_tight()
+            && entries == room.used.entries
+            && division.free > room.reserved.division.free
+            && room.fits(&division)
+        {
+            cx.window_reservations = room.reservations(division);
+        }
+    }
+
     fn next_reservations(&self) -> WindowReservations {
-        let unused = |by_bank: &BTreeMap<BankId, u64>| {
-            let unused = |(&bank, &end): (_, &u64)| end.saturating_sub(self.entries_of(bank));
-            by_bank.iter().map(unused).sum::<u64>()
-        };
-        let kept = &self.reserved.by_bank;
-        let by_bank = if !self.is_tight() {
-            BTreeMap::new()
-        } else if kept.is_empty() || unused(kept) >= self.free() {
-            // The old ones no longer fit if the capacity has fallen.
-            self.divide()
-        } else {
+        let kept = &self.reserved.division;
+        self.reservations(if !self.is_tight() {
+            Division::default()
+        } else if self.fits(kept) {
             kept.clone()
-        };
+        } else {
+            self.divide()
+        })
+    }
+
+    fn reservations(&self, division: Division) -> WindowReservations {
         WindowReservations {
-            unused: unused(&by_bank),
-            by_bank,
+            unused: self.unused(&division),
+            division,
             as_of: self.used.clone(),
         }
     }
 
+    fn unused(&self, division: &Division) -> u64 {
+        let unused = |(&bank, &end): (_, &u64)| end.saturating_sub(self.entries_of(bank));
+        let by_bank = division.by_bank.iter().map(unused);
+        by_bank.fold(0, u64::saturating_add)
+    }
+
+    /// Whether a division reserves something, and the window has room for it. That can cease to be
+    /// so if the capacity falls.
+    fn fits(&self, division: &Division) -> bool {
+        !division.by_bank.is_empty() && self.unused(division) < self.free()
+    }
+
     /// Divides the free room. No bank gets more than it could take if it were the only one to send,
     /// so a restart gives nothing to a bank that has used its share.
-    fn divide(&self) -> BTreeMap<BankId, u64> {
+    fn divide(&self) -> Division {
         let free = self.free();
         let divided = u128::from(free) * u128::from(RESERVED_PERCENT) / 100;
         let reserve = |(&bank, &entries): (&BankId, &u64)| {
@@ -102,7 +126,8 @@ impl<'a> WindowRoom<'a> {
             let alone = (entries + free) / (SHARE_PER_FREE_ENTRY + 1) * SHARE_PER_FREE_ENTRY;
             (bank, alone.min(entries + part as u64))
         };
-        self.used.by_bank.iter().map(reserve).collect()
+        let by_bank = self.used.by_bank.iter().map(reserve).collect();
+        Division { free, by_bank }
     }
 
     fn entries_of(&self, bank: BankId) -> u64 {
@@ -124,7 +149,8 @@ impl<'a> WindowRoom<'a> {
     pub fn admits(&self, bank: BankId) -> bool {
         let unreserved = self.free().saturating_sub(self.reserved.unused);
         let share = unreserved.saturating_mul(SHARE_PER_FREE_ENTRY);
-        let reserved = self.reserved.by_bank.get(&bank).copied().unwrap_or(0);
+        let by_bank = &self.reserved.division.by_bank;
+        let reserved = by_bank.get(&bank).copied().unwrap_or(0);
         self.free() > 0 && self.entries_of(bank) < share.max(reserved)
     }
 

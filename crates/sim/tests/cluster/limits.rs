@@ -601,6 +601,78 @@ fn the_bound_and_the_reservations_in_the_id_window_outlast_a_failover() {
     assert!(pay(&mut cluster, 1, 1, 1).is_ok());
 }
 
+/// Has bank 2 flood the planned load, and flood again after each of three calls of `restart`.
+fn assert_flood_spares_the_busiest_bank_after(restart: impl Fn(&mut Cluster)) {
+    let mut cluster = with_window_capacity(10_000);
+    for (bank, requests) in [(1, 236), (3, 59)] {
+        (0..requests).for_each(|_| assert!(pay(&mut cluster, bank, 1, 20).is_ok()));
+    }
+    for restarts in 0..=3 {
+        if restarts > 0 {
+            restart(&mut cluster);
+        }
+        let refusal = (0..250).find_map(|_| pay(cluster.run_for(millis(20)), 2, 1, 20).err());
+        assert_eq!(refusal, Some(Rejection::IdWindowFull));
+        let paid = pay(&mut cluster, 1, 1, 1);
+        assert!(paid.is_ok(), "the busiest bank is refused: {paid:?}");
+    }
+}
+
+#[test]
+fn the_reservations_in_the_id_window_outlast_rolling_restarts() {
+    assert_flood_spares_the_busiest_bank_after(|cluster| {
+        for replica in ALL {
+            cluster.reboot([replica]).assert_converges();
+            cluster.run_for(seconds(1));
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "the busiest bank is refused")]
+fn known_bug_d20_the_reservations_in_the_id_window_outlast_restarts_of_the_whole_cluster() {
+    assert_flood_spares_the_busiest_bank_after(|cluster| {
+        cluster.reboot(ALL).assert_converges().run_for(seconds(1));
+    });
+}
+
+#[test]
+fn a_new_primary_that_has_little_room_left_holds_back_floods_that_are_in_flight_at_once() {
+    let mut setup = Setup::of(3);
+    setup.geometry.segment_blocks = 2048;
+    let mut cluster = with_two_banks(Cluster::led_by(A, setup));
+    let payments = |cluster: &mut Cluster, bank, count| {
+        Call::Write(request(cluster, bank, 1, transfer(10, 2, 1), count))
+    };
+    // The first segments are smaller.
+    for _ in 0..10 {
+        let call = payments(&mut cluster, 2, 10_000);
+        cluster.ask(A, call).unwrap();
+    }
+    cluster
+        .run_for(seconds(2))
+        .stall([A, B, C], Lane::Background);
+    let mut flooders: Vec<u32> = (3..33).collect();
+    while !flooders.is_empty() {
+        flooders.retain(|&bank| {
+            let call = payments(&mut cluster, bank, 1600);
+            cluster.ask(A, call).is_ok()
+        });
+    }
+
+    cluster.stop([A]).run_for(seconds(5));
+    // To scale, these are full requests with long references.
+    let floods = (3..33).map(|bank| {
+        let call = payments(&mut cluster, bank, 6400);
+        cluster.call(B, call)
+    });
+    for flood in floods.collect::<Vec<_>>() {
+        cluster.response(flood).ok();
+    }
+    let call = payments(&mut cluster, 2, 1);
+    assert!(cluster.ask(B, call).is_ok(), "applying has stalled");
+}
+
 #[test]
 fn floods_that_are_all_in_flight_at_once_do_not_stop_another_banks_payments() {
     // To scale, each request is one of 10,000 transfers.

@@ -216,6 +216,11 @@ impl StateMachine {
             .then(|| size.saturating_sub(used))
     }
 
+    /// How many blocks fill the open segment. A ledger's first ones are short. This does not block.
+    pub fn open_segment_blocks(&self) -> u64 {
+        self.segment_blocks(self.0.maintenance.lock().catalog.open())
+    }
+
     /// Returns the segments, and separately the runs, account tables and client tables, that are
     /// complete on disk and in use. This is for the scrubber, and does not block.
     pub fn tables(&self) -> (Vec<SegmentIndex>, Vec<Table>) {
