@@ -16,3 +16,5 @@ Other failures came in the same second as a stall of the disk, which other work 
 `known_bug_d23_unread_errors_do_not_delay_an_honest_bank` needs an idle machine, so CI does not run it.
 
 **Cost.** One empty task for every 200 µs that a bank's connection reads without a break.
+
+**Review.** By reading, every wait has a waker, on HTTP/1 too. A bank's 200 HTTP/1 calls of up to 900 kB on one connection were all answered.

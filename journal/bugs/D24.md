@@ -11,3 +11,5 @@
 **Test.** `the_trouble_of_a_cluster_on_old_disks_does_not_show_a_bank_the_stores_address`
 
 **Cost.** None.
+
+**Review.** Read, and its test was run. Nothing was found.

@@ -11,3 +11,5 @@
 **Test.** `one_line_statements_from_far_back_take_no_more_than_their_banks_share_of_the_disk`
 
 **Cost.** While scans are queued, a bank gets fewer short pages of old statements in each turn.
+
+**Review.** Read, and its test was run. Nothing was found.

@@ -20,3 +20,4 @@ tells it from an honest one, so the command prints such a key only with `--clust
 A ledger that has been on one replica and on several needs two lists of keys.
 
 **Review.** In plain text, a list that left out the impersonated replica was still printed. It no longer is.
+A second review found no use of `receipt keys` on one replica in the documents or the checks, and no way to pose as a larger cluster.

@@ -12,11 +12,10 @@ still in the window. If anything is unexpected and the incarnation has changed, 
 
 **Test.** `the_benchmark_does_not_call_the_effects_of_a_restore_a_bug`,
 `too_old_is_a_wrong_answer_only_for_a_date_in_the_id_window`,
-`the_benchmark_checks_transfers_that_have_left_the_window_by_their_positions`. The last needs a slow store to fail with the old
-search.
+`the_benchmark_checks_transfers_that_have_left_the_window_by_their_positions`.
 
 **Cost.** A run starts up to 0.4 s later.
 
 **Review.** `TOO_OLD` was compared with the window at the end of the run, which in a long run excuses nearly any refusal. The window is now read just
 after the refusal.
-The test of the look-ups was run with the old search put back, and passed, as it did with the archived indexes taken away. So it does not yet guard the fix.
+The test of the look-ups passed with the old search put back. It now also requires that entries were read from the log, and fails with that search.

@@ -18,3 +18,6 @@ every bank in the second.
 `known_bug_e44_a_denied_bank_stays_out_of_a_rolled_back_replica_with_an_unusable_list`
 
 **Cost.** Protocol: a new kind of frame, from wire version 11. While its file is unusable, a replica may refuse a caller whom only a peer's old copy denies.
+
+**Review.** It held beside the level 2 release and an earlier build of wire version 11, and with lists of 6 and 10 MB. A list over 8 MiB is not sent. The cost is real: one old copy
+kept a bank that was no longer denied out of a second replica whose file was unusable, until the files were mended. Replicas with a usable file took nothing.

@@ -15,3 +15,5 @@ ledger loses no denial.
 
 **Cost.** One more line in the file. If a replica's certificate is renewed while it is stopped, its copy is not updated until it joins a view. Its peers
 make up for that ([E44](E44.md)).
+
+**Review.** Read. The test's wait for two rounds of the watcher covers the only thread that writes the copy.

@@ -530,7 +530,8 @@ async fn another_ledgers_copy_of_the_deny_list_is_left_as_it_was() {
     for (from, to) in [(&data, &aside), (&aside, &data)] {
         fs::rename(from, to).unwrap();
         eventually(async || {
-            let warnings = cluster.replica(0).status().await.unwrap().warnings.concat();
+            let status = cluster.replica(0).status().await;
+            let warnings = status.map_err(|it| it.to_string())?.warnings.concat();
             let is_noticed = warnings.contains("no longer names") == (to == &aside);
             is_noticed.then_some(()).ok_or(warnings)
         })

@@ -291,6 +291,21 @@ async fn a_file_that_left_no_marker_is_not_paid_again_under_a_new_date() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the old line was paid again")]
+async fn known_bug_c5_one_old_line_of_a_file_with_no_marker_is_not_paid_again_under_a_new_date() {
+    let cluster = with_short_window().await;
+    let line = |amount| format!("{},1,2,{amount}\n", Uuid::new_v4());
+    let old = line(1000);
+    import_now(&cluster, "", &format!("id,from,to,amount\n{old}")).assert_ok();
+    forget(&cluster).await;
+
+    let new: String = (0..99).map(|_| line(1)).collect();
+    let mixed = format!("id,from,to,amount\n{}{old}{new}", line(1));
+    import_now(&cluster, "", &mixed);
+    assert!(balance(&cluster, 2) < 2000, "the old line was paid again");
+}
+
+#[tokio::test]
 async fn without_the_archive_an_import_stops_unless_its_file_is_said_to_be_new() {
     let mut cluster = with_short_window().await;
     let file = "from,to,amount\n1,2,1000\n";
@@ -392,10 +407,19 @@ async fn the_benchmark_checks_transfers_that_have_left_the_window_by_their_posit
     .await;
     signal(&running, Signal::STOP);
     forget(&cluster).await;
+    let entries_read = || -> f64 {
+        let page = crate::metrics::scrape(&cluster, 0);
+        let is_count = |line: &&str| line.starts_with("mendlog_feed_entries_total{");
+        let value = |line: &str| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap();
+        page.lines().filter(is_count).map(value).sum()
+    };
+    let before = entries_read();
     signal(&running, Signal::CONT);
 
     let (code, report) = crate::bench::finish(running);
     assert!(code == Some(0) && report["checked"] == true, "{report}");
+    // A search of so small an archive would succeed too.
+    assert!(entries_read() > before, "nothing was read from the log");
 }
 
 #[test]
