@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Review.** Read, and its test was run. Nothing was found.
+**Review.** The fix held. Its test was a race, because the text at first says only "the archive". It now waits until a store is meant.
