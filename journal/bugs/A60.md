@@ -14,4 +14,4 @@ of, and a disk with no superblock shows its generation only by its blocks' views
 
 **Cost.** None.
 
-**Review.** The fix was read, and the random steps of an operator were run on fresh seeds. Nothing was found.
+**Review.** The fix was read, and the random steps of an operator were run on fresh seeds. They showed only [A67](A67.md).

@@ -13,4 +13,4 @@ that no acknowledged entry was lost, and `--yes` carried it out, although the re
 
 **Cost.** None.
 
-**Review.** The fix was read, and the random steps of an operator were run on fresh seeds. Nothing was found.
+**Review.** The fix was read, and the random steps of an operator were run on fresh seeds. They showed only [A67](A67.md).

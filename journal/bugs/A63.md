@@ -14,4 +14,4 @@ incarnation, whatever flags it was given, so the payments that only they held co
 
 **Cost.** None.
 
-**Review.** The fix was read, and the random steps of an operator were run on fresh seeds. Nothing was found.
+**Review.** The fix was read, and the random steps of an operator were run on fresh seeds. They showed only [A67](A67.md).

@@ -472,6 +472,7 @@ impl Evidence {
         let unfetched = unfetched_history(store, &metadata.state);
         let file_blocks = u64::from(store.geometry().log_file_blocks);
         let mut committed = Vec::new();
+        let mut observed = Vec::new();
         evidence.hold(0..metadata.floor.blocks);
         for &file in files {
             let FileName::LogFile(number) = file else {
@@ -500,7 +501,7 @@ impl Evidence {
                 for (index, block) in (first..).zip(found) {
                     let block = block.and_then(|it| LogBlock::parse(it).ok_or(Flaw::Garbled));
                     if let Ok(block) = &block {
-                        evidence.openness.observe(block, metadata.commit());
+                        observed.push(evidence.openness.observe(block, metadata.commit()));
                     }
                     if index < metadata.commit().blocks {
                         committed.extend(block.ok().as_ref().map(Link::of));
@@ -520,8 +521,9 @@ impl Evidence {
             let count = history_end.saturating_sub(first) as usize;
             let found = store.survey(Address::Log(first), count);
             for block in found.into_iter().flatten().filter_map(LogBlock::parse) {
-                evidence.openness.observe(&block, metadata.commit());
+                observed.push(evidence.openness.observe(&block, metadata.commit()));
             }
+            evidence.openness.carry_over(observed);
         }
         Ok(evidence)
     }

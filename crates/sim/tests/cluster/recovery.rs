@@ -1054,6 +1054,27 @@ fn a_recovery_without_a_proof_leaves_a_restored_ledger_as_open_or_closed_as_it_w
     }
 }
 
+#[test]
+fn a_ledger_that_has_logged_only_controls_since_a_proven_recovery_stays_as_open_as_it_was() {
+    for is_opened in [false, true] {
+        let mut cluster = six_archived();
+        cluster.assert_archived().destroy_all_disks();
+        let plan = cluster.restore(&restore::Settings::default(), &[]);
+        cluster.start(ALL);
+        if is_opened {
+            cluster.open(&plan);
+        }
+        cluster.run_for(seconds(2)).crash(ALL);
+        assert!(!cluster.recover(ALL).refuses_old_cursors);
+        // This is refused, since it names another incarnation, but it is logged.
+        let control = mendlog_ledger::Control::Open { incarnation: 1 };
+        cluster.start(ALL).commit_all([Operation::Control(control)]);
+
+        cluster.run_for(seconds(1)).crash(ALL).wipe([A, B, C, D]);
+        assert_eq!(cluster.recover(ALL).leaves_closed, !is_opened);
+    }
+}
+
 /// Recovers from a deposed primary's disk alone, and asserts that a cursor is refused at the
 /// position where that disk has another entry than the one that was committed.
 fn assert_refuses_cursor_at_abandoned_entry(mut cluster: Cluster) {
