@@ -29,3 +29,5 @@ bytes and settings are those of a copy's disk beside five real ones, and going o
 `known_bug_a14_five_replicas_start_beside_a_copy_that_extends_their_log`
 
 **Cost.** With an archive, two small writes after each view change, and one kind of message.
+
+**Review.** Both scripts pass, and the proof holds. A copy's log that is just as long as the others' commit points still won: [A53](A53.md).

@@ -16,10 +16,14 @@ What remains is a copy with the same addresses and CA, and no fix is possible. S
 payment, and keep one disk. If the other three are put back as they were, the guarantees require that payment to be served. If the four were copies on
 another network, it must not be. Every byte and every setting that any replica can see is the same in both. Something that is drawn for each machine would not
 help, since disks may move between machines. Where a side has no note, as when the copy ran an earlier release or both copies of its note are destroyed, the same holds.
+So it does if three of the copy's disks start with one real one: they look like a cluster of which one replica missed two changes of addresses.
 
 **Test.** `rule_17_a_copy_that_extends_an_idle_clusters_log_does_not_win_a_cold_start`,
 `rule_17_three_old_disks_are_survived_whenever_the_addresses_change` and the others in `environments.rs`,
 `known_bug_a30_a_copy_at_the_same_addresses_does_not_win_a_cold_start`
 
 **Cost.** Two small files and one kind of message. The first view after a change of addresses waits for two more flushes. After two changes, a cold
-start whose only holder of an entry is also the only disk to have seen the first change waits for the operator.
+start waits for the operator if at least as many of its disks missed the first change as saw it: [A56](A56.md).
+
+**Review.** Tried changes of addresses with full disks, garbled notes, crashes, 2245b39e and a rollback to it, and replacing the CA. None lost a payment, and the proof holds.
+Found [A53](A53.md), [A54](A54.md), [A55](A55.md), [A56](A56.md), [A57](A57.md) and [A58](A58.md).

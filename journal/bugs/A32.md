@@ -18,3 +18,6 @@ Only a disk that was rolled back further, or peers that have all lost their file
 `rule_17_a_pruned_copy_does_not_win_by_the_hashes_that_it_has_kept`
 
 **Cost.** About 200 kB of memory for each absent peer, and twice that on the disk. Pruning waits for that write, unless it fails.
+
+**Review.** By reading only. Two pruned copies can confirm two real replicas by their kept hashes while the archive is down, but only if they extend the real log.
+They are then doubted, unless they ran at the same addresses, which is what [A30](A30.md) leaves.

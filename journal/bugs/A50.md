@@ -14,3 +14,5 @@ as many disks deny as know. A copy with the same addresses and CA remains, as A3
 
 **Cost.** Survey files must be made by this release. If half the surviving disks or more missed a change of addresses, the operator must delete two files,
 as the error says.
+
+**Review.** By reading. `restore --salvage` refuses in the same way, but advised leaving the disks out, which could give up real payments. It now gives both remedies.

@@ -12,3 +12,5 @@ standby, rewrote its superblock, and never stopped. A reviewer had suspected it 
 **Test.** `a_disk_of_another_cluster_is_not_written_to_although_that_cluster_sends_to_its_address`
 
 **Cost.** None.
+
+**Review.** Real replicas left standby beside 2245b39e and a407ea2a, in cold starts and rolling ones. Nothing found.

@@ -12,3 +12,5 @@ The replica cannot report until it hears that peer, and a cold start waits only 
 **Test.** `a_peer_that_connects_to_us_is_dialled_without_waiting_for_an_unanswered_attempt`
 
 **Cost.** Sometimes one connection that is closed unused.
+
+**Review.** By reading only. Nothing found.

@@ -16,6 +16,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use indicatif::ProgressBar;
 use mendlog_archive::{Bucket, BucketError, Identity, MetadataError, OutageCause, PutMode, Task};
+use mendlog_replica::recovery::RecoveryError;
 use mendlog_replica::restore::{Branch, Host, RestoreError, Stage};
 use mendlog_replica::{ArchiveConfig, Role};
 use mendlog_server::{ARCHIVE_URLS_FILE, ArchiveUrl, Handle, IfAbsent, OpenStoreError};
@@ -244,6 +245,9 @@ pub fn explain(error: RestoreError) -> Error {
         RestoreError::StaleDisks(..) => failure.help(
             "leave out --salvage, or name the disks' own incarnation with --from-incarnation, which gives up the later ones",
         ),
+        RestoreError::Salvage(_, RecoveryError::OtherEnvironment(_)) => failure
+            .help("if they are from a copy of the cluster, leave them out")
+            .help("if they are its own, delete `environment-0` and `environment-1` in them, and plan again"),
         RestoreError::Salvage(..) | RestoreError::Forked(_) => {
             failure.help("a disk or a store may be from a copy of the cluster; try without each in turn")
         }

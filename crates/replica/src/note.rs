@@ -10,7 +10,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use mendlog_base::{Hash, Instant, Level, ReplicaId};
-use mendlog_store::{BLOCK_SIZE, Disk, FileName, NoteKind};
+use mendlog_store::{BLOCK_SIZE, Disk, FileName, LedgerId, NoteKind};
 
 use crate::Lane;
 use crate::context::Context;
@@ -22,11 +22,14 @@ const MAX_SIZE: usize = 8 << 20;
 /// The contents of the `environment` note: where each replica last followed a view, by its number.
 pub(crate) type KnownEnvironments = [Option<u64>; ReplicaId::LIMIT as usize];
 
+/// Whose note it is: the replica and its ledger.
+type Owner = (ReplicaId, LedgerId);
+
 /// What precedes the contents in each copy.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Header {
-    /// Covers the contents, the sequence number, the kind of note and the replica's number, so that
-    /// a misdirected write is not taken for the note.
+    /// Covers the contents, the sequence number, the kind of note and its owner, so that a
+    /// misdirected write is not taken for the note.
     checksum: Hash,
     sequence: u64,
     length: u32,
@@ -59,10 +62,10 @@ impl Note {
     /// Reads the newest intact copy. If the other differs, the note is due to be written again.
     pub fn read<T: BorshDeserialize>(
         disk: &dyn Disk,
-        me: ReplicaId,
+        owner: Owner,
         kind: NoteKind,
     ) -> (Self, Option<T>) {
-        let copies = [0, 1].map(|copy| read_copy(disk, me, kind, copy));
+        let copies = [0, 1].map(|copy| read_copy(disk, owner, kind, copy));
         let is_dirty = copies[0] != copies[1];
         let newest = copies.into_iter().flatten().max();
         let note = Self {
@@ -99,9 +102,9 @@ impl Note {
         self.sequence += 1;
         let contents = borsh::to_vec(contents).expect("a note can be encoded");
         let Self { kind, sequence, .. } = *self;
-        let me = cx.me;
+        let owner = (cx.me, cx.store.ledger());
         cx.run(lane, "write note", move |store| {
-            let blocks = encode(me, kind, sequence, &contents);
+            let blocks = encode(owner, kind, sequence, &contents);
             let write = |copy| {
                 let file = FileName::Note(kind, copy);
                 store.disk().write(file, 0, &blocks)?;
@@ -123,14 +126,16 @@ impl Note {
     }
 }
 
-fn checksum(me: ReplicaId, kind: NoteKind, sequence: u64, contents: &[u8]) -> Hash {
-    let covered = [&[me.0, kind as u8], &sequence.to_le_bytes()[..], contents];
+fn checksum(owner: Owner, kind: NoteKind, sequence: u64, contents: &[u8]) -> Hash {
+    let (me, ledger) = owner;
+    let numbers = [ledger.0, sequence].map(u64::to_le_bytes);
+    let covered = [&[me.0, kind as u8], numbers.as_flattened(), contents];
     Hash::of(&covered.concat())
 }
 
-fn encode(me: ReplicaId, kind: NoteKind, sequence: u64, contents: &[u8]) -> Vec<Bytes> {
+fn encode(owner: Owner, kind: NoteKind, sequence: u64, contents: &[u8]) -> Vec<Bytes> {
     let header = Header {
-        checksum: checksum(me, kind, sequence, contents),
+        checksum: checksum(owner, kind, sequence, contents),
         sequence,
         length: contents.len() as u32,
     };
@@ -144,7 +149,7 @@ fn encode(me: ReplicaId, kind: NoteKind, sequence: u64, contents: &[u8]) -> Vec<
 }
 
 /// The sequence number and the contents of one copy, if it is intact.
-fn read_copy(disk: &dyn Disk, me: ReplicaId, kind: NoteKind, copy: u8) -> Option<(u64, Vec<u8>)> {
+fn read_copy(disk: &dyn Disk, owner: Owner, kind: NoteKind, copy: u8) -> Option<(u64, Vec<u8>)> {
     let file = FileName::Note(kind, copy);
     let mut bytes = disk.read(file, 0, 1).ok()?;
     let mut rest = &bytes[..];
@@ -155,7 +160,7 @@ fn read_copy(disk: &dyn Disk, me: ReplicaId, kind: NoteKind, copy: u8) -> Option
         bytes = disk.read(file, 0, end.div_ceil(BLOCK_SIZE)).ok()?;
     }
     let contents = bytes.get(start..end)?;
-    (checksum(me, kind, header.sequence, contents) == header.checksum)
+    (checksum(owner, kind, header.sequence, contents) == header.checksum)
         .then(|| (header.sequence, contents.to_vec()))
 }
 
@@ -171,10 +176,15 @@ mod tests {
         let disk = MemoryDisk::default();
         for (copy, byte) in [(0, 7_u8), (1, 8)] {
             let contents = borsh::to_vec(&vec![byte; 5000]).unwrap();
-            let blocks = encode(ReplicaId(1), kind, u64::from(byte), &contents);
+            let blocks = encode(
+                (ReplicaId(1), LedgerId(9)),
+                kind,
+                u64::from(byte),
+                &contents,
+            );
             disk.write(FileName::Note(kind, copy), 0, &blocks).unwrap();
         }
-        let read = |me| Note::read::<Vec<u8>>(&disk, ReplicaId(me), kind).1;
+        let read = |me| Note::read::<Vec<u8>>(&disk, (ReplicaId(me), LedgerId(9)), kind).1;
 
         assert_eq!(read(1), Some(vec![8_u8; 5000]));
         assert_eq!(read(2), None);

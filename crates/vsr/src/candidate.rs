@@ -224,6 +224,7 @@ impl Candidate {
         let all_heard = self.reports.len() == common.quorums.everyone().len();
         let grace_over = all_heard || common.now >= self.began + common.timing.grace;
         let best = self.best(common, remaining.clone().map(|(_, report)| report))?;
+        let head = self.extend(common, best, remaining.clone().map(|(_, report)| report));
         let checked = remaining.filter(|&(&voter, _)| self.is_checked(common, voter));
         let trust_levels = checked.map(|(_, report)| report.trust_level_beside(best));
         let has_every_answer = all_heard && self.unchecked.is_empty() && !self.has_silent_peer;
@@ -238,8 +239,29 @@ impl Candidate {
         // Never choose a log that is shorter than a commit point that a voter reported. Within the
         // faults that the cluster is designed to survive, the best log is always long enough. After
         // worse faults it might not be, and waiting is better than losing entries.
-        (self.has_majority(common) && trusted && best.head.blocks >= self.commit().blocks)
-            .then_some(best.head)
+        (self.has_majority(common) && trusted && head.blocks >= self.commit().blocks)
+            .then_some(head)
+    }
+
+    /// The end of the `best` log, or of a longer one if a witness set has committed all of `best`
+    /// and holds more. It is always safe to keep more. Those entries may have been acknowledged, if
+    /// `best` got its later view in a copy of the cluster (rule 17).
+    fn extend<'a>(
+        &self,
+        common: &Common,
+        best: &'a Report,
+        reports: impl Iterator<Item = &'a Report> + Clone,
+    ) -> Head {
+        let longer = reports.filter(|report| {
+            report.trust_level.is_sound()
+                && !self.doubted.contains(&report.boot)
+                && report.commit.blocks >= best.head.blocks
+                && report.head.blocks > best.head.blocks
+        });
+        let is_needed = best.trust_level != TrustLevel::CaughtUp
+            && longer.clone().count() >= common.quorums.witnesses();
+        let longer = longer.max_by_key(|report| report.rank());
+        longer.filter(|_| is_needed).unwrap_or(best).head
     }
 
     /// The highest-ranking of these reports, apart from any whose rank the others show to be

@@ -167,11 +167,12 @@ impl Args {
         }
     }
 
-    /// A digest of the replicas' addresses and the CA, at least one of which differs in nearly any
-    /// copy of the cluster. A CA file that cannot be read is reported when TLS is set up.
+    /// A digest of the replicas' addresses and this replica's CA, at least one of which differs in
+    /// nearly any copy of the cluster. Other trusted CAs are left out, so that replacing the CA is
+    /// one change. A file that cannot be read is reported when TLS is set up.
     fn environment(&self) -> u64 {
-        let ca = self.security.tls_ca.as_ref();
-        let ca = ca.and_then(|path| std::fs::read(path).ok());
+        let files = (self.security.tls_ca.as_ref()).zip(self.security.tls_cert.as_ref());
+        let ca = files.map(|(ca, cert)| TlsFiles::issuer(ca, cert));
         let peers = self.peers.join(",").into_bytes();
         mendlog_base::Hash::of(&[peers, ca.unwrap_or_default()].concat()).short()
     }

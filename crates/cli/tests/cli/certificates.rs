@@ -317,6 +317,35 @@ async fn the_ca_and_every_certificate_are_replaced_under_load_without_a_restart(
     load.assert_nothing_lost(&mut cluster).await;
 }
 
+/// After two changes of environment a cold start may wait, so the three steps must make only one.
+#[tokio::test]
+async fn replacing_the_ca_changes_a_replicas_environment_once() {
+    let mut cluster = Cluster::certified(3);
+    cluster.certs("--dir next --replicas 3 --banks 1");
+    let [trusted, next] = ["certs/ca.pem", "next/ca.pem"].map(|file| cluster.root().join(file));
+    let noted = async |cluster: &mut Cluster| {
+        cluster.start(0..3).settle().await;
+        cluster.stop(0..3);
+        // The first replica's digest follows the header and a tag (docs/design/format.md).
+        fs::read(cluster.data(0).join("environment-0")).unwrap()[29..37].to_vec()
+    };
+    let first = noted(&mut cluster).await;
+
+    let both = [&next, &trusted].map(|path| fs::read(path).unwrap());
+    fs::write(&trusted, both.concat()).unwrap();
+    assert_eq!(noted(&mut cluster).await, first);
+
+    for name in ["replica-0", "replica-1", "replica-2"] {
+        cluster.copy(&format!("next/{name}"), &format!("certs/{name}"));
+    }
+    cluster.options = cluster.options_of("next/operator");
+    let second = noted(&mut cluster).await;
+    assert_ne!(second, first);
+
+    fs::copy(&next, &trusted).unwrap();
+    assert_eq!(noted(&mut cluster).await, second);
+}
+
 #[tokio::test]
 async fn idle_connections_with_or_without_a_certificate_crowd_out_neither_banks_nor_peers() {
     let mut cluster = Cluster::certified(3);

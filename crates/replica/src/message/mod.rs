@@ -317,6 +317,16 @@ impl Message {
         self.body.since()
     }
 
+    /// Whether this kind was added to its wire version after the first builds that speak it. Those
+    /// builds cannot decode it, and can do without it.
+    pub fn is_late_addition(&self) -> bool {
+        let was_first = matches!(
+            self.body,
+            Body::Archived { .. } | Body::Clock { .. } | Body::WindowCapacity { .. }
+        );
+        self.since() == WireVersion::SAFEGUARDS && !was_first
+    }
+
     /// Appends the message's encoding to `out`. It ends with a checksum that is keyed by the
     /// cluster.
     pub fn encode(&self, cluster: ClusterId, out: &mut Vec<u8>) {

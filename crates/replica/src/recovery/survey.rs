@@ -183,7 +183,8 @@ impl Survey {
             };
             original = Some(scan(&before, backup.original)?);
         }
-        let (_, environments) = Note::read(&*disk, replica, mendlog_store::NoteKind::Environment);
+        let owner = (replica, metadata.ledger);
+        let (_, environments) = Note::read(&*disk, owner, mendlog_store::NoteKind::Environment);
         Ok(Self {
             cluster,
             replica,

@@ -13,7 +13,7 @@
 use std::io;
 
 use mendlog_base::{Instant, ReplicaId, ReplicaSet};
-use mendlog_store::NoteKind;
+use mendlog_store::{LedgerId, NoteKind};
 use mendlog_vsr::BootId;
 
 use crate::Lane;
@@ -36,6 +36,8 @@ pub(super) struct Environments {
     /// The contents of the note, which include this replica's own.
     known: KnownEnvironments,
     note: Note,
+    /// This replica's own entry in the note, as far as that is known to be on the disk.
+    last: Option<u64>,
     /// Whether the note has this process's environment, or could not be written.
     is_noted: bool,
     peers: [Option<Heard>; ReplicaId::LIMIT as usize],
@@ -43,21 +45,22 @@ pub(super) struct Environments {
 }
 
 impl Environments {
-    /// Reads the note, unless the disk `is_blank`.
-    pub fn open(cx: &Context, current: u64, is_blank: bool) -> Self {
+    /// Reads the note, if the disk holds a `ledger`.
+    pub fn open(cx: &Context, current: u64, ledger: LedgerId) -> Self {
         let kind = NoteKind::Environment;
-        let (note, known) = if Note::are_kept(cx) && !is_blank {
-            Note::read(cx.store.disk(), cx.me, kind)
+        let (note, known) = if Note::are_kept(cx) && ledger != LedgerId::NONE {
+            Note::read(cx.store.disk(), (cx.me, ledger), kind)
         } else {
             (Note::absent(kind), None)
         };
         let known: KnownEnvironments = known.unwrap_or_default();
-        let is_noted = known[cx.me.index()] == Some(current);
+        let last = known[cx.me.index()];
         Self {
             current,
             known,
             note,
-            is_noted: is_noted || !Note::are_kept(cx),
+            last,
+            is_noted: last == Some(current) || !Note::are_kept(cx),
             peers: Default::default(),
             sent_at: None,
         }
@@ -89,6 +92,9 @@ impl Environments {
 
     /// Handles the result of writing the note.
     pub fn on_written(&mut self, cx: &mut Context, result: io::Result<()>) {
+        if result.is_ok() {
+            self.last = Some(self.current);
+        }
         self.note.on_written(cx, result);
         if !std::mem::replace(&mut self.is_noted, true) {
             self.announce(cx, false);
@@ -101,7 +107,7 @@ impl Environments {
         let is_due = |at| !is_steady || cx.now - at >= cx.tuning.note_period();
         if Note::are_kept(cx) && self.sent_at.is_none_or(is_due) {
             self.sent_at = Some(cx.now);
-            cx.broadcast(cx.peers(), Body::Environment(Box::new(self.claim(cx))));
+            cx.broadcast(cx.peers(), Body::Environment(Box::new(self.claim())));
         }
     }
 
@@ -142,7 +148,7 @@ impl Environments {
             let heard = self.peers[peer.index()]?;
             (voting.contains(peer) || is_recent(cx, heard.at)).then_some((peer, heard.claim))
         });
-        let claims: Vec<_> = heard.chain([(cx.me, self.claim(cx))]).collect();
+        let claims: Vec<_> = heard.chain([(cx.me, self.claim())]).collect();
         let is_doubted = |replica: ReplicaId, last: u64| {
             let count = |opinion| {
                 let opinions = claims.iter().map(|(_, it)| opinion_of(it, replica, last));
@@ -157,10 +163,12 @@ impl Environments {
             .collect()
     }
 
-    fn claim(&self, cx: &Context) -> EnvironmentClaim {
+    /// What the peers are told. They must not note an environment that this disk may never show,
+    /// since they would then deny the one that it does.
+    fn claim(&self) -> EnvironmentClaim {
         EnvironmentClaim {
             current: self.current,
-            last: self.known[cx.me.index()],
+            last: self.last,
             known: self.known,
         }
     }

@@ -238,9 +238,9 @@ impl Replica {
                 reason: PruneReason::Absent,
             });
         }
+        let ledger = (membership.founding()).map_or(logged.ledger(), |it| it.ledger);
+        let environments = Environments::open(&cx, environment, ledger);
         let founder = Founder::new(membership, logged);
-        let is_blank = !has_superblock && !founder.has_only_a_log();
-        let environments = Environments::open(&cx, environment, is_blank);
         let mut replica = Self::assemble(
             cx,
             superblock_writer,

@@ -18,7 +18,8 @@ use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 use super::hello::{self, HelloError};
 use super::{
-    CONSOLE_SAMPLE, Class, DENY_LIST, LENGTH_SIZE, MESSAGE, PeerLinks, Runtimes, enable_keepalive,
+    CONSOLE_SAMPLE, Class, DENY_LIST, LATE_MESSAGE, LENGTH_SIZE, MESSAGE, PeerLinks, Runtimes,
+    enable_keepalive,
 };
 use crate::config::{
     CONNECTIONS_PER_LINK, PEER_HANDSHAKE_QUEUE, PEER_INBOX_BYTES, PEER_READ_BUFFER,
@@ -149,7 +150,7 @@ impl Listener {
         let room = Arc::new(Semaphore::new(PEER_INBOX_BYTES));
         while let Some(frame) = frames.next().await.transpose()? {
             let bytes = match frame.split_first() {
-                Some((&MESSAGE, bytes)) => bytes,
+                Some((&(MESSAGE | LATE_MESSAGE), bytes)) => bytes,
                 Some((&CONSOLE_SAMPLE, bytes)) => {
                     (self.peer_links.on_sample)(from, bytes);
                     continue;

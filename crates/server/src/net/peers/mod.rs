@@ -43,6 +43,8 @@ const LENGTH_SIZE: usize = 4;
 const MESSAGE: u8 = 0;
 const CONSOLE_SAMPLE: u8 = 1;
 const DENY_LIST: u8 = 2;
+/// A message that some builds of its wire version would close the connection for.
+const LATE_MESSAGE: u8 = 3;
 
 /// Which of the two links to a peer: `Live` for latency-sensitive messages, and `Bulk` for repair,
 /// state transfer and console samples.
@@ -211,7 +213,7 @@ async fn encode(peer_links: Arc<PeerLinks>, class: Class, mut batches: mpsc::Rec
     let mut buffer = Vec::new();
     while let Some(batch) = batches.recv().await {
         for (to, message) in batch {
-            let frame = frame(&mut buffer, MESSAGE, |buffer| {
+            let frame = frame(&mut buffer, frame_kind(&message), |buffer| {
                 message.encode(peer_links.speaker.cluster, buffer)
             });
             for link in to
@@ -221,6 +223,14 @@ async fn encode(peer_links: Arc<PeerLinks>, class: Class, mut batches: mpsc::Rec
                 link.outbox.push(frame.clone(), message.since());
             }
         }
+    }
+}
+
+fn frame_kind(message: &Message) -> u8 {
+    if message.is_late_addition() {
+        LATE_MESSAGE
+    } else {
+        MESSAGE
     }
 }
 

@@ -56,6 +56,15 @@ pub struct TlsFiles {
     pub deny_list: Option<PathBuf>,
 }
 
+impl TlsFiles {
+    /// Bytes that identify which of the CAs in the file `ca` issued the chain in the file `cert`.
+    /// A file that cannot be read counts as empty.
+    pub fn issuer(ca: &Path, cert: &Path) -> Vec<u8> {
+        let [ca, cert] = [ca, cert].map(|path| std::fs::read(path).unwrap_or_default());
+        trust::issuer_keys(&ca, &cert)
+    }
+}
+
 /// A TLS file that is missing or invalid, and the reason.
 #[derive(Debug, thiserror::Error)]
 #[error("cannot use {}: {why}", path.display())]

@@ -5,6 +5,7 @@
 //! certificate and to recheck open connections. Host names are not checked, because a peer's
 //! address is not its identity.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use mendlog_base::Hash;
@@ -21,6 +22,7 @@ use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, RootCertStore,
     ServerConfig, SignatureScheme,
 };
+use x509_parser::prelude::{FromDer, X509Certificate};
 
 use super::deny_list::DenyList;
 use super::identity::{CertIdentity, Identity};
@@ -106,6 +108,23 @@ impl Keys {
     pub fn cert_identity(&self, chain: &[CertificateDer]) -> Option<CertIdentity> {
         CertIdentity::read(chain.first()?, &self.cluster).ok()
     }
+}
+
+/// The public keys of those CAs in `ca` that may have issued `chain`, or of them all if none seems
+/// to have. Both are in PEM form. The result does not change when other CAs come and go.
+pub(super) fn issuer_keys(ca: &[u8], chain: &[u8]) -> Vec<u8> {
+    fn parse<'a>(all: &'a [CertificateDer]) -> Vec<X509Certificate<'a>> {
+        let parsed = all.iter().map(|it| X509Certificate::from_der(it));
+        parsed.flatten().map(|it| it.1).collect()
+    }
+    let [ca, chain] = [ca, chain].map(|pem| certificates(pem).unwrap_or_default());
+    let (mut issuers, chain) = (parse(&ca), parse(&chain));
+    let is_issuer = |ca: &X509Certificate| chain.iter().any(|it| it.issuer() == ca.subject());
+    if issuers.iter().any(is_issuer) {
+        issuers.retain(is_issuer);
+    }
+    let keys: BTreeSet<_> = issuers.iter().map(|it| it.public_key().raw).collect();
+    keys.into_iter().flatten().copied().collect()
 }
 
 fn certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>, String> {

@@ -3,8 +3,8 @@
 //!
 //! The numbered rules are in `docs/design/protocol.md`.
 
-use mendlog_replica::Lane;
 use mendlog_replica::recovery::RecoveryError;
+use mendlog_replica::{Lane, Release};
 use mendlog_sim::{Cluster, Corruption, Image, Messages, Paid, Setup, millis, seconds, transfer};
 use mendlog_store::{FileName, NoteKind};
 
@@ -197,6 +197,110 @@ fn rule_17_a_last_holder_from_addresses_that_no_other_disk_knows_is_waited_for()
     assert_waits_for(cluster.readdress(ALL, FIRST).start(ALL), "{4}");
     forget(cluster.stop([E]), [E], &[NoteKind::Environment]);
     cluster.start([E]).assert_converges().assert_holds(x);
+}
+
+/// The peers must not be told of an environment that the replica's own disk may never show.
+#[test]
+fn rule_17_one_change_of_addresses_is_survived_if_the_last_holder_crashes_before_it_notes_it() {
+    let mut cluster = six();
+    let old = cluster.disk_image(A);
+    let x = cluster.stop([D, F]).commit(transfer(1, 2, 100));
+    cluster.crash(ALL).readdress(ALL, SECOND);
+
+    // All follow the first view at the new addresses. D and F do not store its log, nor E its note.
+    cluster.start([B, D, F]).run_for(seconds(1));
+    cluster.stall([D, F], Lane::Log).stall([E], Lane::Read);
+    cluster.nominate(B).start([A, C, E]).run_for(seconds(5));
+    cluster.crash(ALL).heal().roll_back(A, &old);
+    cluster.unstall([D, F], Lane::Log).unstall([E], Lane::Read);
+
+    cluster.start([A, D, E, F]).assert_holds(x);
+}
+
+#[test]
+fn rule_17_a_sector_of_another_foundings_note_is_not_taken_for_the_last_holders() {
+    let mut cluster = six();
+    let mut other = Cluster::with(Setup {
+        seed: !cluster.world.setup.seed,
+        ..cluster.world.setup.clone()
+    });
+    // Each move gives the other founding's note a higher sequence number.
+    for list in SECOND..SECOND + 4 {
+        move_to(&mut other, list);
+    }
+    let foreign = other.disk_image(E).medium;
+    let old = images(&cluster);
+    let x = leave_only_e_with_a_payment(&mut cluster, &old);
+
+    let note = FileName::Note(NoteKind::Environment, 0);
+    cluster.tamper([E], |drive| {
+        drive.medium.roll_back(&foreign, |it| it == note)
+    });
+    cluster.start(ALL).assert_holds(x);
+}
+
+#[test]
+fn rule_17_a_copy_at_the_same_addresses_with_nothing_of_its_own_drops_no_payment() {
+    for replicas in [3, 5, 6] {
+        let start = || Cluster::led_by(A, Setup::of(replicas));
+        let (mut copy, mut cluster) = (start(), start());
+        let all = cluster.all();
+        change_views(&mut copy, 3).crash(all.clone());
+        // The real replicas crash before their disks say that the payment is committed.
+        let x = cluster.settle().stop([B]).commit(transfer(1, 2, 100));
+
+        cluster.crash(all.clone()).roll_back(B, &copy.disk_image(B));
+        cluster.start(all).assert_converges().assert_holds(x);
+    }
+}
+
+#[test]
+#[should_panic(expected = "broke the guarantee Durable")]
+fn known_bug_a53_a_copy_at_the_same_addresses_with_a_payment_of_its_own_drops_no_payment() {
+    let mut copy = six();
+    change_views(&mut copy, 3).commit(transfer(2, 1, 7));
+    let staging = images(copy.assert_converges().run_for(millis(200)).crash(ALL));
+    let mut cluster = six();
+    cluster.settle().commit(transfer(1, 2, 100));
+
+    cluster.crash(ALL).roll_back(E, &staging[usize::from(E)]);
+    cluster.start(ALL).run_for(seconds(10));
+}
+
+#[test]
+fn rule_17_addresses_change_on_full_disks_and_beside_the_previous_release() {
+    for (is_full, is_mixed) in [(true, false), (false, true), (true, true)] {
+        let mut cluster = before_the_raise(Setup::of(6));
+        let old = images(cluster.run_for(seconds(3)));
+        cluster.crash(ALL).readdress(ALL, SECOND);
+        if is_mixed {
+            cluster.install([B, D, E], Release::ALL[Release::ALL.len() - 2]);
+        }
+        cluster.start(ALL).assert_converges().run_for(seconds(3));
+        let x = leave_only_e_with_a_payment(&mut cluster, &old);
+
+        if is_full {
+            forget(&mut cluster, [D, F], &NoteKind::ALL).leave_room([D, F], 0);
+        }
+        cluster.install(ALL, Release::NEWEST).start(ALL);
+        cluster.assert_served_by([A, B, C, E]);
+        cluster.stop([D, F]).assert_holds(x);
+    }
+}
+
+#[test]
+#[should_panic(expected = "four replicas with their own disks have no primary")]
+fn known_bug_a56_four_replicas_start_although_two_missed_two_changes_of_addresses() {
+    let mut cluster = six();
+    cluster.crash(ALL).readdress(ALL, SECOND);
+    cluster.start([A, B, C, D]).commit(transfer(1, 2, 100));
+
+    cluster.crash(ALL).readdress(ALL, SECOND + 1);
+    let leader = cluster.start([C, D, E, F]).run_for(seconds(30)).leader();
+    assert!(
+        leader.is_some(),
+        "four replicas with their own disks have no primary"
+    );
 }
 
 #[test]
