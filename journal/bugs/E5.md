@@ -20,4 +20,7 @@ fewer. Below level 3 nothing can be recorded, since the older release would igno
 `reads_go_on_however_many_disks_have_no_room_for_a_write_and_whoever_restarts`
 
 **Cost.** Format: the files `overflow` (32 MiB) and `ballast`, and from level 3 a field in the superblock. Availability: a view change waits for a log that
-was vouched for, as for one that was installed. `recover` and `restore --salvage` count a disk that is still vouching as empty, and do not read its overflow area.
+was vouched for, as for one that was installed. `recover` and `restore --salvage` do not count a disk that is still vouching as a witness.
+
+**Review.** The rules held on reading, and so did damaged and missing files, a wrong directory and a roll-back to 2245b39e. But much of the code did not know of the new copies:
+see [E46](E46.md), [E47](E47.md) and [E48](E48.md). Random runs now damage the overflow areas.

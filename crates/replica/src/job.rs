@@ -197,7 +197,11 @@ pub(crate) enum Finished {
     /// The hashes of the batches that were appended to the log, or the error from the write.
     Appended(io::Result<Vec<Hash>>),
     TailChecked(Walked<Hash>),
-    Fetched(BlockRef, Walked<mendlog_store::Block>),
+    Fetched(
+        BlockRef,
+        Walked<mendlog_store::Block>,
+        Vec<mendlog_store::Block>,
+    ),
     Overflowed(View, io::Result<()>),
     Served(Payload),
     HashLookedUp(Payload, Result<BlockRef, Option<Damage>>),

@@ -82,6 +82,19 @@ pub(crate) fn walk_back<T>(
     walked
 }
 
+/// Reads up to `count` blocks from `from` backward in the overflow area, as far as they are intact.
+pub(crate) fn walk_overflow(store: &Store, mut from: BlockRef, count: u64) -> Vec<Block> {
+    let read = |_| {
+        let block = store.read_overflow(from)?;
+        from = BlockRef {
+            address: Address::Log(from.address.index().wrapping_sub(1)),
+            hash: block.parent(),
+        };
+        Some(block)
+    };
+    (0..count).map_while(read).collect()
+}
+
 /// Like [`walk_back`], but also flushes the blocks, since an earlier process may have been killed
 /// between writing and flushing them. If the flush fails, it may have dropped the blocks, so the
 /// walk is repeated.

@@ -2,11 +2,11 @@
 //! other room for.
 //!
 //! The area is a ring, in which a block's place follows from its index. It needs no metadata,
-//! because a block is only ever asked for by its address and hash.
+//! because each block names its own address, and is trusted only by its hash.
 
 use std::io;
 
-use crate::{Address, Block, BlockRef, Store};
+use crate::{Address, Block, BlockRef, Disk, Store};
 
 /// The size of the overflow area in blocks. It is twice the most that can be uncommitted with the
 /// default replication window.
@@ -32,6 +32,14 @@ impl Store {
         let block = Block::verify(self.disk().read_overflow(place(name.address))?).ok()?;
         (block.name() == name).then_some(block)
     }
+}
+
+/// Every intact log block in a disk's overflow area. Some may have been abandoned long ago.
+pub fn overflowed_blocks(disk: &dyn Disk) -> impl Iterator<Item = Block> {
+    (0..OVERFLOW_BLOCKS).filter_map(|index| {
+        let block = Block::verify(disk.read_overflow(index)?).ok()?;
+        matches!(block.address(), Address::Log(_)).then_some(block)
+    })
 }
 
 fn place(address: Address) -> u64 {

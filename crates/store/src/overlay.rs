@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::{BLOCK_SIZE, Disk, FileName, Geometry, LedgerId, Store};
+use crate::{BLOCK_SIZE, Block, Disk, FileName, Geometry, LedgerId, Store, overflowed_blocks};
 
 /// A wrapper around a disk. Wherever a starting replica would restore a block from a repair file,
 /// reads return that saved block.
@@ -35,6 +35,23 @@ impl RepairOverlay {
             blocks: blocks.collect(),
             disk,
         }))
+    }
+
+    /// A view in which blocks of the overflow area appear in the log, from index `first` on,
+    /// wherever the log has no intact block.
+    pub fn with_overflow(
+        disk: Arc<dyn Disk>,
+        ledger: LedgerId,
+        geometry: Geometry,
+        first: u64,
+    ) -> Arc<dyn Disk> {
+        let log = Store::new(disk.clone(), ledger, geometry, 0);
+        let is_lacking = |block: &Block| log.survey(block.address(), 1).iter().all(Result::is_err);
+        let blocks = overflowed_blocks(&*disk)
+            .filter(|it| it.ledger() == ledger && it.address().index() >= first && is_lacking(it))
+            .map(|block| (geometry.place(block.address()), block.bytes().clone()))
+            .collect();
+        Arc::new(Self { blocks, disk })
     }
 
     /// A view in which the block at `place` reads as `saved`, a copy of what was once there.
@@ -86,10 +103,18 @@ impl Disk for RepairOverlay {
     }
 
     fn list(&self) -> io::Result<Vec<FileName>> {
-        self.disk.list()
+        let mut files = self.disk.list()?;
+        files.extend(self.blocks.keys().map(|&(file, _)| file));
+        files.sort_unstable();
+        files.dedup();
+        Ok(files)
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
         self.disk.free_bytes()
+    }
+
+    fn read_overflow(&self, index: u64) -> Option<Bytes> {
+        self.disk.read_overflow(index)
     }
 }

@@ -21,7 +21,7 @@ use crate::config::{
 use crate::context::Context;
 use crate::job::{Finished, Payload};
 use crate::message::{Blocks, Body, RequestBlocks};
-use crate::walk::walk_back;
+use crate::walk::{walk_back, walk_overflow};
 
 /// The peers' requests that are waiting or being read from the disk.
 #[derive(Default)]
@@ -224,17 +224,8 @@ fn response(store: &Store, request: &RequestBlocks) -> Blocks {
         };
         let wanted = u64::from(request.ancestors).min(MAX_RESPONSE_BLOCKS as u64);
         let walked = walk_back(store, parent, wanted, |block| block);
-        let mut next = walked.next;
-        response.ancestors = walked.found;
-        while (response.ancestors.len() as u64) < wanted
-            && let Some(block) = store.read_overflow(next)
-        {
-            next = BlockRef {
-                address: Address::Log(next.address.index().wrapping_sub(1)),
-                hash: block.parent(),
-            };
-            response.ancestors.push(block);
-        }
+        let overflowed = walk_overflow(store, walked.next, wanted - walked.found.len() as u64);
+        response.ancestors = [walked.found, overflowed].concat();
     }
     response
 }

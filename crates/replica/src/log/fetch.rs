@@ -17,7 +17,7 @@ use crate::cluster::failure_detector::FailureDetector;
 use crate::context::Context;
 use crate::job::Finished;
 use crate::repair::{Cause, Collected, Repairer};
-use crate::walk::{ReadAhead, Walked, last_block, walk_back};
+use crate::walk::{ReadAhead, Walked, last_block, walk_back, walk_overflow};
 
 /// One fetch of a chosen log.
 pub(crate) struct Fetch {
@@ -99,18 +99,21 @@ impl Fetch {
         let next = self.next;
         self.stage = Stage::Reading(cx.now);
         cx.run(Lane::Read, "fetch", move |store| {
-            Finished::Fetched(next, walk_back(store, next, left, |block| block))
+            let walked = walk_back(store, next, left, |block| block);
+            let overflowed = walk_overflow(store, walked.next, left - walked.found.len() as u64);
+            Finished::Fetched(next, walked, overflowed)
         });
         None
     }
 
     /// Handles the blocks that a job read from the local disk. If the job stopped at a missing or
-    /// damaged block, asks the peers for that block.
+    /// damaged block, continues with those that were `overflowed`, or else asks the peers for it.
     pub fn on_walked(
         &mut self,
         cx: &mut Context,
         from: BlockRef,
         mut walked: Walked<Block>,
+        overflowed: Vec<Block>,
         repairer: &mut Repairer,
     ) {
         if !matches!(self.stage, Stage::Reading(_)) || from != self.next {
@@ -118,11 +121,14 @@ impl Fetch {
         }
         self.gather(std::mem::take(&mut walked.found));
         if let Some(damage) = walked.damage().filter(|damage| damage.block == self.next) {
+            self.borrowed.push(damage);
+            if !overflowed.is_empty() {
+                return self.gather(overflowed);
+            }
             let ancestors = self
                 .read_ahead
                 .ancestors(damage.block.address.index(), self.floor.blocks);
             repairer.repair(cx, damage, Cause::Candidacy, ancestors);
-            self.borrowed.push(damage);
             self.stage = Stage::Asking;
         }
     }

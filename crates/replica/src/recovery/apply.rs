@@ -3,7 +3,7 @@
 //! 1. Flush the superblock and the end of the log, which a killed process may not have done, and
 //!    check that the disk is as surveyed.
 //! 2. Write and flush a [`Backup`]: what the old superblock said, and a copy of each block that the
-//!    plan drops.
+//!    plan drops. Copy any kept blocks from the overflow area to the log.
 //! 3. Write the new superblock.
 //! 4. If there is a `Restored` entry and the disk has the whole kept log, append the entry, and write
 //!    the superblock again. Until then the disk counts as one that lacks the end of the log.
@@ -26,6 +26,7 @@ use super::{Assignment, Plan, RecoveryError, Survey};
 use crate::founding::{Founding, Membership};
 use crate::levels::RecordedLevels;
 use crate::superblock::{Critical, Gap, State, Superblock, read_own_superblock};
+use crate::walk::last_block;
 
 /// What [`Plan::apply`] did to a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,6 +104,7 @@ impl Plan {
                     self.take_back_entry(&*disk, step, &current)?;
                 }
                 self.back_up(&metadata.store(&disk, cluster)?, step)?;
+                take_in_overflow(&log, step)?;
                 let state = self.recovered_state(step, &current);
                 if entry.is_some() {
                     self.write_superblock(&*disk, assignment, state)?;
@@ -275,6 +277,16 @@ impl Plan {
         }
         state
     }
+}
+
+/// Writes to the log the kept blocks that the survey found in the overflow area.
+fn take_in_overflow(log: &Store, step: &Step) -> io::Result<()> {
+    let links = step.evidence.links.iter();
+    let mut overflowed = links.filter_map(|link| {
+        let block = log.read_overflow(last_block(link.head))?;
+        LogBlock::parse(block).filter(|_| !step.intact.contains(link))
+    });
+    overflowed.try_for_each(|it| append(log, &it))
 }
 
 /// Writes and flushes a block, unless an earlier run has. A torn write could destroy the only copy.

@@ -166,7 +166,8 @@ impl Survey {
         let files = disk.list()?;
         let (cluster, replica, metadata) = Metadata::read(&disk, &files, assignment)?;
         let scan = |disk: &Arc<dyn Disk>, metadata: Metadata| {
-            Evidence::scan(&metadata.store(disk, &cluster)?, &files, metadata)
+            let store = metadata.store(disk, &cluster)?;
+            Evidence::scan(&store, &store.disk().list()?, metadata)
         };
         let current = scan(&disk, metadata)?;
         let mut original = None;
@@ -313,7 +314,7 @@ impl Metadata {
             metadata.is_marked_rehearsal = origin.is_marked_rehearsal();
             metadata.logged_view = origin.newest_view();
         }
-        let store = metadata.store(disk, &superblock.cluster)?;
+        let store = metadata.store_with(disk, &superblock.cluster, false)?;
         let found = if has_superblock {
             resolve(superblock.state, reading, &store)?
         } else {
@@ -353,10 +354,23 @@ impl Metadata {
     }
 
     /// A block store over the disk. It also finds blocks whose only intact copy is in the file of
-    /// an interrupted repair.
+    /// an interrupted repair, or in the overflow area if the replica may have vouched for them.
     pub fn store(&self, disk: &Arc<dyn Disk>, cluster: &Cluster) -> io::Result<Store> {
-        let repaired = RepairOverlay::over(disk.clone(), self.ledger, cluster.geometry)?;
-        let store = Store::new(repaired, self.ledger, cluster.geometry, CACHE_BLOCKS);
+        self.store_with(disk, cluster, self.state.critical.hard_state.lost_state)
+    }
+
+    fn store_with(
+        &self,
+        disk: &Arc<dyn Disk>,
+        cluster: &Cluster,
+        has_overflow: bool,
+    ) -> io::Result<Store> {
+        let mut view = RepairOverlay::over(disk.clone(), self.ledger, cluster.geometry)?;
+        if has_overflow {
+            let first = self.commit().blocks;
+            view = RepairOverlay::with_overflow(view, self.ledger, cluster.geometry, first);
+        }
+        let store = Store::new(view, self.ledger, cluster.geometry, CACHE_BLOCKS);
         store.set_floor(self.floor);
         Ok(store)
     }

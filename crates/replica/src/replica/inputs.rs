@@ -104,9 +104,9 @@ impl Replica {
             }
             Finished::Appended(result) => self.log.on_appended(cx, result),
             Finished::TailChecked(walked) => self.log.on_checked(cx, &walked),
-            Finished::Fetched(from, walked) => {
+            Finished::Fetched(from, walked, overflowed) => {
                 if let Some(fetch) = self.fetch.as_mut().or(self.overflow.fetch.as_mut()) {
-                    fetch.on_walked(cx, from, walked, repairer);
+                    fetch.on_walked(cx, from, walked, overflowed, repairer);
                 }
             }
             Finished::Overflowed(view, result) => self.overflow.on_written(cx, view, result),

@@ -557,8 +557,12 @@ impl Replica {
         if !lacks_room || !may_vouch || hard_state.log_view == view || !self.is_prefix_of(view) {
             return self.abandon_overflow();
         }
-        self.overflow
-            .poll(&mut self.cx, &mut self.repairer, self.log.heard_commit());
+        // The disk is about to hold entries, so it must first say where it got them (rule 17).
+        self.environments.poll(&mut self.cx);
+        if self.environments.is_noted() {
+            self.overflow
+                .poll(&mut self.cx, &mut self.repairer, self.log.heard_commit());
+        }
     }
 
     /// Whether a hash has shown that the log of `view`, which this replica is in, extends its own

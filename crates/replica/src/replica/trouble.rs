@@ -105,8 +105,8 @@ impl Replica {
             return None;
         }
         let doubted = self.environments.doubted(cx);
-        let durable = self.superblock_writer.durable();
-        let own = (durable.hard_state.log_view, durable.head.blocks);
+        let (log_view, head) = self.superblock_writer.durable().reported();
+        let own = (log_view, head.blocks);
         let ranks = self.peers.gossip(cx).map(|(peer, it)| (it.rank, peer));
         let (_, best) = ranks.chain([(own, cx.me)]).max()?;
         doubted.contains(best).then(|| {

@@ -617,7 +617,11 @@ impl BlockSource for Fetcher {
         }
         fill_from(&|wanted| self.read_archives(wanted));
         for (result, &name) in results.iter_mut().zip(names) {
-            if let Some(block) = result.is_err().then(|| self.splice(name)).flatten() {
+            let last_resort = || {
+                let overflowed = self.disks.iter().find_map(|it| it.read_overflow(name));
+                overflowed.or_else(|| self.splice(name))
+            };
+            if let Some(block) = result.is_err().then(last_resort).flatten() {
                 *result = Ok(block);
             }
         }

@@ -62,4 +62,8 @@ impl Disk for WatchedDisk {
     fn free_bytes(&self) -> io::Result<u64> {
         self.disk.free_bytes()
     }
+
+    fn read_overflow(&self, index: u64) -> Option<Bytes> {
+        self.disk.read_overflow(index)
+    }
 }

@@ -11,7 +11,9 @@
 use std::io;
 
 use bytes::Bytes;
-use mendlog_store::{BLOCK_SIZE, Block, Disk, FileName, Geometry, LedgerId, LogBlock};
+use mendlog_store::{
+    BLOCK_SIZE, Block, Disk, FileName, Geometry, LedgerId, LogBlock, overflowed_blocks,
+};
 use mendlog_vsr::Remnant;
 
 use super::log_end::STRIDE;
@@ -21,10 +23,23 @@ use super::log_end::STRIDE;
 pub(crate) struct Remnants(Vec<(LedgerId, Remnant)>);
 
 impl Remnants {
+    /// Reads the log and the overflow area. See [`in_log`](Self::in_log) for the rest.
+    pub fn read(
+        disk: &dyn Disk,
+        geometry: Geometry,
+        leftovers: u64,
+    ) -> io::Result<(Self, Option<String>)> {
+        let (mut remnants, failure) = Self::in_log(disk, geometry, leftovers)?;
+        for block in overflowed_blocks(disk).filter_map(LogBlock::parse) {
+            remnants.consider(&block);
+        }
+        Ok((remnants, failure))
+    }
+
     /// Reads the log's files from the last, until it has seen more intact blocks than the
     /// `leftovers` that an abandoned view can have left. Also returns an error if a block beyond
     /// the last intact batch could not be read.
-    pub fn read(
+    fn in_log(
         disk: &dyn Disk,
         geometry: Geometry,
         leftovers: u64,

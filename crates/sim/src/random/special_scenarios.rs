@@ -39,7 +39,7 @@ impl Nemesis {
     }
 
     /// Takes all the room on some disks while writes are in flight, and then restarts some
-    /// replicas. From level 3, reads must continue.
+    /// replicas, before and after the overflow areas are damaged. From level 3, reads must continue.
     fn restart_on_full_disks(&mut self, cluster: &mut Cluster) {
         await_health(cluster);
         let all = cluster.all();
@@ -54,6 +54,21 @@ impl Nemesis {
         cluster
             .leave_room(full, 0)
             .run_for(self.rng.span(millis(1), seconds(2)))
+            .reboot(restarted.clone())
+            .read(Query::Accounts(vec![AccountId(1)]));
+        // Some log has every block that is in an overflow area, so all of those may be damaged.
+        let harm = self.rng.below(3);
+        cluster
+            .tamper(all.clone(), |drive| match harm {
+                0 => drive.medium.overflow.clear(),
+                _ => {
+                    for bytes in drive.medium.overflow.values_mut() {
+                        let mut torn = bytes.to_vec();
+                        torn[(harm - 1) * 100..].fill(0);
+                        *bytes = torn.into();
+                    }
+                }
+            })
             .reboot(restarted)
             .read(Query::Accounts(vec![AccountId(1)]));
         cluster

@@ -2,6 +2,7 @@
 
 use mendlog_ledger::{AccountId, Caller, Operation};
 use mendlog_replica::recovery::Verdict;
+use mendlog_replica::restore::Settings;
 use mendlog_replica::{Call, Event, Lane, Rejection};
 use mendlog_sim::{
     Cluster, Image, Messages, Setup, SimulatedDisk, account, check_write_to_full_disks, millis,
@@ -408,4 +409,101 @@ fn reads_go_on_when_two_full_disks_are_far_behind_but_not_behind_a_checkpoint() 
 
     assert_eq!(cluster.status(B).checkpoint.0, 0);
     assert_reads_go_on(&mut cluster, &[B, C, D]);
+}
+
+/// Submits payments of 1,000 in all, which take several blocks.
+fn submit_a_large_batch(cluster: &mut Cluster) -> &mut Cluster {
+    let request = cluster.request_all((0..1000).map(|_| Operation::Transfer(transfer(1, 2, 1))));
+    cluster.call(A, Call::Write(request));
+    cluster.run_for(millis(20))
+}
+
+/// Commits a batch on A's log and C's overflow area, cuts the power, and makes A's disk old.
+fn leave_a_batch_only_in_an_overflow_area() -> Cluster {
+    let mut cluster = Cluster::led_by(A, Setup::of(3));
+    let old = cluster.settle().disk_image(A);
+    submit_a_large_batch(cluster.stop([B]).leave_room([C], 0));
+    cluster.partition([A]).run_for(seconds(2)).heal();
+    assert_eq!(cluster.balance(2), 1000);
+    cluster.crash([A, C]).roll_back(A, &old);
+    cluster
+}
+
+#[test]
+fn a_candidate_fetches_from_its_own_overflow_area() {
+    let mut cluster = leave_a_batch_only_in_an_overflow_area();
+
+    make_room(&mut cluster, [C]).nominate(C).start([A, B, C]);
+    assert_eq!(cluster.run_until_leading(C).heal().balance(2), 1000);
+    cluster.assert_serves().assert_repairs();
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn an_empty_replica_of_three_reports_what_is_in_its_overflow_area() {
+    for candidate in [B, C] {
+        let mut cluster = leave_a_batch_only_in_an_overflow_area();
+        make_room(&mut cluster, [C]).lose_superblocks([C]);
+
+        cluster.nominate(candidate).start([A, B, C]);
+        assert_eq!(cluster.run_for(seconds(5)).heal().balance(2), 1000);
+    }
+}
+
+/// Commits a payment of 100, and destroys every copy but those in the overflow areas of E and F.
+fn leave_a_payment_only_in_two_overflow_areas() -> Cluster {
+    let cluster = Cluster::led_by(A, with_a_small_window());
+    let (mut cluster, _) = lose_the_primary_beside_two_full_disks(cluster);
+    assert_eq!(balance_at(&mut cluster, B), Some(100));
+    make_room(cluster.crash(ALL), ALL).wipe([B, C, D]);
+    cluster
+}
+
+#[test]
+fn a_recovery_keeps_what_is_only_in_an_overflow_area() {
+    for has_superblock in [true, false] {
+        let mut cluster = leave_a_payment_only_in_two_overflow_areas();
+        cluster.wipe([F]);
+        if !has_superblock {
+            cluster.lose_superblocks([E]);
+        }
+        let committed = cluster.world.truth.commit_position();
+
+        assert_eq!(cluster.recover(ALL).kept.position, committed);
+        cluster.tamper([E], |drive| drive.medium.overflow.clear());
+        assert_eq!(cluster.start(ALL).balance(2), 100);
+        cluster.assert_converges().assert_repairs();
+    }
+}
+
+#[test]
+fn a_salvage_keeps_what_is_only_in_an_overflow_area() {
+    let mut cluster = leave_a_payment_only_in_two_overflow_areas();
+    let salvaged = [A, E].map(|replica| cluster.disk_image(replica));
+
+    let plan = cluster.wipe(ALL).restore(&Settings::default(), &salvaged);
+    assert_eq!(cluster.start(ALL).open(&plan).balance(2), 100);
+}
+
+#[test]
+fn a_disk_that_vouched_in_a_copy_of_the_cluster_does_not_win_a_cold_start() {
+    let start = || {
+        let mut setup = Setup::of(6);
+        setup.tuning.window_blocks = 4;
+        let mut cluster = Cluster::led_by(A, setup);
+        cluster.settle().run_for(seconds(1));
+        cluster
+    };
+    // The batch is longer than the window, so E copies none of it to its log.
+    let mut copy = start();
+    submit_a_large_batch(copy.stop([D, E, F])).crash(ALL);
+    copy.readdress(ALL, 100).leave_room([E], 0);
+    assert_eq!(copy.start([A, B, C, E]).balance(2), 1000);
+    copy.crash(ALL);
+
+    let mut cluster = start();
+    let disks = ALL.map(|replica| copy.disk_image(replica));
+    cluster.crash(ALL).mount_foreign([E], &disks);
+    assert_eq!(cluster.start(ALL).run_for(seconds(10)).leader(), None);
+    assert_eq!(cluster.stop([E]).balance(2), 0);
 }

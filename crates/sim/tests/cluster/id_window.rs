@@ -416,3 +416,37 @@ fn a_ledger_restored_with_all_its_history_can_drop_its_archive_later() {
         assert_eq!(answer, receipt);
     }
 }
+
+#[test]
+fn a_payment_with_an_allowed_date_is_paid_once_through_restarts_and_moves_of_the_horizon() {
+    const HOUR: i64 = 3600;
+    let setup = Setup {
+        id_window: Some(WINDOW),
+        ..archived(6, Duration::ZERO)
+    };
+    let mut cluster = Cluster::led_by(A, setup);
+    cluster.stop(ALL).jump_clock([A, B], 3 * HOUR);
+    cluster.start([A, B, C, D]);
+    let mut payment = dated_now(&cluster, transfer(1, 2, 100));
+    payment.created_at = payment.created_at.map(|date| date + seconds(3 * 3600));
+    let paid = cluster.commit(payment);
+    let (payment, position) = (paid.transfer, paid.position);
+
+    // The two fast clocks are corrected, and the state comes from a snapshot.
+    cluster.stop(ALL).jump_clock([A, B], -3 * HOUR).start(ALL);
+    pay_for(&mut cluster, seconds(10));
+    cluster.stop([C]).wipe([C]).start([C]).assert_converges();
+    for _ in 0..4 {
+        assert_eq!(outcome(&mut cluster, payment), Outcome::DuplicateId);
+        assert!(horizon(&cluster, C) < position);
+        cluster.stop(ALL).jump_clock(ALL, HOUR - 60).start(ALL);
+        pay_for(&mut cluster, seconds(5));
+    }
+
+    assert!(horizon(&cluster, C) >= position);
+    let salvaged = ALL.map(|replica| cluster.stop([replica]).disk_image(replica));
+    let plan = cluster.wipe(ALL).restore(&Default::default(), &salvaged);
+    cluster.start(ALL).open(&plan);
+    assert_eq!(outcome(&mut cluster, payment), Outcome::TooOld);
+    assert_eq!(cluster.balance(2), 100);
+}
