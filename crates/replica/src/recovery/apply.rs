@@ -10,7 +10,8 @@
 //!
 //! An interrupted run can simply be repeated. Before step 3, the disk is unchanged as far as a
 //! replica or a survey can tell. After step 3, a survey finds the old superblock in the backup, and
-//! any block that the entry has replaced, and so leads to the same plan again.
+//! any block that the entry has replaced, and so leads to the same plan again. Only blocks from the
+//! overflow area can change the plan's token, by lengthening the disk's log.
 
 use std::io;
 use std::sync::Arc;

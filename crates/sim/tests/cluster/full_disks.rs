@@ -477,6 +477,23 @@ fn a_recovery_keeps_what_is_only_in_an_overflow_area() {
 }
 
 #[test]
+fn a_recovery_from_an_overflow_area_survives_a_power_cut_at_any_step() {
+    for calls in 0.. {
+        let mut cluster = leave_a_batch_only_in_an_overflow_area();
+        make_room(&mut cluster, [C]).wipe([A, B]);
+        let plan = cluster.plan_recovery([A, B, C]).unwrap();
+        cluster.apply_recovery(&plan, A).unwrap();
+        let applied = cluster.crash_after([C], calls).apply_recovery(&plan, C);
+
+        cluster.crash([A, B, C]).recover([A, B, C]);
+        assert_eq!(cluster.start([A, B, C]).balance(2), 1000, "{calls} calls");
+        if applied.is_ok() {
+            break;
+        }
+    }
+}
+
+#[test]
 fn a_salvage_keeps_what_is_only_in_an_overflow_area() {
     let mut cluster = leave_a_payment_only_in_two_overflow_areas();
     let salvaged = [A, E].map(|replica| cluster.disk_image(replica));
