@@ -310,7 +310,21 @@ async fn without_the_archive_an_import_stops_unless_its_file_is_said_to_be_new()
     let mut cluster = with_short_window().await;
     let file = "from,to,amount\n1,2,1000\n";
     import_now(&cluster, "--name may", file).assert_ok();
+    let first_log = cluster.data(0).join("log-00000000");
+    assert!(first_log.exists());
     forget(&cluster).await;
+    // Until the first run is pruned, the search finds it without the archive. Pruning waits for two
+    // more checkpoints, which need entries.
+    let client = cluster.client();
+    eventually(async || {
+        if !first_log.exists() {
+            return Ok(());
+        }
+        let filling = (0..10_000).map(|_| Transfer::new(AccountId(3), AccountId(4), 1));
+        pay_all(&client, filling.collect()).await;
+        Err("the first run is still on the disk".to_owned())
+    })
+    .await;
     cluster.stop([0]);
     let archive = cluster.root().join("archive");
     fs::rename(&archive, cluster.root().join("unmounted")).unwrap();
