@@ -328,6 +328,9 @@ async fn without_the_archive_an_import_stops_unless_its_file_is_said_to_be_new()
     cluster.stop([0]);
     let archive = cluster.root().join("archive");
     fs::rename(&archive, cluster.root().join("unmounted")).unwrap();
+    // The store must be out of reach. An empty one would show, sooner or later, that entries are
+    // lost, and then all writes would rightly be refused.
+    fs::write(&archive, "not a directory").unwrap();
     cluster.start([0]).settle().await;
 
     import_now(&cluster, "--name may --deadline 2s", file).assert_fails(5, "add --new");
