@@ -32,7 +32,7 @@ The reviews of the level 2 release listed these without showing them.
 | `with_three_sound_disks_as_well_as_s3_nothing_is_lost` outlasts its payers' 60 s | Not shown. It passed beside eleven other tests on two cores that were shared with a load of over 100, and took 72 s in all |
 | `an_import_that_is_killed_with_the_primary_is_finished_by_running_it_again` misses its moment | Fixed earlier: a proxy lets the import send only a megabyte for each look at the balance |
 | A new release of a stub fails `mypy` | It and its stubs were pinned earlier. Its own dependencies and the client's, whose types it reads, are now pinned too, in `clients/python/test-constraints.txt` |
-| The `cli` tests of the ID window time out under load | They had one limit of 60 s for up to 35 requests of 10,000 transfers, about 5 s of processor time. On two shared cores each test took 59 to 73 s. Each request now has its own limit. It is no hang: the window moves with no further write, even if the archive gets everything late |
+| The `cli` tests of the ID window time out under load | They had one limit of 60 s for up to 35 requests of 10,000 transfers, about 5 s of processor time. On two shared cores each test took 59 to 73 s. That limit stands, since a limit for each request would be looser. It is no hang: the window moves with no further write, even if the archive gets everything late |
 
 ## Advice to recover, restore or accept a loss
 

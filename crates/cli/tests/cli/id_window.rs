@@ -38,18 +38,20 @@ async fn forget(cluster: &Cluster) {
     let client = cluster.client();
     let marker = Transfer::new(AccountId(3), AccountId(4), 1);
     let start = client.pay(marker.clone()).await.unwrap();
-    let is_forgotten = async || match client.transfer(marker.id).await {
-        Ok(None) => Ok(()),
-        found => Err(format!("{found:?}")),
-    };
-    // Send about four epochs of entries at most. That takes seconds of processor time, so each
-    // request has a deadline of its own. From then on the ID window only needs time to pass.
-    let position = async || cluster.replica(0).status().await.unwrap().commit_position;
-    while position().await < start + 350_000 && is_forgotten().await.is_err() {
+    eventually(async || {
         let filling = (0..10_000).map(|_| Transfer::new(AccountId(3), AccountId(4), 1));
-        pay_all(&client, filling.collect()).await;
-    }
-    eventually(is_forgotten).await;
+        let position = cluster.replica(0).status().await.unwrap().commit_position;
+        // Stop sending in bulk after about four epochs of entries. From then on the ID window only
+        // needs time to pass.
+        if position < start + 350_000 {
+            pay_all(&client, filling.collect()).await;
+        }
+        match client.transfer(marker.id).await {
+            Ok(None) => Ok(()),
+            found => Err(format!("{found:?}")),
+        }
+    })
+    .await;
 }
 
 #[tokio::test]
