@@ -13,6 +13,8 @@ use crate::{Rejection, Role};
 
 const BRING_BACK: &str = "start a replica that has it, or put the bytes back from a backup";
 const LAST_RESORT: &str = "if what it needs is lost for good, see `mendlog recover --help`";
+const GONE_FOR_GOOD: &str =
+    "if those that are down are gone for good, see \"A lost site\" in docs/operations.md";
 const SUPERBLOCK_LOST: &str =
     "this replica has lost its superblock but still has its log, so do not empty its directory";
 const CLOSED: &str =
@@ -73,7 +75,8 @@ impl Replica {
             None if let Some(why) = self.why_no_view() => {
                 let keep_log = self.founder.has_only_a_log().then_some(SUPERBLOCK_LOST);
                 let last_resort = self.may_need_recovery().then_some(LAST_RESORT);
-                let parts = [Some(why.as_str()), keep_log, last_resort];
+                let runbook = (!self.founder.hears_every_peer(&self.cx)).then_some(GONE_FOR_GOOD);
+                let parts = [Some(why.as_str()), keep_log, last_resort.or(runbook)];
                 parts.into_iter().flatten().collect::<Vec<_>>().join("; ")
             }
             None => self.why_no_commits()?,

@@ -129,3 +129,19 @@ fn every_replica_names_recover_once_three_disks_are_lost_and_nothing_is_left_to_
         assert!(trouble.contains("mendlog recover"), "{trouble}");
     }
 }
+
+#[test]
+fn a_cluster_whose_other_machines_may_be_gone_points_to_the_runbook() {
+    let mut cluster = Cluster::of(6);
+    cluster.forbid_last_resorts();
+
+    // With too few running, and with enough of which one is empty.
+    cluster.crash(ALL).wipe([C]);
+    for started in [&[D, E, F][..], &[C]] {
+        cluster.start(started.to_vec()).run_for(seconds(3));
+        for &replica in started.iter().chain(&[F]) {
+            let trouble = cluster.status(replica).trouble;
+            assert!(trouble.contains("\"A lost site\""), "{trouble}");
+        }
+    }
+}
