@@ -15,3 +15,4 @@ joined a view. A restart with an unusable list would then forget the newer entri
 
 **Review.** A real replica was killed from 0 to 3 s after a denial had taken effect, and restarted with that line mistyped. The bank stayed out each time. The copy
 is written by a thread that wakes every 500 ms, so by reading, a kill in that gap can leave a stale copy. The peers then supply the entry, as in [E44](E44.md).
+A second review left that gap open: it leaves the same files as an edit that is made while the replica is down, which no earlier write could help.

@@ -12,3 +12,5 @@
 **Test.** `a_file_whose_read_hangs_delays_neither_the_deny_list_nor_an_expiry`
 
 **Cost.** Two more idle threads.
+
+**Review.** The change was read, and not attacked by running. Nothing was found.

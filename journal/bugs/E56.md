@@ -11,3 +11,5 @@
 **Test.** `a_limit_on_the_size_of_files_fails_writes_and_does_not_kill_a_replica`
 
 **Cost.** None.
+
+**Review.** The change was read, and not attacked by running. Nothing was found.

@@ -11,3 +11,5 @@
 **Test.** `a_panic_ends_the_process_although_nobody_reads_standard_error`
 
 **Cost.** A backtrace that takes over a second to print is cut short.
+
+**Review.** The change was read, and not attacked by running. Nothing was found.

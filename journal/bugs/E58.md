@@ -12,3 +12,5 @@ thread, and panics if it cannot start one.
 **Test.** `a_replica_that_waits_for_its_peers_keeps_its_thread_for_blocking_calls`. It does not set the limit, which does not bind root.
 
 **Cost.** One or two idle threads.
+
+**Review.** The change was read, and not attacked by running. Nothing was found.

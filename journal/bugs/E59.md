@@ -11,3 +11,5 @@
 **Test.** `a_file_that_only_claims_to_be_huge_is_freed_in_few_steps`
 
 **Cost.** None.
+
+**Review.** The change was read, and not attacked by running. Nothing was found.

@@ -13,3 +13,5 @@ with 1. The page says to use `Wants` and `After`.
 **Test.** `a_replica_starts_without_a_stores_ca_file_and_uses_the_store_once_that_arrives`. The exit code has no test, and systemd was not run.
 
 **Cost.** A mistyped `ca=` now shows in the status, and no longer as an error at the start.
+
+**Review.** The change was read, and not attacked by running. Nothing was found.

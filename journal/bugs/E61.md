@@ -11,3 +11,5 @@
 **Test.** `a_scrub_does_not_pass_a_replica_whose_rebuild_cannot_go_on`
 
 **Cost.** None.
+
+**Review.** The change was read, and not attacked by running. Nothing was found.

@@ -11,3 +11,5 @@
 **Test.** `a_replica_that_waits_for_its_peers_reports_its_free_space`
 
 **Cost.** None.
+
+**Review.** The change was read, and not attacked by running. Nothing was found.

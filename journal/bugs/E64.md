@@ -13,3 +13,5 @@ ever, and those checks go ahead of the scrub. The replay did meet the lost entri
 **Test.** `an_index_that_cannot_be_recomputed_does_not_keep_the_scrub_from_finding_lost_entries`
 
 **Cost.** None.
+
+**Review.** The change was read, and not attacked by running. Nothing was found.

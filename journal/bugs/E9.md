@@ -23,5 +23,7 @@ The backup gossips a read-back of zero epochs, which earlier releases ignore. Th
 
 **Review.** The reviewer added the replay by a backup, and the merged run. A second review ran it in a real process, and under restarts with every
 segment index lost. The uploaded bytes were the lost ones. It found [B50](B50.md) and [B51](B51.md).
-Closing the state machine has been tried only by its author. In 40 seeds of three to six replicas with crashes and partitions during held replays, the index
+The author tried closing the state machine: in 40 seeds of three to six replicas with crashes and partitions during held replays, the index
 was always recomputed. A real backup with 1.5 million accounts went from 194 to 41 MiB within six seconds of closing it.
+A third review held a replay through two state transfers, a raise of the level, and a view that the backup owned, and had two backups replay at once while two other
+replicas crashed. Writes and reads went on, and the index came back.

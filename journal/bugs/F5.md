@@ -16,3 +16,6 @@ little of their calls, and the frontends would send the waiting retries again.
 
 **Cost.** One caller can have three quarters of the jobs, and not half. The refusals count as `overloaded_point_reads` and `overloaded_scans`, since
 earlier releases could not decode a new reason. The capacity is no greater.
+
+**Review.** The contract allows the code, and all three clients retry it, by reading. With a store that hangs, a retry that found no job was told of overload in the first
+seconds, until a probe had hung for 3 s. From then on all got `UNAVAILABLE`. docs/security.md still had the old code and limit.

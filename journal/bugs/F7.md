@@ -11,6 +11,9 @@ when it is applied. While the primary logged nothing, it refused such a retry li
 **Fix.** Before the primary refuses a request for the state of the cluster, it looks the request up, unless memory shows that it never ran. That covers full
 disks, lost entries, a closed ledger and doubted clocks, as it already did rate limits.
 
-**Test.** `a_client_that_has_left_memory_gets_its_first_answer_while_writes_are_refused`
+**Test.** `a_client_that_has_left_memory_gets_its_first_answer_while_writes_are_refused`,
+`a_client_that_has_left_memory_gets_its_first_answer_while_an_entry_is_lost`, `a_client_that_has_left_memory_gets_its_holds_first_answer_while_the_clocks_are_in_doubt`
 
 **Cost.** While writes are refused, each one from a client that is not in memory costs a read of the client tables.
+
+**Review.** It holds with a lost entry and with doubted clocks, which now have tests. By reading, the look-ups wait in the fair queues of reads, so a bank gets no more from them than from its own reads.

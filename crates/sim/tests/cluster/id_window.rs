@@ -450,3 +450,63 @@ fn a_payment_with_an_allowed_date_is_paid_once_through_restarts_and_moves_of_the
     assert_eq!(outcome(&mut cluster, payment), Outcome::TooOld);
     assert_eq!(cluster.balance(2), 100);
 }
+
+/// Commits the first request of a client, and then lets that client leave memory. Returns the
+/// request, its answer, and the client's next request.
+fn with_idle_client(cluster: &mut Cluster, payment: Transfer) -> (Call, Reply, Call) {
+    let [old, new] = [1, 2].map(|number| {
+        let request = cluster.request(payment.clone());
+        let id = RequestId {
+            client: mendlog_ledger::ClientId(77),
+            number,
+            ..request.id()
+        };
+        Request::new(id, &request.operations().collect::<Vec<_>>()).unwrap()
+    });
+    let receipt = cluster.write(&old);
+    forget(cluster);
+    forget(cluster);
+    (Call::Write(old), Reply::Written(receipt), Call::Write(new))
+}
+
+#[test]
+fn a_client_that_has_left_memory_gets_its_first_answer_while_an_entry_is_lost() {
+    let mut cluster = Cluster::led_by(A, with_window());
+    let (old, first_answer, new) = with_idle_client(&mut cluster, transfer(1, 2, 1));
+    // Lose an entry in the middle of an epoch, which is then neither pruned nor in the archive.
+    while cluster.world.truth.committed().len() % 16 != 4 {
+        cluster.commit_blocks(1).run_for(millis(100));
+    }
+    let archived = cluster.assert_archived().bucket(0).keys("/log/");
+    let lost = cluster.commit(transfer(1, 2, 5));
+    cluster.commit_blocks(4).run_for(seconds(1));
+    cluster.damage([A, B, C], lost.position);
+    for bucket in &cluster.world.buckets {
+        for key in bucket.keys("/log/") {
+            if !archived.contains(&key) {
+                bucket.remove(&key);
+            }
+        }
+    }
+    cluster.call(A, Call::Scrub);
+    cluster.run_for(seconds(10));
+
+    for replica in [A, B, C] {
+        assert_eq!(cluster.ask(replica, new.clone()), Err(Rejection::DataLoss));
+        assert_eq!(cluster.ask(replica, old.clone()), Ok(first_answer.clone()));
+    }
+}
+
+#[test]
+fn a_client_that_has_left_memory_gets_its_holds_first_answer_while_the_clocks_are_in_doubt() {
+    let mut cluster = Cluster::led_by(A, with_window());
+    let held = mendlog_sim::hold(1, 2, 1, 1);
+    let (old, first_answer, new) = with_idle_client(&mut cluster, held);
+    cluster.jump_clock([A, B, C], 86_400).run_for(seconds(1));
+
+    let in_doubt = Rejection::Unavailable(mendlog_replica::Unavailability::ClockInDoubt);
+    for replica in [A, B, C] {
+        assert_eq!(cluster.ask(replica, new.clone()), Err(in_doubt));
+        assert_eq!(cluster.ask(replica, old.clone()), Ok(first_answer.clone()));
+    }
+}
