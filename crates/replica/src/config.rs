@@ -625,7 +625,8 @@ impl Tuning {
 /// Limits and timeouts for replicating the log.
 impl Tuning {
     /// The most blocks that a replica buffers ahead of its disk or its state machine. A backup that
-    /// is further behind must pull the log, and is unfit to lead.
+    /// is further behind must pull the log, and is unfit to lead. As many applied blocks may wait
+    /// to be added to the receipt tree.
     pub(crate) fn max_lag_blocks(&self) -> u64 {
         self.window_blocks * 2
     }

@@ -319,7 +319,12 @@ impl ApplyPipeline {
             blocks += slot.batch.blocks().len();
             batches.push(Arc::clone(resolved));
         }
-        if batches.is_empty() || self.state_machine.backlog() >= MAX_UNFLUSHED_SEGMENTS {
+        if batches.is_empty()
+            || self.state_machine.backlog() >= MAX_UNFLUSHED_SEGMENTS
+            || self
+                .state_machine
+                .has_tree_backlog(cx.tuning.max_lag_blocks())
+        {
             return;
         }
         self.applying = true;

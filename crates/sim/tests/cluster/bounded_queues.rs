@@ -199,3 +199,18 @@ fn a_catch_up_goes_past_lost_blocks_but_does_not_pile_them_up() {
         .filter(|it| matches!(it, Event::Lost(_)));
     assert_eq!(lost.count(), 4 * 6 * 2);
 }
+
+#[test]
+fn a_replica_stops_applying_while_much_waits_in_memory_for_the_receipt_tree() {
+    let mut setup = Setup::of(3);
+    setup.tuning.window_blocks = 100;
+    let mut cluster = Cluster::led_by(A, setup);
+    let before = cluster.assert_converges().status(C).applied;
+
+    // Each payment takes a block. Two windows may wait, and the stalled task has up to 128 more.
+    cluster.stall([C], Lane::Background).commit_blocks(500);
+    let applied = cluster.settle().status(C).applied;
+    assert!(applied <= before + 200 + 128, "{before} to {applied}");
+
+    cluster.unstall([C], Lane::Background).assert_converges();
+}

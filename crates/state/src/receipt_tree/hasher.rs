@@ -1,8 +1,7 @@
 //! Adds applied batches to the receipt tree, in the background.
 //!
 //! The queue holds each batch and its outcomes in memory, so hashing reads nothing and cannot fail.
-//! A segment is not flushed until it has been hashed, so the limit on unflushed segments also
-//! bounds the queue.
+//! The replica bounds the queue, by applying nothing while it is long.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -116,6 +115,12 @@ impl TreeQueue {
     /// Whether segment `number` has all its nodes, so that its table can be written.
     pub fn has_hashed(&self, number: u32) -> bool {
         number < self.hashed_segments
+    }
+
+    /// Whether at least `blocks` blocks wait, and enough that a task is due however long no more
+    /// are queued.
+    pub fn has_backlog(&self, blocks: u64) -> bool {
+        self.blocks as u64 >= blocks && self.blocks >= MIN_TASK_BLOCKS
     }
 
     /// Queues a batch that has just been applied after `parent`. If the tree has not begun, it

@@ -202,6 +202,12 @@ impl StateMachine {
             .max(usize::from(late) + usize::from(must_wait))
     }
 
+    /// Whether at least `blocks` applied blocks wait in memory to be added to the receipt tree. If
+    /// so, a task for them is due or running, so applying may wait for it. This does not block.
+    pub fn has_tree_backlog(&self, blocks: u64) -> bool {
+        self.0.maintenance.lock().tree.has_backlog(blocks)
+    }
+
     /// How many blocks of the open segment a log that ends at `head` leaves, if that is at most a
     /// quarter, and applying will stop at its end unless a flush finishes first. This does not block.
     pub fn blocks_before_stall(&self, head: Head) -> Option<u64> {
