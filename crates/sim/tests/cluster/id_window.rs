@@ -455,7 +455,7 @@ fn a_payment_with_an_allowed_date_is_paid_once_through_restarts_and_moves_of_the
 /// request, its answer, and the client's next request.
 fn with_idle_client(cluster: &mut Cluster, payment: Transfer) -> (Call, Reply, Call) {
     let [old, new] = [1, 2].map(|number| {
-        let request = cluster.request(payment.clone());
+        let request = cluster.request(payment);
         let id = RequestId {
             client: mendlog_ledger::ClientId(77),
             number,
