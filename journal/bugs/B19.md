@@ -15,3 +15,4 @@ the other. If it is there, the second store is reported as `duplicate`, and noth
 **Cost.** If two stores have one ID, one small object for each start of a replica. With two URLs for one store, the disks fill until one is corrected.
 
 **Review.** The fix was read, and its script was run again. Nothing new was found.
+On real processes, a symbolic link to the first store was reported as `duplicate` by all six, and payments went on.

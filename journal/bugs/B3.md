@@ -28,3 +28,6 @@ sees the same in both. It must carry out `--yes` in the second, which is what th
 **Cost.** A restore with an archive takes five seconds longer on its first machine, and ten more if a dead machine's address drops packets. It makes its
 plan twice, and leaves one or two small objects even if it is refused. With TLS and no operator's certificate, it refuses while empty replicas
 run at the old addresses. Format: one small object for each replica and address, which earlier releases ignore.
+
+**Review.** Held on real processes with TLS: a web server or a black hole at an old address, a drill, and a new cluster started machine by machine refused nothing.
+A silent port and an empty replica refused, and the help named a way on that worked. The proof holds.

@@ -24,3 +24,6 @@ restore to acknowledge a payment by then, so the other does too. A bounded hold 
 
 **Cost.** About six small calls to each store at each start. Protocol: the message `FirstLook`, from wire version 11. Availability: a replica with a wrong
 store that calls the cluster superseded holds up those of its peers whose own store has not answered since they started.
+
+**Review.** The proof holds, given that no payment waits for the store. The simulator's checker now lets only a replica that was given a wrong store stop on its word,
+so the test of that no longer plants a key in the real store.

@@ -22,7 +22,7 @@ in one run. They used debug builds on a very busy machine, where a start took fr
 | 30 ms | 1, up to 33 | 0 | 5, up to 157 | 1, with 11 |
 | 100 ms | 5, up to 100 | 0 | 5, up to 351 | 0 |
 
-The one run that took payments did so for 36 ms. It was not traced. The archive's threads have a low priority, so on a busy machine a first look can take longer than its calls.
+The one run that took payments did so for 36 ms. That run was not traced, but [B72](B72.md) has the same effect, and was common on a busier machine.
 
 What is left is a store that is down, or slower than the start. No fix is possible. Take two runs from the same disks, with such a store. In one the disks are
 current, and in the other the cluster went on after they were copied. Until the store answers, no replica can tell them apart. The first must
@@ -33,3 +33,5 @@ acknowledge a payment without waiting for the store, so the second does too.
 `known_bug_b40_a_cluster_on_old_disks_takes_no_payment_before_its_store_answers`
 
 **Cost.** As for B30. A replica whose wrong store continues the log makes a cold start refuse payments until its peers have audited theirs.
+
+**Review.** The proof holds, but the window was wider than it allows, even beside a directory: [B71](B71.md) and [B72](B72.md).

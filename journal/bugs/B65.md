@@ -13,3 +13,5 @@ restores too. A repair adds each store's damaged copy to those from the disks. T
 **Test.** `pruned_history_is_spliced_from_two_stores_that_both_have_it_damaged`, `an_entry_that_every_disk_has_lost_is_spliced_from_a_damaged_object`
 
 **Cost.** One more read of a damaged object.
+
+**Review.** Its tests were read, and run again. Nothing else was tried.

@@ -13,3 +13,5 @@ inverted. A new payment must be accepted in one and refused in the other, for la
 **Test.** `known_bug_b69_no_payment_waits_for_the_archive_when_every_checkpoint_is_lost`
 
 **Cost.** None.
+
+**Review.** The proof holds for a payment that depends on the lost state, which after the loss of both checkpoints is any payment.

@@ -5,8 +5,10 @@
 //! listing shows whose log each object belongs to. Anyone with a key to the bucket can make up such
 //! a name, so an object counts as evidence of another log only once that block has been read.
 
+use std::ops::Range;
+
 use mendlog_base::Hash;
-use mendlog_store::Address;
+use mendlog_store::{Address, Block};
 
 use super::{Archive, Listing};
 use crate::metadata::{self, MetadataError};
@@ -81,6 +83,16 @@ impl Archive {
         let blocks = self.get_blocks(object, index..index + 1)?;
         let block = blocks.iter().find(|it| it.address() == Address::Log(index));
         Ok(block.map(|block| block.parent()))
+    }
+
+    /// The blocks of an object that lie within `indexes`, and match the hashes in their own headers.
+    pub fn blocks_within(
+        &self,
+        object: &Object,
+        indexes: Range<u64>,
+    ) -> Result<Vec<Block>, Outage> {
+        let within = indexes.start.max(object.blocks.start)..indexes.end.min(object.blocks.end);
+        self.get_blocks(object, within)
     }
 
     /// The hashes of the log blocks at `index` among this incarnation's own objects. If a `parent`

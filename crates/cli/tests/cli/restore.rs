@@ -156,6 +156,31 @@ async fn a_restore_asks_the_configured_peers_of_a_release_that_records_no_addres
 }
 
 #[tokio::test]
+async fn a_scripted_restore_reads_a_long_history_only_if_it_is_asked_to() {
+    let archive = tempfile::tempdir().unwrap();
+    let flag = format!("--archive=file://{}", archive.path().display());
+    let mut cluster = running(std::slice::from_ref(&flag)).await;
+    let restore = format!("restore {flag} --history-limit 0 --rehearsal --history recent");
+    eventually(async || {
+        pay(&cluster, 10_000).await;
+        let ran = cluster.run(&restore);
+        let has_history = ran.stdout.contains("has not been read");
+        has_history.then_some(()).ok_or(format!("{ran:?}"))
+    })
+    .await;
+    cluster.stop([0]);
+    let run = |flags: &str| cluster.run(&format!("{restore} --yes {flags}"));
+
+    run("").assert_fails(1, "to restore now, add --allow-unread-history");
+    let quick = run("--allow-unread-history").assert_ok();
+    assert!(quick.contains("has not been read"), "{quick}");
+    let slow = run("--read-history");
+    assert!(slow.stderr.contains("can take days"), "{slow:?}");
+    assert!(!slow.assert_ok().contains("warning"));
+    run("--allow-unread-history --to-time 2100-01-01T00:00:00Z").assert_fails(1, "has warnings");
+}
+
+#[tokio::test]
 async fn a_restore_that_was_cut_short_is_not_finished_unasked_or_after_more_payments() {
     let mut cluster = running(&[]).await;
     cluster.stop([0]);

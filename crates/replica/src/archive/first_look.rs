@@ -161,7 +161,13 @@ impl FirstLook {
             let Fact::Continued { blocks, last, next } = finding.fact else {
                 return false;
             };
-            if blocks != start.blocks || start.hash.is_some_and(|it| it != last) {
+            if start.uncommitted().contains(&blocks) {
+                // The finder's log is shorter. Compare only once this one is that of the start.
+                let own = |length: u64| Some(log.tail().name(length.checked_sub(1)?)?.hash);
+                own(start.blocks) == start.hash
+                    && own(blocks) == Some(last)
+                    && own(blocks + 1).is_some_and(|it| it != next)
+            } else if blocks != start.blocks || start.hash.is_some_and(|it| it != last) {
                 false
             } else if let Some((_, own)) = self.own_next.filter(|it| it.0 == blocks) {
                 own != next

@@ -10,8 +10,9 @@
 //! | A hole before the supposed end | The hole is uploaded, and the status shows the lag meanwhile |
 //! | Blocks that differ from the committed log, or go beyond the cluster's | The bucket is reported as `forked` |
 //! | Blocks that continue the log from which the whole cluster has just started | The disks may be old copies, so payments are refused and nothing is uploaded |
+//! | Blocks that part from that log after the commit point that was known then | The same. The real cluster may have dropped the uncommitted end that this one has kept |
 //!
-//! The last case cannot be told apart from a copy of the cluster that wrote to the bucket while the
+//! The last two cannot be told apart from a copy of the cluster that wrote to the bucket while the
 //! real one was stopped. Only the operator knows which it is.
 
 use std::ops::Range;
@@ -48,12 +49,26 @@ pub(super) struct LogAudit {
     beyond: Option<(u64, Instant)>,
     /// Whether `beyond` has stood for long enough that this replica is not merely lagging.
     is_ahead: bool,
+    /// Whether the bucket has ever been found to have nothing beyond the cluster's log.
+    was_within: bool,
     /// The cold start that has been compared with the bucket.
     compared_start: Option<ColdStart>,
     /// The bucket's blocks that continue `compared_start`, and are not known to be this cluster's.
     successors: Vec<Hash>,
     compared_at: Instant,
     is_continued: bool,
+    parting: Parting,
+}
+
+/// Whether a bucket has a log that parts from the uncommitted end of the cold start's log.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Parting {
+    #[default]
+    None,
+    /// It may have. That can be told once this replica has committed that end.
+    Undecided,
+    /// It has another block at this index, with the same parent.
+    At(u64),
 }
 
 /// What an audit's job needs.
@@ -70,6 +85,8 @@ pub(super) struct AuditRequest {
     /// Whether to record in the bucket that it holds two logs, if it does.
     may_record: bool,
     cold_start: Option<ColdStart>,
+    /// See [`ColdStart::uncommitted`].
+    uncommitted: Range<u64>,
 }
 
 /// What an audit found.
@@ -82,6 +99,7 @@ pub(super) struct Audited {
     has_two_logs: Option<bool>,
     beyond: Option<u64>,
     successors: Option<(ColdStart, Vec<Hash>)>,
+    parting: Parting,
     /// How many blocks this replica had committed when the audit began.
     committed: u64,
 }
@@ -97,7 +115,17 @@ impl LogAudit {
     /// Whether uploads may begin: the bucket's log has been compared with this replica's, and gives
     /// no reason to think that the disks are old copies.
     pub fn allows_uploads(&self, replica: ReplicaContext) -> bool {
-        self.has_run && self.has_compared(replica.cold_start) && self.successors.is_empty()
+        self.has_run
+            && self.has_compared(replica.cold_start)
+            && self.successors.is_empty()
+            && self.parting == Parting::None
+    }
+
+    /// Whether the bucket has gone beyond the cluster's log ever since the first audit. Until that
+    /// has settled, a replica that joined just after a cold start must not call the bucket fit.
+    /// Its word would lift the halt of those that took part.
+    pub fn may_be_ahead(&self) -> bool {
+        self.beyond.is_some() && !self.was_within
     }
 
     /// Whether the bucket has been compared with the log from which the cluster started, if it
@@ -106,10 +134,13 @@ impl LogAudit {
         cold_start.is_none() || self.compared_start == cold_start
     }
 
-    /// Whether the bucket continues the log from which the cluster started, with entries that the
-    /// cluster does not have.
-    pub fn is_continued(&self) -> bool {
-        self.is_continued
+    /// The length at which the bucket continues the log from which the cluster started, with
+    /// entries that the cluster does not have.
+    pub fn continued_from(&self) -> Option<u64> {
+        match self.parting {
+            Parting::At(index) => Some(index),
+            _ => (self.compared_start.filter(|_| self.is_continued)).map(|start| start.blocks),
+        }
     }
 
     /// The start of the first hole in the bucket's log, and when it was noticed.
@@ -121,7 +152,7 @@ impl LogAudit {
     pub fn outage(&self) -> Option<Outage> {
         let detail = if self.has_two_logs {
             "it holds two different logs, so a copy of the cluster has written to it"
-        } else if self.is_ahead || self.is_continued {
+        } else if self.is_ahead || self.continued_from().is_some() {
             "it holds entries that this cluster does not have"
         } else {
             return None;
@@ -142,6 +173,7 @@ impl LogAudit {
                     .is_some_and(|it| it == cx.me || cx.now - since >= LOG_AHEAD_SETTLE)
         };
         self.beyond.take_if(|&mut (end, _)| end <= reach);
+        self.was_within |= self.has_run && self.beyond.is_none();
         self.is_ahead = self
             .beyond
             .is_some_and(|(_, since)| self.is_ahead || is_settled(since));
@@ -174,7 +206,11 @@ impl LogAudit {
         let cold_start = replica
             .cold_start
             .filter(|&start| self.compared_start != Some(start));
-        if cx.now < self.due_at && cold_start.is_none() || !replica.checkpoints.knows_tail() {
+        let uncommitted = replica.cold_start.map_or(0..0, ColdStart::uncommitted);
+        let can_decide =
+            self.parting == Parting::Undecided && replica.log.commit().blocks >= uncommitted.end;
+        let is_due = cx.now >= self.due_at || cold_start.is_some() || can_decide;
+        if !is_due || !replica.checkpoints.knows_tail() {
             return None;
         }
         let is_relist = cx.now >= self.relist_at;
@@ -193,6 +229,7 @@ impl LogAudit {
             is_trusted: replica.is_trusted,
             may_record: self.allows_uploads(replica) && self.has_two_logs,
             cold_start,
+            uncommitted,
         })
     }
 
@@ -215,6 +252,9 @@ impl LogAudit {
         self.beyond = audited
             .beyond
             .map(|end| self.beyond.unwrap_or((end, cx.now)));
+        if !matches!(self.parting, Parting::At(_)) {
+            self.parting = audited.parting;
+        }
         if let Some((start, successors)) = &audited.successors {
             self.compared_start = Some(*start);
             self.compared_at = cx.now;
@@ -279,6 +319,7 @@ impl AuditRequest {
         let mut different = Vec::new();
         let mut beyond = Vec::new();
         let mut crossing = Vec::new();
+        let mut doubtful = Vec::new();
         for ListedLog {
             object,
             shared_blocks,
@@ -295,6 +336,11 @@ impl AuditRequest {
             };
             if shared_blocks.is_none() && blocks.contains(&self.own.end()) {
                 crossing.push(object.clone());
+            }
+            let overlap =
+                blocks.start.max(self.uncommitted.start)..blocks.end.min(self.uncommitted.end);
+            if shared_blocks.is_none() && is_own != Some(true) && !overlap.is_empty() {
+                doubtful.push(object.clone());
             }
             match is_own {
                 Some(true) => {
@@ -316,6 +362,10 @@ impl AuditRequest {
                 || self.has_other_parent(store, archive, &crossing)?);
         let has_two_logs = self.has_two_logs(archive, is_different)?;
         let beyond = first_genuine(archive, &beyond)?;
+        let parting = match different.is_empty() && beyond.is_none() {
+            true => Parting::None,
+            false => self.parting(store, archive, &doubtful)?,
+        };
         let successors = match self.cold_start {
             Some(start) => Some((start, self.successors(store, archive, start)?)),
             None => None,
@@ -328,8 +378,36 @@ impl AuditRequest {
             has_two_logs,
             beyond: beyond.map(|object| object.blocks.end),
             successors,
+            parting,
             committed: self.own.end(),
         })
+    }
+
+    /// Looks in `objects` for a log that parts from the uncommitted end of the cold start's log.
+    fn parting(
+        &self,
+        store: &Store,
+        archive: &Archive,
+        objects: &[Object],
+    ) -> Result<Parting, Outage> {
+        if !objects.is_empty() && self.own.end() < self.uncommitted.end {
+            return Ok(Parting::Undecided);
+        }
+        for object in objects.iter().take(FOREIGN_OBJECTS_TO_READ) {
+            for block in archive.blocks_within(object, self.uncommitted.clone())? {
+                let Address::Log(index @ 1..) = block.address() else {
+                    continue;
+                };
+                let own = |index| self.own.get(store, index);
+                if self.uncommitted.contains(&index)
+                    && own(index - 1) == Some(block.parent())
+                    && own(index).is_some_and(|it| it != block.hash())
+                {
+                    return Ok(Parting::At(index));
+                }
+            }
+        }
+        Ok(Parting::None)
     }
 
     /// Whether the block just after the committed log follows another log, in any of `objects`.

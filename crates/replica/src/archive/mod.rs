@@ -50,6 +50,7 @@ mod target;
 mod task;
 mod turns;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -129,6 +130,16 @@ pub(crate) struct ColdStart {
     blocks: u64,
     /// The hash of its last block. It is `None` if this is an earlier start that was remembered.
     hash: Option<Hash>,
+    /// How many of its blocks some replica knew to be committed.
+    committed: u64,
+}
+
+impl ColdStart {
+    /// The blocks at its end that may not have been committed. An earlier start from the same disks
+    /// may have dropped them, and put others in their place.
+    fn uncommitted(self) -> Range<u64> {
+        self.committed..self.blocks
+    }
 }
 
 /// What the archiver needs to know of the rest of the replica.
@@ -364,10 +375,12 @@ impl Archiver {
         self.continued_from = blocks.filter(|_| self.is_configured());
     }
 
-    /// What to compare the buckets with, given that the whole cluster is starting from `start`.
-    pub fn cold_start(&self, start: Head) -> ColdStart {
+    /// What to compare the buckets with, given that the whole cluster is starting from `start`, of
+    /// which `committed` blocks are known to be committed.
+    pub fn cold_start(&self, start: Head, committed: u64) -> ColdStart {
         ColdStart {
             blocks: self.continued_from.unwrap_or(start.blocks),
+            committed: self.continued_from.unwrap_or(committed),
             hash: self.continued_from.is_none().then_some(start.hash),
         }
     }
@@ -411,7 +424,10 @@ impl Archiver {
     /// The name of a bucket that continues the log from which the cluster started, with entries
     /// that the cluster does not have. Writes are refused, since the disks may be old copies.
     pub fn continued_in(&self) -> Option<&str> {
-        let target = self.targets().iter().find(|it| it.audit().is_continued());
+        let target = self
+            .targets()
+            .iter()
+            .find(|it| it.audit().continued_from().is_some());
         let name = target.map_or("the archive", |it| it.archive().bucket().name());
         self.continued_from.map(|_| name)
     }
@@ -519,12 +535,10 @@ impl Archiver {
     /// Records that a bucket continues the log of the cold start, or forgets that one did.
     fn review_cold_start(&mut self, replica: ReplicaContext) {
         let mut audits = self.targets().iter().map(Target::audit);
-        let Some(start) = replica.cold_start else {
+        if replica.cold_start.is_none() {
             self.continued_from.take_if(|_| replica.is_trusted);
-            return;
-        };
-        if audits.clone().any(|it| it.is_continued()) {
-            self.continued_from = Some(start.blocks);
+        } else if let Some(blocks) = audits.clone().find_map(|it| it.continued_from()) {
+            self.continued_from = Some(blocks);
         } else if audits.all(|it| it.allows_uploads(replica)) {
             self.continued_from = None;
         }

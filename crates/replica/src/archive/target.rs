@@ -343,6 +343,7 @@ impl Target {
             && self.health == BucketHealth::Healthy
             && self.writes.count == 0
             && self.audit.allows_uploads(replica)
+            && !self.audit.may_be_ahead()
             && !self.log.is_overdue(cx);
         let bucket_peers = BucketPeers::of(cx, replica, ids, self.nth, self.is_fit);
         let is_outnumbered = self.id.is_some() && bucket_peers.is_outnumbered();

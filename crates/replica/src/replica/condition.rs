@@ -290,7 +290,10 @@ impl Replica {
 
     /// Whether writes are halted because the disks may be old copies. Reads would then be wrong.
     pub(super) fn may_be_on_old_disks(&self) -> bool {
-        self.archiver.has_other_log()
+        // A peer that raises this alarm and misses no block has found a later log.
+        let has_found = |it: &Gossip| it.alarms.archive_lost && it.archive.missing.is_none();
+        let is_reported = self.peers.gossip(&self.cx).any(|it| has_found(it.1));
+        (self.archiver.has_other_log() || is_reported)
             && (self.archiver.continued_in().is_some() || self.archiver.lost_block().is_none())
             && self.archive_loss_halts()
     }

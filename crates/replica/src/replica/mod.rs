@@ -802,8 +802,8 @@ impl Replica {
         self.abandon_overflow();
         self.overflow.begin_view(view, start);
         if self.cx.counters.views == 0 || self.cold_start.is_some() && !self.node.is_caught_up() {
-            let cold_start = self.archiver.cold_start(start);
-            self.cold_start = self.is_nobody_serving().then_some(cold_start);
+            let cold_start = self.archiver.cold_start(start, self.committed_before(view));
+            self.cold_start = self.is_nobody_serving(primary).then_some(cold_start);
         }
         let cx = &mut self.cx;
         self.applier.drop_uncommitted(self.log.commit());
@@ -830,10 +830,27 @@ impl Replica {
         }
     }
 
-    /// Whether a majority has gossiped, and none of it has been in a view since it started.
-    fn is_nobody_serving(&self) -> bool {
-        let mut peers = self.peers.gossip(&self.cx);
-        peers.clone().count() + 1 >= self.cx.quorums.majority()
+    /// How many blocks are known to have been committed before `view`. A power cut loses the last
+    /// commit point, so those that a majority holds from the newest earlier view count too.
+    fn committed_before(&self, view: View) -> u64 {
+        let peers = self.peers.gossip(&self.cx).map(|it| it.1);
+        let (log_view, head) = self.superblock_writer.durable().reported();
+        let mut ranks: Vec<_> = peers.clone().map(|it| it.rank).collect();
+        ranks.push((log_view, head.blocks));
+        ranks.retain(|it| it.0 < view);
+        ranks.sort_by(|a, b| b.cmp(a));
+        let held = ranks.get(self.cx.quorums.majority() - 1);
+        let held = held.filter(|it| it.0 == ranks[0].0).map_or(0, |it| it.1);
+        let commits = peers.map(|it| it.commit.blocks);
+        commits.fold(self.log.commit().blocks.max(held), u64::max)
+    }
+
+    /// Whether no peer that has gossiped has been in a view since it started. A vote can overtake
+    /// its sender's gossip, so this cannot wait for a majority's. A backup that has none at all may
+    /// be joining a running cluster.
+    fn is_nobody_serving(&self, primary: ReplicaId) -> bool {
+        let mut peers = self.peers.gossip(&self.cx).peekable();
+        (primary == self.cx.me || peers.peek().is_some())
             && peers.all(|(_, gossip)| gossip.role == Role::Recovering)
     }
 

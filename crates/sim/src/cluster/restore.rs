@@ -195,12 +195,15 @@ impl Cluster {
 
 impl World {
     /// Whether a restore to `incarnation` may have replaced this world's cluster. The restore
-    /// that made the cluster has not, and nor has any before it.
-    pub(crate) fn may_be_superseded(&self, incarnation: u64) -> bool {
+    /// that made the cluster has not, and nor has any before it. If only a wrong store says so,
+    /// then only a replica that was given that store may believe it.
+    pub(crate) fn may_be_superseded(&self, me: ReplicaId, incarnation: u64) -> bool {
         let is_later =
             |own: Founding| Founding { incarnation, ..own }.generation() > own.generation();
         let mut keys = self.buckets.iter().flat_map(|it| it.keys("-superseded"));
-        keys.next().is_some() && self.restored.is_none_or(is_later)
+        let mut buckets = self.buckets.iter();
+        let is_misled = buckets.any(|it| it.is_diverted_to_key(me, "-superseded"));
+        (keys.next().is_some() || is_misled) && self.restored.is_none_or(is_later)
     }
 
     /// Checks a restore plan against what was really committed, and resets the checkers to the

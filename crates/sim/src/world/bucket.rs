@@ -139,6 +139,13 @@ impl SimulatedBucket {
         self.service().diverted.extend(whom);
     }
 
+    /// Whether `replica` reaches another store in place of this one, and some key there contains
+    /// `pattern`.
+    pub(crate) fn is_diverted_to_key(&self, replica: ReplicaId, pattern: &str) -> bool {
+        let other = self.service().diverted.get(&replica).cloned();
+        other.is_some_and(|it| it.with_objects(|all| all.keys().any(|key| key.contains(pattern))))
+    }
+
     /// Removes the objects whose keys contain `pattern`, and returns them. The empty pattern
     /// removes every object.
     pub fn remove(&self, pattern: &str) -> Vec<(String, Bytes)> {

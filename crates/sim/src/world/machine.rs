@@ -292,7 +292,7 @@ impl World {
                 self.observe_outdated(me, required);
                 return self.roll_outdated_forward();
             }
-            Err(OpenError::Superseded(by)) if self.may_be_superseded(by) => {
+            Err(OpenError::Superseded(by)) if self.may_be_superseded(me, by) => {
                 return self.trace(format_args!("r{me} refuses to start, replaced by {by}"));
             }
             Err(error) => panic!("replica {me} would not start on its own disk: {error}"),

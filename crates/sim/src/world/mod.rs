@@ -531,7 +531,7 @@ impl World {
         if let Event::Pruned { epochs, .. } = event {
             self.check_floor(me, epochs);
         }
-        let is_rightly_superseded = matches!(event, Event::Stopped(StopReason::Superseded(by)) if self.may_be_superseded(by));
+        let is_rightly_superseded = matches!(event, Event::Stopped(StopReason::Superseded(by)) if self.may_be_superseded(me, by));
         let machine = &mut self.machines[me.index()];
         match event {
             Event::Rejoined(_) if machine.foreign => Guarantee::Wary.broken(format_args!(

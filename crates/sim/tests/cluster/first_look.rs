@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_archive::{MemoryBucket, OutageCause};
+use mendlog_base::Position;
 use mendlog_ledger::{AccountId, Caller};
 use mendlog_replica::restore::{History, Plan, Sequential, Settings};
-use mendlog_replica::{Call, StopReason};
-use mendlog_sim::{Cluster, Setup, millis, replicas, seconds, transfer};
+use mendlog_replica::{Call, Rejection, StopReason};
+use mendlog_sim::{Cluster, Messages, Setup, millis, replicas, seconds, transfer};
 use mendlog_state::Query;
 
 use crate::fixtures::*;
@@ -51,10 +52,14 @@ fn rolled_back() -> Cluster {
 /// Starts the cluster with a payment and a read waiting at each replica, and keeps sending more.
 /// Returns how long it took to answer one, if it did so within `limit`.
 fn time_to_serve(cluster: &mut Cluster, limit: Duration) -> Option<Duration> {
-    let began = cluster.start(ALL).world.now();
+    time_until_served(cluster.start(ALL), &ALL, limit)
+}
+
+fn time_until_served(cluster: &mut Cluster, started: &[u8], limit: Duration) -> Option<Duration> {
+    let began = cluster.world.now();
     let mut waiting = Vec::new();
     for step in 0..limit.as_millis() {
-        for replica in ALL.into_iter().filter(|_| step % 20 == 0) {
+        for &replica in started.iter().filter(|_| step % 20 == 0) {
             let payment = Call::Write(cluster.request(transfer(1, 2, 1)));
             waiting.push(cluster.call(replica, payment));
             let read = Query::Accounts(vec![AccountId(1)]);
@@ -136,9 +141,6 @@ fn one_replica_with_the_wrong_store_does_not_stop_a_healthy_cluster() {
             wrong.with_objects(|it| it.extend(objects.clone()));
             let mut cluster = stopped();
             cluster.bucket(0).service().latency = millis(50);
-            // The checkers let a replica stop only if the real store has some key like this one.
-            let excuse = ("elsewhere-superseded".to_owned(), Default::default());
-            (cluster.bucket(0).objects).with_objects(|it| it.extend([excuse]));
             cluster.bucket(0).divert_to([misled], wrong);
 
             assert!(time_to_serve(&mut cluster, seconds(3)).is_some());
@@ -146,6 +148,7 @@ fn one_replica_with_the_wrong_store_does_not_stop_a_healthy_cluster() {
             for replica in cluster.all_but([misled]) {
                 let payment = Call::Write(cluster.request(transfer(1, 2, 1)));
                 assert!(cluster.ask(replica, payment).is_ok());
+                assert!(!is_superseded(&cluster, replica));
             }
         }
     }
@@ -162,4 +165,126 @@ fn a_replica_that_starts_late_does_not_take_the_clusters_own_entries_for_a_later
         let payment = Call::Write(cluster.request(transfer(1, 2, 1)));
         assert!(cluster.run_for(millis(10)).ask(B, payment).is_ok());
     }
+}
+
+/// A stopped cluster in which only the primary has the last block, as is usual after a power cut.
+fn stopped_with_an_uncommitted_tail() -> Cluster {
+    let mut cluster = stopped();
+    cluster.start(ALL).assert_serves().assert_archived();
+    let primary = cluster.primary();
+    cluster.write_uncommitted(primary, [], transfer(1, 2, 5));
+    cluster.crash(ALL).heal();
+    cluster
+}
+
+/// Old copies of such disks. The real cluster started without that block, and made `payments`.
+fn rolled_back_to_a_dropped_tail(payments: usize) -> Cluster {
+    let mut later = stopped_with_an_uncommitted_tail();
+    let holder = longest(&later);
+    later.start(later.all_but([holder])).commit_blocks(payments);
+    later.run_for(seconds(2));
+    let objects = later.bucket(0).objects.with_objects(|it| it.clone());
+    let cluster = stopped_with_an_uncommitted_tail();
+    (cluster.bucket(0).objects).with_objects(|it| it.extend(objects));
+    cluster
+}
+
+/// The replica that has the uncommitted block.
+fn longest(cluster: &Cluster) -> u8 {
+    let last = Position(cluster.world.truth.commit_position().0 + 1);
+    let mut all = ALL.into_iter();
+    all.find(|&it| cluster.inspect(it, last).is_some()).unwrap()
+}
+
+/// Starts just enough replicas for a view, so that it must keep the uncommitted block.
+fn start_from_the_tail(cluster: &mut Cluster) -> Vec<u8> {
+    let holder = longest(cluster);
+    let mut started = cluster.all_but([holder])[..3].to_vec();
+    started.push(holder);
+    cluster.start(started.clone());
+    started
+}
+
+fn pay(cluster: &mut Cluster, replica: u8) -> Result<(), Rejection> {
+    let token = cluster.submit(replica, transfer(1, 2, 1));
+    cluster.response(token).map(drop)
+}
+
+#[test]
+fn old_disks_are_noticed_even_if_they_start_from_a_block_that_the_real_cluster_dropped() {
+    for (payments, is_store_late) in [(1, false), (1, true), (20, false), (20, true)] {
+        let mut cluster = rolled_back_to_a_dropped_tail(payments);
+        cluster.bucket(0).service().outage = is_store_late.then_some(OutageCause::Unreachable);
+        let replica = start_from_the_tail(&mut cluster)[0];
+        cluster.run_for(seconds(5)).bucket(0).heal();
+
+        cluster.run_for(seconds(10));
+        assert_eq!(pay(&mut cluster, replica), Err(Rejection::DataLoss));
+        cluster.crash(ALL).start(ALL).run_for(seconds(10));
+        assert_eq!(pay(&mut cluster, replica), Err(Rejection::DataLoss));
+
+        // The way out for a cluster whose store was written by a copy.
+        for replica in ALL {
+            cluster.reboot([replica]).run_until_caught_up(replica);
+        }
+        assert_eq!(pay(cluster.run_for(seconds(5)), replica), Ok(()));
+        cluster.reboot(ALL).run_for(seconds(10));
+        assert_eq!(pay(&mut cluster, replica), Ok(()));
+    }
+}
+
+#[test]
+fn old_disks_whose_heads_differ_serve_nothing_beside_a_quick_store() {
+    let mut cluster = rolled_back_to_a_dropped_tail(20);
+    cluster.bucket(0).service().latency = time_to_start() / 4;
+    let started = start_from_the_tail(&mut cluster);
+
+    assert_eq!(time_until_served(&mut cluster, &started, seconds(3)), None);
+}
+
+#[test]
+fn a_copys_log_that_parts_before_the_commit_point_does_not_halt_a_cold_start() {
+    let objects = rolled_back()
+        .bucket(0)
+        .objects
+        .with_objects(|it| it.clone());
+    let mut cluster = stopped();
+    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+    cluster.start([A, B, C, D, E]).commit(transfer(2, 1, 9));
+    cluster.commit_blocks(3).crash(ALL).bucket(0).heal();
+    (cluster.bucket(0).objects).with_objects(|it| it.extend(objects));
+
+    // F has been down since the copy was made.
+    cluster.start(ALL).run_for(seconds(10));
+
+    assert_eq!(pay(&mut cluster, B), Ok(()));
+}
+
+#[test]
+fn old_disks_are_noticed_even_if_a_vote_overtakes_its_senders_gossip() {
+    let started = [A, B, C, D];
+    for late in started {
+        let mut cluster = rolled_back();
+        cluster.bucket(0).service().latency = millis(1);
+        cluster.lose(Messages::of("gossip").from([late]));
+
+        let served = time_until_served(cluster.start(started), &started, seconds(1));
+
+        cluster.heal().run_for(seconds(10));
+        assert_eq!(pay(&mut cluster, B), Err(Rejection::DataLoss), "{late}");
+        assert_eq!(served, None, "{late}");
+    }
+}
+
+#[test]
+fn replicas_that_join_old_disks_late_do_not_lift_the_halt() {
+    let mut cluster = rolled_back();
+    cluster.bucket(0).service().latency = millis(1);
+    cluster.bucket(0).service().hangs_for = replicas([B, C, D]);
+    cluster.start([A, B, C, D]).run_for(seconds(2));
+
+    assert_eq!(
+        time_until_served(cluster.start([E, F]), &ALL, seconds(3)),
+        None
+    );
 }

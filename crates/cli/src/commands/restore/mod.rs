@@ -102,9 +102,16 @@ pub struct Args {
     #[arg(long, value_name = "HOW_MUCH")]
     history: Option<HistoryFlag>,
     /// Check all the archived history while planning, and not only if there is under 4 GiB of it.
-    /// That can take days. --yes implies this
+    /// That can take days
     #[arg(long)]
     read_history: bool,
+    /// Let --yes accept a plan whose only warning is that it has not read the older history. No
+    /// balance depends on that history
+    #[arg(long, requires = "yes", conflicts_with = "read_history")]
+    allow_unread_history: bool,
+    /// The most blocks of archived history that a plan reads unasked, for tests
+    #[arg(long, hide = true)]
+    history_limit: Option<u64>,
     /// Carry out the plan without a prompt, if this is the number of the incarnation that it
     /// creates
     #[arg(long, value_name = "INCARNATION")]
@@ -198,7 +205,11 @@ pub fn run(args: Args) -> Result {
     progress.clear();
     args.check_confirms(&plan)?;
     let replicas = args.replica_numbers(&plan)?;
-    if args.read_history || args.yes {
+    if args.read_history {
+        eprintln!(
+            "Reading all the history, which can take days. To restore at once, interrupt this and \
+             leave out --read-history."
+        );
         plan.read_history(&sources, &progress).map_err(explain)?;
         progress.clear();
     }
@@ -212,7 +223,9 @@ pub fn run(args: Args) -> Result {
         })?;
     let is_outdated = |it: &Warning| matches!(it, Warning::DisksAhead(_));
     let is_confirmed = is_resumed && !is_new && !assessment.warnings.iter().any(is_outdated);
-    if !is_confirmed && !args.confirms(&plan, &concerns)? {
+    let is_only_unread =
+        concerns.len() == 1 && matches!(assessment.warnings[..], [Warning::UnreadHistory(_)]);
+    if !is_confirmed && !args.confirms(&plan, &concerns, is_only_unread)? {
         return Ok(());
     }
     args.check_never_started(&plan)?;
@@ -373,6 +386,7 @@ impl Args {
             name: self.cluster.clone(),
             replicas: self.replicas,
             is_rehearsal: self.rehearsal,
+            history_limit: self.history_limit,
             ..Settings::default()
         }
     }
@@ -513,11 +527,20 @@ impl Args {
     }
 
     /// Gets confirmation of the plan, from the flags or at a prompt. If confirmation is withheld,
-    /// this function has printed what to do next.
-    fn confirms(&self, plan: &Plan, concerns: &[String]) -> Result<bool> {
+    /// this function has printed what to do next. `is_only_unread` says whether the one concern is
+    /// that the older history has not been read.
+    fn confirms(&self, plan: &Plan, concerns: &[String], is_only_unread: bool) -> Result<bool> {
         let incarnation = plan.founding.incarnation;
-        if self.confirm.is_some() || self.yes && concerns.is_empty() {
+        let is_excused = is_only_unread && self.allow_unread_history;
+        if self.confirm.is_some() || self.yes && (concerns.is_empty() || is_excused) {
             return Ok(true);
+        }
+        if self.yes && is_only_unread {
+            return Err(Error::new(
+                "this plan has not read the older history, so --yes is not enough, and nothing was changed",
+            )
+            .help("to restore now, add --allow-unread-history, and run `mendlog archive verify` afterwards")
+            .help("to read it all first, which can take days, add --read-history"));
         }
         let again = format!("run this command again with --confirm {incarnation}");
         if self.yes {
