@@ -92,7 +92,7 @@ impl Judge<'_> {
             // The directory really is another replica's, however little is left of its superblock.
             (Some(true), Some(_)) => Ok(None),
             (None, Some(owner)) => self.judge_by_name(owner),
-            (_, None) => self.judge_by_log(),
+            (_, None) => self.judge_by_log(is_marked.is_some()),
         }
     }
 
@@ -133,12 +133,13 @@ impl Judge<'_> {
 
     /// Judges a superblock by whether the log's blocks name the same ledger. If none does, it is a
     /// stray if it fills only a few slots, or if a superblock of the log's own ledger fills two.
-    fn judge_by_log(&self) -> io::Result<Option<Reading>> {
+    /// One whose ID the directory `is_marked` with needs no support from a log that shows nothing.
+    fn judge_by_log(&self, is_marked: bool) -> io::Result<Option<Reading>> {
         let is_weak = has_few_slots(self.reading);
         if !has_log(self.disk)? {
             // Nothing shows whose the superblock is. The disk holds no entries, so it loses none by
             // counting as empty.
-            let is_stray = is_weak && self.reading.unreadable.is_empty();
+            let is_stray = is_weak && !is_marked && self.reading.unreadable.is_empty();
             return Ok(is_stray.then(|| self.rest()));
         }
         let Ok((superblock, _)) = Superblock::decode(self.reading) else {
@@ -151,7 +152,8 @@ impl Judge<'_> {
         if (is_weak || self.is_alone_and_new()) && !logged.contains(&claimed) {
             let (origin, failure) = LogOrigin::read(self.disk, superblock.cluster.geometry)?;
             logged = origin.into_ledgers();
-            if logged.is_empty() && (failure.is_some() || !self.reading.unreadable.is_empty()) {
+            let has_failed = failure.is_some() || !self.reading.unreadable.is_empty();
+            if logged.is_empty() && (is_marked || has_failed) {
                 return Ok(None);
             }
         }

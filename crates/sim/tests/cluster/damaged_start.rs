@@ -7,7 +7,7 @@ use mendlog_replica::recovery::{Assignment, Survey, Verdict};
 use mendlog_replica::{Call, Event, Lane, StopReason};
 use mendlog_sim::{Cluster, Corruption, Files, Messages, Outage, Paid, Rng, Setup, is_superblock};
 use mendlog_sim::{millis, seconds, transfer};
-use mendlog_store::{BLOCK_SIZE, EndMark, FileName};
+use mendlog_store::{BLOCK_SIZE, Disk, EndMark, FileName};
 
 use crate::fixtures::*;
 use crate::startup::{SLOTS, contents, copy_sectors, next_copies, unmark};
@@ -312,6 +312,56 @@ fn three_stray_slots_do_not_make_a_replica_refuse_its_own_directory() {
 #[test]
 fn stray_slots_beside_unreadable_ones_do_not_keep_a_replica_waiting() {
     assert_repairs_slots("11xxuu", true);
+}
+
+#[test]
+fn a_mark_that_names_another_directory_loses_nothing() {
+    for left in [2, 3, 4, 6] {
+        let mut cluster = six();
+        let x = cluster.commit(transfer(1, 2, 100));
+        let is_mark = |file| matches!(file, FileName::Directory(_));
+        cluster.assert_converges().crash(ALL);
+        let mark_of = |it| cluster.files(it).into_iter().find(|&it| is_mark(it));
+        let [own, other] = [F, A].map(|it| mark_of(it).unwrap());
+        cluster.tamper([F], |drive| unmark(&mut drive.medium));
+        let disk = &cluster.world.machines[usize::from(F)].disk;
+        disk.write(other, 0, &[vec![0; BLOCK_SIZE].into()]).unwrap();
+        disk.flush(other).unwrap();
+        for &slot in &SLOTS[left..] {
+            cluster.damage_block([F], slot, Corruption::Zero);
+        }
+        if left <= 3 {
+            cluster.may_be_empty([F]);
+        }
+
+        cluster.start(ALL).assert_repairs().assert_holds(x);
+        let marks = cluster.files(F).into_iter().filter(|&it| is_mark(it));
+        assert_eq!(marks.count(), 1);
+        assert_eq!(cluster.files(F).contains(&own), left > 3);
+    }
+}
+
+#[test]
+fn an_earlier_foundings_directory_is_refused_with_two_slots_and_no_intact_log() {
+    for has_log_file in [true, false] {
+        let mut cluster = six();
+        let earlier = cluster.earlier_founding(5);
+        cluster.mount_foreign([F], &earlier).tamper([F], |drive| {
+            drive.medium.lose_file(FileName::Superblock);
+            let log = FileName::LogFile(0);
+            for index in drive.medium.written(log) {
+                drive.medium.edit((log, index), |bytes| bytes.fill(0));
+            }
+            if !has_log_file {
+                drive.medium.lose_file(log);
+            }
+        });
+        let before = contents(&cluster, F);
+
+        let stopped = cluster.start([F]).run_for(seconds(5)).status(F).stopped;
+        assert!(matches!(stopped, Some(StopReason::Foreign { .. })));
+        assert!(contents(&cluster, F) == before);
+    }
 }
 
 #[test]
