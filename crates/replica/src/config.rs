@@ -825,8 +825,9 @@ pub(crate) const FLUSH_ATTEMPTS: u32 = 5;
 pub(crate) const UNREADABLE_RETRY_PERIOD: Duration = Duration::from_millis(100);
 /// How long sectors must stay unreadable at startup before they are treated as permanently bad.
 pub(crate) const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The most time that one attempt to read the disk counts toward [`UNREADABLE_TIMEOUT`]. Without
-/// this cap, a process that was paused between two attempts would give up after only those two.
+/// The most time that the longest attempt to read the disk counts toward [`UNREADABLE_TIMEOUT`].
+/// Without this cap, a process that was paused between two attempts would give up after only those
+/// two. The other attempts count in full, since a failing disk may be slow at every read.
 pub(crate) const UNREADABLE_MAX_ATTEMPT: Duration = Duration::from_secs(1);
 /// After a restart, at least this many blocks at the end of the log are verified, even if a
 /// checkpoint covers them.

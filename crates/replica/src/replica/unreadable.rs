@@ -42,6 +42,11 @@ pub(super) struct Unreadable {
     cause: String,
     /// How long sectors have stayed unreadable while the files themselves could be opened.
     bad_for: Duration,
+    /// The longest attempt in that time, which may have been a pause of the process.
+    longest_attempt: Duration,
+    /// Whether the cluster could do without this replica when the last attempt ended. Only a read
+    /// that began after that is final, since an outage may have ended for all of them meanwhile.
+    was_safe: bool,
     /// When the last attempt to read the disk ended.
     attempted_at: Instant,
     /// When the next attempt to read the disk is due, or `None` while one is under way.
@@ -75,6 +80,8 @@ impl Unreadable {
             disk,
             cause,
             bad_for: Duration::ZERO,
+            longest_attempt: Duration::ZERO,
+            was_safe: false,
             attempted_at: cx.now,
             retry_at,
             peers: Default::default(),
@@ -88,7 +95,8 @@ impl Unreadable {
         }
         let disk = self.disk.clone();
         let config = self.config.clone();
-        let has_timed_out = self.bad_for >= UNREADABLE_TIMEOUT;
+        let pause = self.longest_attempt.saturating_sub(UNREADABLE_MAX_ATTEMPT);
+        let has_timed_out = self.was_safe && self.bad_for >= UNREADABLE_TIMEOUT + pause;
         cx.run(Lane::Superblock, "recover", move |_| {
             let is_final = has_timed_out && superblock::probe(&*disk).is_ok();
             Finished::Recovered(Payload::new(Attempt {
@@ -152,16 +160,19 @@ impl Unreadable {
     ) -> Result<Option<Recovered>, OpenError> {
         let cause = match attempt.found {
             Ok(found) => {
-                let may_give_up =
-                    attempt.is_final && self.is_safe_to_start(cx, found.state.critical.hard_state);
+                self.was_safe = self.is_safe_to_start(cx, found.state.critical.hard_state);
+                let may_give_up = attempt.is_final && self.was_safe;
                 let Some(cause) = found.obstacle.clone().filter(|_| !may_give_up) else {
                     return Ok(Some(found));
                 };
-                self.bad_for += (cx.now - self.attempted_at).min(UNREADABLE_MAX_ATTEMPT);
+                let took = cx.now - self.attempted_at;
+                self.bad_for += took;
+                self.longest_attempt = self.longest_attempt.max(took);
                 cause
             }
             Err(OpenError::Io(error)) => {
                 self.bad_for = Duration::ZERO;
+                self.longest_attempt = Duration::ZERO;
                 error.to_string()
             }
             Err(error) => return Err(error),

@@ -364,6 +364,35 @@ fn a_replica_with_a_slow_disk_gives_up_on_bad_sectors_in_time() {
     cluster.start([F]).assert_repairs().assert_holds(x);
 }
 
+/// Six replicas, of which F is down and cannot read any slot of its superblock.
+fn six_with_unreadable_slots() -> Cluster {
+    let mut cluster = six();
+    cluster.assert_converges().crash([F]);
+    for slot in SLOTS {
+        cluster.damage_block([F], slot, Corruption::Unreadable);
+    }
+    cluster
+}
+
+#[test]
+fn slow_attempts_to_read_bad_sectors_count_in_full() {
+    let mut cluster = six_with_unreadable_slots();
+    cluster.may_be_empty([F]).slow_disk([F], 100).start([F]);
+    cluster.run_for(seconds(21));
+    let has_started = cluster.replica_events(F).any(|it| *it == Event::Empty);
+    assert!(has_started, "F still waits");
+    cluster.slow_disk([F], 1).assert_repairs();
+}
+
+#[test]
+fn one_long_pause_does_not_make_a_replica_give_up_on_its_sectors() {
+    let mut cluster = six_with_unreadable_slots();
+    let before = contents(&cluster, F);
+    cluster.start([F]).pause([F]).run_for(seconds(20));
+    cluster.resume([F]).run_for(seconds(8));
+    assert!(contents(&cluster, F) == before);
+}
+
 #[test]
 fn what_one_power_cut_left_beyond_the_head_does_not_make_a_replica_unsure_after_the_next() {
     let mut cluster = six();
@@ -671,7 +700,7 @@ fn a_peers_directory_that_cannot_be_read_at_first_is_refused_once_it_can() {
 
 #[test]
 fn a_stray_sector_is_not_believed_while_the_rest_of_the_superblock_cannot_be_read() {
-    for is_marked in [true, false] {
+    for (is_marked, outage) in [(false, 20), (true, 9), (true, 20)] {
         let mut cluster = six();
         let peers = cluster.disk_image(A).medium;
         cluster.crash([F]).tamper([F], |drive| {
@@ -683,13 +712,13 @@ fn a_stray_sector_is_not_believed_while_the_rest_of_the_superblock_cannot_be_rea
 
         // Only the directory's mark can show that the stray is one. With it, the replica gives up on
         // its own slots after ten seconds, as it would if there were no stray.
-        if is_marked {
-            cluster.may_be_empty([F]);
-        } else {
+        if !is_marked {
             cluster.tamper([F], |drive| unmark(&mut drive.medium));
+        } else if outage > 10 {
+            cluster.may_be_empty([F]);
         }
 
-        cluster.start([F]).run_for(seconds(20));
+        cluster.start([F]).run_for(seconds(outage));
         assert!(
             cluster
                 .replica_events(F)
