@@ -50,6 +50,14 @@ fn survey(store: &Store, first: u64, file: &Range<u64>) -> io::Result<Vec<Result
     Ok(found)
 }
 
+/// Rebuilds a log block from its own bytes, given the hash that its parent may have.
+pub(super) fn rebuild(store: &Store, address: Address, parent: Hash) -> Option<Block> {
+    let bytes = store.raw_block(address)?;
+    let hash = Hash(*bytes.first_chunk()?);
+    let wanted = BlockRef { address, hash };
+    splice(store.ledger(), wanted, &[bytes], &[parent])
+}
+
 /// How far the log's files are in use.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct UsedBlocks {
@@ -258,12 +266,7 @@ impl UnrecordedTail {
                 let bytes = store.raw_block(address)?;
                 self.note_reach(&Block::verify_block_or_mark(bytes).ok()?);
             }
-            Flaw::Garbled => {
-                let bytes = store.raw_block(address)?;
-                let hash = Hash(*bytes.first_chunk()?);
-                let wanted = BlockRef { address, hash };
-                return splice(store.ledger(), wanted, &[bytes], &[parent]);
-            }
+            Flaw::Garbled => return rebuild(store, address, parent),
             _ => {}
         }
         None

@@ -9,14 +9,17 @@
 //! that earlier views committed. So the report is one that an old disk could have made.
 
 use std::io;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use mendlog_base::{Hash, Head};
 use mendlog_store::{
-    BLOCK_SIZE, Block, Disk, FileName, Geometry, LedgerId, LogBlock, overflowed_blocks,
+    Address, BLOCK_SIZE, Block, Disk, FileName, Geometry, LedgerId, LogBlock, Store,
+    overflowed_blocks,
 };
 use mendlog_vsr::Remnant;
 
-use super::log_end::STRIDE;
+use super::log_end::{STRIDE, rebuild};
 
 /// For each ledger that has blocks near the end of a disk's log, the highest-ranking of its heads.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -75,6 +78,18 @@ impl Remnants {
         Ok((remnants, failure))
     }
 
+    /// Extends each log over the blocks after it that can be rebuilt from their own bytes, as a
+    /// block can if only its padding or a part of its header is damaged.
+    pub fn mend(&mut self, disk: &Arc<dyn Disk>, geometry: Geometry) {
+        for (ledger, Remnant { mut head, .. }) in self.0.clone() {
+            let store = Store::new(disk.clone(), ledger, geometry, 0);
+            while let Some(block) = rebuild_next(&store, head) {
+                head = block.head();
+                self.consider(&block);
+            }
+        }
+    }
+
     /// The best log of this ledger.
     pub fn of(&self, ledger: LedgerId) -> Option<Remnant> {
         self.0.iter().find(|it| it.0 == ledger).map(|it| it.1)
@@ -91,6 +106,22 @@ impl Remnants {
             self.0.push((ledger, found));
         }
     }
+}
+
+/// The block that follows `head`, if its entries are intact.
+fn rebuild_next(store: &Store, head: Head) -> Option<LogBlock> {
+    let address = Address::Log(head.blocks);
+    // A rebuild trusts the block's own hash, so a flipped bit there must be found by trial.
+    let with_hash_mended = || {
+        let bytes = store.raw_block(address)?;
+        (0..Hash::SIZE * 8).find_map(|bit| {
+            let mut bytes = bytes.to_vec();
+            *bytes.get_mut(bit / 8)? ^= 1 << (bit % 8);
+            Block::verify(bytes.into()).ok()
+        })
+    };
+    let block = rebuild(store, address, head.hash).or_else(with_hash_mended)?;
+    LogBlock::parse(block).filter(|it| it.block().parent() == head.hash)
 }
 
 /// Reads some blocks of a log file. They are read twice, and one by one after an error, so that

@@ -319,3 +319,23 @@ fn the_stamp_stands_in_for_a_destroyed_slot_only_if_it_is_recent_and_not_newer()
         assert_eq!(silent.is_none(), is_proof, "{stamped}");
     }
 }
+
+#[test]
+fn a_later_stamp_shows_that_a_destroyed_spare_pair_may_have_held_a_promise() {
+    use Change::{AppendOnly, Critical};
+    for (stamped, change, is_lost) in [
+        (3, Critical, false),
+        (4, AppendOnly, false),
+        (4, Critical, true),
+        (5, AppendOnly, true),
+    ] {
+        let source = FallibleDisk::default();
+        superblock::write(&source, stamped, &[], change).unwrap();
+        let stamp = source.copy_of(superblock::STAMP);
+        let disk = disk_after(&[]).destroy(&SPARE);
+        disk.tamper(superblock::STAMP, |bytes| bytes.copy_from_slice(&stamp));
+
+        let reading = superblock::read(&disk);
+        assert_eq!(reading.may_have_lost_a_critical_version(), is_lost);
+    }
+}

@@ -3,6 +3,7 @@
 use mendlog_base::ReplicaId;
 use mendlog_replica::Event;
 use mendlog_sim::{Cluster, Corruption, Messages, Paid, Setup, millis, seconds, transfer};
+use mendlog_store::BLOCK_SIZE;
 
 /// Starts a cluster led by replica 0, and stops all but a bare majority. Returns the cluster and
 /// the numbers of the replicas that are still up.
@@ -224,4 +225,41 @@ fn a_holder_that_has_lost_its_superblock_waits_for_a_log_that_it_cannot_read_at_
     cluster.start(0..3).run_for(seconds(5));
     cluster.put_back([0], x.position);
     cluster.assert_serves().assert_holds(x);
+}
+
+#[test]
+fn a_holder_that_has_lost_its_superblock_keeps_a_payment_whose_block_is_damaged_elsewhere() {
+    // Bytes of the header, and one of the padding.
+    for byte in [0, 20, 40, 60, BLOCK_SIZE - 1] {
+        for candidate in 0..3 {
+            let (mut cluster, holders) = bare_majority(3);
+            let (x, intact) = roll_one_back(&mut cluster, &holders);
+            let (block, _) = cluster.world.find_entry(ReplicaId(0), x.position).unwrap();
+
+            cluster.lose_superblocks(intact).tamper([0], |drive| {
+                drive.medium.edit(block, |bytes| bytes[byte] ^= 1)
+            });
+            cluster.nominate(candidate);
+            cluster.start(0..3).run_for(seconds(1)).heal();
+            cluster.assert_serves().assert_repairs().assert_holds(x);
+        }
+    }
+}
+
+#[test]
+fn a_deposed_primarys_tail_does_not_come_back_when_it_loses_its_superblock() {
+    for replicas in [3, 5] {
+        for candidate in 0..replicas {
+            let mut cluster = Cluster::led_by(0, Setup::of(replicas));
+            let tail = [1, 2, 3, 4].map(|it| cluster.write_uncommitted(0, [], transfer(1, 2, it)));
+            let primary = cluster.crash([0]).heal().primary();
+            let x = cluster.commit_and_crash(primary, transfer(1, 2, 100));
+
+            cluster.crash(cluster.all()).lose_superblocks([0]);
+            cluster.nominate(candidate);
+            cluster.start(cluster.all()).run_for(seconds(1)).heal();
+            cluster.assert_serves().assert_repairs().assert_holds(x);
+            assert_eq!(cluster.position_of(tail[0].transfer.id), None);
+        }
+    }
 }
