@@ -112,7 +112,15 @@ impl Replica {
         let own = (log_view, head.blocks);
         let ranks = self.peers.gossip(cx).map(|(peer, it)| (it.rank, peer));
         let (_, best) = ranks.chain([(own, cx.me)]).max()?;
-        doubted.contains(best).then(|| {
+        // An empty replica of three or five may report a log that its gossip does not show.
+        let gossiped = self
+            .peers
+            .gossip(cx)
+            .map(|(peer, it)| (peer, it.trust_level));
+        let mut trust_levels = gossiped.chain([(cx.me, self.node.trust_level())]);
+        let may_have_remnant = cx.quorums.cold_start() > cx.quorums.majority()
+            && trust_levels.any(|(it, level)| doubted.contains(it) && level == TrustLevel::Empty);
+        (doubted.contains(best) || may_have_remnant).then(|| {
             format!(
                 "the disks of replicas {doubted:?} last ran with other addresses or another CA than \
                  the rest know of, and may have entries that the rest lack; {DOUBTED}"

@@ -75,6 +75,23 @@ fn rule_17_a_copy_does_not_win_a_cold_start_of_three_or_five() {
 }
 
 #[test]
+fn rule_17_a_copy_that_has_lost_its_superblock_does_not_replace_a_payment() {
+    for (replicas, candidate) in [(3, A), (3, B), (5, A), (5, B)] {
+        let start = || Cluster::led_by(A, Setup::of(replicas));
+        let mut cluster = start();
+        let all = cluster.all();
+        let x = cluster.commit_and_crash(A, transfer(1, 2, 100));
+        cluster.crash(all.clone());
+        cluster.mount_foreign([B], &staging(start(), SECOND));
+        cluster.lose_superblocks([B]).nominate(candidate);
+        assert_waits_for(cluster.start(all), "{1}").heal();
+
+        cluster.wipe([B]).start([B]).assert_converges();
+        cluster.assert_holds(x);
+    }
+}
+
+#[test]
 fn rule_17_two_disks_of_a_copy_do_not_vouch_for_each_other() {
     let staging = staging(six(), SECOND);
     let mut cluster = six();
