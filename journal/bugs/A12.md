@@ -10,7 +10,7 @@ unreadable slots they kept it waiting for ever.
 strays from a peer's own damaged directory.
 
 **Fix.** Strays are dropped in a loop. Each directory has a file whose name gives its ID, which no fault in a sector can forge, and that
-settles whose a superblock in three slots or fewer is. Such a superblock also needs an intact log block of its ledger. A lone replica
+settles whose a superblock in three slots or fewer is. Without that file, such a superblock needs an intact log block of its ledger. A lone replica
 disbelieves any superblock that has no entries, beside another ledger's log. Random simulations now draw three strays, and unreadable
 slots beside them.
 
@@ -20,5 +20,8 @@ slots beside them.
 `stray_slots_beside_unreadable_ones_do_not_keep_a_replica_waiting`, `a_peers_directory_is_refused_however_few_of_its_slots_are_left`
 
 **Cost.** Format: one file at every level, which the level 2 release ignores unless the directory holds nothing else. A directory has
-none until this release has run on it, and is judged by its slots meanwhile. A disk with no log and three destroyed slots is empty.
+none until this release has run on it, and is judged by its slots meanwhile. A disk with no mark, no log and three destroyed slots is empty.
 Four or more slots of a peer are still refused, as a copied `superblock` file must be.
+
+**Review.** Deleted and copied marks held, and so did a peer's directory with one or two slots and a rollback to each earlier release.
+Another founding's directory with two slots and no intact log was overwritten: [A45](A45.md).

@@ -17,4 +17,8 @@ Random simulations no longer avoid the combination.
 `one_stale_slot_beside_a_misdirected_stamp_loses_no_entry`, `the_stamp_stands_in_for_a_destroyed_slot_only_if_it_is_recent_and_not_newer`
 
 **Cost.** Speed, not measured: 4 KiB more in each commit. io_uring writes it beside the two slots, and `--io thread` needs a third flush.
-Format: one block at every level, which the level 2 release ignores. A disk has no stamp until this release has run on it.
+Format: one block at every level, which the level 2 release ignores. A disk has no stamp until this release has run on it,
+and that first start waits while the disk has no free block at all.
+
+**Review.** Three real replicas went to each earlier release and back, with two slots destroyed at each step, and none became empty.
+Each of io_uring's three writes is synchronous, and all are awaited. The enumeration of three faults found [A46](A46.md).

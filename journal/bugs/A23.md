@@ -12,3 +12,5 @@ cut destroyed those blocks, and the next the spare pair. It started as empty, al
 **Test.** `power_cuts_after_a_view_change_during_a_check_of_the_superblock_do_not_empty_a_replica`
 
 **Cost.** None. The blocks could not have been acknowledged sooner.
+
+**Review.** Read only, beside the enumeration of three faults. It delays a write and changes nothing that a start believes.

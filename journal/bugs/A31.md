@@ -34,3 +34,8 @@ torn append. Or it may lose the only record of the view that committed an older 
 
 **Cost.** Only with three or five replicas. An empty replica reads the end of its log at each start, and waits ten seconds if that is
 unreadable. A cold start waits if that log has a lost block among several uncommitted ones, as it does for any other holder.
+A copy's disk that has lost its superblock now competes like one that has not: see [A14](A14.md), [A30](A30.md) and [A53](A53.md).
+With three replicas and the same addresses it holds up a cold start until it is emptied, and the status does not name it.
+
+**Review.** The proof holds: the contract lets an empty directory rebuild without condition. A deposed primary's tail stays dropped. A flipped
+bit beside the payment lost it ([A44](A44.md)). A copy's disk with no superblock held up a cold start unnamed; the status now names one from other addresses.

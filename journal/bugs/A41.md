@@ -13,3 +13,5 @@ seal while the log is a whole window of blocks ahead of the state machine, and o
 **Test.** `an_overdue_batch_that_fills_the_log_starts_the_window_small_too`
 
 **Cost.** None.
+
+**Review.** Read only. The change can only shrink the window, which grows back as after any other slow start.

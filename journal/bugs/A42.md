@@ -16,3 +16,6 @@ have been acknowledged, and that no disk held. The simulator now puts such block
 **Test.** `an_end_mark_is_not_written_over_an_entry_that_is_put_back_beyond_a_rebuilding_replicas_head`
 
 **Cost.** While a replica copies a view's starting log, its superblocks go to the spare file too.
+
+**Review.** Read only. A superblock without marks, and the next, go to the spare file, as after debris. The simulator puts back only
+blocks that no disk holds, and only if the sound disks are too few to rule them out.

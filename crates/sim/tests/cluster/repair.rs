@@ -310,6 +310,26 @@ fn a_crash_while_a_later_views_blocks_replace_a_hole_leaves_no_damage() {
 }
 
 #[test]
+fn a_crash_while_an_earlier_views_blocks_replace_a_hole_leaves_no_damage() {
+    let mut cluster = six();
+    cluster.write_uncommitted(A, [], transfer(1, 2, 7));
+    // Only F follows the next view, so a third view starts from A's log again.
+    cluster.crash([A]).heal().nominate(B);
+    for kind in ["heartbeat", "prepare", "pulled"] {
+        cluster.lose(Messages::of(kind).to([C, D, E]));
+    }
+    cluster.run_until_leading(B);
+    for amount in 1..=2 {
+        cluster.write_uncommitted(B, [F], transfer(1, 2, amount));
+    }
+    // A primary appends nothing until a majority has its view, so F holds no rival of A's block.
+    assert_eq!(cluster.status(F).durable, cluster.status(F).commit);
+    cluster.crash(ALL).heal().start([A, C, D, E]).primary();
+
+    crash_while_filling_a_hole(&mut cluster).assert_verifies(F);
+}
+
+#[test]
 fn a_hole_that_may_have_been_acknowledged_stays_in_the_log_until_it_is_rewritten() {
     let mut cluster = six();
     let acknowledged = cluster.write_uncommitted(A, [F], transfer(1, 2, 7));

@@ -91,10 +91,7 @@ fn the_background_scrub_reaches_the_end_of_the_log_and_its_progress_only_grows_u
         .repaired_blocks
         == 0
     {
-        assert!(
-            cluster.world.now() < seconds(10),
-            "it was not found in time"
-        );
+        assert!(cluster.world.now() < seconds(8), "it was not found in time");
         progress.push(cluster.status(F).scrub_progress);
     }
     assert!(
