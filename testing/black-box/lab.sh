@@ -14,6 +14,7 @@ first_faults=${FIRST:-} reserve_mib=${RESERVE_MIB:-512}
 store_faults=${ARCHIVE:+${STORE-hang unmount empty rot}}
 home=$(mktemp -d -t blackbox.XXXXXX)
 export MENDLOG BLACKBOX=${BLACKBOX:-$here/blackbox} MENDLOG_CLUSTER=blackbox MENDLOG_PEERS MENDLOG_RESERVE=${reserve_mib}MiB
+[ -z "${PREVIOUS:-}" ] || export RELEASES=$home/releases
 [ -x "$BLACKBOX" ] || { echo "error: run \`go build\` in $here first" >&2 && exit 2; }
 [[ $machine_faults != *skew* ]] || skewed=--skewed-clocks
 if [[ "$machine_faults $first_faults" =~ skew|mislead|relay ]]; then
@@ -253,6 +254,9 @@ mangle() {
         misdirected) "$BLACKBOX" mangle --data "$home/disk-$replica/data" --misdirected-since "$home/superblock-$replica" ;;
         esac || return
     done
+    echo "absent: $absent; damaged: $victims"
+    each "$absent $victims" tell lacking
+    [ "$1" != zeroed ] || each "$victims" tell emptied
     each "$absent $victims" act start && sleep 8
     each "$all" act start && each "$all" tell spared && sleep 5 && each "$victims" tell found
 }
@@ -472,12 +476,13 @@ done
 sleep 3
 [ -z "${PREVIOUS:-}" ] || upgrade || echo "error: the upgrade failed" | tee -a "$home/errors"
 random_end=$((end - 20 * $(wc -w <<<"${LAST:-}")))
-end=$random_end harm_stores $store_faults &
+[[ ${LAST:-} = *mend* ]] && others_end=$random_end || others_end=$end
+end=$others_end harm_stores $store_faults &
 work+=($!)
 if [ -n "${IN_TURN:-}" ]; then
     in_turn $machine_faults $network_faults
 else
-    end=$random_end at_random $((seed + 1)) $network_faults &
+    end=$others_end at_random $((seed + 1)) $network_faults &
     network_job=$!
     work+=($!)
     once_each $first_faults
@@ -487,7 +492,7 @@ fi
 wait "${work[@]}"
 [ -z "${CLIENTS:-}" ] || cat "$home"/reports-* >"$home/reports"
 "$BLACKBOX" check --addresses "$addresses" --record "$home/record" --faults "$home/faults" --clock-slack 50ms ${skewed:-} \
-    ${PREVIOUS:+--upgrade} ${CLIENTS:+--reports "$home/reports"} || failed=1
+    ${PREVIOUS:+--upgrade --releases "$RELEASES"} ${CLIENTS:+--reports "$home/reports"} || failed=1
 [[ ! $store_faults =~ empty|rot ]] || await_repair || failed=1
 judge verified each "$all" act finish || failed=1
 [ -z "${ARCHIVE:-}" ] || judge archived replay_archive || failed=1

@@ -100,6 +100,7 @@ func checkCommand(flags *flag.FlagSet) func() error {
 	flags.BoolVar(&given.isUpgrade, "upgrade", false, "the record spans a raise to level 3, so judge caps only once the holds from before it have closed")
 	reports := flags.String("reports", "", "a file of what the client libraries and the command line told their callers")
 	faults := flags.String("faults", "", "a file that says which replicas suffered when, to judge the pauses by")
+	releases := flags.String("releases", "", "a file like that of --faults, which says when each replica ran 2245b39e")
 	return func() error {
 		cluster, err := dial()
 		if err != nil {
@@ -111,6 +112,11 @@ func checkCommand(flags *flag.FlagSet) func() error {
 		}
 		if *faults != "" {
 			if given.faults, err = ReadFaults(*faults); err != nil {
+				return err
+			}
+		}
+		if *releases != "" {
+			if given.releases, err = ReadFaults(*releases); err != nil {
 				return err
 			}
 		}

@@ -268,7 +268,7 @@ func (b *Writer) plainPayment() *api.Transfer {
 	}
 	t := &api.Transfer{Id: newID(), DebitAccount: b.memberAccount(payer), CreditAccount: b.memberAccount(1 + payer%memberBanks), Amount: 1 + rand.Uint64N(20)}
 	if oneIn(2) {
-		t.CreatedAt = uint64(now() + rand.Int64N(int64(5*time.Second))) // by a clock that is a little fast
+		t.CreatedAt = uint64(now() + rand.Int64N(int64(fastestClient)))
 	}
 	return t
 }

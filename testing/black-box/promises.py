@@ -185,6 +185,7 @@ def report(all_runs, outputs):
         for row, is_held, text in run.results(outputs.get(run.name, "")):
             if not is_held:
                 failures[row].setdefault(run.name, text[:90].replace("|", " "))
+    legacy = {row for output in outputs.values() for row in re.findall(r"^LEGACY +\[(P\d+)\]", output, flags=re.M)}
     print("| | Result | Runs |\n|---|---|---|")
     for row in re.findall(r"^\| (P\d+) ", (HERE / "PROMISES.md").read_text(), flags=re.M):
         lacking = [run.name for run in checkers[row] if not run.is_complete(outputs.get(run.name, ""))]
@@ -196,6 +197,8 @@ def report(all_runs, outputs):
             result, runs = "partly checked", ["lacks " + ", ".join(lacking)]
         else:
             result, runs = "held", [run.name for run in checkers[row]]
+        if row in legacy:
+            result += "; **broken by 2245b39e** before its upgrade"
         print(f"| {row} | {result} | {'; '.join(runs)} |")
 
 

@@ -6,6 +6,7 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -83,7 +84,7 @@ func silences(h *History, counts func(*Call) bool) (found []Pause) {
 
 // mustRead reports whether some replica must answer reads. Full disks are no excuse.
 func (s ClusterState) mustRead() bool {
-	return s.count(func(r ReplicaState) bool { return r.faults == 0 }) >= s.majority()
+	return s.hasMajority(func(r ReplicaState) bool { return r.faults == 0 })
 }
 
 // checkReadsServed applies the limit on pauses in writes to reads: in the cluster as a whole, at each replica that is
@@ -109,14 +110,14 @@ func checkReadsServed(h *History, given Given, v *Verdict) {
 		where := fmt.Sprintf(" at replica %d", replica)
 		isServing := func(s ClusterState) bool { return s.mustWrite() && s[replica].isFree() }
 		hasArchive := func(s ClusterState) bool { return isServing(s) && s[replica].offline == 0 }
-		mustAnswer := func(s ClusterState) bool { return hasArchive(s) && s[replica].severed == 0 }
 		check(Reading, "reads", where, func(call *Call) bool { return call.Replica == replica && call.Method == GetAccounts }, isServing)
 		for what, method := range map[string]Method{"late retries": CreateTransfers, "reads of old entries": ReadLog} {
 			counts := func(call *Call) bool { return call.Replica == replica && call.Old && call.Method == method }
 			check(OldReads, what, where, counts, hasArchive)
-			for _, call := range faults.unexcused(h, counts, mustAnswer) {
-				v.Count(what+" that had to be answered", 1)
-				if !call.ok() {
+			for _, call := range faults.unexcused(h, counts, hasArchive) {
+				if !call.ok() && faults.isSeveredFromPrimary(h, call) {
+					v.Count(what+" refused by a replica that was cut off from the primary", 1)
+				} else if v.Count(what+" that had to be answered", 1); !call.ok() {
 					v.Break(OldReads, "%v, one of the %s, ended with %v, and no fault excuses it: %s", call, what, call.Code, call.Message)
 				}
 			}
@@ -131,10 +132,26 @@ func checkReadsServed(h *History, given Given, v *Verdict) {
 // isTurnedAway reports whether a call got an UNAVAILABLE that blames the archive. It leaves out searches for transfers
 // or for the end of a hold, which are documented to run out of time.
 func isTurnedAway(call *Call) bool {
-	if call.Code != codes.Unavailable || call.Closing || call.Method == GetTransfers || call.Method == GetHolds {
+	isSearch := call.Method == GetTransfers || call.Method == GetHolds
+	return call.Code == codes.Unavailable && !call.Closing && !isSearch && blamesArchive(call)
+}
+
+func blamesArchive(call *Call) bool {
+	return strings.Contains(call.Message, "the answer is in the archive")
+}
+
+// isSeveredFromPrimary reports whether a call got UNAVAILABLE from a replica that the primary's packets did not reach.
+// A cut in the link from a backup excuses nothing.
+func (f Faults) isSeveredFromPrimary(h *History, call *Call) bool {
+	if call.Code != codes.Unavailable || blamesArchive(call) {
 		return false
 	}
-	return strings.Contains(call.Message, "the answer is in the archive")
+	from := call.Sent - int64(answerLimit)
+	return slices.ContainsFunc(h.statuses, func(leader Status) bool {
+		isCut := func(s ClusterState) bool { return s[call.Replica].severed > 0 && s[leader.Call.Replica].faults > 0 }
+		return leader.Role == api.Role_ROLE_PRIMARY && from <= leader.Done && leader.Sent <= call.Done &&
+			f.longest(h.replicas, Pause{leader.Sent, leader.Done}, isCut) > 0
+	})
 }
 
 // unexcused returns the calls of one kind that had to be answered, since no fault excuses them.
@@ -151,9 +168,12 @@ func (f Faults) unexcused(h *History, counts func(*Call) bool, mustServe func(Cl
 
 // checkLosses checks that each DATA_LOSS came while the faults say that some entry may have had no intact copy in reach.
 func checkLosses(h *History, given Given, v *Verdict) {
-	isLost := func(s ClusterState) bool { return s.count(func(r ReplicaState) bool { return r.lost > 0 }) > 0 }
+	faults := given.faults.withCatchingUp(h)
+	isLost := func(s ClusterState) bool {
+		return s.lacksEntries() || s.count(func(r ReplicaState) bool { return r.lost > 0 }) > 0
+	}
 	for _, call := range h.calls {
-		if call.Code == codes.DataLoss && given.faults.longest(h.replicas, Pause{call.Sent, call.Done}, isLost) == 0 {
+		if call.Code == codes.DataLoss && faults.longest(h.replicas, Pause{call.Sent, call.Done}, isLost) == 0 {
 			v.Break(NoFalseLoss, "%v ended with DATA_LOSS: %s", call, call.Message)
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+
+	"blackbox/api"
 )
 
 func TestOneRefusalOfOldHistoryNeedsAnExcuse(t *testing.T) {
@@ -22,6 +24,64 @@ func TestOneRefusalOfOldHistoryNeedsAnExcuse(t *testing.T) {
 		}
 		if broken(Faults{}) != 1 || broken(offline) != 0 {
 			t.Errorf("%v breaks history %d times with no fault, and %d with no store", &refused, broken(Faults{}), broken(offline))
+		}
+	}
+}
+
+func statusOf(replica int, at int64, role api.Role) *Call {
+	return &Call{Method: GetStatus, Replica: replica, Sent: at, Done: at + 1, Reply: encode(&api.GetStatusResponse{Role: role})}
+}
+
+func TestACutLinkExcusesOnlyALackOfThePrimary(t *testing.T) {
+	at := int64(time.Minute)
+	cut := Faults{{kind: "struck", replica: 5}, {kind: "severed", replica: 0}}
+	for _, it := range []struct {
+		farEnd  api.Role
+		code    codes.Code
+		message string
+		broken  int
+	}{
+		{api.Role_ROLE_PRIMARY, codes.Unavailable, "this replica has no primary", 0},
+		{api.Role_ROLE_BACKUP, codes.Unavailable, "this replica has no primary", 1},
+		{api.Role_ROLE_PRIMARY, codes.Unavailable, "the answer is in the archive", 1},
+		{api.Role_ROLE_PRIMARY, codes.ResourceExhausted, "", 1},
+	} {
+		refused := &Call{Method: ReadLog, Old: true, Sent: at, Done: at + 1, Code: it.code, Message: it.message}
+		verdict := NewVerdict()
+		checkReadsServed(NewHistory([]*Call{refused, statusOf(5, at, it.farEnd)}), Given{faults: cut}, verdict)
+		if verdict.broken[OldReads] != it.broken {
+			t.Errorf("%+v breaks history %d times", it, verdict.broken[OldReads])
+		}
+	}
+}
+
+// Replicas 0 and 1 missed some payments, and the disks of 2 and 3 are damaged.
+func TestADamagedDiskExcusesAPauseOnlyUntilItHasCaughtUp(t *testing.T) {
+	at := int64(time.Minute)
+	for _, it := range []struct {
+		emptied, cutOff, caughtUp []int
+		mustWrite                 bool
+	}{
+		{emptied: []int{2, 3}, mustWrite: true},
+		{emptied: []int{2, 3}, cutOff: []int{0}},
+		{emptied: []int{2, 3}, cutOff: []int{2, 3}, mustWrite: true},
+		{emptied: []int{2, 3}, cutOff: []int{0}, caughtUp: []int{2}, mustWrite: true},
+		{cutOff: []int{0, 4}, mustWrite: true},
+		{cutOff: []int{4, 5}},
+		{cutOff: []int{4, 5}, caughtUp: []int{0}, mustWrite: true},
+	} {
+		var faults Faults
+		for kind, replicas := range map[string][]int{"lacking": {0, 1, 2, 3}, "emptied": it.emptied, "struck": it.cutOff} {
+			for _, replica := range replicas {
+				faults = append(faults, Change{kind: kind, replica: replica})
+			}
+		}
+		calls := []*Call{statusOf(3, 1, api.Role_ROLE_RECOVERING)}
+		for _, replica := range it.caughtUp {
+			calls = append(calls, statusOf(replica, 1, api.Role_ROLE_BACKUP))
+		}
+		if unexcused := faults.withCatchingUp(NewHistory(calls)).longest(6, Pause{at, 2 * at}, ClusterState.mustWrite); unexcused > 0 != it.mustWrite {
+			t.Errorf("%+v leaves %v unexcused", it, unexcused)
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"blackbox/api"
 )
 
@@ -44,5 +46,66 @@ func TestAHoldWhoseNameWasUsedBeforeCannotExpireTwice(t *testing.T) {
 	log[len(log)-1].Outcome = api.Outcome_OUTCOME_HOLD_NOT_OPEN
 	if broken()[Expiry] == 0 {
 		t.Fatal("the second expiry was not noticed")
+	}
+}
+
+// A payment to account 2 is refused, since that does not exist. Bank 2 then gets the account, and looks the payment up.
+func TestOnlyTheOldReleasesOwnLeakIsSetApart(t *testing.T) {
+	open := func(id uint64) *api.Entry {
+		return &api.Entry{Outcome: accepted, Operation: &api.Entry_Account{Account: &api.Account{Id: id, Bank: uint32(id), Currency: "XTS"}}}
+	}
+	payment := &api.Transfer{Id: newID(), DebitAccount: 1, CreditAccount: 2, Amount: 5}
+	log := []*api.Entry{open(1), {Outcome: api.Outcome_OUTCOME_ACCOUNT_NOT_FOUND, Operation: &api.Entry_Transfer{Transfer: payment}}, open(2)}
+	for i, entry := range log {
+		entry.Position, entry.Time, entry.ClientId, entry.RequestNumber = uint64(i+1), 1, newID(), 1
+	}
+	legacy := Change{at: 1, kind: "legacy", replica: 1}
+	for _, it := range []struct {
+		name     string
+		releases Faults
+		caller   uint32
+		shown    *api.Entry
+		isApart  bool
+	}{
+		{"the leak", Faults{legacy}, 2, shownTo(2, log[1]), true},
+		{"with no upgrade", nil, 2, shownTo(2, log[1]), false},
+		{"from another replica", Faults{{at: 1, kind: "legacy"}}, 2, shownTo(2, log[1]), false},
+		{"once upgraded", Faults{legacy, {at: 2, kind: "current", replica: 1}}, 2, shownTo(2, log[1]), false},
+		{"while upgraded", Faults{legacy, {at: 15, kind: "current", replica: 1}}, 2, shownTo(2, log[1]), false},
+		{"to another bank", Faults{legacy}, 3, shownTo(3, log[1]), false},
+		{"with the sender's client ID", Faults{legacy}, 2, log[1], false},
+	} {
+		lookUp := &Call{
+			Method: GetTransfers, Replica: 1, Caller: it.caller, Sent: 10, Done: 20,
+			Request: encode(&api.GetTransfersRequest{Ids: []string{payment.Id}, SenderBank: proto.Uint32(operator)}),
+			Reply:   encode(&api.GetTransfersResponse{Position: 3, Entries: []*api.Entry{it.shown}}),
+		}
+		verdict := NewVerdict()
+		checkLog(NewHistory([]*Call{lookUp}), func(yield func([]*api.Entry, error) bool) { yield(log, nil) }, new(Signed), Given{releases: it.releases}, verdict)
+		if len(verdict.leaks)+verdict.broken[Ordered] != 1 || len(verdict.leaks) == 1 != it.isApart {
+			t.Errorf("%s: %d set apart, and %v", it.name, len(verdict.leaks), verdict.examples)
+		}
+	}
+}
+
+func TestDatesAreAllowedOnlyForSlowClocks(t *testing.T) {
+	const now = 10 * time.Hour
+	for _, it := range []struct {
+		lag, ahead time.Duration
+		level      uint32
+		isRight    bool
+	}{
+		{time.Hour, 10 * time.Minute, 3, true},
+		{time.Hour, 10 * time.Minute, 2, false},
+		{time.Hour, 11 * time.Minute, 3, false},
+		{0, 10 * time.Minute, 3, false},
+		{0, 2 * time.Hour, 3, false},
+	} {
+		r := &Replay{History: &History{observations: []observation{{at: int64(now), position: 1}}}, Verdict: NewVerdict(), model: NewModel(1, it.level)}
+		control := &api.Control{Kind: &api.Control_AllowDates{AllowDates: &api.AllowDates{Until: uint64(now + it.ahead)}}}
+		r.checkAllowance(&api.Entry{Position: 1, Time: uint64(now - it.lag), Operation: &api.Entry_Control{Control: control}})
+		if len(r.broken) == 0 != it.isRight {
+			t.Errorf("%+v breaks %v", it, r.broken)
+		}
 	}
 }

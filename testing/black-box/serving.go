@@ -24,7 +24,10 @@ const (
 	doubt = 2 * time.Second
 )
 
-var changeKinds = []string{"struck", "spared", "behind", "clock", "full", "roomy", "offline", "online", "lost", "found", "severed", "joined"}
+var changeKinds = []string{
+	"struck", "spared", "behind", "clock", "full", "roomy", "offline", "online", "lost", "found", "severed", "joined",
+	"emptied", "lacking", "legacy", "current",
+}
 
 // A Change is one line of the file given to --faults. README.md lists the kinds.
 type Change struct {
@@ -55,18 +58,28 @@ func ReadFaults(path string) (Faults, error) {
 	return faults, lines.Err()
 }
 
-// withCatchingUp treats an old or empty disk as a fault that lasts until its replica reports that it is serving.
+// The faults whose end only the replica's status can show, each with the change that ends it.
+var catchUps = map[string]struct {
+	end      string
+	hasEnded func(*api.GetStatusResponse) bool
+}{
+	"behind":  {"spared", serves},
+	"emptied": {"refilled", serves},
+	"lacking": {"whole", func(s *api.GetStatusResponse) bool { return serves(s) && s.DamagedBlocks == 0 && s.MissingBlocks == 0 }},
+}
+
+// withCatchingUp adds the end of each fault that lasts until its replica reports that it has caught up.
 func (f Faults) withCatchingUp(h *History) Faults {
 	all := slices.Clone(f)
-	for i, change := range f {
-		if change.kind != "behind" {
+	for _, change := range f {
+		catchUp, isOne := catchUps[change.kind]
+		if !isOne {
 			continue
 		}
-		all[i].kind = "struck"
 		for _, call := range h.calls {
 			if call.Method == GetStatus && call.Replica == change.replica && call.Sent > change.at && call.ok() &&
-				serves(decode[api.GetStatusResponse](call.Reply)) {
-				all = append(all, Change{at: call.Done, kind: "spared", replica: change.replica})
+				catchUp.hasEnded(decode[api.GetStatusResponse](call.Reply)) {
+				all = append(all, Change{at: call.Done, kind: catchUp.end, replica: change.replica})
 				break
 			}
 		}
@@ -78,10 +91,13 @@ func (f Faults) withCatchingUp(h *History) Faults {
 // A ReplicaState has the faults of one replica that are in effect at one moment.
 type ReplicaState struct {
 	faults     int
-	full       int // faults that fill its disk, which excuse writes and not reads
-	offline    int // faults that keep it from every sound store
-	lost       int // faults that may have left it no intact copy of some entry in reach
-	severed    int // cuts in its link from a replica that is struck, which excuse single calls and no pause
+	full       int  // faults that fill its disk, which excuse writes and not reads
+	offline    int  // faults that keep it from every sound store
+	lost       int  // faults that may have left it no intact copy of some entry in reach
+	severed    int  // cuts in its link from a replica that is struck, which excuse some single calls and no pause
+	emptied    int  // it has lost its superblock, so it does not count among the four
+	lacking    int  // it may lack acknowledged entries, so it counts only beside a replica that does not
+	isLegacy   bool // it runs 2245b39e
 	clockError time.Duration
 }
 
@@ -92,7 +108,7 @@ type ClusterState []ReplicaState
 
 func (s ClusterState) apply(change Change) {
 	switch replica := &s[change.replica]; change.kind {
-	case "struck":
+	case "struck", "behind":
 		replica.faults++
 	case "spared":
 		replica.faults--
@@ -112,6 +128,16 @@ func (s ClusterState) apply(change Change) {
 		replica.severed++
 	case "joined":
 		replica.severed--
+	case "emptied":
+		replica.emptied++
+	case "refilled":
+		replica.emptied--
+	case "lacking":
+		replica.lacking++
+	case "whole":
+		replica.lacking--
+	case "legacy", "current":
+		replica.isLegacy = change.kind == "legacy"
 	case "clock":
 		replica.clockError = time.Duration(change.seconds) * time.Second
 	}
@@ -128,15 +154,26 @@ func (s ClusterState) count(fits func(ReplicaState) bool) (count int) {
 
 func (s ClusterState) majority() int { return len(s)/2 + 1 }
 
+// lacksEntries reports whether some acknowledged entries may be only on replicas that are struck.
+func (s ClusterState) lacksEntries() bool {
+	return s.count(func(r ReplicaState) bool { return r.lacking > 0 }) > 0 &&
+		s.count(func(r ReplicaState) bool { return r.lacking == 0 && r.faults == 0 }) == 0
+}
+
+// hasMajority reports whether four fit replicas are not empty, and can reach every acknowledged entry.
+func (s ClusterState) hasMajority(isFit func(ReplicaState) bool) bool {
+	return s.count(func(r ReplicaState) bool { return isFit(r) && r.emptied == 0 }) >= s.majority() && !s.lacksEntries()
+}
+
 // mustWrite reports whether the guarantees require writes to be served.
-func (s ClusterState) mustWrite() bool { return s.count(ReplicaState.isFree) >= s.majority() }
+func (s ClusterState) mustWrite() bool { return s.hasMajority(ReplicaState.isFree) }
 
 // mustHold is like mustWrite, for holds. They are exempt if only four replicas are healthy and two of their clocks are
 // wrong in the same direction.
 func (s ClusterState) mustHold() bool {
 	fast := s.count(func(r ReplicaState) bool { return r.isFree() && r.clockError >= doubt })
 	slow := s.count(func(r ReplicaState) bool { return r.isFree() && r.clockError <= -doubt })
-	return s.count(ReplicaState.isFree) > s.majority() || s.mustWrite() && max(fast, slow) < 2
+	return s.mustWrite() && (s.count(ReplicaState.isFree) > s.majority() || max(fast, slow) < 2)
 }
 
 // longest returns the longest unbroken part of a pause in which the faults met a condition.

@@ -9,7 +9,7 @@ port=${PORT:-7700} rate=${RATE:-150000} seconds=${DURATION:-75} longest_pause_ms
 # The checker makes and records this much of the load. `mendlog bench` makes the rest, and checks its own answers.
 recorded_rate=$((rate / 2 < 10000 ? rate / 2 : 10000))
 home=$(mktemp -d -t blackbox.XXXXXX)
-export BLACKBOX=$home/blackbox MENDLOG_CLUSTER=blackbox
+export BLACKBOX=$home/blackbox MENDLOG_CLUSTER=blackbox RELEASES=$home/releases
 go build -C "$here" -o "$BLACKBOX" .
 
 all=(0 1 2 3 4 5)
@@ -124,7 +124,7 @@ expect_refusal
 wait $bench && echo "held    bench" || { echo "BROKEN  bench" && failure="mendlog bench failed"; }
 cat "$home/bench"
 wait $recorder
-"$BLACKBOX" check --upgrade --addresses "$MENDLOG_ADDRESSES" --record "$home/record" | tee "$home/verdict" || failure="a guarantee broke"
+"$BLACKBOX" check --upgrade --releases "$RELEASES" --addresses "$MENDLOG_ADDRESSES" --record "$home/record" | tee "$home/verdict" || failure="a guarantee broke"
 for replica in "${all[@]}"; do act "$replica" finish; done
 
 # The checker reports only pauses of over 100 ms.

@@ -13,6 +13,7 @@ import (
 const (
 	tooOld        = api.Outcome_OUTCOME_TOO_OLD
 	furthestAhead = uint64(time.Hour) // that a transfer may be dated
+	fastestClient = 5 * time.Second   // some of our transfers are dated by a clock that is this fast
 )
 
 // A ClientKey is a client ID together with its sender.

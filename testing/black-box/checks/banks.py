@@ -174,6 +174,8 @@ check(
     kept == int(acked[2][1]["firstPosition"]) - 1,
     kept,
 )
+codes = [drill.cli("receipt", "keys", *more)[0] for more in ([], ["--cluster-of-one"])]
+check("P134", "a replica that says it is alone is believed only with --cluster-of-one", codes[0] and not codes[1], codes)
 code, text = c.cli("restore", *archive, "--yes", "--to-time", printed, "--data", *(f"{HOME}/new/{i}" for i in ALL))
 time.sleep(5)
 check("P118", "--yes does not stop a running cluster", code != 0 and len(c.live()) == 6, text)

@@ -27,8 +27,12 @@ def p99s(report):
 
 
 position = lambda: int(c.status(c.primary())["commitPosition"])
-# The files that are kept for reuse take about 1 GB, however long the log is.
-size = lambda i: sum(it.stat().st_blocks * 512 for it in os.scandir(c.data[i]) if not it.name.startswith("recycled"))
+
+
+def size(i, recycled=False):
+    files = [it for it in os.scandir(c.data[i]) if it.name.startswith("recycled-") == recycled]
+    return sum(it.stat().st_blocks * 512 for it in files)
+
 
 report = bench(*PEAK, "--duration", "15s")
 p50, p99 = report["wait_ms"]["p50"], p99s(report)[len(p99s(report)) // 2]
@@ -74,6 +78,8 @@ check(
     sorted(rates)[len(rates) // 2] >= 1e6,
 )
 check("P146", f"each takes {each:.0f} bytes of disk", each <= 85 + 1 + 18e6 / BEHIND)
+# The files that are kept for reuse were the inputs of compactions, which have an allowance of their own.
+check("P146", f"and {(kept := size(present, recycled=True)) / 1e9:.1f} GB is kept for reuse", kept <= 10e9)
 budget = 1.05 * (512 + (128 * 1_000_000 + 2 * entries) / 2**20)
 check("P146", f"a replica has needed {c.peak_mib()} MiB of a budget of {budget:.0f}", c.peak_mib() <= budget)
 seconds = []

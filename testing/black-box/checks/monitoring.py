@@ -102,18 +102,16 @@ if (said := verdict(0)) != "Healthy":
     set_up_failed(f"the console says {said!r} of a sound cluster, so it could not fail")
 for name, how in (("frozen", signal.SIGSTOP), ("dead", signal.SIGKILL)):
     c.kill(5, how=how)
-    pay_batches(c, 1, 10, pause=5)
-    check(
-        "P122",
-        f"the console does not say Healthy with a replica {name} for 5 s",
-        (said := verdict(0)) != "Healthy",
-        said,
-    )
+    # The console takes a replica to be in touch until it has been silent for 3 s.
+    time.sleep(3.2)
+    said = verdict(0)
+    check("P122", f"the console misses a replica that is {name} for 3.2 s", "5 of 6 replicas in touch" in said, said)
     c.kill(5, how=signal.SIGCONT) if name == "frozen" else c.start(5)
     c.await_spare()
 c.kill(3, 4, 5)
 check_alert("MendlogWritesRefused", lambda: not any(c.metric(i, "mendlog_ready{") for i in c.live()))
-check("P122", "nor with no majority", (said := verdict(0)) != "Healthy", said)
+said = verdict(0)
+check("P122", "and says when there is no majority", said.startswith(("Writes are refused", "No primary")), said)
 c.kill(0, 1, 2)
 check_alert("MendlogUnreachable", lambda: True)
 finish()

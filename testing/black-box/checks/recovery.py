@@ -62,7 +62,8 @@ check("P126", "the log is as KEPT said", not missing(c, early) and late[0][0]["t
 # A primary writes payments that nobody else gets. The others form a later view, and may commit others in their place.
 for later in (0, 2):
     c.kill(*c.live())
-    c = Cluster(f"dropped-{later}", geometry="tiny").found()
+    # With the usual timeout, the primary may resign before a busy machine has sent it the payments.
+    c = Cluster(f"dropped-{later}", geometry="tiny", flags=["--timeout", "1s"]).found()
     acked = pay_batches(c, 3, 10)
     c.await_spare()
     primary, alone = c.primary(), request([transfer() for _ in range(5)])
@@ -142,6 +143,15 @@ for cluster, batches in ((c, 2), (copy, 20)):
     cluster.await_spare()
     cluster.kill(*ALL, how=signal.SIGTERM)
 c.data[5] = copy.data[5]
-code, text = recover(c, ALL)
-check("P126", "a forked disk is refused", code != 0 and '"token"' not in text, text)
+
+
+def check_refusal(name, reason):
+    code, text = recover(c, ALL)
+    check("P126", name, code != 0 and '"token"' not in text and reason in text, text)
+
+
+check_refusal("a forked disk is refused for its addresses", "other addresses")
+for note in glob.glob(f"{c.data[5]}/environment-*"):
+    os.remove(note)
+check_refusal("and with no note of those, for its entries", "disagree about the committed entry")
 finish()

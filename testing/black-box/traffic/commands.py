@@ -91,6 +91,7 @@ def import_files():
             file.writelines(f"{PAYER},{PAYEE},{amount},{reference}\n" for reference, amount in amounts.items())
             file.flush()
             arguments = ["import", file.name, "--name", name, "--created-at", now(), "--deadline", "3s"]
+            arguments += random.choice([[], ["--new"]])
             for _ in range(3):
                 run(*arguments, seconds=random.uniform(0.005, 0.08))
             while (code := run(*arguments)[0]) == 5 and time.monotonic() < END:
