@@ -9,16 +9,16 @@ and 850 at 2245b39e. With one replica down, 110 million entries took 946 and 1,0
 tree. Only the limit on unflushed segments bounded that queue. So when hashing was the slowest step, every replica kept three segments' blocks, and could flush
 none of those segments' indexes. A heap profile of three replicas showed 160 to 170 MiB of blocks and outcomes on each. The outboxes and callers held a few MiB.
 
-**Fix.** Applying waits while 32 MiB of log wait to be hashed. One build was run with and without the bound, for 15 to 45 s, on a machine with a load of 60 to 170:
+**Fix.** Applying waits while 32 MiB of log wait to be hashed. One build was run with and without the bound, for 15 to 45 s, on a machine with a load of 50 to 175:
 
 | | Runs | Transfers a second | Highest replica, MiB | Over the budget |
 |---|--:|--:|--:|--:|
-| Without | 7 | 313,000 to 589,000 | 652 to 778 | 7 |
-| With | 13 | 116,000 to 1,013,000 | 396 to 628 | 0 |
+| Without | 13 | 313,000 to 846,000 | 652 to 781 | 13 |
+| With | 17 | 116,000 to 1,013,000 | 396 to 628 | 0 |
 
 The fastest run took the most, of a budget of 665. The check had run at 1.3 to 1.9 million a second, which that machine could not reach, and it has not been repeated.
 
 **Test.** `a_replica_stops_applying_while_much_waits_in_memory_for_the_receipt_tree`
 
-**Cost.** A burst that outruns hashing is slowed after about 700,000 transfers, and not three million. The runs are too noisy to compare rates. Four of those with the
-bound ended with another primary than replica 1, and none without. In the two whose logs were read, the backups had begun a view. The cause is not known.
+**Cost.** A burst that outruns hashing is slowed after about 700,000 transfers, and not three million. The runs are too noisy to compare rates. The backups replaced the primary in
+at least five with the bound and two without. The three changes that were timed came just after the load had ended. Their cause is not known.
