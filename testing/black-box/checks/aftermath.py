@@ -122,7 +122,8 @@ for i in [*ALL, *ALL]:
     shutil.rmtree(d.data[i])
     d.start(i)
     code, text = d.cli("status", "--wait", "90s", "--json")
-    early += [l for l in text.splitlines() if code or re.search(r'"missingBlocks":"?[1-9]', l)]
+    # Each replica speaks for itself. What it lists under "peers" is their last gossip, which may be older.
+    early += [l for l in text.splitlines() if code or int(json.loads(l)["status"].get("missingBlocks", 0))]
 stop = True
 t.join()
 check(
