@@ -11,3 +11,5 @@
 **Test.** `replacing_the_ca_changes_a_replicas_environment_once`
 
 **Cost.** None.
+
+**Review.** Read, and nothing found. Two CAs with the same subject both count while both are trusted, so replacing one by the other is still two changes.

@@ -11,3 +11,5 @@
 **Test.** `rule_17_one_change_of_addresses_is_survived_if_the_last_holder_crashes_before_it_notes_it`
 
 **Cost.** None.
+
+**Review.** Read, and its test was rerun. Nothing found.

@@ -12,3 +12,5 @@ ran, so a cold start may wait for that replica's own turn to lead.
 **Test.** `an_environment_is_sent_in_a_frame_that_earlier_builds_skip`
 
 **Cost.** One kind of frame.
+
+**Review.** Read, and nothing found. It was not run again beside an earlier build.

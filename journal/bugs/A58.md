@@ -11,3 +11,5 @@
 **Test.** `rule_17_a_sector_of_another_foundings_note_is_not_taken_for_the_last_holders`
 
 **Cost.** None.
+
+**Review.** Read, and its test was rerun. Nothing found.

@@ -29,3 +29,4 @@ if the ledger never had an archive, since its disks are then the same as those t
 **Review.** Two ways round it are now closed. A proof from old disks skipped the noted stores. Disks of an older release note none, and
 got only a warning. A second review showed the lost notes.
 A third showed that disks from before a store was added still got only a warning, so no note now excuses the flag.
+A fourth read that change, saw its planted bug caught, and found nothing.

@@ -19,3 +19,4 @@ recovery's doubt is still lost if more entries than that were lost just before i
 **Cost.** A restore to a point before a recovery or another restore reads up to about thirty more parts for each of those.
 
 **Review.** The doubt was lost with the entry's block, which is now mended but for that case.
+A second review read that change, saw its planted bug caught, and found nothing.

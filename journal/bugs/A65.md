@@ -13,3 +13,6 @@ usually do. When both stores answered again, both clusters went on taking paymen
 
 **Cost.** Until a plan is published, it must be confirmed with the stores given as they were for the plan. The test of the golden archives asks for the
 old numbering, so that it can still compare every byte.
+
+**Review.** Six machines restored one by one, with the stores in another order, under another name, or one left out, and formed one cluster. Before the plan is
+published, another order or name is refused. A byte copy of a store under the same name would still give the same number.

@@ -13,3 +13,5 @@ was published, and is the lineage.
 **Test.** `a_restore_whose_number_only_seems_to_have_flags_does_not_stop_its_own_cluster`
 
 **Cost.** None.
+
+**Review.** Read, and its planted bug is caught. Nothing found.

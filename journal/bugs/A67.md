@@ -12,3 +12,5 @@ and left the ledger closed until `mendlog open`. Its plan said so.
 **Test.** `a_ledger_that_has_logged_only_controls_since_a_proven_recovery_stays_as_open_as_it_was`
 
 **Cost.** None.
+
+**Review.** Read for a way to open a closed ledger, by a damaged `Restored` entry or a gap in the chain, and none was found.

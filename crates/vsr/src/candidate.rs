@@ -244,7 +244,7 @@ impl Candidate {
     }
 
     /// The end of the `best` log, or of a longer one if a witness set has committed all of `best`
-    /// and holds more. It is always safe to keep more. Those entries may have been acknowledged, if
+    /// and holds more. Keeping more loses nothing. Those entries may have been acknowledged, if
     /// `best` got its later view in a copy of the cluster (rule 17).
     fn extend<'a>(
         &self,

@@ -120,9 +120,22 @@ impl Plan {
                 head: committed,
             });
 
+        // As in a view change, a later view does not drop what a witness set holds beyond it, since
+        // that view may be a copy's (rule 17). Those disks are witnesses only if it is all kept.
+        let holds_more = |disk: &Evidence, than: Head| {
+            disk.metadata.commit().blocks >= best.head.blocks
+                && disk.metadata.state.head.blocks > than.blocks
+        };
+        let holders = evidence.iter().filter(|disk| holds_more(disk, best.head));
+        let has_tail = holders.count() >= quorums.witnesses();
+        let mut kept = best_extension(&tree, &candidates, best.head, best.head.blocks + 1)
+            .filter(|_| has_tail)
+            .map_or(best.head, |longer| longer.head);
+
         let witnesses: ReplicaSet = ours
             .iter()
             .filter(|(_, disk)| is_covered(disk, best, committed))
+            .filter(|(_, disk)| !(has_tail && holds_more(disk, kept)))
             .map(|(&id, _)| id)
             .filter(|&id| !unchecked.contains(id))
             .collect();
@@ -135,7 +148,6 @@ impl Plan {
         // If too few disks survive to prove that the best log holds every acknowledged entry, then
         // a longer log that extends it may have been acknowledged too. So extend it as far as the
         // disks allow.
-        let mut kept = best.head;
         while verdict == Verdict::NotProven
             && let Some(longer) = best_extension(&tree, &candidates, kept, kept.blocks + 1)
         {

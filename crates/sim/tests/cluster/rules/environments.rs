@@ -3,8 +3,8 @@
 //!
 //! The numbered rules are in `docs/design/protocol.md`.
 
-use mendlog_replica::recovery::RecoveryError;
-use mendlog_replica::{Lane, Release};
+use mendlog_replica::recovery::{RecoveryError, Verdict};
+use mendlog_replica::{Lane, Release, restore};
 use mendlog_sim::{Cluster, Corruption, Image, Messages, Paid, Setup, millis, seconds, transfer};
 use mendlog_store::{FileName, NoteKind};
 
@@ -351,4 +351,77 @@ fn known_bug_a14_five_replicas_start_beside_a_copy_that_extends_their_log() {
 
     let leader = cluster.start(ALL).run_for(seconds(30)).leader();
     assert!(leader.is_some(), "the five real replicas have no primary");
+}
+
+/// Leaves A, B and C with an entry that was never committed, and the others in a later view that
+/// has dropped it. C has followed that view, and the image is its disk from before.
+fn with_a_dropped_entry() -> (Cluster, Paid, Image) {
+    let mut cluster = six();
+    cluster.settle().run_for(seconds(1));
+    let dropped = cluster.write_uncommitted(A, [B, C], transfer(1, 2, 7));
+    let old = cluster.run_for(millis(300)).crash([A, B, C]).disk_image(C);
+    cluster.heal().nominate(D).start([C]).run_until_leading(D);
+    assert_eq!(cluster.heal().position_of(dropped.transfer.id), None);
+    (cluster, dropped, old)
+}
+
+#[test]
+fn rule_17_a_tail_that_three_replicas_hold_never_replaces_a_later_payment() {
+    for (candidate, started) in [(A, &ALL[..]), (D, &ALL), (C, &[A, B, C, D])] {
+        let (mut cluster, dropped, old) = with_a_dropped_entry();
+        let x = cluster.commit_and_crash(D, transfer(1, 2, 100));
+
+        cluster.crash(ALL).roll_back(C, &old).nominate(candidate);
+        cluster.start(started.iter().copied()).assert_holds(x);
+        assert_eq!(cluster.position_of(dropped.transfer.id), None);
+    }
+}
+
+/// The same disks could be three of the cluster's own, with a payment, and three of a copy's.
+#[test]
+fn rule_17_a_dropped_tail_that_is_damaged_on_its_three_holders_needs_a_recovery() {
+    let (mut cluster, dropped, old) = with_a_dropped_entry();
+    cluster.crash(ALL).roll_back(C, &old);
+    cluster.damage([A, B, C], dropped.position);
+    assert_eq!(cluster.start(ALL).run_for(seconds(10)).leader(), None);
+
+    cluster.crash(ALL).recover(ALL);
+    cluster.start(ALL).assert_serves().assert_converges();
+}
+
+/// Cuts the power before any disk says that a payment is committed, and replaces B's disk with that
+/// of a copy at the same addresses, which has a later view and no payment.
+fn with_a_payment_that_a_copy_lacks() -> (Cluster, Paid) {
+    let (mut copy, mut cluster) = (six(), six());
+    change_views(&mut copy, 3).crash(ALL);
+    let x = cluster.settle().stop([B]).commit(transfer(1, 2, 100));
+    cluster.crash(ALL).roll_back(B, &copy.disk_image(B));
+    (cluster, x)
+}
+
+#[test]
+fn a_recovery_keeps_a_payment_that_only_a_copys_later_view_lacks() {
+    let (mut cluster, x) = with_a_payment_that_a_copy_lacks();
+
+    assert_eq!(cluster.recover(ALL).kept.position, x.position);
+    cluster.start(ALL).assert_converges().assert_holds(x);
+}
+
+#[test]
+fn a_salvage_keeps_a_payment_that_only_a_copys_later_view_lacks() {
+    let (mut cluster, x) = with_a_payment_that_a_copy_lacks();
+    let disks = cluster.destroy_all_disks();
+
+    let sources = cluster.restore_sources(&disks);
+    let plan = restore::Plan::new(&sources, &Default::default(), &restore::Sequential).unwrap();
+    assert_eq!(plan.kept.position, x.position);
+}
+
+#[test]
+fn a_copys_later_view_does_not_prove_that_a_damaged_payment_was_never_acknowledged() {
+    let (mut cluster, x) = with_a_payment_that_a_copy_lacks();
+    cluster.damage([A, C, D, E, F], x.position);
+
+    let plan = cluster.plan_recovery(ALL).unwrap();
+    assert_eq!(plan.report().verdict, Verdict::NotProven);
 }
