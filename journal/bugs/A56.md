@@ -4,12 +4,12 @@
 
 **How it showed.** In the review of [A30](A30.md), whose fix causes it. Two replicas are down while the others change `--peers` or the CA, and take payments. The
 settings change again, and those two start with two of the others. No disk is old, yet no view forms, which breaks "any four replicas keep serving".
-One change can do the same if the only holder's note is stale: both its writes were lost, a sector of a copy's note has landed on it, or the replica ran an earlier release during the change while its peers were rebuilt.
+One change can do the same if the only holder's note is stale and its superblock does not show that: both are from before the change, a sector of a copy's note has landed on it, or the replica ran an earlier release during the change while its peers were rebuilt.
 
 **Cause.** Two disks have a longer log from an environment that the other two deny.
 
 **Fix.** None is possible while A30 stays fixed: those are the bytes and settings of two real disks beside two of a copy, which must not win. A stall is better than
-a false payment, so that fix stays. [A54](A54.md), [A55](A55.md) and [A58](A58.md) removed three ways to get here. Nothing is lost, and the status says what to do.
+a false payment, so that fix stays. [A54](A54.md), [A55](A55.md), [A58](A58.md) and [A95](A95.md) removed four ways to get here. Nothing is lost, and the status says what to do.
 
 **Test.** `known_bug_a56_four_replicas_start_although_two_missed_two_changes_of_addresses`
 

@@ -13,3 +13,5 @@ to the log, and a salvage reads them by hash.
 **Test.** `a_recovery_keeps_what_is_only_in_an_overflow_area`, `a_salvage_keeps_what_is_only_in_an_overflow_area`
 
 **Cost.** None.
+
+**Review.** Tried an abandoned block in the log at the same place, with and without a superblock. Both tools then lost the payment: see [A96](A96.md).

@@ -12,3 +12,6 @@ with the last copy could not lead. If it had also lost its superblock, the other
 **Test.** `a_candidate_fetches_from_its_own_overflow_area`, `an_empty_replica_of_three_reports_what_is_in_its_overflow_area`
 
 **Cost.** None.
+
+**Review.** Tried the same abandoned block as in [A96](A96.md), with and without a superblock. The batch was kept every time.
+If the old disk's replica leads beside the empty one, it can reuse a view number that no disk remembers: those are [A31](A31.md)'s faults.

@@ -11,3 +11,5 @@
 **Test.** `a_disk_that_vouched_in_a_copy_of_the_cluster_does_not_win_a_cold_start`
 
 **Cost.** None.
+
+**Review.** Tried the copy's disk in a recovery, and in a cold start with its note rolled back or its superblock lost. The note's rollback needs [A95](A95.md)'s fix; with it, the copy never won.

@@ -846,6 +846,7 @@ pub(crate) fn superblock() -> Superblock {
             },
             lost_in_archive: None,
             continued_from: None,
+            last_move: None,
         },
     }
 }

@@ -22,6 +22,16 @@ const MAX_SIZE: usize = 8 << 20;
 /// The contents of the `environment` note: where each replica last followed a view, by its number.
 pub(crate) type KnownEnvironments = [Option<u64>; ReplicaId::LIMIT as usize];
 
+/// A change of environment, as the superblock records it. It shows up an older `environment` note,
+/// which would make the disk look like one from a copy at the cluster's former addresses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Move {
+    /// The sequence number of the first note with the new environment.
+    pub sequence: u64,
+    /// The digest of that environment.
+    pub to: u64,
+}
+
 /// Whose note it is: the replica and its ledger.
 type Owner = (ReplicaId, LedgerId);
 
@@ -74,6 +84,30 @@ impl Note {
             ..Self::absent(kind)
         };
         (note, newest.and_then(|it| borsh::from_slice(&it.1).ok()))
+    }
+
+    /// Reads the `environment` note, and corrects it if it is older than the superblock's
+    /// `last_move`. A missing note stays missing, since an operator may have deleted it.
+    pub fn read_environments(
+        disk: &dyn Disk,
+        owner: Owner,
+        last_move: Option<Move>,
+    ) -> (Self, KnownEnvironments) {
+        let (mut note, mut known) =
+            Self::read::<KnownEnvironments>(disk, owner, NoteKind::Environment);
+        if let Some(last_move) = last_move.filter(|it| it.sequence > note.sequence) {
+            note.sequence = last_move.sequence;
+            if let Some(known) = &mut known {
+                known[owner.0.index()] = Some(last_move.to);
+                note.change();
+            }
+        }
+        (note, known.unwrap_or_default())
+    }
+
+    /// The sequence number of the last write that was started, or else of the note that was read.
+    pub fn sequence(&self) -> u64 {
+        self.sequence
     }
 
     /// Whether this process keeps notes. One that acts as an earlier release does not.

@@ -10,7 +10,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::{BLOCK_SIZE, Block, Disk, FileName, Geometry, LedgerId, Store, overflowed_blocks};
+use crate::{
+    BLOCK_SIZE, Block, Disk, FileName, Geometry, LedgerId, LogBlock, Store, overflowed_blocks,
+};
 
 /// A wrapper around a disk. Wherever a starting replica would restore a block from a repair file,
 /// reads return that saved block.
@@ -38,7 +40,8 @@ impl RepairOverlay {
     }
 
     /// A view in which blocks of the overflow area appear in the log, from index `first` on,
-    /// wherever the log has no intact block.
+    /// wherever the log has no intact block, or has one of an earlier view. That one was abandoned,
+    /// since a view adds blocks only after its starting log, and only once that is committed.
     pub fn with_overflow(
         disk: Arc<dyn Disk>,
         ledger: LedgerId,
@@ -46,7 +49,11 @@ impl RepairOverlay {
         first: u64,
     ) -> Arc<dyn Disk> {
         let log = Store::new(disk.clone(), ledger, geometry, 0);
-        let is_lacking = |block: &Block| log.survey(block.address(), 1).iter().all(Result::is_err);
+        let view = |block: Block| LogBlock::parse(block).map(|it| it.stamp().view);
+        let is_lacking = |block: &Block| {
+            let mut logged = log.survey(block.address(), 1).into_iter().flatten();
+            logged.all(|it| view(it) < view(block.clone()))
+        };
         let blocks = overflowed_blocks(&*disk)
             .filter(|it| it.ledger() == ledger && it.address().index() >= first && is_lacking(it))
             .map(|block| (geometry.place(block.address()), block.bytes().clone()))

@@ -186,6 +186,7 @@ impl Plan {
         let reading = read_own_superblock(disk, Some((&superblock.cluster, superblock.me)))?;
         if let Ok((old, _)) = Superblock::decode(&reading) {
             superblock.state.lost_in_archive = old.state.lost_in_archive;
+            superblock.state.last_move = old.state.last_move;
         }
         let mut writer = Writer::resume(&reading, DirectoryId(fresh_id));
         superblock.write(disk, &mut writer, Change::Critical)?;

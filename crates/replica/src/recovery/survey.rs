@@ -185,13 +185,16 @@ impl Survey {
             original = Some(scan(&before, backup.original)?);
         }
         let owner = (replica, metadata.ledger);
-        let (_, environments) = Note::read(&*disk, owner, mendlog_store::NoteKind::Environment);
+        let reading = read_own_superblock(&*disk, Some((&cluster, replica)))?;
+        let superblock = Superblock::decode(&reading).ok();
+        let last_move = superblock.and_then(|(it, _)| it.state.last_move);
+        let (_, environments) = Note::read_environments(&*disk, owner, last_move);
         Ok(Self {
             cluster,
             replica,
             current,
             original,
-            environments: environments.unwrap_or_default(),
+            environments,
         })
     }
 
@@ -289,6 +292,7 @@ impl Metadata {
             state: State {
                 lost_in_archive: None,
                 continued_from: None,
+                last_move: None,
                 ..superblock.state
             },
             has_superblock,
@@ -316,7 +320,7 @@ impl Metadata {
         }
         let store = metadata.store_with(disk, &superblock.cluster, false)?;
         let found = if has_superblock {
-            resolve(superblock.state, reading, &store)?
+            resolve(metadata.state, reading, &store)?
         } else {
             Recovered::unknown()
         };

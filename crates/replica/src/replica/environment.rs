@@ -20,7 +20,7 @@ use crate::Lane;
 use crate::cluster::failure_detector::is_recent;
 use crate::context::Context;
 use crate::message::{Body, EnvironmentClaim};
-use crate::note::{KnownEnvironments, Note};
+use crate::note::{KnownEnvironments, Move, Note};
 
 #[derive(Clone, Copy)]
 struct Heard {
@@ -38,6 +38,8 @@ pub(super) struct Environments {
     note: Note,
     /// This replica's own entry in the note, as far as that is known to be on the disk.
     last: Option<u64>,
+    /// The last change of that entry, for the superblock.
+    last_move: Option<Move>,
     /// Whether the note has this process's environment, or could not be written.
     is_noted: bool,
     peers: [Option<Heard>; ReplicaId::LIMIT as usize],
@@ -46,20 +48,19 @@ pub(super) struct Environments {
 
 impl Environments {
     /// Reads the note, if the disk holds a `ledger`.
-    pub fn open(cx: &Context, current: u64, ledger: LedgerId) -> Self {
-        let kind = NoteKind::Environment;
+    pub fn open(cx: &Context, current: u64, ledger: LedgerId, last_move: Option<Move>) -> Self {
         let (note, known) = if Note::are_kept(cx) && ledger != LedgerId::NONE {
-            Note::read(cx.store.disk(), (cx.me, ledger), kind)
+            Note::read_environments(cx.store.disk(), (cx.me, ledger), last_move)
         } else {
-            (Note::absent(kind), None)
+            (Note::absent(NoteKind::Environment), Default::default())
         };
-        let known: KnownEnvironments = known.unwrap_or_default();
         let last = known[cx.me.index()];
         Self {
             current,
             known,
             note,
             last,
+            last_move: last_move.filter(|_| Note::are_kept(cx)),
             is_noted: last == Some(current) || !Note::are_kept(cx),
             peers: Default::default(),
             sent_at: None,
@@ -70,6 +71,11 @@ impl Environments {
     /// without saying where it got them.
     pub fn is_noted(&self) -> bool {
         self.is_noted
+    }
+
+    /// The disk's last change of environment, once its note has been flushed.
+    pub fn last_move(&self) -> Option<Move> {
+        self.last_move
     }
 
     /// Brings the note up to date. Call it only once a view's log is known to continue this disk's,
@@ -93,6 +99,13 @@ impl Environments {
     /// Handles the result of writing the note.
     pub fn on_written(&mut self, cx: &mut Context, result: io::Result<()>) {
         if result.is_ok() {
+            let earlier = [self.last, self.last_move.map(|it| it.to)];
+            if earlier.into_iter().flatten().any(|it| it != self.current) {
+                self.last_move = Some(Move {
+                    sequence: self.note.sequence(),
+                    to: self.current,
+                });
+            }
             self.last = Some(self.current);
         }
         self.note.on_written(cx, result);

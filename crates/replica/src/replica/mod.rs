@@ -239,7 +239,7 @@ impl Replica {
             });
         }
         let ledger = (membership.founding()).map_or(logged.ledger(), |it| it.ledger);
-        let environments = Environments::open(&cx, environment, ledger);
+        let environments = Environments::open(&cx, environment, ledger, state.last_move);
         let founder = Founder::new(membership, logged);
         let mut replica = Self::assemble(
             cx,
@@ -1190,6 +1190,7 @@ impl Replica {
             hints,
             lost_in_archive: self.archiver.lost_block(),
             continued_from: self.archiver.continued_from(),
+            last_move: self.environments.last_move(),
         }
     }
 }

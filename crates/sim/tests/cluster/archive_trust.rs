@@ -723,6 +723,22 @@ fn a_power_cut_does_not_make_the_cluster_forget_a_lost_archived_entry() {
 }
 
 #[test]
+fn disks_that_remember_a_lost_archived_entry_can_be_recovered() {
+    let (mut cluster, paid) = pruned(1);
+    let objects = cluster.bucket(0).remove("/log/0000000000/000/");
+    cluster.scrub(C);
+    assert_eq!(pay(cluster.run_for(seconds(20))), Err(Rejection::DataLoss));
+
+    cluster.crash(ALL).wipe([D, E, F]).recover(ALL);
+    cluster.bucket(0).service().outage = Some(OutageCause::Refused);
+    cluster.start(ALL).run_for(seconds(3));
+    assert_eq!(pay(&mut cluster), Err(Rejection::DataLoss));
+    cluster.bucket(0).heal();
+    add_objects(cluster.crash(ALL), 0, objects);
+    cluster.start(ALL).assert_serves().assert_holds(paid);
+}
+
+#[test]
 fn a_loss_that_one_replica_remembers_stops_no_payment_during_an_outage() {
     let (mut cluster, _) = pruned(1);
     let objects = cluster.bucket(0).remove("/log/0000000000/000/");

@@ -1,7 +1,7 @@
 //! Full disks: writes are refused for the right reason, while reads and repair continue.
 
 use mendlog_ledger::{AccountId, Caller, Operation};
-use mendlog_replica::recovery::Verdict;
+use mendlog_replica::recovery::{RecoveryError, Verdict};
 use mendlog_replica::restore::Settings;
 use mendlog_replica::{Call, Event, Lane, Rejection};
 use mendlog_sim::{
@@ -502,8 +502,8 @@ fn a_salvage_keeps_what_is_only_in_an_overflow_area() {
     assert_eq!(cluster.start(ALL).open(&plan).balance(2), 100);
 }
 
-#[test]
-fn a_disk_that_vouched_in_a_copy_of_the_cluster_does_not_win_a_cold_start() {
+/// Returns a cluster, and the disks of a copy in which E has vouched for a batch.
+fn vouch_in_a_copy() -> (Cluster, [Image; 6]) {
     let start = || {
         let mut setup = Setup::of(6);
         setup.tuning.window_blocks = 4;
@@ -517,10 +517,97 @@ fn a_disk_that_vouched_in_a_copy_of_the_cluster_does_not_win_a_cold_start() {
     copy.readdress(ALL, 100).leave_room([E], 0);
     assert_eq!(copy.start([A, B, C, E]).balance(2), 1000);
     copy.crash(ALL);
+    (start(), ALL.map(|replica| copy.disk_image(replica)))
+}
 
-    let mut cluster = start();
-    let disks = ALL.map(|replica| copy.disk_image(replica));
+#[test]
+fn a_disk_that_vouched_in_a_copy_of_the_cluster_does_not_win_a_cold_start() {
+    let (mut cluster, disks) = vouch_in_a_copy();
     cluster.crash(ALL).mount_foreign([E], &disks);
     assert_eq!(cluster.start(ALL).run_for(seconds(10)).leader(), None);
     assert_eq!(cluster.stop([E]).balance(2), 0);
+}
+
+/// Commits a batch on A's log and C's overflow area, cuts the power, and makes A's disk old. C's
+/// log has an abandoned payment where the batch begins.
+fn leave_a_batch_behind_an_abandoned_payment() -> Cluster {
+    let mut setup = Setup::of(3);
+    setup.tuning.window_blocks = 4;
+    let mut cluster = Cluster::led_by(C, setup);
+    cluster.settle().run_for(seconds(1)).partition([C]);
+    cluster.submit(C, transfer(1, 2, 7));
+    cluster.run_for(millis(20)).nominate(A).run_until_leading(A);
+    let old = cluster.run_for(seconds(1)).disk_image(A);
+    submit_a_large_batch(cluster.stop([B]).leave_room([C], 0));
+    cluster.run_for(seconds(2)).heal();
+    assert_eq!(cluster.balance(2), 1000);
+    assert!(!cluster.disk_image(C).medium.overflow.is_empty());
+    make_room(cluster.crash([A, C]), [C]).roll_back(A, &old);
+    cluster
+}
+
+#[test]
+fn an_abandoned_block_does_not_hide_the_overflow_area_from_a_recovery() {
+    for has_superblock in [true, false] {
+        let mut cluster = leave_a_batch_behind_an_abandoned_payment();
+        if !has_superblock {
+            cluster.lose_superblocks([C]);
+        }
+
+        cluster.wipe([A, B]).recover([A, B, C]);
+        assert_eq!(cluster.start([A, B, C]).balance(2), 1000);
+    }
+}
+
+#[test]
+fn an_abandoned_block_does_not_hide_the_overflow_area_from_a_view_change() {
+    // Without C's superblock, no disk shows A's last view, and A would use its number again.
+    for (candidate, has_superblock) in [(A, true), (B, true), (C, true), (B, false), (C, false)] {
+        let mut cluster = leave_a_batch_behind_an_abandoned_payment();
+        if !has_superblock {
+            cluster.lose_superblocks([C]);
+        }
+
+        cluster.nominate(candidate).start([A, B, C]);
+        assert_eq!(cluster.run_for(seconds(5)).heal().balance(2), 1000);
+        cluster.assert_converges();
+    }
+}
+
+#[test]
+fn an_abandoned_block_does_not_hide_the_overflow_area_from_a_salvage() {
+    let mut cluster = leave_a_batch_behind_an_abandoned_payment();
+    let salvaged = [cluster.disk_image(C)];
+
+    let plan = cluster
+        .wipe([A, B, C])
+        .restore(&Settings::default(), &salvaged);
+    assert_eq!(cluster.start([A, B, C]).open(&plan).balance(2), 1000);
+}
+
+#[test]
+fn a_disk_that_vouched_in_a_copy_of_the_cluster_does_not_extend_a_recovery() {
+    let (mut cluster, disks) = vouch_in_a_copy();
+    make_room(cluster.crash(ALL).mount_foreign([E], &disks), [E]).wipe([A, B, C, D]);
+
+    let plan = cluster.plan_recovery(ALL);
+    assert!(matches!(plan, Err(RecoveryError::OtherEnvironment(_))));
+}
+
+#[test]
+fn a_disk_that_vouched_in_a_copy_does_not_win_with_an_old_note_or_no_superblock() {
+    for has_superblock in [true, false] {
+        let (mut cluster, disks) = vouch_in_a_copy();
+        let old = cluster.disk_image(E).medium;
+        make_room(cluster.crash(ALL).mount_foreign([E], &disks), [E]);
+        if has_superblock {
+            let is_note = |file| matches!(file, FileName::Note(..));
+            cluster.tamper([E], |drive| drive.medium.roll_back(&old, is_note));
+        } else {
+            cluster.lose_superblocks([E]);
+        }
+
+        cluster.start(ALL).run_for(seconds(10));
+        assert_eq!(cluster.stop([E]).balance(2), 0);
+    }
 }

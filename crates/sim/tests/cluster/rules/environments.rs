@@ -234,6 +234,53 @@ fn rule_17_one_change_of_addresses_is_survived_if_the_last_holder_crashes_before
     cluster.start([A, D, E, F]).assert_holds(x);
 }
 
+/// Puts back the note of environments that a replica's disk had in an `old` image.
+fn roll_back_note(cluster: &mut Cluster, replica: u8, old: &Image) {
+    let is_note = |file| matches!(file, FileName::Note(NoteKind::Environment, _));
+    cluster.tamper([replica], |drive| {
+        drive.medium.roll_back(&old.medium, is_note)
+    });
+}
+
+#[test]
+fn rule_17_one_change_of_addresses_is_survived_if_the_last_holders_note_is_rolled_back() {
+    for is_recovered in [false, true] {
+        let mut cluster = six();
+        let before = cluster.disk_image(E);
+        let old = images(move_to(&mut cluster, SECOND));
+        let x = leave_only_e_with_a_payment(&mut cluster, &old);
+
+        roll_back_note(&mut cluster, E, &before);
+        if is_recovered {
+            cluster.recover(ALL);
+        }
+        cluster.start(ALL).assert_converges().assert_holds(x);
+    }
+}
+
+#[test]
+fn rule_17_a_copy_does_not_win_although_its_note_is_rolled_back() {
+    let mut cluster = six();
+    let before = cluster.disk_image(E);
+    cluster.crash(ALL);
+    cluster.mount_foreign([E], &staging(six(), SECOND));
+
+    roll_back_note(&mut cluster, E, &before);
+    assert_waits_for(cluster.start(ALL), "{4}");
+}
+
+#[test]
+fn rule_17_a_note_that_replaces_a_deleted_one_is_not_taken_for_an_older_one() {
+    let mut cluster = six();
+    move_to(&mut cluster, SECOND);
+    move_to(&mut cluster, SECOND + 1);
+    forget(cluster.crash(ALL), ALL, &[NoteKind::Environment]);
+    let old = images(move_to(&mut cluster, FIRST));
+
+    let x = leave_only_e_with_a_payment(&mut cluster, &old);
+    cluster.start(ALL).assert_converges().assert_holds(x);
+}
+
 #[test]
 fn rule_17_a_sector_of_another_foundings_note_is_not_taken_for_the_last_holders() {
     let mut cluster = six();
