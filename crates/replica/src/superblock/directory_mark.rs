@@ -14,17 +14,29 @@ use mendlog_store::{BLOCK_SIZE, Disk, FileName};
 pub(super) fn mark_directory(disk: &dyn Disk, directory: DirectoryId) -> io::Result<()> {
     let file = FileName::Directory(directory.0);
     let marks = marks(disk)?;
-    for &other in marks.iter().filter(|&&it| it != file) {
-        disk.remove(other)?;
-    }
+    let remove_others = || {
+        let mut others = marks.iter().filter(|&&it| it != file);
+        others.try_for_each(|&it| disk.remove(it))
+    };
+    let is_full = |it: &io::Error| it.kind() == io::ErrorKind::StorageFull;
     if !marks.contains(&file) {
-        match disk.write(file, 0, &[vec![0; BLOCK_SIZE].into()]) {
+        let write = || disk.write(file, 0, &[vec![0; BLOCK_SIZE].into()]);
+        let written = match write() {
+            // An old mark must not stay beside a superblock that it would disown.
+            Err(error) if is_full(&error) && !marks.is_empty() => {
+                remove_others().and_then(|()| write())
+            }
+            written => written,
+        };
+        match written {
             // A full disk must not keep a replica from starting. The next start tries again.
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => return Ok(()),
+            Err(error) if is_full(&error) => return Ok(()),
             written => written?,
         }
     }
-    disk.flush(file)
+    // The old mark goes last, so that a crash does not leave strays with nothing to disown them.
+    disk.flush(file)?;
+    remove_others()
 }
 
 /// Whether the directory has had this ID, or `None` if no file names any.

@@ -310,6 +310,27 @@ fn three_stray_slots_do_not_make_a_replica_refuse_its_own_directory() {
 }
 
 #[test]
+fn three_stray_slots_and_a_power_cut_do_not_make_a_replica_refuse_its_own_directory() {
+    for calls in 0..16 {
+        let mut cluster = six();
+        let x = cluster.commit(transfer(1, 2, 100));
+        cluster.assert_converges().crash([F]).may_be_empty([F]);
+        let peers = cluster.disk_image(B).medium;
+        for (nth, slot) in SLOTS.into_iter().enumerate() {
+            cluster.damage_block([F], slot, Corruption::Zero);
+            if nth < 3 {
+                cluster.tamper([F], |it| copy_sectors(&peers, &mut it.medium, slot, 8));
+            }
+        }
+
+        // F draws another directory ID, and changes its mark.
+        cluster.start([F]).crash_after([F], calls);
+        cluster.run_for(millis(200)).crash([F]).start([F]);
+        cluster.assert_repairs().assert_holds(x);
+    }
+}
+
+#[test]
 fn stray_slots_beside_unreadable_ones_do_not_keep_a_replica_waiting() {
     assert_repairs_slots("11xxuu", true);
 }
