@@ -133,7 +133,7 @@ impl Note {
         }
         self.is_dirty = false;
         self.is_writing = true;
-        self.sequence += 1;
+        self.sequence = self.sequence.saturating_add(1);
         let contents = borsh::to_vec(contents).expect("a note can be encoded");
         let Self { kind, sequence, .. } = *self;
         let owner = (cx.me, cx.store.ledger());
