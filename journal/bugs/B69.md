@@ -1,6 +1,6 @@
 # B69: payments wait for the archive if every replica has lost its checkpoints
 
-**Status:** open, untouched
+**Status:** open, proved impossible
 
 **How it showed.** From the inventory of limits. A cluster has pruned, and then loses both checkpoints, or one run of the ID index, on every replica. While the archive
 is down too, it takes no payment that needs them. It resumes by itself when the archive is back.

@@ -14,7 +14,7 @@ fall behind, applying stops for every bank, and nothing slowed the flood first.
 segment. And a bank's refused transfers have a rate of their own, 150,000 a second. Both are shown in the simulator.
 **The row has since failed once and passed once,** with a p99 of 167 ms and of 29 ms, where the previous release had 96 ms: see
 [the runs](../../results/2027-01-02-after-the-first-fixes.md#attacks). In the failed run even the row with no attack was twice as slow, so the machine
-may be to blame. The bug stays open until several runs on an idle machine settle that.
+may be to blame. It then [passed three times](../../results/2027-01-02-after-the-second-fixes.md#attacks) on a busy machine, with 34 to 42 ms. The bug stays open until several runs on an idle machine settle that.
 
 **Test.** `a_flood_that_outruns_the_flushes_does_not_stop_another_banks_payments`,
 `a_bank_at_its_limit_of_holds_cannot_keep_the_replicas_busy_refusing_more`. The bug itself shows only in

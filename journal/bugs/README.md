@@ -11,25 +11,53 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [A3](A3.md) | With three or five replicas, one old disk loses payments | fixed |
 | [A4](A4.md) | One disk from a copy that has pruned replaces the real ledger | fixed |
 | [A5](A5.md) | One staging disk commits its test payment in an idle cluster | fixed |
-| [A6](A6.md) | `recover` gives up payments that the archive holds | **open, partly fixed** |
+| [A6](A6.md) | `recover` gives up payments that the archive holds | fixed |
 | [A7](A7.md) | `recover` keeps a pruned staging disk's log against five real disks | fixed |
 | [A8](A8.md) | `recover` drops a payment whose bytes are intact on all six disks | fixed |
 | [A9](A9.md) | `recover` does not report a lost entry if a deposed primary has a stale block there | fixed |
 | [A10](A10.md) | A second recovery overwrites a disk of the first | fixed |
 | [A11](A11.md) | After a recovery that gave up entries, feeds skip payments and a lost payment can be returned | fixed |
-| [A12](A12.md) | Stray sectors in two slots give a replica another identity | **open, partly fixed** |
+| [A12](A12.md) | Stray sectors in two slots give a replica another identity | fixed |
 | [A13](A13.md) | Replicas with every entry intact become unsure, and no view forms | fixed |
 | [A14](A14.md) | One staging disk keeps five healthy replicas from forming a view | **open, partly fixed** |
 | [A15](A15.md) | A replica that joined after a recovery exits when its superblock is damaged | fixed |
 | [A16](A16.md) | One stale slot loses a payment, and a lost log write with a power cut stops the cluster | fixed |
 | [A20](A20.md) | An empty replica joins a founding that a recovery has replaced | fixed |
 | [A21](A21.md) | Two power cuts make a replica with no log give up its disk | fixed |
-| [A22](A22.md) | One bad slot and a power cut, on three disks, stop the cluster | **open, untouched** |
+| [A22](A22.md) | One bad slot and a power cut, on three disks, stop the cluster | fixed |
 | [A23](A23.md) | Two power cuts empty a replica that changed view while it checked its superblock | fixed |
-| [A30](A30.md) | In a cold start, a copy that extends an idle cluster's log wins the view change | **open, tried and failed** |
-| [A31](A31.md) | With three or five replicas, an old disk beside a fault on every other holder loses payments with no error | **open, tried and failed** |
-| [A32](A32.md) | After the fix for A4, a replica that was merely away waits for the archive | **open, partly fixed** |
-| [A40](A40.md) | Below level 3, the `Restored` entry says too little | **open, untouched** |
+| [A30](A30.md) | In a cold start, a copy that extends an idle cluster's log wins the view change | **open, partly fixed** |
+| [A31](A31.md) | With three or five replicas, an old disk beside a fault on every other holder loses payments with no error | **open, partly fixed** |
+| [A32](A32.md) | After the fix for A4, a replica that was merely away waits for the archive | fixed |
+| [A40](A40.md) | Below level 3, the `Restored` entry says too little | fixed |
+| [A41](A41.md) | Retries keep a slow state machine overloaded for ever | fixed |
+| [A42](A42.md) | An end mark overwrites an entry that has been put back | fixed |
+| [A43](A43.md) | A slow disk stretches the ten seconds for unreadable sectors | fixed |
+| [A44](A44.md) | One flipped bit hides a payment on a disk that has lost its superblock | fixed |
+| [A45](A45.md) | A damaged directory of another founding is taken for blank | fixed |
+| [A46](A46.md) | A replica forgets a promise that its stamp shows | fixed |
+| [A50](A50.md) | `recover` keeps the payment of a copy that extends an idle cluster's log | fixed |
+| [A51](A51.md) | Another cluster's disk is written to, if that cluster sends to its address | fixed |
+| [A52](A52.md) | A replica whose machine has just come up can miss the grace period through its peers' redial | fixed |
+| [A53](A53.md) | A copy at the same addresses drops a payment that no disk yet shows to be committed | **open, partly fixed** |
+| [A54](A54.md) | Replacing the CA counts as two changes of environment | fixed |
+| [A55](A55.md) | After one change of addresses, a replica that crashed before it wrote its note is taken for a copy | fixed |
+| [A56](A56.md) | After two changes of addresses, four replicas with their own disks may not start | **open, tried and failed** |
+| [A57](A57.md) | Earlier builds of wire version 11 keep closing their connections from a newer one | fixed |
+| [A58](A58.md) | One sector from another founding makes a real disk look like a copy's | fixed |
+| [A60](A60.md) | A recovery inherits the views of an abandoned plan, and the next one refuses sound disks | fixed |
+| [A61](A61.md) | A restore to a point vouches for entries that an earlier recovery could not | **open, partly fixed** |
+| [A62](A62.md) | A salvage of replaced disks says that nothing is lost, if its store missed the restore | fixed |
+| [A63](A63.md) | A disk with no superblock cannot be salvaged once a recovery has been abandoned on it | fixed |
+| [A64](A64.md) | Two restores from different stores make two clusters that never notice each other | fixed |
+| [A65](A65.md) | Two restores of the same log from different stores share an incarnation | fixed |
+| [A66](A66.md) | A cluster that an older release restored can be stopped by its own restore | fixed |
+| [A67](A67.md) | A recovery without a proof closes an open ledger that has been idle since an earlier recovery | fixed |
+| [A85](A85.md) | `recover` and a salvage drop a payment that only a copy's later view lacks, and claim a proof | fixed |
+| [A95](A95.md) | After one change of addresses, a rolled-back note makes a real disk look like a copy's | fixed |
+| [A96](A96.md) | `recover` and salvage kept an abandoned payment in place of a committed one in the overflow area | fixed |
+| [A97](A97.md) | `recover` refused a disk whose superblock remembers trouble with the archive | fixed |
+| [A98](A98.md) | A crash while the directory's mark changes lets stray sectors claim the directory | fixed |
 
 | Bug | The archive and restoring | Status |
 |---|---|---|
@@ -55,10 +83,10 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [B20](B20.md) | `--history all` leaves out old ID indexes | fixed |
 | [B21](B21.md) | One lost origin object hides intact history | fixed |
 | [B22](B22.md) | A restart forgets that an archived entry is lost | fixed |
-| [B30](B30.md) | A cluster that was replaced while it was down takes payments until its first probe | **open, tried and failed** |
+| [B30](B30.md) | A cluster that was replaced while it was down takes payments until its store answers | **open, partly fixed** |
 | [B31](B31.md) | Replaced disks that are recovered twice without the archive are not stopped | fixed |
 | [B32](B32.md) | A restore accepts a recovered cluster's cursors among entries that the recovery gave up | fixed |
-| [B33](B33.md) | A plan says that nothing is lost although old history has no copy | **open, partly fixed** |
+| [B33](B33.md) | A plan says that nothing is lost although old history has no copy | fixed |
 | [B34](B34.md) | An interrupted restore hides the real log from the next plan | fixed |
 | [B35](B35.md) | A directory that has run brings back the plan that once restored it | fixed |
 | [B36](B36.md) | A rehearsal that is recovered without its superblocks becomes a real incarnation | fixed |
@@ -76,7 +104,14 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [B61](B61.md) | A restore to a point takes an abandoned recovery for the ledger, with no warning | fixed |
 | [B62](B62.md) | A restore to a point keeps a copy's log, although the real disks were given | fixed |
 | [B63](B63.md) | A salvage of replaced disks says that nothing is lost | fixed |
-| [B64](B64.md) | Disks that missed a restore make a second cluster if they are salvaged without the archive | **open, untouched** |
+| [B64](B64.md) | Disks that missed a restore make a second cluster if they are salvaged without the archive | fixed |
+| [B65](B65.md) | An entry that is intact in a damaged archived block is called lost | fixed |
+| [B67](B67.md) | Intact entries are called lost after 4,000 blocks with no header | **open, untouched** |
+| [B68](B68.md) | A replay from position 1 needs room for the whole log | **open, untouched** |
+| [B69](B69.md) | Payments wait for the archive if every replica has lost its checkpoints | **open, proved impossible** |
+| [B70](B70.md) | A scripted restore reads all history, unasked | fixed |
+| [B71](B71.md) | Old disks are never noticed if they start from a block that the real cluster dropped | fixed |
+| [B72](B72.md) | A replica that misses the cold start lets old disks take payments | fixed |
 
 | Bug | Wrong answers | Status |
 |---|---|---|
@@ -119,10 +154,13 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [D15](D15.md) | One broken link made a replica point to `recover` | fixed |
 | [D16](D16.md) | Holding back bulk requests cost throughput under overload | fixed |
 | [D17](D17.md) | A retry waited while all its old IDs were looked up again | fixed |
-| [D20](D20.md) | One bank's flood gets the busiest honest bank refused | **open, untouched** |
+| [D20](D20.md) | One bank's flood gets the busiest honest bank refused | **open, partly fixed** |
 | [D21](D21.md) | A primary with more memory let banks outgrow the other replicas' | fixed |
 | [D22](D22.md) | Floods from several banks still stalled every bank | fixed |
-| [D23](D23.md) | Five more attacks raise an honest bank's p99 above 50 ms | **open, untouched** |
+| [D23](D23.md) | Five more attacks raise an honest bank's p99 above 50 ms | **open, partly fixed** |
+| [D24](D24.md) | The status of a cluster on old disks shows banks a store's address | fixed |
+| [D25](D25.md) | One bank's one-line statements delay other banks' reads | fixed |
+| [D26](D26.md) | Floods that are in flight together still stall every bank | fixed |
 
 | Bug | Outages, and what the operator is told | Status |
 |---|---|---|
@@ -130,11 +168,11 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [E2](E2.md) | Abandoned searches of the archive block all old reads | fixed |
 | [E3](E3.md) | Disks that filled during an outage of the archive stayed full after it ended | fixed |
 | [E4](E4.md) | After a restart on full disks, reads stopped | fixed |
-| [E5](E5.md) | Reads stop with two full disks and a dead primary, or when three restart on full disks | **open, untouched** |
+| [E5](E5.md) | Reads stopped with two full disks and a dead primary, or when three restarted on full disks | fixed |
 | [E6](E6.md) | Running out of inodes stops reads | fixed |
 | [E7](E7.md) | A restored cluster refuses writes for good after one bad archived block | fixed |
 | [E8](E8.md) | Lost manifests beside one empty or dead store keep the cluster down | fixed |
-| [E9](E9.md) | One bad archived index block hides intact entries | **open, partly fixed** |
+| [E9](E9.md) | One bad archived index block hides intact entries | fixed |
 | [E10](E10.md) | A store that refuses writes is never read | fixed |
 | [E11](E11.md) | Two answers that are on the local disk wait for the archive | fixed |
 | [E12](E12.md) | Four replicas never serve if one is behind on a slow link | fixed |
@@ -144,7 +182,7 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [E16](E16.md) | An unreadable receipt key, or a typo in the deny list, keeps a replica down | fixed |
 | [E17](E17.md) | A disk that is mounted under a running replica is not noticed | fixed |
 | [E18](E18.md) | A wrong disk is blamed on the archive, and the advice is to restore | fixed |
-| [E19](E19.md) | With four replicas and two slow clocks, dated payments are refused and holds do not expire | **open, untouched** |
+| [E19](E19.md) | With four replicas and two slow clocks, dated payments are refused and holds do not expire | **open, partly fixed** |
 | [E20](E20.md) | With a low limit on open files, all six replicas hang | fixed |
 | [E21](E21.md) | A long `--linger` makes every read depose the primary | fixed |
 | [E22](E22.md) | At the limit on threads, one request aborts replicas | fixed |
@@ -161,11 +199,28 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [E41](E41.md) | A search that finds many pruned entries inside the ID window never finishes | fixed |
 | [E42](E42.md) | A flood of invalid calls is read at full speed | fixed |
 | [E43](E43.md) | A stale copy of the deny list lets a denied bank back in | fixed |
-| [E44](E44.md) | A rolled-back disk and an unusable deny list let a denied bank back in | **open, untouched** |
-| [E45](E45.md) | A replica overwrites the copy of the deny list in another ledger's directory | **open, untouched** |
+| [E44](E44.md) | A rolled-back disk and an unusable deny list let a denied bank back in | **open, partly fixed** |
+| [E45](E45.md) | A replica overwrites the copy of the deny list in another ledger's directory | fixed |
+| [E46](E46.md) | `recover` and salvage dropped a committed payment that was intact in an overflow area | fixed |
+| [E47](E47.md) | A replica ignored its own overflow area in a view change | fixed |
+| [E48](E48.md) | A disk that had vouched in a copy of the cluster brought in the copy's payments | fixed |
+| [E55](E55.md) | A file whose read hangs stops every revocation and expiry | fixed |
+| [E56](E56.md) | A limit on the size of files kills a replica | fixed |
+| [E57](E57.md) | A panic leaves a replica running without one thread, if nobody reads its log | fixed |
+| [E58](E58.md) | At the limit on threads, a replica aborts when it first catches up | fixed |
+| [E59](E59.md) | A file that claims a huge length takes minutes to delete | fixed |
+| [E60](E60.md) | An unusable `ca=` file of a store keeps a replica down | fixed |
+| [E61](E61.md) | `mendlog scrub` passes a replica whose rebuild is stuck | fixed |
+| [E62](E62.md) | A replica that waits for its peers reports a full disk | fixed |
+| [E63](E63.md) | The status names `recover` whenever there is no view | fixed |
+| [E64](E64.md) | A lost index that cannot be recomputed stops the archive's scrub, and hides lost entries | fixed |
 
 | Bug | Found by checking the promises | Status |
 |---|---|---|
 | [F1](F1.md) | Ordinary reads of old history overload a replica, although the archive is healthy | fixed |
 | [F2](F2.md) | With TLS, the Java client's failover delayed its own deadlines | fixed |
 | [F3](F3.md) | A replica that restarted with no room at all never pruned | fixed |
+| [F4](F4.md) | `recover` does not report abandoned blocks from before the furthest commit point | fixed |
+| [F5](F5.md) | A burst of old reads is told that the archive is out of reach | fixed |
+| [F6](F6.md) | Full batches take more memory than the budget allows | fixed |
+| [F7](F7.md) | A late retry is refused while writes are, if its client has been idle for an ID window | fixed |
