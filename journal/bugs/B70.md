@@ -13,3 +13,5 @@ where it took minutes, and it printed only "reading back".
 **Test.** `a_scripted_restore_reads_a_long_history_only_if_it_is_asked_to`
 
 **Cost.** A script that restores a ledger of over 4 GiB needs one more flag.
+
+**Review.** Its test fails if `--yes` reads the history again. Nothing was found.

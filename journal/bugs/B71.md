@@ -14,3 +14,5 @@ come from an earlier start of these disks, and halts nothing. The audit reads mo
 `a_copys_log_that_parts_before_the_commit_point_does_not_halt_a_cold_start`
 
 **Cost.** A copy of such disks that writes to the real store halts the real cluster's start in this case too. The way out is the same.
+
+**Review.** It held. No halt came of power cuts that left a tail on one to three disks, kept or dropped, or of one replica whose wrong store parts from the tail.

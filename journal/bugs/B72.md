@@ -14,5 +14,6 @@ some gossip has come or that this replica leads the view. A replica that joins l
 
 **Test.** `replicas_that_join_old_disks_late_do_not_lift_the_halt`, `old_disks_are_noticed_even_if_a_vote_overtakes_its_senders_gossip`
 
-**Cost.** A replica that rejoins a running cluster, and has heard only from another that is starting, takes that for a cold start. It matters only if a copy has
-continued the log from just where the current view began. Restarting that replica ends the halt. Beside a replica of the previous release that has lost archived entries, reads may be refused as well as writes.
+**Cost.** It caused [B73](B73.md). Beside a replica of the previous release that has lost archived entries, reads may be refused as well as writes.
+
+**Review.** Two replicas that started together beside a forked store halted a running cluster. That is [B73](B73.md), which is partly fixed.

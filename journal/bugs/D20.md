@@ -23,3 +23,4 @@ hostile one. Only the operator knows, and has had notice.
 of 12 bytes for each bank, sent in each gossip period while the window is tight.
 
 **Review.** Rolling restarts during a flood brought the bug back. They no longer do.
+In a second review, they also outlasted restarts of three replicas at a time while the flood went on.

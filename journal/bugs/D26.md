@@ -18,3 +18,4 @@ use up the room, which is plain overload.
 
 **Review.** A share was measured from the room that was left when the shortage was noticed. If that was late, as on a new primary, large requests were exempt, and stalled every bank.
 It is now a sixteenth of the open segment, which no request exceeds once segments have their default size.
+A second review only read that change. The largest request is under half of such a share.

@@ -22,3 +22,5 @@ The fastest run took the most, of a budget of 665. The check had run at 1.3 to 1
 
 **Cost.** A burst that outruns hashing is slowed after about 700,000 transfers, and not three million. The runs are too noisy to compare rates. The backups replaced the primary in
 at least five with the bound and two without. The three changes that were timed came just after the load had ended. Their cause is not known.
+
+**Review.** No stall was found with batches larger than the bound, replayed from full disks and a damaged one. Hashing does no I/O, and the bound ignores the batch to be applied.

@@ -803,7 +803,10 @@ impl Replica {
         self.overflow.begin_view(view, start);
         if self.cx.counters.views == 0 || self.cold_start.is_some() && !self.node.is_caught_up() {
             let cold_start = self.archiver.cold_start(start, self.committed_before(view));
-            self.cold_start = self.is_nobody_serving(primary).then_some(cold_start);
+            // A view that this replica installed before its restart has been running since.
+            let is_rejoining = installed && self.cx.counters.views == 0;
+            let is_cold = !is_rejoining && self.is_nobody_serving(primary);
+            self.cold_start = is_cold.then_some(cold_start);
         }
         let cx = &mut self.cx;
         self.applier.drop_uncommitted(self.log.commit());

@@ -1,7 +1,7 @@
 //! Bounds on queues and on work in progress, which only a flood reaches.
 
 use mendlog_base::ReplicaId;
-use mendlog_ledger::{AccountId, Caller};
+use mendlog_ledger::{AccountId, Caller, Operation, Reference};
 use mendlog_replica::{Call, Event, Lane, Overload, Rejection, Unavailability};
 use mendlog_sim::{Cluster, Corruption, Messages, Setup, millis, seconds, transfer};
 use mendlog_state::Query;
@@ -213,4 +213,33 @@ fn a_replica_stops_applying_while_much_waits_in_memory_for_the_receipt_tree() {
     assert!(applied <= before + 200 + 128, "{before} to {applied}");
 
     cluster.unstall([C], Lane::Background).assert_converges();
+}
+
+#[test]
+fn batches_beyond_the_receipt_trees_bound_are_replayed_from_damaged_and_full_disks() {
+    let mut setup = Setup::of(3);
+    setup.tuning.window_blocks = 4;
+    let mut cluster = Cluster::led_by(A, setup);
+    let mut payment = transfer(3, 4, 1);
+    payment.reference = Reference::new(&"x".repeat(Reference::MAX_LENGTH)).unwrap();
+    let first = cluster.commit(transfer(3, 4, 1));
+    for _ in 0..5 {
+        cluster.commit_all(vec![Operation::Transfer(payment); 10_000]);
+    }
+    // Each of those takes over the 128 blocks that may wait.
+    assert!(cluster.world.truth.committed().len() > 5 * 140);
+    let last = cluster.commit(transfer(1, 2, 100));
+    let all = [A, B, C];
+    cluster.assert_converges().run_for(seconds(1)).stop(all);
+
+    let reserve = cluster.world.setup.tuning.reserve_bytes;
+    cluster.damage([B], first.position + 25_000);
+    cluster.leave_room([A, C], reserve / 4).start(all);
+    cluster.stall(all, Lane::Background).run_for(seconds(1));
+    cluster.unstall(all, Lane::Background).run_for(seconds(10));
+
+    for replica in all {
+        assert!(cluster.status(replica).applied >= last.position);
+    }
+    assert_eq!(cluster.balance(2), 100);
 }

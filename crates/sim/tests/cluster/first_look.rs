@@ -288,3 +288,113 @@ fn replicas_that_join_old_disks_late_do_not_lift_the_halt() {
         None
     );
 }
+
+/// A cluster that has been running on `started` since a cold start. A copy that was made before
+/// that start has since written to its store.
+fn running_beside_a_forked_store(started: &[u8]) -> Cluster {
+    let copy = rolled_back().bucket(0).objects.clone();
+    let mut cluster = stopped();
+    cluster.start(started.to_vec()).commit(transfer(2, 1, 9));
+    cluster.commit_blocks(3).run_for(seconds(3));
+    let objects = copy.with_objects(|it| it.clone());
+    (cluster.bucket(0).objects).with_objects(|it| it.extend(objects));
+    cluster
+}
+
+fn start_hearing_each_other_first(cluster: &mut Cluster, pair: [u8; 2]) -> &mut Cluster {
+    let others = cluster.all_but(pair);
+    cluster.lose(Messages::all().from(others.clone()).to(pair));
+    cluster.start(pair).run_for(millis(200)).heal();
+    cluster.lose(Messages::of("gossip").from(others).to(pair));
+    cluster.run_for(millis(200)).heal()
+}
+
+fn assert_pair_joins_without_a_halt(cluster: &mut Cluster, pair: [u8; 2]) {
+    let others = cluster.all_but(pair);
+    assert_eq!(pay(cluster, others[0]), Ok(()));
+    start_hearing_each_other_first(cluster, pair);
+    // Long enough for every replica to find that the store is forked.
+    for _ in 0..15 {
+        let paid = pay(cluster.run_for(seconds(10)), others[0]);
+        assert_eq!(paid, Ok(()), "a running cluster was halted");
+    }
+}
+
+#[test]
+fn two_replicas_that_restart_beside_a_forked_store_do_not_halt_a_running_cluster() {
+    let mut cluster = running_beside_a_forked_store(&ALL);
+    let primary = cluster.primary();
+    let backups = cluster.all_but([primary]);
+    let pair = [backups[3], backups[4]];
+
+    assert_pair_joins_without_a_halt(cluster.crash(pair), pair);
+}
+
+#[test]
+#[should_panic(expected = "a running cluster was halted")]
+fn known_bug_b73_two_replicas_that_missed_the_view_do_not_halt_a_running_cluster() {
+    let mut cluster = running_beside_a_forked_store(&[A, B, C, D]);
+
+    assert_pair_joins_without_a_halt(&mut cluster, [E, F]);
+}
+
+#[test]
+fn a_halt_by_replicas_that_missed_the_view_ends_when_they_restart() {
+    let mut cluster = running_beside_a_forked_store(&[A, B, C, D]);
+    start_hearing_each_other_first(&mut cluster, [E, F]).run_for(seconds(100));
+
+    start_hearing_each_other_first(cluster.crash([E, F]), [E, F]).run_for(seconds(5));
+
+    assert_eq!(pay(&mut cluster, A), Ok(()));
+}
+
+#[test]
+fn a_power_cut_with_uncommitted_tails_halts_nothing_beside_the_clusters_own_store() {
+    for holders in 0..3 {
+        for is_kept in [false, true] {
+            let mut cluster = stopped();
+            cluster.start(ALL).assert_serves().assert_archived();
+            let primary = cluster.primary();
+            let backups = cluster.all_but([primary]);
+            cluster.write_uncommitted(primary, backups[..holders].to_vec(), transfer(1, 2, 5));
+            cluster.crash(ALL).heal();
+            let late = if is_kept { backups[4] } else { primary };
+            let first = cluster.all_but([late]);
+            cluster.start(first).commit_blocks(2).run_for(seconds(2));
+
+            cluster.crash(cluster.all_but([late])).start(ALL);
+
+            assert_eq!(pay(cluster.run_for(seconds(10)), B), Ok(()));
+            cluster.assert_archived();
+        }
+    }
+}
+
+#[test]
+fn one_replica_whose_wrong_store_parts_from_the_tail_does_not_stop_a_healthy_cluster() {
+    let objects = rolled_back_to_a_dropped_tail(20).bucket(0).objects.clone();
+    for nth in 0..4 {
+        let wrong = Arc::<MemoryBucket>::default();
+        wrong.with_objects(|it| it.extend(objects.with_objects(|it| it.clone())));
+        let mut cluster = stopped_with_an_uncommitted_tail();
+        let started = start_from_the_tail(&mut cluster);
+        cluster.bucket(0).divert_to([started[nth]], wrong);
+
+        cluster.run_for(seconds(10));
+
+        assert_eq!(pay(&mut cluster, started[(nth + 1) % 4]), Ok(()), "{nth}");
+    }
+}
+
+#[test]
+fn old_disks_stay_halted_if_two_replicas_restart_and_hear_only_each_other() {
+    let mut cluster = rolled_back();
+    let primary = cluster.start(ALL).run_for(seconds(5)).primary();
+    let pair = cluster.all_but([primary])[..2].to_vec();
+    let gossip = Messages::of("gossip").from(cluster.all_but(pair.clone()));
+
+    cluster.crash(pair.clone()).lose(gossip.to(pair.clone()));
+    cluster.start(pair).run_for(millis(300)).heal();
+
+    assert_eq!(time_until_served(&mut cluster, &ALL, seconds(3)), None);
+}

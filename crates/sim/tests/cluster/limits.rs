@@ -629,6 +629,19 @@ fn the_reservations_in_the_id_window_outlast_rolling_restarts() {
 }
 
 #[test]
+fn the_reservations_in_the_id_window_outlast_restarts_of_half_the_cluster_during_the_flood() {
+    assert_flood_spares_the_busiest_bank_after(|cluster| {
+        for half in [[A, B, C], [D, E, F]] {
+            cluster.reboot(half);
+            for _ in 0..20 {
+                pay(cluster.run_for(millis(50)), 2, 1, 20).ok();
+            }
+            cluster.assert_converges();
+        }
+    });
+}
+
+#[test]
 #[should_panic(expected = "the busiest bank is refused")]
 fn known_bug_d20_the_reservations_in_the_id_window_outlast_restarts_of_the_whole_cluster() {
     assert_flood_spares_the_busiest_bank_after(|cluster| {
