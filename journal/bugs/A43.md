@@ -14,3 +14,5 @@ it, when the peers had formed a view, and the replica then gave up a sound disk.
 `replicas_that_cannot_get_at_their_files_change_nothing_however_long_that_lasts`
 
 **Cost.** One more attempt, if the peers come up only after the ten seconds.
+
+**Review.** Read only. Nothing was found.

@@ -13,3 +13,5 @@ bit of the block's own hash.
 **Test.** `a_holder_that_has_lost_its_superblock_keeps_a_payment_whose_block_is_damaged_elsewhere`
 
 **Cost.** None.
+
+**Review.** Read only. A mended block must match its own hash and its parent's. Nothing was found.

@@ -12,3 +12,5 @@ The replica joined the cluster and began to overwrite the directory. After a pow
 **Test.** `an_earlier_foundings_directory_is_refused_with_two_slots_and_no_intact_log`
 
 **Cost.** None.
+
+**Review.** Read only. Nothing was found.

@@ -14,3 +14,5 @@ pair is destroyed, the replica counts as empty. The enumeration accepts that dou
 `a_later_stamp_shows_that_a_destroyed_spare_pair_may_have_held_a_promise`
 
 **Cost.** One byte of the stamp. A replica is empty if a cut lets only a critical version's stamp land, and both spare slots are then destroyed.
+
+**Review.** Read only. The enumeration's new excuse needs both spare slots gone and a stamp that covers a later critical version, which are a forgotten promise's bytes. Its check of safety is unchanged.

@@ -10,7 +10,7 @@ and the payment was dropped, although five disks held it.
 
 **Fix.** If three replicas have committed all of the best log and hold more, the view starts from the best of theirs. That loses no acknowledged entry.
 
-What remains is such a copy with a payment of its own, which takes the real one's place. The window is the same: about 100 ms after the first commit since
+With fewer holders it does not: see [A103](A103.md). What also remains is such a copy with a payment of its own, which takes the real one's place. The window is the same: about 100 ms after the first commit since
 the copy was made. If three real disks hold the payment, no fix is possible: they are those of a cluster whose later view rightly dropped an unacknowledged
 entry and committed another, with one old disk. With four or five holders that is not proved. Refusing a log that lacks a majority's common head was
 considered, and not built: replicas that were copying a view's log can share a head that a later view rightly drops, so a healthy cluster could stall.

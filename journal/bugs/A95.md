@@ -14,3 +14,5 @@ and in a survey. A missing note is still no evidence, so the status's advice to 
 `rule_17_a_note_that_replaces_a_deleted_one_is_not_taken_for_an_older_one`
 
 **Cost.** Format: 16 bytes of the superblock, which earlier releases ignore, and which stay zero until the addresses or the CA change. No more writes.
+
+**Review.** Three real replicas changed addresses and went back to the level 2 release, which started on the new bytes. It erases them: [A102](A102.md).

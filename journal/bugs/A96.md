@@ -8,8 +8,10 @@ that place, and the other disks were lost. Both tools kept the abandoned payment
 **Cause.** A survey saw a block of the overflow area only where the log had no intact one.
 
 **Fix.** It also sees it where the log's block is of an earlier view. A view adds blocks only once its starting log is committed, so that block can never have been.
-`recover` overwrites it, and neither lists it as dropped nor backs it up.
+`recover` overwrites it, and neither lists it as dropped nor backs it up ([A100](A100.md)).
 
 **Test.** `an_abandoned_block_does_not_hide_the_overflow_area_from_a_recovery`, `an_abandoned_block_does_not_hide_the_overflow_area_from_a_salvage`
 
 **Cost.** None.
+
+**Review.** The overwritten block breaks F4's promise: [A100](A100.md). Across a recovery, the later view's block hid a committed one: [A101](A101.md).

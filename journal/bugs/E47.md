@@ -14,4 +14,4 @@ with the last copy could not lead. If it had also lost its superblock, the other
 **Cost.** None.
 
 **Review.** Tried the same abandoned block as in [A96](A96.md), with and without a superblock. The batch was kept every time.
-If the old disk's replica leads beside the empty one, it can reuse a view number that no disk remembers: those are [A31](A31.md)'s faults.
+If the old disk's replica leads beside the empty one, it can reuse a view number that no disk remembers: see [A104](A104.md).

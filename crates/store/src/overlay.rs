@@ -9,6 +9,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use mendlog_base::View;
 
 use crate::{
     BLOCK_SIZE, Block, Disk, FileName, Geometry, LedgerId, LogBlock, Store, overflowed_blocks,
@@ -42,16 +43,21 @@ impl RepairOverlay {
     /// A view in which blocks of the overflow area appear in the log, from index `first` on,
     /// wherever the log has no intact block, or has one of an earlier view. That one was abandoned,
     /// since a view adds blocks only after its starting log, and only once that is committed.
+    /// But a recovery may have kept it, so a view that `predates_recovery` replaces no intact block.
     pub fn with_overflow(
         disk: Arc<dyn Disk>,
         ledger: LedgerId,
         geometry: Geometry,
         first: u64,
+        predates_recovery: impl Fn(View) -> bool,
     ) -> Arc<dyn Disk> {
         let log = Store::new(disk.clone(), ledger, geometry, 0);
         let view = |block: Block| LogBlock::parse(block).map(|it| it.stamp().view);
         let is_lacking = |block: &Block| {
             let mut logged = log.survey(block.address(), 1).into_iter().flatten();
+            if view(block.clone()).is_some_and(&predates_recovery) {
+                return logged.next().is_none();
+            }
             logged.all(|it| view(it) < view(block.clone()))
         };
         let blocks = overflowed_blocks(&*disk)

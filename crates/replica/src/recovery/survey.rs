@@ -372,7 +372,10 @@ impl Metadata {
         let mut view = RepairOverlay::over(disk.clone(), self.ledger, cluster.geometry)?;
         if has_overflow {
             let first = self.commit().blocks;
-            view = RepairOverlay::with_overflow(view, self.ledger, cluster.geometry, first);
+            let logged = Founding::generation_of(self.logged_view);
+            let generation = self.founding().map_or(logged, Founding::generation);
+            let is_old = |it| Founding::generation_of(it) < generation;
+            view = RepairOverlay::with_overflow(view, self.ledger, cluster.geometry, first, is_old);
         }
         let store = Store::new(view, self.ledger, cluster.geometry, CACHE_BLOCKS);
         store.set_floor(self.floor);

@@ -1,12 +1,14 @@
 //! Full disks: writes are refused for the right reason, while reads and repair continue.
 
+use std::time::Duration;
+
 use mendlog_ledger::{AccountId, Caller, Operation};
 use mendlog_replica::recovery::{RecoveryError, Verdict};
 use mendlog_replica::restore::Settings;
 use mendlog_replica::{Call, Event, Lane, Rejection};
 use mendlog_sim::{
-    Cluster, Image, Messages, Setup, SimulatedDisk, account, check_write_to_full_disks, millis,
-    seconds, transfer,
+    Cluster, Image, Messages, Paid, Setup, SimulatedDisk, account, check_write_to_full_disks,
+    millis, seconds, transfer,
 };
 use mendlog_state::Query;
 use mendlog_store::{FileName, TableKind};
@@ -610,4 +612,65 @@ fn a_disk_that_vouched_in_a_copy_does_not_win_with_an_old_note_or_no_superblock(
         cluster.start(ALL).run_for(seconds(10));
         assert_eq!(cluster.stop([E]).balance(2), 0);
     }
+}
+
+#[test]
+#[should_panic(expected = "the abandoned payment is overwritten with no report")]
+fn known_bug_a100_a_recovery_reports_a_block_that_the_overflow_area_replaces() {
+    let mut cluster = leave_a_batch_behind_an_abandoned_payment();
+
+    let report = cluster.wipe([A, B]).recover([A, B, C]);
+    assert!(
+        report.disks[usize::from(C)].dropped.intact_blocks > 0,
+        "the abandoned payment is overwritten with no report"
+    );
+}
+
+/// Returns a cluster that has committed a payment since a recovery, and of which only C's disk is
+/// left. That recovery kept a block in whose place C's overflow area has one of a later view.
+fn recover_beside_an_unused_overflow_area() -> (Cluster, Paid) {
+    let mut setup = Setup::of(3);
+    setup.tuning.window_blocks = 4;
+    let mut cluster = Cluster::led_by(C, setup);
+    cluster.settle().run_for(seconds(1)).partition([C]);
+    cluster.submit(C, transfer(1, 2, 7));
+    cluster.run_for(millis(20)).nominate(A).run_until_leading(A);
+    cluster.run_for(seconds(1));
+    submit_a_large_batch(cluster.stop([B]).leave_room([C], 0));
+    cluster.run_for(seconds(2)).heal();
+    // The power fails when C has the batch in its overflow area, and has not yet vouched for it.
+    let has_overflowed = (0..100_000).any(|_| {
+        cluster.run_for(Duration::from_micros(50));
+        !cluster.disk_image(C).medium.overflow.is_empty()
+    });
+    assert!(has_overflowed);
+    make_room(cluster.crash([A, C]), [C]).wipe([A, B]);
+    cluster.recover([A, B, C]);
+    assert_eq!(cluster.start([A, B, C]).balance(2), 7);
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster.assert_converges().crash([A, B, C]).wipe([A, B]);
+    (cluster, x)
+}
+
+#[test]
+fn an_overflow_area_from_before_a_recovery_does_not_hide_what_that_recovery_kept() {
+    for has_superblock in [true, false] {
+        let (mut cluster, x) = recover_beside_an_unused_overflow_area();
+        if !has_superblock {
+            cluster.lose_superblocks([C]);
+        }
+
+        assert!(cluster.recover([A, B, C]).kept.position >= x.position);
+        assert_eq!(cluster.start([A, B, C]).assert_holds(x).balance(2), 107);
+    }
+}
+
+#[test]
+#[should_panic(expected = "has been started twice")]
+fn known_bug_a104_an_old_disk_beside_an_empty_one_does_not_start_a_view_again() {
+    let mut cluster = leave_a_batch_behind_an_abandoned_payment();
+
+    cluster.lose_superblocks([C]).nominate(A).start([A, B, C]);
+    assert_eq!(cluster.run_for(seconds(5)).heal().balance(2), 1000);
+    cluster.assert_converges();
 }

@@ -472,3 +472,48 @@ fn a_copys_later_view_does_not_prove_that_a_damaged_payment_was_never_acknowledg
     let plan = cluster.plan_recovery(ALL).unwrap();
     assert_eq!(plan.report().verdict, Verdict::NotProven);
 }
+
+#[test]
+#[should_panic(expected = "the plan drops an intact payment")]
+fn known_bug_a85_a_recovery_keeps_a_payment_on_two_disks_that_a_copys_later_view_lacks() {
+    let (mut cluster, x) = with_a_payment_that_a_copy_lacks();
+
+    let plan = cluster.wipe([D, E, F]).plan_recovery(ALL).unwrap();
+    let report = plan.report();
+    assert!(
+        report.kept.position >= x.position,
+        "the plan drops an intact payment, and is {:?}",
+        report.verdict
+    );
+}
+
+#[test]
+#[should_panic(expected = "but an earlier one committed")]
+fn known_bug_a103_a_copy_with_nothing_of_its_own_drops_no_payment_when_four_start() {
+    let (mut copy, mut cluster) = (six(), six());
+    change_views(&mut copy, 3).crash(ALL);
+    let x = cluster.settle().stop([B, F]).commit(transfer(1, 2, 100));
+    cluster.crash(ALL).roll_back(B, &copy.disk_image(B));
+    cluster.start([A, B, C, F]).assert_holds(x);
+}
+
+#[test]
+#[should_panic(expected = "six replicas with their own disks have no primary")]
+fn known_bug_a102_a_change_of_addresses_is_remembered_across_an_earlier_release() {
+    let mut cluster = before_the_raise(Setup::of(6));
+    let before = cluster.run_for(seconds(3)).disk_image(E);
+    move_to(&mut cluster, SECOND);
+    for release in [Release::ALL[Release::ALL.len() - 2], Release::NEWEST] {
+        cluster.crash(ALL).install(ALL, release).start(ALL);
+        cluster.assert_converges().run_for(seconds(1));
+    }
+    let old = images(&cluster);
+    let x = leave_only_e_with_a_payment(&mut cluster, &old);
+
+    roll_back_note(&mut cluster, E, &before);
+    assert!(
+        cluster.start(ALL).run_for(seconds(10)).leader().is_some(),
+        "six replicas with their own disks have no primary"
+    );
+    cluster.assert_converges().assert_holds(x);
+}
