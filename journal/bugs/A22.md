@@ -22,3 +22,4 @@ and that first start waits while the disk has no free block at all.
 
 **Review.** Three real replicas went to each earlier release and back, with two slots destroyed at each step, and none became empty.
 Each of io_uring's three writes is synchronous, and all are awaited. The enumeration of three faults found [A46](A46.md).
+The wait on a disk with no free block follows an upgrade from level 2, where [E5](E5.md) is a known issue.

@@ -12,3 +12,5 @@ when it found the log's end. So the disk never matched a survey that had been re
 **Test.** `disks_that_remember_a_lost_archived_entry_can_be_recovered`
 
 **Cost.** None.
+
+**Review.** Read only. Nothing was found.

@@ -11,3 +11,5 @@
 **Test.** `three_stray_slots_and_a_power_cut_do_not_make_a_replica_refuse_its_own_directory`
 
 **Cost.** None.
+
+**Review.** Read only. Nothing was found.
