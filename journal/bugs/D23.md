@@ -10,10 +10,11 @@ a new slice. So one poll took all that the socket held, and a client thread serv
 Some other failures came in the same second as a stall of the disk, which other work shared, and some are not explained. See [the runs](../../results/2027-01-02-after-the-second-fixes.md#attacks).
 
 **Fix.** Reading now waits until the connection's task has really yielded. On a busy machine, that took the p99 under
-`unread_errors_of_unknown_methods` from between 31 and 96 ms to 23. The bug stays open until every row has passed on an idle machine.
+`unread_errors_of_unknown_methods` from between 31 and 96 ms to 23. On an idle machine all five rows pass.
+But `silent_sockets` then missed the limit, with 50.6 ms, because of its first second. That has not been examined, and keeps the bug open.
 
 **Test.** `a_connection_that_has_used_its_time_slice_reads_no_more_until_its_task_has_yielded`.
-`known_bug_d23_unread_errors_do_not_delay_an_honest_bank` needs an idle machine, so CI does not run it.
+`known_bug_d23_silent_sockets_do_not_delay_an_honest_bank` needs an idle machine, and may not fail every time, so CI does not run it.
 
 **Cost.** One empty task for every 200 µs that a bank's connection reads without a break.
 

@@ -1,6 +1,6 @@
 # D7: a flood of holds raises an honest bank's p99
 
-**Status:** open, partly fixed
+**Status:** fixed
 
 **How it showed.** The row `hold_flood` of `make attacks` gave an honest bank a p99 of 200 ms, against the 50 that we
 promise. The wait grew in the last ten seconds.
@@ -12,13 +12,12 @@ fall behind, applying stops for every bank, and nothing slowed the flood first.
 
 **Fix.** When the primary is about to stop applying, each bank may use only a share of what is left of its open
 segment. And a bank's refused transfers have a rate of their own, 150,000 a second. Both are shown in the simulator.
-**The row has since failed once and passed once,** with a p99 of 167 ms and of 29 ms, where the previous release had 96 ms: see
-[the runs](../../results/2027-01-02-after-the-first-fixes.md#attacks). In the failed run even the row with no attack was twice as slow, so the machine
-may be to blame. It then [passed three times](../../results/2027-01-02-after-the-second-fixes.md#attacks) on a busy machine, with 34 to 42 ms. The bug stays open until several runs on an idle machine settle that.
+On an idle machine [the row now passes](../../results/2027-01-02-after-the-second-fixes.md#attacks), with a p99 of 28 ms. It passed four other runs too.
+It [failed one](../../results/2027-01-02-after-the-first-fixes.md#attacks), with 167 ms, in which even the row with no attack was slow.
 
 **Test.** `a_flood_that_outruns_the_flushes_does_not_stop_another_banks_payments`,
-`a_bank_at_its_limit_of_holds_cannot_keep_the_replicas_busy_refusing_more`. The bug itself shows only in
-`known_bug_d7_a_flood_of_holds_does_not_delay_an_honest_bank`, which needs an idle machine, so CI does not run it.
+`a_bank_at_its_limit_of_holds_cannot_keep_the_replicas_busy_refusing_more`. The bug itself shows in
+the row `hold_flood`, which needs an idle machine, so CI does not run it.
 
 **Cost.** A busy bank waits up to a quarter of a segment sooner when the disk cannot keep up. A bank with over 150,000
 refusals a second gets `RESOURCE_EXHAUSTED`.

@@ -16,7 +16,8 @@ none of those segments' indexes. A heap profile of three replicas showed 160 to 
 | Without | 13 | 313,000 to 846,000 | 652 to 781 | 13 |
 | With | 17 | 116,000 to 1,013,000 | 396 to 628 | 0 |
 
-The fastest run took the most, of a budget of 665. The check had run at 1.3 to 1.9 million a second, which that machine could not reach, and it has not been repeated.
+The fastest run took the most, of a budget of 665. The check had run at 1.3 to 1.9 million a second, which that machine could not reach.
+On an idle one, the same load then ran at 2.1 million a second and took 628 MiB, of a budget of 698. The rest of `figures.py` has not been repeated.
 
 **Test.** `a_replica_stops_applying_while_much_waits_in_memory_for_the_receipt_tree`
 

@@ -53,11 +53,16 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [A65](A65.md) | Two restores of the same log from different stores share an incarnation | fixed |
 | [A66](A66.md) | A cluster that an older release restored can be stopped by its own restore | fixed |
 | [A67](A67.md) | A recovery without a proof closes an open ledger that has been idle since an earlier recovery | fixed |
-| [A85](A85.md) | `recover` and a salvage drop a payment that only a copy's later view lacks, and claim a proof | fixed |
+| [A85](A85.md) | `recover` and a salvage drop a payment that only a copy's later view lacks, and claim a proof | **open, partly fixed** |
 | [A95](A95.md) | After one change of addresses, a rolled-back note makes a real disk look like a copy's | fixed |
 | [A96](A96.md) | `recover` and salvage kept an abandoned payment in place of a committed one in the overflow area | fixed |
 | [A97](A97.md) | `recover` refused a disk whose superblock remembers trouble with the archive | fixed |
 | [A98](A98.md) | A crash while the directory's mark changes lets stray sectors claim the directory | fixed |
+| [A100](A100.md) | `recover` overwrites an abandoned block with no report and no copy | **open, untouched** |
+| [A101](A101.md) | An overflow area from before a recovery made a second recovery lose all that followed the first | fixed |
+| [A102](A102.md) | Running the level 2 release erases the superblock's record of a change of addresses | **open, untouched** |
+| [A103](A103.md) | A copy with no payment of its own drops a real one if fewer than three holders start | **open, untouched** |
+| [A104](A104.md) | With three replicas, an old disk beside an empty one can start a view a second time | **open, untouched** |
 
 | Bug | The archive and restoring | Status |
 |---|---|---|
@@ -112,6 +117,7 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [B70](B70.md) | A scripted restore reads all history, unasked | fixed |
 | [B71](B71.md) | Old disks are never noticed if they start from a block that the real cluster dropped | fixed |
 | [B72](B72.md) | A replica that misses the cold start lets old disks take payments | fixed |
+| [B73](B73.md) | Two replicas that start together beside a forked store halt a running cluster | **open, partly fixed** |
 
 | Bug | Wrong answers | Status |
 |---|---|---|
@@ -145,7 +151,7 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [D4](D4.md) | One bank's transfers outgrow every replica's memory | fixed |
 | [D5](D5.md) | One bank's old transfer IDs delay every payment | fixed |
 | [D6](D6.md) | One dishonest replica can collect a quorum of receipt keys | fixed |
-| [D7](D7.md) | A flood of holds raises an honest bank's p99 | **open, partly fixed** |
+| [D7](D7.md) | A flood of holds raises an honest bank's p99 | fixed |
 | [D8](D8.md) | `GetStatus` shows banks the archive's addresses and errors | fixed |
 | [D11](D11.md) | The bound on the ID window refused loads that the sizing guide supports | fixed |
 | [D12](D12.md) | One bank could block rolling restarts for a day | fixed |

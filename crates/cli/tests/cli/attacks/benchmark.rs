@@ -314,23 +314,14 @@ async fn all_attacks() {
     assert_eq!(failures, 0, "some rows failed");
 }
 
-// These two depend on the machine's speed, so CI does not run them. No deterministic test shows
-// either bug yet, because their causes are not known.
+// This depends on the machine's speed, so CI does not run it. No deterministic test shows the bug
+// yet, because its cause is not known.
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "a benchmark: run it with `make attacks`"]
 #[should_panic(expected = "the row failed")]
-async fn known_bug_d7_a_flood_of_holds_does_not_delay_an_honest_bank() {
-    let flood = ledger_floods::ALL.iter().find(|it| it.name == "hold_flood");
-    let row = row_of(flood.unwrap(), 1, ledger_floods::SECONDS).await;
-    assert!(row.passed, "the row failed: {}", row.text);
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "a benchmark: run it with `make attacks`"]
-#[should_panic(expected = "the row failed")]
-async fn known_bug_d23_unread_errors_do_not_delay_an_honest_bank() {
-    let name = "unread_errors_of_unknown_methods";
+async fn known_bug_d23_silent_sockets_do_not_delay_an_honest_bank() {
+    let name = "silent_sockets";
     let row = row_of(ALL.iter().find(|it| it.name == name).unwrap(), 8, 10).await;
     assert!(row.passed, "the row failed: {}", row.text);
 }
