@@ -2,14 +2,13 @@
 //! the size that a file may have.
 
 use std::fs;
-use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 
 use mendlog_client::{AccountId, Transfer};
-use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit, set_parent_process_death_signal};
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::json;
 
-use crate::cluster::{Cluster, NAME, Ran, eventually};
+use crate::cluster::{Cluster, NAME, Ran, eventually, tied_to_the_test};
 use crate::curl;
 use crate::load::{open_accounts, pay_all};
 
@@ -114,11 +113,7 @@ async fn a_disk_without_inodes_is_full_and_reads_go_on() {
         "mount -t tmpfs -o size=400M,nr_inodes=64 disk {}",
         data.display()
     );
-    let in_namespace = |script: &str| {
-        let mut command = Command::new("unshare");
-        command.args(["-Urm", "sh", "-ec", script]);
-        command
-    };
+    let in_namespace = |script: &str| tied_to_the_test(&["unshare", "-Urm", "sh", "-ec", script]);
     if !in_namespace(&mount)
         .output()
         .is_ok_and(|it| it.status.success())
@@ -135,8 +130,6 @@ async fn a_disk_without_inodes_is_full_and_reads_go_on() {
         "{mount}; {mendlog} format {member} --replicas 1
          exec {mendlog} start {member} --peers {peers} --listen {listen} --insecure --reserve 32MiB"
     ));
-    // SAFETY: between fork and exec this makes one system call, and neither allocates nor locks.
-    unsafe { start.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
     let mut replica = start
         .stdout(Stdio::null())
         .stderr(Stdio::null())

@@ -4,7 +4,7 @@ use std::process::Command;
 
 use serde_json::Value;
 
-use crate::cluster::{Cluster, Ran, eventually};
+use crate::cluster::{BINARY, Cluster, Ran, eventually};
 use crate::load::{open_accounts, pay_all};
 use mendlog_client::{AccountId, Transfer};
 
@@ -230,7 +230,7 @@ async fn a_restore_of_many_files_to_six_directories_needs_few_descriptors() {
     let mut limited = Command::new("sh");
     limited.current_dir(cluster.root());
     limited.args(["-c", "ulimit -n 256 && exec \"$@\"", "sh"]);
-    limited.arg(cluster.command().get_program());
+    limited.arg(BINARY);
     limited.args("restore --salvage 0 --replicas 6 --yes --data a b c d e f".split(' '));
     Ran::of(&mut limited).assert_ok();
 }
