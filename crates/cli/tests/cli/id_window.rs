@@ -273,6 +273,7 @@ async fn one_old_line_among_many_new_ones_is_not_paid_again_under_a_new_date() {
 
     let mixed = file(&format!("1,2,1\n1,2,1000\n{}", "1,2,1\n".repeat(99)));
     import_now(&cluster, "--name may", &mixed).assert_fails(2, "line 3: it has run with the date");
+    import_now(&cluster, "--name may --new", &mixed).assert_fails(2, "line 3: it has run with");
     assert_eq!(balance(&cluster, 2), 3000);
     import_now(&cluster, "--name june", &mixed).assert_ok();
     assert_eq!(balance(&cluster, 2), 4100);
@@ -289,12 +290,12 @@ async fn a_file_that_left_no_marker_is_not_paid_again_under_a_new_date() {
     forget(&cluster).await;
 
     import_now(&cluster, "--name may", &file(100)).assert_fails(2, "line 2: it has run with");
+    import_now(&cluster, "--new", &file(100)).assert_fails(2, "line 2: it has run with");
     assert_eq!(balance(&cluster, 2), 1);
 }
 
 #[tokio::test]
-#[should_panic(expected = "the old line was paid again")]
-async fn known_bug_c5_one_old_line_of_a_file_with_no_marker_is_not_paid_again_under_a_new_date() {
+async fn one_old_line_of_a_file_with_no_marker_is_not_paid_again_under_a_new_date() {
     let cluster = with_short_window().await;
     let line = |amount| format!("{},1,2,{amount}\n", Uuid::new_v4());
     let old = line(1000);
@@ -339,6 +340,9 @@ async fn without_the_archive_an_import_stops_unless_its_file_is_said_to_be_new()
     assert_eq!(balance(&cluster, 2), 1000);
     import_now(&cluster, "--name june --new", file).assert_ok();
     assert_eq!(balance(&cluster, 2), 2000);
+
+    let unchecked = import_now(&cluster, "--name may --new --deadline 2s", file);
+    assert!(unchecked.stderr.contains("only --new"), "{unchecked:?}");
 }
 
 #[tokio::test]
@@ -349,7 +353,19 @@ async fn a_refusal_in_the_window_does_not_hide_a_payment_before_it() {
         |amount| Transfer::new(AccountId(1), AccountId(2), amount).with_id(Uuid::new_v4());
     let [paid, other, old, recent] = [60_000_000, 30_000_000, 7, 9].map(undated);
     pay_all(&client, vec![paid.clone(), other.clone(), old.clone()]).await;
+    let imported = Transfer::new(AccountId(3), AccountId(2), 60_000_000);
+    client.pay(imported.clone()).await.unwrap();
     forget(&cluster).await;
+
+    // An earlier release has sent this line again under a later date.
+    let date = SystemTime::now();
+    let redated = imported.clone().with_id_and_date(imported.id, date);
+    assert!(matches!(client.pay(redated).await, Err(Error::Refused(_))));
+    let file = format!("id,from,to,amount\n{},3,2,60000000\n", imported.id);
+    fs::write(cluster.root().join("pay.csv"), file).unwrap();
+    let date = humantime::format_rfc3339(date);
+    let import = cluster.run(&format!("import pay.csv --created-at {date}"));
+    import.assert_fails(2, "line 2: it has run with the date");
 
     // Account 1 cannot pay these amounts again.
     let changed = Transfer {

@@ -5,24 +5,32 @@
 //! cannot change, because files that have been imported would then be paid again. Instead, this
 //! module refuses a file if it cannot tell which of its lines have run.
 //!
-//! A date that was moved forward hides the runs that have left the ID window, and searching all
-//! history for every line would take too long. So each named import first logs a *marker*: a refused
-//! transfer whose ID is made from the name. All history is searched for that, and for a few lines.
+//! A date that was moved forward hides the runs that have left the ID window, so all history is
+//! searched for every line. On a large ledger that takes too long, and the user must say that the
+//! file is new. To check that cheaply, each named import first logs a *marker*: a refused transfer
+//! whose ID is made from the name.
 
 use std::collections::HashMap;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use mendlog_client::{AccountId, Client, Entry, Outcome, Search, Sender, Transfer, Uuid};
+use tokio::time::{Instant, timeout_at};
 
 use super::LINES_PER_REQUEST;
 use super::sheet::{DerivedId, Fault, Lines, report};
 use crate::error::{Error, Result};
 use crate::output;
 
-/// How many lines are looked for in all history, beside the marker. They find a file that has no
-/// marker, because it has no name or an earlier release imported it. Each costs a search of every
-/// archived epoch.
+/// How many lines of a file that is said to be new are looked for, beside the marker. They find a
+/// file that has no marker, because it has no name or an earlier release imported it. Each costs a
+/// search of every archived epoch.
 const SAMPLED_LINES: usize = 8;
+
+/// How long a file that is said to be new waits for that search.
+const QUICK_SEARCH_TIME: Duration = Duration::from_secs(10);
+
+/// How much history the first step of that search covers. Each later step covers twice as much.
+const FIRST_STEP: Duration = Duration::from_secs(3600);
 
 /// The marker of the import with this name. It voids a hold that cannot exist, so it is always
 /// refused. Its ID must never change.
@@ -40,6 +48,46 @@ fn marker(name: &str) -> Transfer {
 fn sample<T>(items: &[T]) -> impl Iterator<Item = &T> {
     let count = items.len().min(SAMPLED_LINES);
     (0..count).map(move |nth| &items[nth * (items.len() - 1) / (count - 1).max(1)])
+}
+
+/// What a search found in the time that it had.
+enum QuickSearch {
+    /// The newest entries with any of the IDs.
+    Found(Vec<Entry>),
+    /// None of the IDs was used after this time, which is 0 if all history was searched.
+    NoneAfter(u64),
+}
+
+/// Searches backwards from `until` for the caller's uses of `ids`, until `due`. The newest history
+/// goes first, since a file that is imported again by mistake is usually a recent one.
+async fn search_quickly(
+    client: &Client,
+    ids: &[Uuid],
+    mut until: u64,
+    due: Instant,
+) -> QuickSearch {
+    if ids.is_empty() {
+        return QuickSearch::NoneAfter(0);
+    }
+    let time = |nanoseconds| Some(UNIX_EPOCH + Duration::from_nanos(nanoseconds));
+    let mut step = FIRST_STEP.as_nanos() as u64;
+    while until > 0 {
+        let since = until.saturating_sub(step);
+        let search = Search {
+            sender: Some(Sender::Own),
+            since: time(since),
+            until: time(until),
+        };
+        let Ok(Ok(found)) = timeout_at(due, client.search_transfers(search, ids)).await else {
+            break;
+        };
+        if !found.entries.is_empty() {
+            return QuickSearch::Found(found.entries);
+        }
+        until = since;
+        step = step.saturating_mul(2);
+    }
+    QuickSearch::NoneAfter(until)
 }
 
 /// What became of an ID in an earlier run.
@@ -119,15 +167,16 @@ impl Comparison<'_> {
         looked_up.map_err(|error| {
             error.help("if the file is older than the ID window, its lines are searched for in the archive, which needs a long --deadline")
         })?;
-        if !self.is_new {
-            let searched = self.look_before_dates(client, &mut uses).await;
-            searched.map_err(|error| {
-                error
-                    .during("nothing was imported, because the archive could not be searched for an earlier run of this file")
-                    .help("run the same command again, or with a longer --deadline: the search goes on where it stopped")
-                    .help("if you are sure that this file has never been imported under an earlier date, add --new")
-            })?;
-        }
+        let searched = self.look_before_dates(client, &mut uses).await;
+        searched.map_err(|error| {
+            error
+                .during("nothing was imported, because the archive could not be searched for an earlier run of this file")
+                .help("run the same command again with a longer --deadline")
+                .help(match self.is_new {
+                    true => "--new was not believed, because this --name or some of these lines were used before the ID window",
+                    false => "if you are sure that no line has ever been sent under an earlier date, add --new",
+                })
+        })?;
         let redated = self.redated(&uses);
         if !redated.is_empty() {
             return Err(report(&redated)
@@ -149,41 +198,66 @@ impl Comparison<'_> {
         self.mark(client, &uses).await
     }
 
-    /// Looks before the ID window for the lines that are dated inside it, and would otherwise be
-    /// paid as new.
+    /// Looks before the ID window for the lines that are dated inside it. They would otherwise be
+    /// paid as new, or be reported as refused although an earlier run had paid them.
     async fn look_before_dates(&self, client: &Client, uses: &mut Uses) -> Result {
         let window_start = uses.window_start;
-        let seems_new = |line: &&Transfer| {
-            line.created_at.is_some_and(|date| date > window_start) && uses.of(line.id).is_none()
+        let seems_unpaid = |line: &&Transfer| {
+            line.created_at.is_some_and(|date| date > window_start)
+                && uses.of(line.id).is_none_or(|it| !it.accepted)
         };
-        let lines: Vec<&Transfer> = self.lines.items.iter().filter(seems_new).collect();
-        if window_start == 0 || lines.is_empty() {
+        let lines = self.lines.items.iter().filter(seems_unpaid);
+        let ids: Vec<Uuid> = lines.map(|line| line.id).collect();
+        if window_start == 0 || ids.is_empty() {
             return Ok(());
         }
-        let marker = self.name.map(|name| marker(name).id);
-        let ids: Vec<Uuid> = sample(&lines).map(|line| line.id).chain(marker).collect();
+        if self.is_new && !self.finds_earlier_run(client, &ids, uses).await {
+            return Ok(());
+        }
         // A replica resumes a search only if it gets the same query, so this one has no end time.
         let all_history = Search {
             sender: Some(Sender::Own),
             since: Some(UNIX_EPOCH),
             until: None,
         };
-        let found = client.search_transfers(all_history, &ids).await?;
-        found.entries.iter().for_each(|entry| uses.add(entry));
-        if !self.redated(uses).is_empty() {
-            return Ok(());
+        for ids in ids.chunks(LINES_PER_REQUEST) {
+            if !self.redated(uses).is_empty() {
+                break;
+            }
+            let found = client.search_transfers(all_history, ids).await?;
+            found.entries.iter().for_each(|entry| uses.add(entry));
         }
-        // The name has been used, so any of the other lines may have run since then.
-        let first_run = found.entries.iter().map(|entry| entry.time).min();
-        let Some(first_run) = first_run.filter(|&time| time <= window_start) else {
-            return Ok(());
-        };
-        let backdated = |&line: &&Transfer| Transfer {
-            created_at: Some(first_run),
-            ..line.clone()
-        };
-        let lines: Vec<Transfer> = lines.iter().map(backdated).collect();
-        uses.look_up(client, &lines).await
+        Ok(())
+    }
+
+    /// Looks briefly before the ID window for the marker and for a few of `ids`. Warns if it finds
+    /// neither, and could not search all history.
+    async fn finds_earlier_run(&self, client: &Client, ids: &[Uuid], uses: &mut Uses) -> bool {
+        let marker = Vec::from_iter(self.name.map(|name| marker(name).id));
+        let sampled: Vec<Uuid> = sample(ids).copied().collect();
+        let due = Instant::now() + QUICK_SEARCH_TIME;
+        // The marker has a search of its own, which gets further back in the time.
+        let searches = tokio::join!(
+            search_quickly(client, &sampled, uses.window_start, due),
+            search_quickly(client, &marker, uses.window_start, due),
+        );
+        let mut unsearched = 0;
+        for search in <[QuickSearch; 2]>::from(searches) {
+            match search {
+                QuickSearch::Found(entries) => {
+                    entries.iter().for_each(|entry| uses.add(entry));
+                    return true;
+                }
+                QuickSearch::NoneAfter(time) => unsearched = unsearched.max(time),
+            }
+        }
+        if unsearched > 0 {
+            eprintln!(
+                "warning: only --new says that this file was not imported before {}",
+                output::time(unsearched)
+            );
+        }
+        false
     }
 
     /// Logs the marker, unless there is no line to run or the ID window has it already.

@@ -53,8 +53,8 @@ pub struct Args {
     /// every run
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     created_at: Option<SystemTime>,
-    /// Do not search the archive for an earlier run of this file. If there was one, under an
-    /// earlier date, its lines are paid again
+    /// No line has been sent under an earlier date, so check that only briefly, instead of
+    /// searching the whole archive for every line. An old line that is missed is paid again
     #[arg(long)]
     new: bool,
     /// Only check the file's form
