@@ -137,6 +137,15 @@ class DatesTest(unittest.TestCase):
             self.assertRaises(mendlog.Invalid, mendlog.transfer, 1, 2, 5, created_at=seconds * per_second)
         self.assertEqual(mendlog.transfer(1, 2, 5, created_at=seconds * 10**9).created_at, seconds * 10**9)
 
+    def test_a_query_with_a_time_in_seconds_milliseconds_or_microseconds_is_invalid(self) -> None:
+        with Client(["127.0.0.1:1"], deadline=0.1) as client:
+            for per_second in (1, 10**3, 10**6):
+                time = 1_800_000_000 * per_second
+                self.assertRaises(mendlog.Invalid, client.search_transfers, [stored_id(1)], until=time)
+                self.assertRaises(mendlog.Invalid, client.statement, 1, since=time)
+                self.assertRaises(mendlog.Invalid, client.read_log, until=time)
+                self.assertRaises(mendlog.Invalid, client.position_at, time)
+
     def test_only_a_new_id_gets_todays_date_and_a_search_can_name_a_time(self) -> None:
         today = datetime.now(timezone.utc)
         self.assertAlmostEqual(mendlog.transfer(1, 2, 5).created_at / 1e9, today.timestamp(), delta=600)

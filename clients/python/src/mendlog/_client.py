@@ -21,16 +21,24 @@ from mendlog._idempotency import Receipt, duplicate_ids, with_first_outcomes
 from mendlog._receipts import Note
 from mendlog._route import ITEMS_PER_ENTRY, Attempts, Route
 from mendlog._tls import Tls
-from mendlog._transfers import Id, Time, nanoseconds
+from mendlog._transfers import EARLIEST_DATE, Id, Time, nanoseconds
 from mendlog.v1 import ledger_pb2 as api
 
 # How far a transfer's date may be ahead of the ledger's clock, in nanoseconds.
 MAX_DATE_LEAD = 3600 * 10**9
 
 
+def _moment(time: Time) -> int:
+    """A time in a query, as the API takes it."""
+    # Seconds would be read as a moment in 1970, and a search up to then would say that a payment had not run.
+    if isinstance(time, int) and 10**9 <= time < EARLIEST_DATE:
+        raise Invalid("a time must be a datetime, or nanoseconds since 1970")
+    return nanoseconds(time)
+
+
 def _bound(time: Time | None) -> int | None:
     """One end of a range of time, as the API takes it."""
-    return None if time is None else nanoseconds(time)
+    return None if time is None else _moment(time)
 
 
 def _sender_bank(sender: int | Literal["own", "operator"] | None) -> int | None:
@@ -161,7 +169,7 @@ class Client:
 
     def position_at(self, time: Time) -> int:
         """The position of the last entry that was logged at or before a time, or 0 if none was."""
-        request = api.GetLogPositionRequest(time=nanoseconds(time))
+        request = api.GetLogPositionRequest(time=_moment(time))
         attempts = Attempts(self._route, ITEMS_PER_ENTRY)
         return attempts.call("GetLogPosition", request, api.GetLogPositionResponse).position_at_time
 
