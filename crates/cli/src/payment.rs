@@ -451,7 +451,7 @@ fn refusal(transfer: &Transfer, result: WriteResult) -> Error {
         ))
         .help("check this machine's clock, but never give a transfer that was sent before a later --created-at")
         .help(format!(
-            "before you pay under a new ID, see `mendlog lookup {id} --since TIME`"
+            "before you pay under a new ID, see `mendlog lookup {id} --since TIME`, from an hour before its date"
         ))
         .exit(Exit::IdConflict);
     }

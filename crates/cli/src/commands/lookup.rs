@@ -77,7 +77,21 @@ pub async fn run(args: Args) -> Result {
             .filter_map(Entry::transfer)
             .any(|transfer| transfer.id == id)
     };
-    Error::if_any_missing("transfer", args.ids.iter().filter(|&&id| !found(id)))
+    let missing = args.ids.iter().filter(|&&id| !found(id));
+    let all_found = Error::if_any_missing("transfer", missing);
+    if args.since.is_none() && args.until.is_none() {
+        return all_found;
+    }
+    all_found.map_err(|error| {
+        let time = |time: Option<SystemTime>, otherwise: &str| {
+            time.map_or(otherwise.to_owned(), |it| humantime::format_rfc3339(it).to_string())
+        };
+        let since = time(args.since, "the start of the log");
+        let until = time(args.until, "its end");
+        error
+            .during(format!("from {since} to {until}"))
+            .help("that does not show that it never ran: a transfer can be logged from an hour before its date, and at any time after")
+    })
 }
 
 /// An entry that the look-up found. If it is an accepted hold, the hold's current state is shown
