@@ -18,4 +18,5 @@ use up the room, which is plain overload.
 
 **Review.** A share was measured from the room that was left when the shortage was noticed. If that was late, as on a new primary, large requests were exempt, and stalled every bank.
 It is now a sixteenth of the open segment, which no request exceeds once segments have their default size.
-A second review only read that change. The largest request is under half of such a share.
+The largest request is under half of such a share. A third review attacked it in the simulator, with the flushes stopped. Expiries were not held back, which is fixed ([C33](C33.md)).
+Banks that took turns to send ever smaller requests left room for 243 single payments if they were two, 59 if five, and one if eight or more. Each at most halves the room, so that is the overload described above.

@@ -1157,6 +1157,11 @@ pub(crate) const MAX_RESOLVE_AHEAD_BLOCKS: u64 = 1024;
 /// When applying is about to wait for a flush, a tenant's requests wait once it has sent one part in
 /// this many of a segment, which is a quarter of the room that was left.
 pub(crate) const NEAR_STALL_SHARES: usize = 16;
+/// Expiries have such a share too. Once they have used it, a batch has at most this many, which fill
+/// about one block.
+pub(crate) const NEAR_STALL_EXPIRIES: usize = 64;
+/// A little more than the bytes that an expiry takes in the log.
+pub(crate) const LOGGED_EXPIRY_SIZE: usize = 64;
 /// A little more than the bytes that the log adds to each entry, with its part of a block's header.
 pub(crate) const LOGGED_ENTRY_OVERHEAD: usize = 16;
 /// Applying waits while this many finished segments have yet to be flushed.

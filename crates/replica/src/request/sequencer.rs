@@ -32,7 +32,7 @@ use crate::cluster::clock::{Clocks, Time};
 use crate::cluster::gossip::Peers;
 use crate::config::{
     DATE_ALLOWANCE_MARGIN, EXPIRY_BATCH_INTERVAL, FULL_BATCH_TRANSFERS, LOGGED_ENTRY_OVERHEAD,
-    MAX_BATCH_TRANSFERS, NEAR_STALL_SHARES,
+    LOGGED_EXPIRY_SIZE, MAX_BATCH_TRANSFERS, NEAR_STALL_EXPIRIES, NEAR_STALL_SHARES,
 };
 use crate::context::Context;
 use crate::job::Finished;
@@ -71,6 +71,8 @@ pub(crate) struct Sequencer {
     open_segment_bytes: usize,
     /// How many bytes of requests each tenant has had queued since then.
     sent_near_stall: BTreeMap<Tenant, usize>,
+    /// How many expiries have been sealed since then.
+    expired_near_stall: usize,
     /// The requests that are held back meanwhile. They wait apart from `queue`, where they would in
     /// time block the requests behind them.
     parked: FairQueue<(Origin, Request)>,
@@ -184,6 +186,7 @@ impl Sequencer {
             room_before_stall: None,
             open_segment_bytes: 0,
             sent_near_stall: BTreeMap::new(),
+            expired_near_stall: 0,
             parked: FairQueue::default(),
             timer: BatchTimer::default(),
             expiries: Expiries::NotBefore(Instant(0)),
@@ -403,6 +406,7 @@ impl Sequencer {
         let has_begun = room.is_some() && self.room_before_stall.is_none();
         self.room_before_stall = room.map(|it| it.min(self.room_before_stall.unwrap_or(it)));
         if has_begun {
+            self.expired_near_stall = 0;
             let blocks = primary.state_machine.open_segment_blocks();
             self.open_segment_bytes = blocks as usize * BLOCK_SIZE;
             // The queue may already hold more than there is room for.
@@ -532,6 +536,7 @@ impl Sequencer {
                 cx.now + EXPIRY_BATCH_INTERVAL
             });
             self.seek_from = batch.head().blocks;
+            self.expired_near_stall += expiries.len();
         }
         self.timer.on_sealed(cx.now, &batch);
         self.inflight.push_back(InflightBatch {
@@ -1049,11 +1054,23 @@ impl Sequencer {
             let state_machine = primary.state_machine.clone();
             let view = self.view;
             let time = primary.time.earliest;
+            let limit = self.expiry_limit(cx);
             self.expiries = Expiries::Seeking;
             cx.run(Lane::Read, "seek expiries", move |_| {
-                Finished::Expiries(view, state_machine.expiries(time))
+                Finished::Expiries(view, state_machine.expiries_up_to(time, limit))
             });
         }
+    }
+
+    /// The most expiries for the next batch. Near a stall, one bank's overdue holds could otherwise
+    /// fill the open segment. Banks take turns within a batch, so the others' still expire on time.
+    fn expiry_limit(&self, cx: &Context) -> usize {
+        let share = cx.store.geometry().segment_blocks as usize * BLOCK_SIZE / NEAR_STALL_SHARES;
+        let has_used_share = self.expired_near_stall * LOGGED_EXPIRY_SIZE >= share;
+        if self.room_before_stall.is_some() && has_used_share {
+            return NEAR_STALL_EXPIRIES;
+        }
+        mendlog_state::MAX_EXPIRIES
     }
 }
 

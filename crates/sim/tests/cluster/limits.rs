@@ -9,7 +9,7 @@ use mendlog_ledger::{
 };
 use mendlog_replica::{Call, Lane, Rejection, Reply};
 use mendlog_sim::{Cluster, Response, Setup, account, hold, millis, seconds, transfer};
-use mendlog_state::{Found, Query};
+use mendlog_state::{Answer, Found, Query};
 
 use crate::fixtures::*;
 use crate::pruning::{archived, cut_off_from_archive};
@@ -717,4 +717,50 @@ fn floods_that_are_all_in_flight_at_once_do_not_stop_another_banks_payments() {
         }
         assert!(is_held_back);
     }
+}
+
+/// One replica with segments of 8 MiB, in a ledger whose first, smaller segments are full.
+fn with_full_sized_segments() -> Cluster {
+    let mut setup = Setup::of(1);
+    setup.geometry.segment_blocks = 2048;
+    let mut cluster = with_two_banks(Cluster::led_by(A, setup));
+    for _ in 0..10 {
+        assert!(send(&mut cluster, 2, transfer(10, 2, 1), 10_000).is_ok());
+    }
+    cluster
+}
+
+fn send(cluster: &mut Cluster, bank: u32, transfer: Transfer, count: usize) -> Response {
+    let request = request(cluster, bank, 1, transfer, count);
+    cluster.ask(A, Call::Write(request))
+}
+
+#[test]
+fn one_banks_expiries_do_not_stop_another_banks_payments_while_the_flushes_are_behind() {
+    let mut cluster = with_full_sized_segments();
+    for _ in 0..10 {
+        assert!(send(&mut cluster, 1, hold(1, 2, 1, 20), 10_000).is_ok());
+    }
+    let due = cluster.world.now() + seconds(20);
+    cluster.run_for(seconds(2)).stall([A], Lane::Background);
+    while send(&mut cluster, 1, transfer(1, 2, 1), 1600).is_ok() {}
+
+    cluster.run_for(due - cluster.world.now() + seconds(1));
+    let held = send(&mut cluster, 2, hold(10, 2, 1, 1), 1);
+    assert!(held.is_ok(), "applying has stalled");
+    cluster.run_for(seconds(2));
+    let held = |cluster: &mut Cluster, id| {
+        let query = Query::Accounts(vec![AccountId(id)]);
+        match cluster.ask(A, Call::Read(Caller::Operator, query)) {
+            Ok(Reply::Read(Answer {
+                found: Found::Accounts(states),
+                ..
+            })) => states[0].held,
+            other => panic!("{other:?}"),
+        }
+    };
+    assert_eq!(held(&mut cluster, 10), 0, "the other bank's hold is late");
+
+    cluster.unstall([A], Lane::Background).run_for(seconds(2));
+    assert_eq!(held(&mut cluster, 1), 0);
 }

@@ -365,7 +365,13 @@ impl StateMachine {
     /// Returns expiry transfers for up to `MAX_EXPIRIES` overdue holds, shared fairly among banks.
     /// Log the expiries in a batch whose time is `now` or later.
     pub fn expiries(&self, now: Timestamp) -> Vec<Transfer> {
-        self.with_ledger(|ledger| ledger.due(now, MAX_EXPIRIES)).1
+        self.expiries_up_to(now, MAX_EXPIRIES)
+    }
+
+    /// Like [`Self::expiries`], with a `limit` that may be lower.
+    pub fn expiries_up_to(&self, now: Timestamp, limit: usize) -> Vec<Transfer> {
+        let limit = limit.min(MAX_EXPIRIES);
+        self.with_ledger(|ledger| ledger.due(now, limit)).1
     }
 
     /// Computes the state hash: a hash of the accounts, holds, limits and clients as they are when
