@@ -1,6 +1,6 @@
 # A61: a restore to a point vouches for entries that an earlier recovery could not
 
-**Status:** open, partly fixed
+**Status:** fixed
 
 **How it showed.** Found in review of [A11](A11.md), on real processes. A recovery without a proof kept a deposed primary's entries, and refused cursors among them. The
 ledger was then restored to one of those positions, and accepted a cursor from the entry that had really been committed there. The same went for a salvage.
@@ -9,14 +9,17 @@ ledger was then restored to one of those positions, and accepted a cursor from t
 
 **Fix.** A restore that cuts the log finds the next `Restored` entry after the cut, by bisecting on the blocks' generations, and its own entry vouches for no more than
 that one did. If that entry's block is lost from every source, the doubt is read from the stored plan, or from the incarnation number, whose checksum shows
-the entry's position. If no later block survives, only 4,096 positions are tried, since each has a small chance of making the ledger refuse good cursors. So a
-recovery's doubt is still lost if more entries than that were lost just before its entry. What to try: record the position in the store, beside the origin.
+the entry's position. The number also has the count of doubted entries, so every position from which the doubt would reach the kept log is tried. The first that fits
+is taken, which can only doubt more. A recovery with a proof clears a bit of its number, so that no position fits it.
+
+At first only 4,096 positions were tried, and a count that had been rounded up beyond the log's length was taken for no doubt at all.
 
 **Test.** `a_restore_to_an_entry_that_may_never_have_been_committed_still_refuses_cursors_there`,
 `a_restore_keeps_a_doubt_even_if_the_entry_that_recorded_it_is_lost`,
-`known_bug_a61_a_restore_keeps_a_doubt_whose_entry_was_lost_with_thousands_before_it`
+`a_restore_keeps_a_doubt_whose_entry_was_lost_with_thousands_before_it`,
+`a_lost_entrys_doubt_is_found_however_far_off_the_entry_was`
 
-**Cost.** A restore to a point before a recovery or another restore reads up to about thirty more parts for each of those.
+**Cost.** A restore to a point before a recovery or another restore reads up to about thirty more parts for each of those. If the whole log of a recovery by an older
+release is lost, about one number in eight seems to hold a doubt, and the restore then refuses good cursors.
 
-**Review.** The doubt was lost with the entry's block, which is now mended but for that case.
-A second review read that change, saw its planted bug caught, and found nothing.
+**Review.** The doubt was lost with the entry's block, which is now mended. A second recovery lost it too: [A115](A115.md).

@@ -13,6 +13,8 @@
 //!
 //! Older releases fill these bits from a hash, so a number whose checksum is wrong has no flags.
 
+use std::ops::Range;
+
 use mendlog_base::{Hash, Position};
 
 const DIGITS: u32 = 5;
@@ -39,12 +41,8 @@ impl IncarnationFlags {
             let seems_flagged = incarnation & CHECKSUM == checksum(incarnation, position);
             return incarnation ^ if seems_flagged { FIRST_CHECKSUM_BIT } else { 0 };
         }
-        let count = u64::from(self.unproven);
-        let fits = |&shift: &u64| count.div_ceil(1 << shift) < 1 << DIGITS;
-        let shift = (0..).find(fits).expect("32 bits need a shift of 28");
         let flagged = incarnation & !(COUNT | UNPUBLISHED | CHECKSUM)
-            | shift << DIGITS
-            | count.div_ceil(1 << shift)
+            | pack(self.unproven.into())
             | if self.is_unpublished { UNPUBLISHED } else { 0 };
         flagged | checksum(flagged, position)
     }
@@ -54,13 +52,48 @@ impl IncarnationFlags {
         if incarnation & CHECKSUM != checksum(incarnation, position) {
             return Self::default();
         }
-        let packed = incarnation & COUNT;
-        let count = (packed % (1 << DIGITS)) << (packed >> DIGITS);
         Self {
-            unproven: count.try_into().unwrap_or(u32::MAX),
+            unproven: count(incarnation).try_into().unwrap_or(u32::MAX),
             is_unpublished: incarnation & UNPUBLISHED != 0,
         }
     }
+
+    /// Changes the number of an incarnation that has no `Restored` entry, so that
+    /// [`vouched_for`](Self::vouched_for) finds no doubt in it.
+    pub fn clear(incarnation: u64) -> u64 {
+        incarnation & !UNPUBLISHED
+    }
+
+    /// The last position that an unpublished incarnation's entry vouched for, if that entry is lost,
+    /// may have been at one of `positions`, and doubted some position before those.
+    ///
+    /// The checksum shows the entry's position. It also fits one wrong position in 262,144, so this
+    /// takes the first that fits, and may doubt too much but never too little.
+    pub fn vouched_for(incarnation: u64, positions: Range<u64>) -> Option<Position> {
+        let count = count(incarnation);
+        if incarnation & (UNPUBLISHED | COUNT) != UNPUBLISHED | pack(count) {
+            return None;
+        }
+        // No more entries were doubted than the log had, apart from the rounding.
+        let start = positions.start.max(count - count / 16);
+        let end = positions.end.min(positions.start.saturating_add(count));
+        let fits = |&it: &u64| Self::read(incarnation, Position(it)).is_unpublished;
+        let position = (start..end).find(fits)?;
+        Some(Position(position.saturating_sub(1 + count)))
+    }
+}
+
+/// The low bits that hold `count`, rounded up.
+fn pack(count: u64) -> u64 {
+    let fits = |&shift: &u64| count.div_ceil(1 << shift) < 1 << DIGITS;
+    let shift = (0..).find(fits).expect("some shift leaves few digits");
+    shift << DIGITS | count.div_ceil(1 << shift)
+}
+
+/// The count in a number's low bits, whether or not the number has flags.
+fn count(incarnation: u64) -> u64 {
+    let packed = incarnation & COUNT;
+    (packed % (1 << DIGITS)) << (packed >> DIGITS)
 }
 
 fn checksum(incarnation: u64, position: Position) -> u64 {
@@ -85,6 +118,24 @@ mod tests {
             let read = IncarnationFlags::read(number, AT);
             assert!((unproven..=unproven.saturating_add(unproven / 16)).contains(&read.unproven));
             assert!(read.is_unpublished && number >> 29 == u64::MAX >> 29);
+        }
+    }
+
+    #[test]
+    fn a_lost_entrys_doubt_is_found_however_far_off_the_entry_was() {
+        // In the first two, the rounded count is more than the log's length.
+        for (unproven, at) in [(33, 34), (5001, 5003), (7, 1000), (300_000, 9_000_000)] {
+            let flags = IncarnationFlags {
+                unproven,
+                is_unpublished: true,
+            };
+            let number = flags.write(1 << 48, Position(at));
+            let first_doubted = at - u64::from(unproven);
+            let after = first_doubted + 1..u64::MAX;
+            let vouched = IncarnationFlags::vouched_for(number, after.clone());
+            assert!(vouched.is_some_and(|it| it.0 < first_doubted), "{at}");
+            let cleared = IncarnationFlags::clear(number);
+            assert_eq!(IncarnationFlags::vouched_for(cleared, after), None);
         }
     }
 

@@ -17,6 +17,12 @@ use crate::Founding;
 /// of a generation, so it is enough that it was open in the generation of the log's last block. If that
 /// block is not to be found, `generation` is the latest that it can be of.
 pub(super) fn is_open(disks: &[&Evidence], kept: Head, generation: u64) -> bool {
+    let last = last_generation(disks, kept).unwrap_or(generation);
+    disks.iter().any(|disk| disk.openness.opened_in >= last)
+}
+
+/// The generation of the last block of `kept`, if the surveys show it.
+pub(super) fn last_generation(disks: &[&Evidence], kept: Head) -> Option<u64> {
     let mut views = BTreeMap::new();
     for disk in disks {
         views.extend(disk.links.iter().map(|link| (link.head.hash, link.view)));
@@ -26,8 +32,7 @@ pub(super) fn is_open(disks: &[&Evidence], kept: Head, generation: u64) -> bool 
     let last = views.get(&kept.hash).copied();
     // A survey does not give the view of an abandoned plan's entry.
     let last = last.filter(|&view| view > View(0));
-    let last = last.map_or(generation, Founding::generation_of);
-    disks.iter().any(|disk| disk.openness.opened_in >= last)
+    last.map(Founding::generation_of)
 }
 
 /// Builds the block with the entry. It gets the time of the entry before it, so that every machine

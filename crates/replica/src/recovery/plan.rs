@@ -197,7 +197,11 @@ impl Plan {
             previous.map_or(newest.metadata.is_marked_rehearsal, Founding::is_rehearsal),
         );
         if refuses_old_cursors {
-            founding = founding.with_flags(flags(verdict, previous, committed, kept), kept);
+            let last = entry::last_generation(&evidence, kept);
+            let flags = flags(verdict, previous, committed, kept, last);
+            founding = founding.with_flags(flags, kept);
+        } else {
+            founding.incarnation = IncarnationFlags::clear(founding.incarnation);
         }
         let report = Report {
             cluster: cluster.clone(),
@@ -251,19 +255,26 @@ impl Plan {
     }
 }
 
-/// What the incarnation number must say, if a `Restored` entry follows `kept`.
+/// What the incarnation number must say, if a `Restored` entry follows `kept`. The last kept block
+/// is of generation `last`, if that is known.
 fn flags(
     verdict: Verdict,
     previous: Option<Founding>,
     committed: Head,
     kept: Head,
+    last: Option<u64>,
 ) -> IncarnationFlags {
     let unproven = match verdict {
         Verdict::NotProven => kept.position.0.saturating_sub(committed.position.0),
         Verdict::Proven { .. } => 0,
     };
-    // If the previous recovery's entry was at this position, it is lost, and its doubts still hold.
-    let lost = IncarnationFlags::read(previous.map_or(0, |it| it.incarnation), kept.position + 1);
+    // If the previous recovery's entry came after the kept log, it is lost, and its doubts still hold.
+    let next = kept.position + 1;
+    let lost = IncarnationFlags::read(previous.map_or(0, |it| it.incarnation), next);
+    let cut_off = previous.filter(|it| last.is_some_and(|last| last < it.generation()));
+    let vouched =
+        cut_off.and_then(|it| IncarnationFlags::vouched_for(it.incarnation, next.0..u64::MAX));
+    let unproven = unproven.max(vouched.map_or(0, |it| kept.position - it));
     IncarnationFlags {
         unproven: lost.unproven.max(unproven.try_into().unwrap_or(u32::MAX)),
         is_unpublished: true,

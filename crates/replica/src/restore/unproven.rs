@@ -14,13 +14,6 @@ use super::RestoreError;
 use super::source::{ATTEMPTS, Source};
 use crate::Founding;
 
-/// How many positions after the kept log are tried as that of a lost entry, if no later block shows
-/// where it can have been. Each has a small chance of making a number seem to have flags.
-const POSITIONS_TRIED: u64 = 4096;
-
-/// The most that are tried if a later block does show it.
-const POSITIONS_TRIED_IN_HOLE: u64 = 1 << 20;
-
 /// The last position that the first `Restored` entry in these blocks of the log vouches for, if
 /// there is such an entry. The blocks follow `kept`. `ancestry` is the incarnation whose log it is,
 /// and then any that it may descend from. `planned_entry` gives the copy of an incarnation's entry
@@ -45,9 +38,7 @@ pub(super) fn vouched_for(
         let next = first.as_ref();
         if next.is_none_or(|it| it.index() > boundary) {
             // The entry may have been in a block that is lost.
-            let end = next.map_or(kept.position.0 + 1 + POSITIONS_TRIED, |it| {
-                (it.stamp().first.0).min(kept.position.0 + POSITIONS_TRIED_IN_HOLE)
-            });
+            let end = next.map_or(u64::MAX, |it| it.stamp().first.0);
             let begun = generation + 1..=next.map_or(ancestry[0].generation(), generation_of);
             for &it in ancestry
                 .iter()
@@ -89,16 +80,12 @@ fn vouched_for_by(block: &LogBlock) -> Option<Position> {
 fn without_the_log(
     founding: Founding,
     planned: Option<LogBlock>,
-    mut positions: Range<u64>,
+    positions: Range<u64>,
 ) -> Option<Position> {
     if let Some(entry) = planned {
         return vouched_for_by(&entry).filter(|_| entry.stamp().first.0 >= positions.start);
     }
-    positions.find_map(|position| {
-        let flags = IncarnationFlags::read(founding.incarnation, Position(position));
-        let vouched = position.checked_sub(1 + u64::from(flags.unproven));
-        vouched.filter(|_| flags.is_unpublished).map(Position)
-    })
+    IncarnationFlags::vouched_for(founding.incarnation, positions)
 }
 
 /// The index in `blocks` at which a later generation than `generation` may begin, and the first

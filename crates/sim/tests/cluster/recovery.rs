@@ -1103,6 +1103,32 @@ fn a_recovery_at_level_2_refuses_a_cursor_at_an_entry_that_was_never_committed()
 }
 
 #[test]
+fn a_second_recovery_keeps_the_doubt_of_a_first_whose_entry_its_disks_never_got() {
+    let mut cluster = six();
+    cluster.assert_converges().run_for(millis(200));
+    let doubted = cluster
+        .write_uncommitted(A, [B], transfer(2, 1, 7))
+        .position;
+    cluster
+        .crash([B])
+        .write_uncommitted(A, [], transfer(2, 1, 8));
+    cluster.crash([A]).heal().commit(transfer(1, 2, 100));
+    let first = cluster.crash(ALL).wipe([C, D, E, F]).recover(ALL);
+    assert_eq!(first.kept.position, doubted + 1);
+
+    let backup = FileName::Recovery(first.founding.incarnation);
+    cluster.tamper([B], |drive| drive.medium.lose_file(backup));
+    let second = cluster.wipe([A, C, D, E, F]).recover(ALL);
+    assert_eq!(second.kept.position, doubted);
+    let Found::Restores(restores) = cluster.start(ALL).read(Query::Restores) else {
+        panic!("that is not the list of restores");
+    };
+    assert!(restores.check_cursor(0, first.committed.position).is_ok());
+    let checked = restores.check_cursor(0, doubted);
+    assert!(checked.is_err(), "a cursor at a replaced entry is accepted");
+}
+
+#[test]
 fn a_salvage_is_refused_if_the_longest_log_has_pruned_most_of_the_others_commit_points() {
     let mut copy = six_archived();
     copy.commit(transfer(2, 1, 7));

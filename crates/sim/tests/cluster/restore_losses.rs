@@ -890,8 +890,7 @@ fn destroy_archived(cluster: &mut Cluster, is_lost: impl Fn(&&LogBlock) -> bool)
 }
 
 #[test]
-#[should_panic(expected = "a cursor that the recovery refused is accepted")]
-fn known_bug_a61_a_restore_keeps_a_doubt_whose_entry_was_lost_with_thousands_before_it() {
+fn a_restore_keeps_a_doubt_whose_entry_was_lost_with_thousands_before_it() {
     let mut cluster = with_bucket();
     let first = cluster.commit(transfer(1, 2, 1)).position;
     cluster.commit_all((0..5000).map(|_| Operation::Transfer(transfer(1, 2, 1))));
