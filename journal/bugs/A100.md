@@ -1,15 +1,17 @@
 # A100: `recover` overwrites an abandoned block with no report and no copy
 
-**Status:** open, untouched
+**Status:** fixed
 
 **How it showed.** In the review of [A96](A96.md), on the same disks. The plan listed nothing as dropped, and the abandoned payment was overwritten.
 [F4](F4.md) promises that every dropped intact block is reported and copied, since old disks may have made it the only copy of an acknowledged entry.
+Nor did a plan mention blocks of the overflow area for which the replica had not yet vouched.
 
-**Cause.** A survey sees one block in each place, and here that is the overflow area's. The simulator's check looks at the log only after the plan has overwritten it.
+**Cause.** A survey saw one block in each place. The simulator's check looked at the log only after the plan had overwritten it, and never at the overflow area.
 
-**Fix.** None yet. A survey should list the hidden blocks too, and a second run must find them in `recovery-N`, or its plan will differ.
-The checker should compare the whole log before and after. A96's fix stays, since without it a committed payment is lost.
+**Fix.** A survey also lists the hidden blocks, in the log or in the overflow area. Those that are not kept are reported, and copied to the end of `recovery-N`,
+where a second run finds them. The checker compares the whole log before and after, and reads the overflow area.
 
-**Test.** `known_bug_a100_a_recovery_reports_a_block_that_the_overflow_area_replaces`
+**Test.** `a_recovery_reports_a_block_that_the_overflow_area_replaces`,
+`a_recovery_that_is_cut_short_still_reports_and_copies_what_the_overflow_area_replaced`
 
-**Cost.** None.
+**Cost.** Each survey reads the overflow area, 32 MiB. `recovery-N` has one more field, which older releases ignore. Surveys that an earlier build saved must be made again.

@@ -8,7 +8,7 @@ that place, and the other disks were lost. Both tools kept the abandoned payment
 **Cause.** A survey saw a block of the overflow area only where the log had no intact one.
 
 **Fix.** It also sees it where the log's block is of an earlier view. A view adds blocks only once its starting log is committed, so that block can never have been.
-`recover` overwrites it, and neither lists it as dropped nor backs it up ([A100](A100.md)).
+`recover` overwrites it, once it has listed it as dropped and backed it up ([A100](A100.md)).
 
 **Test.** `an_abandoned_block_does_not_hide_the_overflow_area_from_a_recovery`, `an_abandoned_block_does_not_hide_the_overflow_area_from_a_salvage`
 

@@ -22,7 +22,7 @@ use mendlog_store::{Address, BlockRef, Disk, FileName, LogBlock, Store};
 use mendlog_vsr::HardState;
 
 use super::plan::Step;
-use super::survey::Backup;
+use super::survey::{Backup, Link};
 use super::{Assignment, Plan, RecoveryError, Survey};
 use crate::founding::{Founding, Membership};
 use crate::levels::RecordedLevels;
@@ -104,7 +104,8 @@ impl Plan {
                 if survey.current != step.evidence {
                     self.take_back_entry(&*disk, step, &current)?;
                 }
-                self.back_up(&metadata.store(&disk, cluster)?, step)?;
+                let hidden = step.evidence.hidden_blocks(&disk, cluster.geometry)?;
+                self.back_up(&metadata.store(&disk, cluster)?, step, &hidden)?;
                 take_in_overflow(&log, step)?;
                 let state = self.recovered_state(step, &current);
                 if entry.is_some() {
@@ -195,8 +196,8 @@ impl Plan {
     }
 
     /// Saves the old superblock state, and the blocks that the plan drops, in a backup file on the
-    /// same disk.
-    fn back_up(&self, store: &Store, step: &Step) -> io::Result<()> {
+    /// same disk. `hidden` has the disk's hidden blocks.
+    fn back_up(&self, store: &Store, step: &Step, hidden: &[LogBlock]) -> io::Result<()> {
         let file = FileName::Recovery(self.report().founding.incarnation);
         let first_copy = step.first_copy;
         let copy = |index: u64, bytes| store.disk().write(file, 1 + index - first_copy, &[bytes]);
@@ -220,7 +221,20 @@ impl Plan {
                     .ok_or_else(|| vanished(block.index))?,
             )?;
         }
+        // Hidden blocks go after the places of all other copies, and of the block under the entry.
+        let intact = step.intact.iter().map(Link::index);
+        let indexes = intact.chain(step.damaged.iter().map(|it| it.index));
+        let start = 2 + indexes.fold(self.report().kept.blocks, u64::max) - first_copy;
+        for (at, link) in (start..).zip(&step.hidden) {
+            let block = hidden.iter().find(|it| it.head() == link.head);
+            let bytes = block.ok_or_else(|| vanished(link.index()))?.block().bytes();
+            // After an interrupted run this may be the only copy, which a torn write would destroy.
+            if store.disk().read(file, at, 1).ok().as_ref() != Some(bytes) {
+                store.disk().write(file, at, std::slice::from_ref(bytes))?;
+            }
+        }
         Backup {
+            hidden: start..start + step.hidden.len() as u64,
             first_copy,
             head: step.head,
             original: step.evidence.metadata,

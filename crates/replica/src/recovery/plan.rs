@@ -60,7 +60,9 @@ pub(super) struct Step {
     /// file, since the recovered cluster will overwrite them.
     pub intact: Vec<Link>,
     pub damaged: Vec<DamagedBlock>,
-    /// How many of the `intact` blocks may be in the kept log all the same.
+    /// The disk's [hidden](Evidence::hidden) blocks that the plan drops. They are copied too.
+    pub hidden: Vec<Link>,
+    /// How many of the `intact` and `hidden` blocks may be in the kept log all the same.
     unsure_blocks: u64,
     /// The index of the first log block for which the backup file has a place.
     pub first_copy: u64,
@@ -591,15 +593,19 @@ impl Step {
         let is_kept = |link: &Link| is_kept(link, disks, prefixes, committed);
         let mut intact = disk.links.clone();
         intact.retain(|link| is_kept(link) != Some(true));
+        let mut hidden = disk.hidden.clone();
+        hidden.retain(|link| is_kept(link) != Some(true));
+        let dropped = intact.iter().chain(&hidden);
         let indexes = intact.iter().map(Link::index);
         let is_unexplained =
             |block: &&DamagedBlock| block.index >= committed.blocks.max(head.blocks);
         Self {
             evidence: disk.clone(),
             head,
-            unsure_blocks: intact.iter().filter(|it| is_kept(it).is_none()).count() as u64,
+            unsure_blocks: dropped.filter(|it| is_kept(it).is_none()).count() as u64,
             first_copy: indexes.fold(committed.blocks, u64::min),
             intact,
+            hidden,
             damaged: disk
                 .damaged
                 .iter()
@@ -620,10 +626,12 @@ impl Step {
             metadata, links, ..
         } = &self.evidence;
         let recorded = metadata.state.head;
-        let first = self.intact.iter().map(|link| link.first).min();
-        let last = self.intact.iter().map(|link| link.head.position).max();
+        let intact = self.intact.iter().chain(&self.hidden);
+        let first = intact.clone().map(|link| link.first).min();
+        let last = intact.clone().map(|link| link.head.position).max();
         let ends = links
             .iter()
+            .chain(&self.hidden)
             .map(|link| link.head)
             .chain([recorded, metadata.commit()]);
         DiskReport {
@@ -639,7 +647,7 @@ impl Step {
             first_copy: self.first_copy,
             dropped: Dropped {
                 positions: first.zip(last).map(|(first, last)| first..=last),
-                intact_blocks: self.intact.len() as u64,
+                intact_blocks: intact.count() as u64,
                 unsure_blocks: self.unsure_blocks,
                 damaged_blocks: self.damaged.len() as u64,
                 unreadable_blocks: self.damaged.iter().filter(|block| block.unreadable).count()

@@ -5,6 +5,7 @@
 //! The log is scanned whatever the superblock says, since the superblock may be lost or older than
 //! the log.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,8 +16,8 @@ use mendlog_base::{Hash, Head, Level, Position, ReplicaId, View};
 use mendlog_state::{Checkpoint, Manifest};
 use mendlog_store::superblock::Reading;
 use mendlog_store::{
-    Address, BLOCK_SIZE, BlockRef, Disk, FORMAT_VERSION, FileName, Flaw, Geometry, LedgerId,
-    LogBlock, PruneFloor, RepairOverlay, Store,
+    Address, BLOCK_SIZE, Block, BlockRef, Disk, FORMAT_VERSION, FileName, Flaw, Geometry, LedgerId,
+    LogBlock, PruneFloor, RepairOverlay, Store, overflowed_blocks,
 };
 
 use super::openness::Openness;
@@ -84,6 +85,8 @@ pub(super) struct Evidence {
     pub views: Vec<(Range<u64>, View)>,
     /// The intact blocks from the commit point on, in order. They need not form one chain.
     pub links: Vec<Link>,
+    /// The other intact blocks from the commit point on. See [`hidden_blocks`](Self::hidden_blocks).
+    pub hidden: Vec<Link>,
     /// The damaged blocks from the commit point on.
     pub damaged: Vec<DamagedBlock>,
     pub openness: Openness,
@@ -167,7 +170,10 @@ impl Survey {
         let (cluster, replica, metadata) = Metadata::read(&disk, &files, assignment)?;
         let scan = |disk: &Arc<dyn Disk>, metadata: Metadata| {
             let store = metadata.store(disk, &cluster)?;
-            Evidence::scan(&store, &store.disk().list()?, metadata)
+            let mut evidence = Evidence::scan(&store, &store.disk().list()?, metadata)?;
+            let hidden = evidence.hidden_blocks(disk, cluster.geometry)?;
+            evidence.hidden = hidden.iter().map(Link::of).collect();
+            io::Result::Ok(evidence)
         };
         let current = scan(&disk, metadata)?;
         let mut original = None;
@@ -484,6 +490,7 @@ impl Evidence {
             lacking: Vec::new(),
             views: Vec::new(),
             links: Vec::new(),
+            hidden: Vec::new(),
             damaged: Vec::new(),
             openness: Openness::default(),
         };
@@ -548,6 +555,42 @@ impl Evidence {
             evidence.openness.carry_over(observed);
         }
         Ok(evidence)
+    }
+
+    /// The intact blocks from the commit point on that are not among the `links`. A place can have one
+    /// block in the log and another in the overflow area, and a survey sees at most one. No plan keeps
+    /// the other, but it must be reported and copied.
+    pub fn hidden_blocks(
+        &self,
+        disk: &Arc<dyn Disk>,
+        geometry: Geometry,
+    ) -> io::Result<Vec<LogBlock>> {
+        let metadata = &self.metadata;
+        let is_wanted = |it: &Block| {
+            it.ledger() == metadata.ledger && it.address().index() >= metadata.commit().blocks
+        };
+        let log = Store::new(disk.clone(), metadata.ledger, geometry, 0);
+        let mut found = Vec::new();
+        for block in overflowed_blocks(&**disk).filter(is_wanted) {
+            found.extend(log.survey(block.address(), 1).into_iter().flatten());
+            found.push(block);
+        }
+        // A plan that was made from this same state may have overwritten some already.
+        let state = |it: &Metadata| (it.sequence, Founding::generation_of(it.logged_view));
+        for file in disk.list()? {
+            if matches!(file, FileName::Recovery(_))
+                && let Some(backup) = Backup::read(&**disk, file)?
+                && state(&backup.original) == state(metadata)
+            {
+                let copies = backup.hidden.filter_map(|at| disk.read(file, at, 1).ok());
+                found.extend(copies.filter_map(|it| Block::verify(it).ok()));
+            }
+        }
+        let seen: BTreeSet<Hash> = self.links.iter().map(|link| link.head.hash).collect();
+        found.retain(|it| is_wanted(it) && !seen.contains(&it.hash()));
+        found.sort_by_key(Block::name);
+        found.dedup_by_key(|it| it.name());
+        Ok(found.into_iter().filter_map(LogBlock::parse).collect())
     }
 
     /// On a disk with no superblock, takes no account of the view in an entry that a plan wrote here.
@@ -708,7 +751,7 @@ impl Link {
 /// The first block of a [`FileName::Recovery`] file, which holds the superblock state from before
 /// the plan. The rest of the file holds the dropped blocks: if the plan dropped log block
 /// `first_copy + n`, block `1 + n` of the file is a copy of it.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct Backup {
     pub first_copy: u64,
     /// How much of the kept log the disk has.
@@ -716,6 +759,8 @@ pub(super) struct Backup {
     pub original: Metadata,
     /// The head after the `Restored` entry, if the plan appends one on this disk.
     pub entry: Option<Head>,
+    /// The blocks at the end of the file, which are copies of the dropped [`Evidence::hidden`] ones.
+    pub hidden: Range<u64>,
 }
 
 impl Backup {

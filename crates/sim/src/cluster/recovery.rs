@@ -60,19 +60,18 @@ impl Cluster {
         }
         let report = plan.report();
         let id = ReplicaId(replica);
-        let place = Address::Log(report.kept.blocks);
-        let place = self.world.setup.geometry.place(place);
-        let before = self.world.block_in_place(report, id, place);
+        let before = self.world.blocks_in_log(report, id);
         let applied = plan.apply(
             self.world.machines[usize::from(replica)].disk.clone(),
             &self.assignment(replica),
         );
-        // The plan's entry may have replaced a block, which `check_dropped` will then not find.
-        let after = self.world.block_in_place(report, id, place);
-        if let Some(before) = before.filter(|it| plan_of(it).is_none())
-            && after.is_none_or(|it| it.head() != before.head())
-        {
-            self.world.check_saved(report, id, &before);
+        // The plan may have replaced blocks, which `check_dropped` will then not find.
+        for before in before.iter().filter(|it| plan_of(it).is_none()) {
+            let place = self.world.setup.geometry.place(before.block().address());
+            let after = self.world.block_in_place(report, id, place);
+            if after.is_none_or(|it| it.head() != before.head()) {
+                self.world.check_saved(report, id, before);
+            }
         }
         self.world.trace(format_args!(
             "plan {} is applied to r{replica}: {applied:?}",
@@ -254,17 +253,8 @@ impl World {
         let kept = self.truth.committed();
         for disk in &report.disks {
             let committed = kept.partition_point(|it| it.last() <= disk.committed) as u64;
-            let locations: Vec<_> = {
-                let medium = &self.drive(disk.replica).medium;
-                let files = medium.list().into_iter();
-                let files = files.filter(|file| matches!(file, FileName::LogFile(_)));
-                let written = |file| medium.written(file).into_iter().map(move |it| (file, it));
-                files.flat_map(written).collect()
-            };
-            for location in locations {
-                let Some(block) = self.block_in_place(report, disk.replica, location) else {
-                    continue;
-                };
+            let in_log = self.blocks_in_log(report, disk.replica).into_iter();
+            for block in in_log.chain(self.blocks_in_overflow(report, disk.replica)) {
                 let in_kept_log = kept.get(block.index() as usize);
                 let is_kept = in_kept_log.is_some_and(|it| it.head() == block.head());
                 let is_entry = plan_of(&block) == Some(report.founding.incarnation);
@@ -273,6 +263,29 @@ impl World {
                 }
             }
         }
+    }
+
+    /// The intact blocks of the report's ledger that are in their own places in a disk's log.
+    fn blocks_in_log(&self, report: &Report, replica: ReplicaId) -> Vec<LogBlock> {
+        let locations: Vec<_> = {
+            let medium = &self.drive(replica).medium;
+            let files = medium.list().into_iter();
+            let files = files.filter(|file| matches!(file, FileName::LogFile(_)));
+            let written = |file| medium.written(file).into_iter().map(move |it| (file, it));
+            files.flat_map(written).collect()
+        };
+        let block = |location| self.block_in_place(report, replica, location);
+        locations.into_iter().filter_map(block).collect()
+    }
+
+    /// The intact blocks of the report's ledger in a disk's overflow area.
+    fn blocks_in_overflow(&self, report: &Report, replica: ReplicaId) -> Vec<LogBlock> {
+        let medium = &self.drive(replica).medium;
+        let copies = medium.overflow.values().cloned();
+        copies
+            .filter_map(|bytes| LogBlock::parse(Block::verify(bytes).ok()?))
+            .filter(|it| it.block().ledger() == report.founding.ledger)
+            .collect()
     }
 
     /// The intact block of the report's ledger that is in its own place at `location`, if any.
@@ -296,10 +309,16 @@ impl World {
             positions.contains(&block.stamp().first) && positions.contains(&block.last())
         });
         let backup = FileName::Recovery(report.founding.incarnation);
-        let index = (1 + block.index()).saturating_sub(disk.first_copy);
-        let copy = self.drive(replica).medium.read(backup, index, 1).ok();
+        let mut places = vec![(1 + block.index()).saturating_sub(disk.first_copy)];
+        // Where the log and the overflow area both have a place for a block, one goes at the end.
+        let overflowed = self.blocks_in_overflow(report, replica);
+        let medium = &self.drive(replica).medium;
+        if overflowed.iter().any(|it| it.index() == block.index()) {
+            places.extend(medium.written(backup));
+        }
+        let is_copy = |at| medium.read(backup, at, 1).ok().as_ref() == Some(block.block().bytes());
         ensure!(
-            is_reported && copy.as_ref() == Some(block.block().bytes()),
+            is_reported && places.into_iter().any(is_copy),
             Guarantee::Durable,
             "recovery drops {:?} from replica {replica} without reporting and copying it",
             block.block()

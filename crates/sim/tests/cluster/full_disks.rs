@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use mendlog_ledger::{AccountId, Caller, Operation};
-use mendlog_replica::recovery::{RecoveryError, Verdict};
+use mendlog_replica::recovery::{Plan, RecoveryError, Verdict};
 use mendlog_replica::restore::Settings;
 use mendlog_replica::{Call, Event, Lane, Rejection};
 use mendlog_sim::{
@@ -615,8 +615,7 @@ fn a_disk_that_vouched_in_a_copy_does_not_win_with_an_old_note_or_no_superblock(
 }
 
 #[test]
-#[should_panic(expected = "the abandoned payment is overwritten with no report")]
-fn known_bug_a100_a_recovery_reports_a_block_that_the_overflow_area_replaces() {
+fn a_recovery_reports_a_block_that_the_overflow_area_replaces() {
     let mut cluster = leave_a_batch_behind_an_abandoned_payment();
 
     let report = cluster.wipe([A, B]).recover([A, B, C]);
@@ -624,6 +623,34 @@ fn known_bug_a100_a_recovery_reports_a_block_that_the_overflow_area_replaces() {
         report.disks[usize::from(C)].dropped.intact_blocks > 0,
         "the abandoned payment is overwritten with no report"
     );
+}
+
+#[test]
+fn a_recovery_that_is_cut_short_still_reports_and_copies_what_the_overflow_area_replaced() {
+    for has_superblock in [true, false] {
+        let mut cluster = leave_a_batch_behind_an_abandoned_payment();
+        if !has_superblock {
+            cluster.lose_superblocks([C]);
+        }
+        let image = cluster.wipe([A, B]).disk_image(C);
+        let plan = cluster.plan_recovery([A, B, C]).unwrap();
+        let dropped = |plan: &Plan| plan.report().disks[usize::from(C)].dropped.clone();
+        assert_eq!(dropped(&plan).intact_blocks, 1);
+
+        for calls in 0.. {
+            cluster.roll_back(C, &image).crash_after([C], calls);
+            let is_finished = cluster.apply_recovery(&plan, C).is_ok();
+            let again = cluster.crash([C]).plan_recovery([A, B, C]).unwrap();
+            assert_eq!(dropped(&again), dropped(&plan), "after {calls} calls");
+            cluster.apply_recovery(&again, C).unwrap();
+            if is_finished {
+                assert_eq!(again.token(), plan.token());
+                break;
+            }
+        }
+        cluster.recover([A, B, C]);
+        assert_eq!(cluster.start([A, B, C]).balance(2), 1000);
+    }
 }
 
 /// Returns a cluster that has committed a payment since a recovery, and of which only C's disk is
