@@ -1,6 +1,7 @@
 //! Checks a plan against what the surveys do not carry: the hashes in the disks' history, and the
 //! archive. Both could show that the plan keeps the wrong log, or too little of it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use mendlog_archive::{Archive, Bucket, Identity, MetadataError, Outage, Reader, incarnations};
@@ -52,7 +53,15 @@ impl Plan {
             Some(furthest) if !unplaced.is_empty() => {
                 Err(RecoveryError::Unchecked(furthest, unplaced))
             }
-            _ => Ok(unplaced),
+            _ => {
+                for in_store in archives.chunk_by(|a, b| a.bucket().name() == b.bucket().name()) {
+                    self.expect_same_branch(in_store, &disks)?;
+                }
+                for bucket in buckets {
+                    self.compare_with_other_incarnations(bucket)?;
+                }
+                Ok(unplaced)
+            }
         }
     }
 
@@ -169,6 +178,99 @@ impl Plan {
         }
         Ok(())
     }
+
+    /// Fails if a store's log ends within the committed one, but on another branch. That happens if
+    /// the disks are old copies that have since taken payments of their own. `archives` are the
+    /// incarnations in that store that the disks may have belonged to.
+    fn expect_same_branch(
+        &self,
+        archives: &[Archive],
+        disks: &[(ReplicaId, Arc<dyn Disk>)],
+    ) -> Result<(), RecoveryError> {
+        for archive in archives {
+            let (end, theirs) = last_blocks(archive)?;
+            let mut ours = self.prefixes.get(&end).copied();
+            for (replica, disk) in disks.iter().filter(|_| !theirs.is_empty()) {
+                if ours.is_none() {
+                    let own = &self.steps[replica].evidence.metadata;
+                    let store = own.store(disk, &self.report().cluster)?;
+                    ours = own.committed_block(&store, end - 1).map(|it| it.hash);
+                }
+            }
+            let is_other = |hash| theirs.iter().all(|it| it.head().hash != hash);
+            if theirs.is_empty() || !ours.is_some_and(is_other) {
+                return Ok(());
+            }
+        }
+        Err(RecoveryError::OtherBranch(
+            archives[0].bucket().name().into(),
+        ))
+    }
+
+    /// Fails if another incarnation in a store has gone on after the end of the kept log. These
+    /// disks then missed a recovery, which marks neither them nor the store.
+    ///
+    /// An incarnation that stopped earlier, and is no further on, was abandoned for this one.
+    fn compare_with_other_incarnations(
+        &self,
+        bucket: &Arc<dyn Bucket>,
+    ) -> Result<(), RecoveryError> {
+        let report = self.report();
+        let kept = report.kept;
+        let mut listed = Vec::new();
+        for _ in 0..LISTINGS {
+            listed.extend(incarnations(&**bucket)?);
+        }
+        let superseded = listed.iter().filter(|it| it.is_superseded);
+        let superseded: BTreeSet<u64> = superseded.map(|it| it.incarnation).collect();
+        let ours = listed
+            .iter()
+            .filter(|it| it.ledger == report.founding.ledger);
+        let numbers: BTreeSet<u64> = ours.map(|it| it.incarnation).collect();
+        for &incarnation in numbers.difference(&superseded) {
+            let other = Founding {
+                incarnation,
+                ..report.founding
+            };
+            // The cluster may be running already, if this plan is being applied to its last disk.
+            let is_own = other == report.founding || Some(other) == report.previous;
+            if is_own || other.is_rehearsal() != report.founding.is_rehearsal() {
+                continue;
+            }
+            let geometry = report.cluster.geometry;
+            let archive = Archive::new(bucket.clone(), other.ledger, incarnation, geometry);
+            let (end, last) = last_blocks(&archive.tolerating_lost_identity())?;
+            // Its `Restored` entry takes one block, and has the time of the entry before it.
+            let is_further =
+                other.generation() > report.previous_generation && end > kept.blocks + 1;
+            let is_later = last.iter().any(|it| it.head().time > kept.time);
+            if is_further || is_later {
+                return Err(RecoveryError::WentOn(bucket.name().into(), incarnation));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// How many blocks an archive's log has, by its listings, and the intact blocks in the last place.
+fn last_blocks(archive: &Archive) -> Result<(u64, Vec<LogBlock>), Outage> {
+    let mut end = 0;
+    if let Some(newest) = archive.epoch_markers(0)?.last() {
+        let marker = MetadataError::allow_lost(archive.read_epoch_marker(newest))?;
+        end = marker.map_or(0, |it| it.head.blocks);
+    }
+    for _ in 0..LISTINGS {
+        end = archive.last_listed(end..u64::MAX)?;
+    }
+    let mut last = Vec::new();
+    for _ in 0..LISTINGS {
+        if end > 0 && last.is_empty() {
+            let part = archive.log_part((end - 1) / archive.part_blocks())?;
+            let blocks = part.into_iter().filter_map(LogBlock::parse);
+            last.extend(blocks.filter(|it| it.head().blocks == end));
+        }
+    }
+    Ok((end, last))
 }
 
 /// Whether the header of a committed block on this disk has the hash of `head`, as its own or as its

@@ -98,6 +98,12 @@ pub enum RecoveryError {
     /// The store with this name holds committed entries that the plan would give up.
     #[error("{0} holds committed entries that are not in the log that these disks would keep")]
     ArchiveAhead(String),
+    /// The store with this name ends on another branch of the log than the disks have committed.
+    #[error("{0} holds committed entries in whose place these disks have committed others")]
+    OtherBranch(String),
+    /// In the store with this name, another incarnation has gone on after the kept log.
+    #[error("{0} holds later entries than these disks, from the ledger's incarnation {1:x}")]
+    WentOn(String, u64),
     /// The store with this name is empty, or holds another ledger.
     #[error("{0} does not hold this ledger")]
     OtherArchive(String),

@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use mendlog_archive::OutageCause;
 use mendlog_base::{Position, ReplicaId};
 use mendlog_ledger::Operation;
 use mendlog_replica::recovery::{
@@ -781,6 +782,65 @@ fn a_recovery_is_refused_if_the_archive_has_more_than_the_disks() {
         matches!(verified, Err(RecoveryError::ArchiveAhead(_))),
         "{verified:?}"
     );
+}
+
+#[test]
+fn a_recovery_is_refused_if_its_disks_missed_an_earlier_one_whose_payments_are_archived() {
+    // The second recovery's disks were never started, or were left out and are enough for a proof.
+    for (members, started) in [(&ALL[..], &[A, B, C, D]), (&[A, B, C, D], &[A, B, C, D])] {
+        let mut cluster = six_archived();
+        cluster.assert_archived().run_for(seconds(1)).crash(ALL);
+        let old = cluster.disk_image(D);
+        let first = cluster.wipe([B, C, D]).plan_recovery(members.to_vec());
+        let first = first.unwrap();
+        cluster.recover(members.to_vec());
+        cluster.start(*started).commit(transfer(1, 2, 100));
+        cluster.run_for(seconds(3)).crash(ALL);
+        // The first plan may still be applied to a disk that has not had it.
+        assert!(cluster.verify_recovery(&first).is_ok());
+
+        cluster.wipe([A, B, C]).roll_back(D, &old);
+        let second = cluster.plan_recovery(ALL).unwrap();
+        assert_eq!(second.report().verdict, PROVEN_BY_THREE);
+        let verified = cluster.verify_recovery(&second);
+        let incarnation = first.report().founding.incarnation;
+        assert!(
+            matches!(verified, Err(RecoveryError::WentOn(_, it)) if it == incarnation),
+            "{verified:?}"
+        );
+    }
+}
+
+#[test]
+fn an_earlier_recovery_that_took_no_payment_does_not_stand_in_the_way_of_another() {
+    let mut cluster = six_archived();
+    cluster.assert_archived().run_for(seconds(1)).crash(ALL);
+    assert!(cluster.wipe([A, B, C, D]).recover(ALL).refuses_old_cursors);
+    cluster.start([A, B, C, E]).run_for(seconds(3)).crash(ALL);
+
+    let second = cluster.wipe([A, B, C, D, E]).plan_recovery(ALL).unwrap();
+    assert!(cluster.verify_recovery(&second).is_ok());
+}
+
+#[test]
+fn a_recovery_is_refused_if_the_archive_has_a_shorter_log_on_another_branch() {
+    for own_blocks in [1, 4, 40] {
+        let mut cluster = six_archived();
+        cluster.commit(transfer(1, 2, 100));
+        cluster.assert_archived().crash(ALL);
+        let mut copy = six_archived();
+        copy.bucket(0).service().outage = Some(OutageCause::Full);
+        copy.commit(transfer(2, 1, 7));
+        copy.commit_blocks(own_blocks - 1).run_for(seconds(1));
+        copy.crash(ALL);
+        cluster.mount_foreign(ALL, &ALL.map(|replica| copy.disk_image(replica)));
+
+        let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
+        assert!(
+            matches!(verified, Err(RecoveryError::OtherBranch(_))),
+            "{verified:?}"
+        );
+    }
 }
 
 #[test]

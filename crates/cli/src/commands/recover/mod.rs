@@ -532,6 +532,12 @@ fn explain(error: RecoveryError) -> Error {
         RecoveryError::ArchiveAhead(_) => failure
             .help("keep them with `mendlog restore --archive URL --salvage DIR...`, which reads the disks too")
             .help("if this plan has been applied to some disks, do not start their replicas"),
+        RecoveryError::OtherBranch(_) => failure
+            .help("if these disks are old or from a copy, keep them, and run `mendlog restore --archive URL` on empty ones")
+            .help("only if it was a copy of the cluster that wrote to that store, leave the store out, or give --no-archive"),
+        RecoveryError::WentOn(..) => failure
+            .help("these disks missed a recovery: give the disks that took part, or run `mendlog restore --archive URL`")
+            .help("only if that incarnation's entries are to be given up, give --no-archive"),
         RecoveryError::OtherArchive(_) => failure.help("check the URL, and that the store is mounted").help(NO_ARCHIVE),
         RecoveryError::ArchiveUnavailable(_) => failure.help(NO_ARCHIVE).exit(Exit::NoAnswer),
         RecoveryError::LeftOut { .. } => {
