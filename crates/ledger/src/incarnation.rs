@@ -3,7 +3,7 @@
 //! Below level 3 the layouts of a [`Restored`](crate::Restored) entry and of a snapshot are frozen,
 //! and every release must reach the same state. But the tool that makes an incarnation is free to
 //! choose the low bits of its number, which the entry and the snapshot both hold. So those bits carry
-//! what an older release has no field for. They change no outcome and no state.
+//! what an older release has no field for. They change no state, and below level 3 no outcome.
 //!
 //! | Bits | Are |
 //! |---|---|
@@ -12,6 +12,9 @@
 //! | 11 to 28 | A checksum of all the other bits and of the entry's position |
 //!
 //! Older releases fill these bits from a hash, so a number whose checksum is wrong has no flags.
+//!
+//! If some entries are unproven, the checksum is inverted. That shows that the incarnation also
+//! [voids their seals](IncarnationFlags::voided_seals), which the first builds of level 3 did not.
 
 use std::ops::Range;
 
@@ -38,24 +41,32 @@ impl IncarnationFlags {
     /// default, the number keeps its low bits.
     pub fn write(self, incarnation: u64, position: Position) -> u64 {
         if self == Self::default() {
-            let seems_flagged = incarnation & CHECKSUM == checksum(incarnation, position);
+            let seems_flagged = has_flags(incarnation, position);
             return incarnation ^ if seems_flagged { FIRST_CHECKSUM_BIT } else { 0 };
         }
         let flagged = incarnation & !(COUNT | UNPUBLISHED | CHECKSUM)
             | pack(self.unproven.into())
             | if self.is_unpublished { UNPUBLISHED } else { 0 };
-        flagged | checksum(flagged, position)
+        let inversion = if self.unproven > 0 { CHECKSUM } else { 0 };
+        flagged | (checksum(flagged, position) ^ inversion)
     }
 
     /// The flags of `incarnation`, if its `Restored` entry is at `position`.
     pub fn read(incarnation: u64, position: Position) -> Self {
-        if incarnation & CHECKSUM != checksum(incarnation, position) {
+        if !has_flags(incarnation, position) {
             return Self::default();
         }
         Self {
             unproven: count(incarnation).try_into().unwrap_or(u32::MAX),
             is_unpublished: incarnation & UNPUBLISHED != 0,
         }
+    }
+
+    /// How many of the entries just before the `Restored` entry at `position` get new seals. A lost
+    /// payment may have been at one of those positions, and its seal must not let it be returned.
+    pub fn voided_seals(incarnation: u64, position: Position) -> u64 {
+        let is_inverted = !incarnation & CHECKSUM == checksum(incarnation, position);
+        if is_inverted { count(incarnation) } else { 0 }
     }
 
     /// Changes the number of an incarnation that has no `Restored` entry, so that
@@ -67,7 +78,7 @@ impl IncarnationFlags {
     /// The last position that an unpublished incarnation's entry vouched for, if that entry is lost,
     /// may have been at one of `positions`, and doubted some position before those.
     ///
-    /// The checksum shows the entry's position. It also fits one wrong position in 262,144, so this
+    /// The checksum shows the entry's position. It also fits one wrong position in 131,072, so this
     /// takes the first that fits, and may doubt too much but never too little.
     pub fn vouched_for(incarnation: u64, positions: Range<u64>) -> Option<Position> {
         let count = count(incarnation);
@@ -94,6 +105,11 @@ fn pack(count: u64) -> u64 {
 fn count(incarnation: u64) -> u64 {
     let packed = incarnation & COUNT;
     (packed % (1 << DIGITS)) << (packed >> DIGITS)
+}
+
+fn has_flags(incarnation: u64, position: Position) -> bool {
+    let difference = (incarnation & CHECKSUM) ^ checksum(incarnation, position);
+    difference == 0 || difference == CHECKSUM
 }
 
 fn checksum(incarnation: u64, position: Position) -> u64 {
@@ -137,6 +153,16 @@ mod tests {
             let cleared = IncarnationFlags::clear(number);
             assert_eq!(IncarnationFlags::vouched_for(cleared, after), None);
         }
+    }
+
+    #[test]
+    fn the_flags_of_the_first_builds_of_level_3_are_read_and_void_no_seal() {
+        let flagged = 1 << 48 | UNPUBLISHED | 7;
+        let old = flagged | checksum(flagged, AT);
+        let flags = IncarnationFlags::read(old, AT);
+        assert_eq!((flags.unproven, flags.is_unpublished), (7, true));
+        assert_eq!(IncarnationFlags::voided_seals(old, AT), 0);
+        assert_eq!(IncarnationFlags::voided_seals(flags.write(old, AT), AT), 7);
     }
 
     #[test]

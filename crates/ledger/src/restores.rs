@@ -80,6 +80,16 @@ impl Restores {
         fork.map_or(0, |fork| fork.incarnation)
     }
 
+    /// The incarnation that the seal of a payment at `position` covers, from level 3. It is a later
+    /// one than [`incarnation_at`](Self::incarnation_at) if that one could not vouch for the position.
+    pub(crate) fn sealed_in(&self, position: Position) -> u64 {
+        let fork = self.forks.iter().rfind(|fork| {
+            let voided = || IncarnationFlags::voided_seals(fork.incarnation, fork.position);
+            fork.position <= position || fork.position - position <= voided()
+        });
+        fork.map_or(0, |fork| fork.incarnation)
+    }
+
     /// The position of the last [`Restored`] entry.
     pub fn restored_at(&self) -> Option<Position> {
         self.forks.last().map(|fork| fork.position)

@@ -73,7 +73,10 @@ impl Ledger {
     /// Computes the message authentication code that proves that the ledger accepted the payment
     /// `original`, from `payer` to `payee`.
     fn mac(&self, original: &Original, payer: AccountId, payee: AccountId) -> u64 {
-        let incarnation = self.restores.incarnation_at(original.position);
+        let incarnation = match self.level >= Level::SAFEGUARDS {
+            true => self.restores.sealed_in(original.position),
+            false => self.restores.incarnation_at(original.position),
+        };
         let key = self.returns.key.unwrap_or_default();
         key.mac(original, payer, payee, incarnation)
     }

@@ -262,10 +262,6 @@ impl Plan {
         if level >= Level::SAFEGUARDS {
             // The entry has room for the exact count.
             cursors.unproven = flags.unproven;
-            // Without the archive there is no stored plan, in case the entry's block is lost.
-            if has_archive {
-                flags.unproven = 0;
-            }
             let shared = abandoned(sources, &source, &parent.others, &cut, incarnation, kept)?;
             let slots = cursors.abandoned.iter_mut().zip(shared);
             slots.for_each(|(slot, shared)| *slot = shared);

@@ -5,12 +5,13 @@
 //! back by restoring a copy of the whole state.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use mendlog_base::{Level, Position, Timestamp};
 use mendlog_ledger::{
     Account, AccountId, AccountRange, AccountState, AccountStatus, BankId, BankPosition, BankState,
-    BankStatus, Caller, Control, Currency, Cycle, CycleStart, Limit, MacKey, Operation, Original,
-    Outcome, RequestId, SetLimit, Transfer, TransferId, TransferKind,
+    BankStatus, Caller, Control, Currency, Cycle, CycleStart, IncarnationFlags, Limit, MacKey,
+    Operation, Original, Outcome, RequestId, SetLimit, Transfer, TransferId, TransferKind,
 };
 use mendlog_state::{BankLimits, LimitValue, Returnable};
 
@@ -34,6 +35,9 @@ pub(crate) struct Model {
     /// Each accepted immediate transfer and post, by position, with the time and the log
     /// incarnation in which it was logged.
     payments: BTreeMap<Position, (Transfer, Timestamp, u64)>,
+    /// For each restore or recovery, the kept positions that it could not vouch for, and its
+    /// incarnation. From level 3, the MACs of the payments there are of that incarnation.
+    doubted: Vec<(Range<Position>, u64)>,
     /// The key for the message authentication codes (MACs) by which a return proves its original
     /// payment. These codes are the only thing that the model computes with the product's own code.
     pub(super) mac_key: Option<MacKey>,
@@ -224,7 +228,10 @@ impl Model {
         position: Position,
         now: Timestamp,
     ) -> Option<Returnable> {
-        let &(payment, time, incarnation) = self.payments.get(&position)?;
+        let &(payment, time, logged_in) = self.payments.get(&position)?;
+        let doubt = self.doubted.iter().rfind(|it| it.0.contains(&position));
+        let doubt = doubt.filter(|_| self.money.level >= Level::SAFEGUARDS);
+        let incarnation = doubt.map_or(logged_in, |it| it.1);
         let mut original = Original {
             id: payment.id,
             position,
@@ -282,6 +289,11 @@ impl Model {
         let outcome = self.money.control(caller, time, control);
         match control {
             _ if outcome != Outcome::Accepted => {}
+            Control::Restored(restored) => {
+                let count = IncarnationFlags::voided_seals(restored.incarnation, position);
+                let first = Position(position.0.saturating_sub(count));
+                self.doubted.push((first..position, restored.incarnation));
+            }
             Control::CloseCycle { cycle } if cycle != 0 && cycle != start.number => {
                 return Outcome::NotPermitted;
             }

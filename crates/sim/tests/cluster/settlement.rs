@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use mendlog_archive::OutageCause;
+use mendlog_base::Position;
 use mendlog_ledger::{
     Account, BankId, BankStatus, Control, Operation, Outcome, Reason, Transfer, TransferKind,
 };
-use mendlog_sim::{Cluster, account, hold, seconds, transfer};
+use mendlog_sim::{Cluster, Setup, account, hold, seconds, transfer};
 use mendlog_state::{Found, MAX_EXPIRIES, Query};
 
 use crate::fixtures::*;
@@ -99,6 +101,63 @@ fn a_pruned_payment_is_returned_once_while_the_archive_is_out_of_reach() {
         [Outcome::ReturnExceedsOriginal, Outcome::Accepted]
     );
     cut_off_from_archive(&mut cluster, []).assert_guarantees_hold();
+}
+
+/// Looks up the payment from account 1 to account 2 at `position`, and makes a return of 5 of it.
+fn return_of(cluster: &mut Cluster, position: Position) -> Transfer {
+    let Found::Returnable(Some(payment)) = cluster.read(Query::Returnable(position)) else {
+        panic!("it was paid");
+    };
+    let kind = TransferKind::Return {
+        original: payment.original,
+        reason: Reason::NONE,
+    };
+    Transfer {
+        kind,
+        ..transfer(2, 1, 5)
+    }
+}
+
+/// Loses a payment to a recovery or a salvage that keeps a deposed primary's in its place. Returns
+/// the outcome of a return of the lost one.
+fn return_a_replaced_payment(mut cluster: Cluster, is_salvaged: bool) -> Outcome {
+    let proven = cluster.commit(transfer(1, 2, 50)).position;
+    let of_proven = return_of(&mut cluster, proven);
+    cluster.assert_converges().run_for(seconds(3));
+    for bucket in 0..cluster.world.buckets.len() {
+        cluster.bucket(bucket).service().outage = Some(OutageCause::Full);
+    }
+    let kept = cluster.write_uncommitted(A, [], transfer(1, 2, 7)).position;
+    let lost = cluster.crash([A]).heal().commit(transfer(1, 2, 100));
+    assert_eq!(lost.position, kept);
+    let of_lost = return_of(&mut cluster, lost.position);
+    cluster.crash(ALL);
+    (0..cluster.world.buckets.len()).for_each(|bucket| cluster.bucket(bucket).heal());
+    if is_salvaged {
+        let old = cluster.destroy_all_disks();
+        let plan = cluster.restore(&Default::default(), &old[..1]);
+        cluster.start(ALL).open(&plan);
+    } else {
+        cluster.wipe([B, C, D, E, F]).recover(ALL);
+        cluster.start(ALL);
+    }
+    let of_kept = return_of(&mut cluster, kept);
+    let returns = [of_proven, of_kept, of_lost].map(Operation::Transfer);
+    let outcomes = cluster.reboot(ALL).commit_all(returns).outcomes;
+    assert_eq!(outcomes[..2], [Outcome::Accepted; 2]);
+    outcomes[2]
+}
+
+#[test]
+fn a_lost_payment_cannot_be_returned_although_another_was_kept_in_its_place() {
+    for (buckets, is_salvaged) in [(0, false), (0, true), (1, true)] {
+        let setup = Setup {
+            buckets,
+            ..Setup::of(6)
+        };
+        let outcome = return_a_replaced_payment(Cluster::led_by(A, setup), is_salvaged);
+        assert_eq!(outcome, Outcome::OriginalNotFound);
+    }
 }
 
 #[test]
