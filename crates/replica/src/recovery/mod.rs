@@ -102,7 +102,7 @@ pub enum RecoveryError {
     #[error("{0} holds committed entries in whose place these disks have committed others")]
     OtherBranch(String),
     /// In the store with this name, another incarnation has gone on after the kept log.
-    #[error("{0} holds later entries than these disks, from the ledger's incarnation {1:x}")]
+    #[error("{0} holds later entries than these disks, from the ledger's incarnation {1}")]
     WentOn(String, u64),
     /// The store with this name is empty, or holds another ledger.
     #[error("{0} does not hold this ledger")]
