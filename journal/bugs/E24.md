@@ -11,6 +11,8 @@ sending, and `close()` hung.
 
 **Test.** `tasksThatArriveAsTheIdleThreadEndsNeverRunTogether`
 
+The fault is within the client. No replica is in trouble, so there is no status whose advice could be checked.
+
 **Cost.** None.
 
 **Review.** The change and its test were read for siblings and races, and the client's tests were run. Nothing was found.

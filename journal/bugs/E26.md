@@ -12,6 +12,8 @@ process from exiting.
 **Test.** `test_every_error_can_be_passed_from_a_worker_process_to_its_parent`,
 `test_a_follower_in_a_daemon_thread_does_not_keep_the_process_alive`
 
+The fault is within the client. No replica is in trouble, so there is no status whose advice could be checked.
+
 **Cost.** A feed starts a thread for each message.
 
 **Review.** The change and its test were read for siblings and races, and the client's tests were run. Nothing was found.

@@ -10,6 +10,8 @@
 
 **Test.** `test_a_call_fails_over_while_a_name_is_still_being_resolved`
 
+The fault is within the client. No replica is in trouble, so there is no status whose advice could be checked.
+
 **Cost.** None.
 
 **Review.** The change and its test were read for siblings and races, and the client's tests were run. Nothing was found.

@@ -11,6 +11,8 @@ shares no requests.
 
 **Test.** `an_invalid_payment_does_not_fail_those_that_share_its_request`, `a_malformed_payment_is_never_sent`
 
+The fault is within the client. No replica is in trouble, so there is no status whose advice could be checked.
+
 **Cost.** None.
 
 **Review.** Read for a payment that runs twice: the parts keep their transfer IDs, so none can. A shared case now covers all three clients.

@@ -11,4 +11,5 @@ All were judged by reading the code, unless a test is named.
 | `DATA_LOSS` for 10 s while the only copy's replica waits for its superblock | True. It breaks no promise: a replica that sends nothing is not in reach, and the refusal ends with no help |
 | The ten seconds for unreadable sectors last longer on a slow disk | Fixed: [A43](../bugs/A43.md) |
 | A restart forgets blocks that a scrub skipped | True. It breaks no promise: the next daily pass, read or requested scrub finds them, and Convergent has no time limit |
+| `verify` reports damage after two stray reads in a row and a crash | True. Nothing is lost. No number of reads rules it out |
 | `verify` reports damage after a crash while a hole is rewritten | Not reproduced. It needs two different blocks at one index, both of views up to the log view. But a primary appends only once a majority has installed its view, so the earlier block can win no later view change unless more disks are old than the guarantees allow. `a_crash_while_an_earlier_views_blocks_replace_a_hole_leaves_no_damage` |

@@ -47,6 +47,6 @@ Each can give up payments. No alert and no error that a bank gets names any of t
 | `mendlog dev`: `mendlog restore` | The directories of all its replicas are gone |
 | `mendlog restore`: `mendlog recover` | A restore is repeated on a directory that may have run, and only "if no view then forms" |
 
-`assert_no_last_resort` is the one check. The simulator's tests of E1 to E5, E8 to E12, E14, E15, E19, E21 and E23 apply it to every status five times a second, through
-`Cluster::forbid_last_resorts`. Those of E6, E16 to E18 and E20 apply it to real replicas. E7's test asserts that `accept-loss` is advised, since nothing else
-helps. A stalled disk (E13) is one of E14's tests. The tests of E22 and of E24 to E31 bring no replica into trouble.
+`assert_no_last_resort` is the one check. The simulator's tests of E1 to E5, E8 to E15, E19, E21 and E23 apply it to every status five times a second, through
+`Cluster::forbid_last_resorts`. Those of E6, E16 to E18, E20, E22, E28, E30 and E31 apply it to real replicas. E7's test asserts that `accept-loss` is advised, since nothing else
+helps. E24 to E27 and E29 are faults within a client, which no replica's status could show.

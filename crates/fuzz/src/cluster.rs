@@ -186,6 +186,7 @@ impl World {
             tuning: self.setup.tuning.clone(),
             archive: Default::default(),
             key_seed: mendlog_ledger::KeySeed([1; 32]),
+            uptime: None,
             hash_seed: mendlog_replica::HashSeed(1),
             receipt_key: Arc::new(mendlog_replica::FixedKey([1; 32])),
         };

@@ -21,6 +21,22 @@ pub struct Now {
     pub wall: Timestamp,
 }
 
+/// The machine's monotonic clock, which keeps running between one process and the next.
+#[derive(Clone, Copy, Debug)]
+pub struct Uptime {
+    /// Identifies the clock. It must differ between machines, and change at every reboot.
+    pub clock: u64,
+    /// How many nanoseconds that clock is ahead of [`Now::instant`].
+    pub offset: i64,
+}
+
+impl Uptime {
+    /// What the machine's clock reads at `instant`, in nanoseconds.
+    pub(crate) fn at(self, instant: Instant) -> u64 {
+        instant.0.saturating_add_signed(self.offset)
+    }
+}
+
 /// The host's ID for a call. It must not be reused while the process runs.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,

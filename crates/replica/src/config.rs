@@ -20,7 +20,7 @@ use mendlog_ledger::{IdWindow, KeySeed};
 use mendlog_store::{ClusterId, Geometry};
 use mendlog_vsr::Timing;
 
-use crate::{KeySource, Scratch};
+use crate::{KeySource, Scratch, Uptime};
 
 use crate::Release;
 
@@ -57,6 +57,8 @@ pub struct Config {
     /// A digest of the settings that a copy of the cluster would not share, such as the replicas'
     /// addresses. It may change at any start.
     pub environment: u64,
+    /// The machine's monotonic clock, if the host can tell when that has been reset.
+    pub uptime: Option<Uptime>,
     /// The replica's timeouts and limits.
     pub tuning: Tuning,
     /// Where the replica archives the ledger.
@@ -808,6 +810,11 @@ pub(crate) const MAX_CLOCK_UNCERTAINTY: Duration = Duration::from_secs(2);
 /// An `AllowDates` entry reaches twice this far beyond the date that called for it, and the next is
 /// logged when this much is left. So a stream of payments waits for only the first.
 pub(crate) const DATE_ALLOWANCE_MARGIN: Duration = Duration::from_secs(300);
+/// How often the lower bound is noted on the disk while any hold is open. After a power cut, the
+/// noted bound may be this old.
+pub(crate) const TIME_NOTE_PERIOD_WITH_HOLDS: Duration = Duration::from_secs(5);
+/// How often it is noted otherwise, when only the check of dates needs it.
+pub(crate) const TIME_NOTE_PERIOD: Duration = Duration::from_secs(600);
 /// Correct clocks are assumed to differ by less than this.
 pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_secs(1);
 /// A replica believes a larger forward step of its own clock only once other clocks confirm it. A

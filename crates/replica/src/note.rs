@@ -1,5 +1,5 @@
 //! *Notes*: small files in which a replica keeps what helps to tell its own cluster's disks from a
-//! copy's (rule 17).
+//! copy's (rule 17), and what it would otherwise forget when the whole cluster restarts.
 //!
 //! No acknowledged entry depends on a note. One that is missing or damaged is no evidence of
 //! anything, and one that cannot be written holds nothing up. Earlier releases ignore the files.

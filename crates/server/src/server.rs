@@ -140,6 +140,7 @@ impl Server {
         let disk = Arc::new(FileDisk::open(&data)?);
         receipt_key.attach(disk.directory()?);
         let clock = Clock::start();
+        config.uptime = clock.uptime();
         let seed = getrandom::u64().map_err(io::Error::from)?;
         let replica = Replica::open(config.clone(), disk.clone(), seed, clock.now())?;
         let boot_id = replica.boot_id();

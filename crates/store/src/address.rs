@@ -128,7 +128,7 @@ pub enum FileName {
     /// The mark that names this directory's [ID](crate::superblock::DirectoryId). Its contents do
     /// not matter.
     Directory(u64),
-    /// One of the two copies of a note, which helps to tell the cluster's disks from a copy's.
+    /// One of the two copies of a note, on which no acknowledged entry depends.
     Note(NoteKind, u8),
 }
 
@@ -141,17 +141,29 @@ pub enum NoteKind {
     Landmarks = 1,
     /// The hashes of some pruned blocks.
     Hashes = 2,
+    /// A lower bound on the time.
+    Time = 8,
+    /// The division of a tight ID window between the banks.
+    Division = 9,
 }
 
 impl NoteKind {
     /// Every kind.
-    pub const ALL: [Self; 3] = [Self::Environment, Self::Landmarks, Self::Hashes];
+    pub const ALL: [Self; 5] = [
+        Self::Environment,
+        Self::Landmarks,
+        Self::Hashes,
+        Self::Time,
+        Self::Division,
+    ];
 
     fn word(self) -> &'static str {
         match self {
             Self::Environment => "environment",
             Self::Landmarks => "landmarks",
             Self::Hashes => "hashes",
+            Self::Time => "time",
+            Self::Division => "division",
         }
     }
 }

@@ -201,6 +201,7 @@ impl Args {
                 tuning: self.tuning.tuning()?,
                 archive: self.archive()?,
                 key_seed: mendlog_ledger::KeySeed(rand::random()),
+                uptime: None,
                 hash_seed: mendlog_replica::HashSeed(rand::random()),
                 receipt_key: receipt_key.clone(),
                 release: self.max_level.unwrap_or(Release::NEWEST),

@@ -153,6 +153,7 @@ async fn the_benchmark_does_not_call_the_effects_of_a_restore_a_bug() {
 
     let (code, report) = bench::finish(running);
     assert!(code == Some(5) && report["checked"] == false, "{report}");
+    cluster.assert_no_last_resort();
 }
 
 /// What the recipe in docs/clients.md says to do with each kind of record. The test reads the

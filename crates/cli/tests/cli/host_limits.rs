@@ -54,6 +54,7 @@ async fn every_kind_of_job_has_a_thread_from_the_start() {
         has_all.then_some(()).ok_or(format!("{names:?}"))
     })
     .await;
+    cluster.assert_no_last_resort();
 }
 
 /// A replica makes a blocking call when it first catches up, however long after its start that is.

@@ -420,6 +420,7 @@ async fn a_repeated_payment_is_resolved_after_its_first_entry_has_left_the_windo
     // A later entry now has the ID in the window, and is not the one that the request met.
     assert!(matches!(client.pay(payment).await, Err(Error::TooOld(_))));
     assert_eq!(resolve().await, position);
+    cluster.assert_no_last_resort();
 }
 
 #[tokio::test]
@@ -455,6 +456,7 @@ async fn the_benchmark_checks_transfers_that_have_left_the_window_by_their_posit
     assert!(code == Some(0) && report["checked"] == true, "{report}");
     // A search of so small an archive would succeed too.
     assert!(entries_read() > before, "nothing was read from the log");
+    cluster.assert_no_last_resort();
 }
 
 #[test]

@@ -148,6 +148,19 @@ impl Clocks {
         }
     }
 
+    /// Adopts a lower bound from before this process started, as if a peer had told of it. Returns
+    /// false if that must wait, because there is no upper bound to check it against yet.
+    pub fn recall(&mut self, cx: &Context, reachable: ReplicaSet, bound: &Now) -> bool {
+        self.on_known_time(cx, reachable, run_on(cx, bound, u64::saturating_sub));
+        let time = self.combine(cx, reachable, Timestamp(0));
+        time.is_some_and(|it| it.possible.is_some())
+    }
+
+    /// The best lower bound that is known, and when it held.
+    pub fn proven(&self) -> Option<Now> {
+        self.proven
+    }
+
     /// How far the own clock has stepped forward, if that is too far to believe unconfirmed.
     fn doubted_step(&self) -> Option<Duration> {
         let step = Duration::from_nanos(self.stepped.try_into().ok()?);
@@ -369,7 +382,17 @@ impl PeerClock {
 /// the allowance for that clock's inaccuracy.
 fn run_on(cx: &Context, reading: &Now, drift: fn(u64, u64) -> u64) -> Timestamp {
     let age = cx.now.0.saturating_sub(reading.instant.0);
-    reading.wall + Duration::from_nanos(drift(age, age / cx.tuning.clock_accuracy))
+    advance(cx, reading.wall, age, drift)
+}
+
+/// Advances `time` by `age` nanoseconds of a monotonic clock, with `drift` as in [`run_on`].
+pub(super) fn advance(
+    cx: &Context,
+    time: Timestamp,
+    age: u64,
+    drift: fn(u64, u64) -> u64,
+) -> Timestamp {
+    time + Duration::from_nanos(drift(age, age / cx.tuning.clock_accuracy))
 }
 
 /// How many seconds `time` is ahead of `reference`. It is negative if `time` is behind.

@@ -9,3 +9,4 @@ pub(crate) mod founder;
 pub(crate) mod gossip;
 pub(crate) mod health;
 mod pull_rate;
+pub(crate) mod time_note;

@@ -193,7 +193,7 @@ impl Body {
 }
 
 /// A division of the free room in a tight ID window between the banks.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Division {
     /// How much room was free. An earlier division had more.
     pub free: u64,

@@ -361,6 +361,7 @@ impl Replica {
         self.report_archived_epochs();
         self.report_window_capacity();
         self.reserve_window_room();
+        self.note_time();
         self.report_known_time();
         self.prune();
         if self.has_working_state_machine()
@@ -457,6 +458,18 @@ impl Replica {
         }
     }
 
+    /// Recalls the lower bound on the time from the disk, and keeps it up to date there.
+    fn note_time(&mut self) {
+        let reachable = self.peers.detector.reachable(&self.cx);
+        self.time_note.recall(&self.cx, &mut self.clocks, reachable);
+        if self.log.is_anchored() && !self.alarms.full {
+            let state_machine = self.applier.checkpoints.state_machine();
+            let has_open_holds = state_machine.is_some_and(|it| it.stats().open_holds > 0);
+            self.time_note
+                .poll(&mut self.cx, &self.clocks, has_open_holds);
+        }
+    }
+
     /// Tells the peers what this replica remembers of the time, if the clocks no longer show it.
     fn report_known_time(&mut self) {
         let reachable = self.peers.detector.reachable(&self.cx);
@@ -485,6 +498,16 @@ impl Replica {
             return;
         };
         WindowRoom::reserve(state_machine, &mut self.cx);
+        if self.log.is_anchored() && self.node.is_caught_up() {
+            let applied = self.applied().position;
+            let commit = self
+                .log
+                .commit()
+                .position
+                .max(self.log.heard_commit().position);
+            self.division_note
+                .poll(&mut self.cx, state_machine, applied, commit);
+        }
         let division = self.cx.window_reservations.division.clone();
         if !division.by_bank.is_empty() {
             let entries = self.cx.window_reservations.as_of.entries;

@@ -21,6 +21,7 @@ fn the_hash_tables_are_seeded_with_a_secret_and_not_from_the_boot_id() {
         tuning: Tuning::default(),
         archive: Default::default(),
         key_seed: mendlog_ledger::KeySeed([1; 32]),
+        uptime: None,
         hash_seed: HashSeed(987_654_321),
         receipt_key: Arc::new(crate::FixedKey([1; 32])),
         release: crate::Release::NEWEST,

@@ -142,6 +142,10 @@ impl Replica {
             Finished::NoteWritten(NoteKind::Environment, result) => {
                 self.environments.on_written(cx, result)
             }
+            Finished::NoteWritten(NoteKind::Time, result) => self.time_note.on_written(cx, result),
+            Finished::NoteWritten(NoteKind::Division, result) => {
+                self.division_note.on_written(cx, result)
+            }
             Finished::NoteWritten(kind, result) => {
                 self.divergence.parting.on_written(cx, kind, result);
                 if kind == NoteKind::Hashes {

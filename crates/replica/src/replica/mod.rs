@@ -38,6 +38,7 @@ use crate::cluster::fitness::Fitness;
 use crate::cluster::founder::Founder;
 use crate::cluster::gossip::Peers;
 use crate::cluster::health::Health;
+use crate::cluster::time_note::TimeNote;
 use crate::config::FETCH_STALL_STEPS;
 use crate::context::Context;
 use crate::levels::Levels;
@@ -47,8 +48,8 @@ use crate::notary::Notary;
 use crate::note::Note;
 use crate::repair::{BucketSource, Cause, Repairer};
 use crate::request::{
-    Capacity, DiskActivity, Frontend, Lookup, PrimaryState, QueryScheduler, Sequencer, TailReader,
-    unlogged_recovery,
+    Capacity, DiskActivity, DivisionNote, Frontend, Lookup, PrimaryState, QueryScheduler,
+    Sequencer, TailReader, unlogged_recovery,
 };
 use crate::scrub::Scrubber;
 use crate::superblock::{
@@ -56,7 +57,7 @@ use crate::superblock::{
 };
 use crate::{
     Call, CallToken, Config, Counters, Effect, Event, Now, OpenError, PruneReason, Rejection, Role,
-    StopReason, Unavailability,
+    StopReason, Unavailability, Uptime,
 };
 
 /// One replica of the cluster.
@@ -66,6 +67,8 @@ use crate::{
 pub struct Replica {
     cx: Context,
     clocks: Clocks,
+    time_note: TimeNote,
+    division_note: DivisionNote,
     /// Set while startup is waiting for an unreadable disk. Until it is cleared, all the other
     /// fields are idle placeholders.
     unreadable: Option<Unreadable>,
@@ -170,6 +173,7 @@ impl Replica {
             cluster,
             me,
             environment,
+            uptime,
             tuning,
             archive,
             key_seed,
@@ -248,7 +252,7 @@ impl Replica {
             archiver,
             Notary::new(receipt_key),
             used,
-            now.wall,
+            (now.wall, uptime),
         );
         replica.remnants = remnants;
         replica.recall_remnant();
@@ -269,7 +273,7 @@ impl Replica {
         mut archiver: Archiver,
         notary: Notary,
         used: UsedBlocks,
-        wall: Timestamp,
+        (wall, uptime): (Timestamp, Option<Uptime>),
     ) -> Self {
         let state = *superblock_writer.state();
         archiver.begin_first_look(&mut cx, state.head);
@@ -289,6 +293,8 @@ impl Replica {
                 instant: cx.now,
                 wall,
             }),
+            time_note: TimeNote::open(&cx, uptime),
+            division_note: DivisionNote::open(&cx),
             unreadable: None,
             founder,
             remnants: Remnants::default(),

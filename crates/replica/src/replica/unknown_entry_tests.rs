@@ -70,6 +70,7 @@ fn a_committed_entry_of_an_unknown_kind_stops_the_replica_at_every_start() {
             tuning: Tuning::default(),
             archive: Default::default(),
             key_seed: mendlog_ledger::KeySeed([1; 32]),
+            uptime: None,
             hash_seed: crate::HashSeed(1),
             receipt_key: Arc::new(crate::FixedKey([1; 32])),
             release: crate::Release::NEWEST,

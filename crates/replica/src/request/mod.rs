@@ -13,6 +13,7 @@
 mod admission;
 mod batch_slots;
 mod batch_timer;
+mod division_note;
 mod fair_queue;
 mod frontend;
 mod hold_gate;
@@ -33,6 +34,7 @@ use mendlog_state::{Query, Receipt};
 use mendlog_vsr::BootId;
 
 pub(crate) use batch_timer::DiskActivity;
+pub(crate) use division_note::DivisionNote;
 pub use fair_queue::PeakDelay;
 pub(crate) use frontend::Frontend;
 pub(crate) use queries::{Capacity, QueryScheduler};

@@ -79,6 +79,7 @@ impl Host {
                 addresses: None,
             },
             key_seed: KeySeed([7; 32]),
+            uptime: None,
             hash_seed: mendlog_replica::HashSeed(1),
             receipt_key: Arc::new(FixedKey([8; 32])),
             release,

@@ -1,9 +1,10 @@
 //! The system's clocks, as the replica sees them.
 
+use std::io;
 use std::time::{Duration, SystemTime};
 
-use mendlog_base::{Instant, Timestamp};
-use mendlog_replica::Now;
+use mendlog_base::{Hash, Instant, Timestamp};
+use mendlog_replica::{Now, Uptime};
 
 /// The monotonic clock that also counts the time for which the machine is suspended. With one that
 /// does not, the replica would take a suspension for a step of the wall clock, and doubt it.
@@ -38,6 +39,14 @@ impl Clock {
         }
     }
 
+    /// The machine's monotonic clock, or `None` if the kernel does not say which boot this is.
+    pub fn uptime(self) -> Option<Uptime> {
+        Some(Uptime {
+            clock: identify(|path| std::fs::read(path))?,
+            offset: self.started.as_nanos().try_into().ok()?,
+        })
+    }
+
     /// The time to give a timer that must fire at `instant`.
     pub(super) fn when(self, instant: Instant) -> std::time::Instant {
         // Read in this order, so that a pause between the two makes the timer early and not late.
@@ -49,6 +58,20 @@ impl Clock {
     fn instant(self) -> Instant {
         Instant(0) + (self.read)(MONOTONIC).saturating_sub(self.started)
     }
+}
+
+/// A number that is the same in two processes only if they read the same monotonic clock. Each time
+/// namespace adds an offset of its own to the kernel's, so that counts as well as the boot ID.
+fn identify(read: impl Fn(&str) -> io::Result<Vec<u8>>) -> Option<u64> {
+    let boot = read("/proc/sys/kernel/random/boot_id").ok();
+    let mut identity = boot.filter(|it| !it.is_empty())?;
+    match read("/proc/self/timens_offsets") {
+        Ok(offsets) => identity.extend(offsets),
+        // This kernel has no time namespaces.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+        Err(_) => return None,
+    }
+    Some(u64::from_le_bytes(*Hash::of(&identity).0.first_chunk()?))
 }
 
 fn read_system_clock(clock: libc::clockid_t) -> Duration {
@@ -67,6 +90,24 @@ mod tests {
     use std::cell::Cell;
 
     use super::*;
+
+    #[test]
+    fn another_boot_or_time_namespace_has_another_clock() {
+        let id = |boot: &str, offsets: &str| {
+            identify(|path| {
+                Ok(if path.ends_with("boot_id") {
+                    boot
+                } else {
+                    offsets
+                }
+                .into())
+            })
+        };
+        assert!(id("a", "boottime 0 0").is_some());
+        assert_ne!(id("a", "boottime 0 0"), id("b", "boottime 0 0"));
+        assert_ne!(id("a", "boottime 0 0"), id("a", "boottime 9 0"));
+        assert_eq!(id("", "boottime 0 0"), None);
+    }
 
     #[test]
     fn the_replicas_time_passes_while_the_machine_is_suspended() {

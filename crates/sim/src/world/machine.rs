@@ -10,7 +10,7 @@ use std::time::Duration;
 use mendlog_base::{Instant, Position, ReplicaId, ReplicaSet};
 use mendlog_replica::{
     ArchiveConfig, CallToken, Config, Job, Lane, Now, OpenError, Rejection, Release, ReplayRoom,
-    Replica, Status, Unavailability,
+    Replica, Status, Unavailability, Uptime,
 };
 use parking_lot::MutexGuard;
 
@@ -44,6 +44,17 @@ pub struct Machine {
     pub(super) stalled_lanes: Vec<Lane>,
     pub(super) process: Option<Process>,
     pub(super) boots: u64,
+    /// `None` from a power cut until the next start.
+    kernel: Option<Kernel>,
+}
+
+/// A machine's operating system, whose monotonic clock outlasts a process.
+#[derive(Clone, Copy)]
+struct Kernel {
+    id: u64,
+    /// What its clock read at the simulated time `started`.
+    origin: Instant,
+    started: Duration,
 }
 
 /// Whether a disk has been rolled back or emptied. The guarantees tolerate only a few such disks at
@@ -131,6 +142,7 @@ impl Machine {
             stalled_lanes: Vec::new(),
             process: None,
             boots: 0,
+            kernel: None,
         }
     }
 
@@ -247,6 +259,16 @@ impl World {
             .collect()
     }
 
+    /// Moves the disk of a replica that is down to a machine that has been up for `uptime`.
+    pub fn move_to_machine(&mut self, me: ReplicaId, uptime: Duration) {
+        assert!(!self.machine(me).is_up());
+        self.machine(me).kernel = Some(Kernel {
+            id: self.rng.any(),
+            origin: Instant(0) + uptime,
+            started: self.now,
+        });
+    }
+
     /// Starts a replica, unless it is up already.
     pub fn start(&mut self, me: ReplicaId) {
         if self.machine(me).is_up() {
@@ -265,7 +287,19 @@ impl World {
         };
         let release = self.machine(me).release;
         let seed = self.rng.any();
+        let origin = Instant(self.rng.scale(0..=1 << 50));
+        let machine = &mut self.machines[me.index()];
+        let kernel = *machine.kernel.get_or_insert(Kernel {
+            id: seed,
+            origin,
+            started: self.now,
+        });
+        let ticks = (self.now - kernel.started).as_nanos() as u64 * machine.clock.rate / 1024;
         let config = Config {
+            uptime: Some(Uptime {
+                clock: kernel.id,
+                offset: (kernel.origin.0 + ticks) as i64 - origin.0 as i64,
+            }),
             cluster: self.setup.cluster(),
             me,
             environment: self.machine(me).environment,
@@ -276,7 +310,6 @@ impl World {
             release,
             receipt_key: Arc::new(crate::check::key_of(me)),
         };
-        let origin = Instant(self.rng.scale(0..=1 << 50));
         let machine = &mut self.machines[me.index()];
         let now = Now {
             instant: origin,
@@ -382,6 +415,9 @@ impl World {
                 drive.medium.lose_power(&mut drive.rng);
             }
         }
+        if crash_kind == CrashKind::PowerCut {
+            self.machine(me).kernel = None;
+        }
         self.observe_disk(me, was_up);
     }
 
@@ -425,7 +461,8 @@ impl World {
     pub fn resume(&mut self, me: ReplicaId, clock_stood_still: bool) {
         let now = self.now;
         let call_timeout = self.time_limit();
-        let Some(process) = &mut self.machine(me).process else {
+        let machine = self.machine(me);
+        let Some(process) = &mut machine.process else {
             return;
         };
         let Some(Pause { since, backlog }) = process.pause.take() else {
@@ -433,6 +470,9 @@ impl World {
         };
         if clock_stood_still {
             process.started += now - since;
+            if let Some(kernel) = &mut machine.kernel {
+                kernel.started += now - since;
+            }
         }
         process
             .calls

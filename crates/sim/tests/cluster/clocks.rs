@@ -5,7 +5,8 @@ use mendlog_base::{ReplicaId, Timestamp};
 use mendlog_ledger::{Operation, Outcome, Transfer};
 use mendlog_replica::{Call, Event, Rejection, Release, Reply, Unavailability};
 use mendlog_sim::{
-    Clock, Cluster, Messages, RuleAction, Setup, account, hold, millis, seconds, transfer,
+    Clock, Cluster, CrashKind, Messages, RuleAction, Setup, account, hold, millis, seconds,
+    transfer,
 };
 use mendlog_state::{Found, Query};
 
@@ -618,18 +619,100 @@ fn a_restarted_primary_learns_the_time_that_its_peers_remember() {
     cluster.assert_guarantees_hold();
 }
 
-#[test]
-#[should_panic(expected = "the hold is overdue")]
-fn known_bug_e19_a_hold_expires_on_time_after_four_restart_with_two_slow_clocks() {
+/// Places a hold for 90 minutes, and takes all six down for `hours`. A to D then start, with the
+/// clocks of A and B three hours on, and those of C and D one hour on. Returns whether the hold is
+/// still open ten seconds later.
+fn is_hold_open_after_outage(end: CrashKind, hours: i64) -> bool {
     let mut cluster = six();
-    cluster.commit(hold(1, 2, 100, 90 * 60));
-    restart_late_with_two_slow_clocks(&mut cluster);
-
-    let open_holds = cluster.run_for(seconds(10)).status(B).open_holds;
-    assert_eq!(open_holds, 0, "the hold is overdue");
+    cluster
+        .forbid_last_resorts()
+        .commit(hold(1, 2, 100, 90 * 60));
+    cluster.run_for(seconds(1));
+    ALL.into_iter()
+        .for_each(|it| cluster.world.end(ReplicaId(it), end));
+    cluster.run_for(seconds((hours * HOUR) as u64));
+    cluster.jump_clock([A, B], (3 - hours) * HOUR);
+    cluster.jump_clock([C, D], (1 - hours) * HOUR);
+    cluster.start([A, B, C, D]).run_for(seconds(10));
+    let is_open = cluster.status(B).open_holds > 0;
+    cluster.commit(transfer(1, 2, 1));
+    cluster.assert_guarantees_hold();
+    is_open
 }
 
-/// The replicas see exactly what they see in the test above, so no rule can pass both.
+#[test]
+fn a_hold_expires_on_time_after_four_processes_restart_with_two_slow_clocks() {
+    assert!(
+        !is_hold_open_after_outage(CrashKind::Kill, 3),
+        "the hold is overdue"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the hold is overdue")]
+fn known_bug_e19_a_hold_expires_on_time_after_a_power_cut_with_two_slow_clocks_of_four() {
+    assert!(
+        !is_hold_open_after_outage(CrashKind::PowerCut, 3),
+        "the hold is overdue"
+    );
+}
+
+/// After the power cut, nothing tells this case from the one above, so no rule can pass both.
+#[test]
+fn a_hold_does_not_expire_early_after_an_outage_with_two_fast_clocks_of_four() {
+    assert!(is_hold_open_after_outage(CrashKind::PowerCut, 1));
+    assert!(is_hold_open_after_outage(CrashKind::Kill, 1));
+}
+
+/// The difference between the two machines' uptimes agrees with the fast clocks.
+#[test]
+fn the_uptime_of_another_machine_expires_no_hold() {
+    let mut cluster = six();
+    let move_all = |cluster: &mut Cluster, uptime| {
+        for replica in ALL.map(ReplicaId) {
+            cluster.world.end(replica, CrashKind::Kill);
+            cluster.world.move_to_machine(replica, uptime);
+        }
+    };
+    move_all(&mut cluster, seconds(0));
+    cluster.start(ALL).commit(hold(1, 2, 100, 90 * 60));
+    move_all(cluster.run_for(seconds(1)), seconds(2 * 3600));
+    split(&mut cluster, 2 * HOUR);
+
+    assert_eq!(cluster.run_for(seconds(10)).status(B).open_holds, 1);
+    cluster.assert_guarantees_hold();
+}
+
+/// The ledger is idle, so the log's last time is long before the power cut.
+#[test]
+fn a_power_cut_with_two_slow_clocks_of_four_delays_a_hold_by_little_more_than_its_length() {
+    let mut cluster = six();
+    cluster.commit(hold(1, 2, 100, 70));
+    cluster.run_for(seconds(60)).crash(ALL).run_for(seconds(2));
+    cluster.jump_clock([C, D], -50).start([A, B, C, D]);
+
+    let open_holds = cluster.run_for(seconds(7)).status(B).open_holds;
+    assert_eq!(open_holds, 1, "the hold expired early");
+    let open_holds = cluster.run_for(seconds(11)).status(B).open_holds;
+    assert_eq!(open_holds, 0, "the hold is overdue");
+    cluster.assert_guarantees_hold();
+}
+
+/// Every clock is a day fast for a while, during which nothing is logged.
+#[test]
+fn a_noted_time_that_the_corrected_clocks_contradict_is_dropped() {
+    let mut cluster = six();
+    cluster.commit(hold(1, 2, 100, 48 * 3600));
+    cluster.stop(ALL).jump_clock(ALL, 24 * HOUR);
+    cluster.start(ALL).run_for(seconds(10));
+    cluster.stop(ALL).jump_clock(ALL, -24 * HOUR).start(ALL);
+
+    cluster.commit(hold(1, 2, 100, 4));
+    assert_eq!(cluster.run_for(seconds(3)).status(B).open_holds, 2);
+    assert_eq!(cluster.run_for(seconds(3)).status(B).open_holds, 1);
+}
+
+/// Here the machines' monotonic clocks show that only seconds have passed.
 #[test]
 fn a_hold_does_not_expire_early_after_four_restart_with_two_fast_clocks() {
     let mut cluster = six();

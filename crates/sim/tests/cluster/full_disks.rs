@@ -303,7 +303,8 @@ fn balance_at(cluster: &mut Cluster, replica: u8) -> Option<i64> {
 
 #[test]
 fn what_was_read_on_the_word_of_full_disks_survives_an_old_disk() {
-    let cluster = Cluster::led_by(A, with_a_small_window());
+    let mut cluster = Cluster::led_by(A, with_a_small_window());
+    cluster.forbid_last_resorts();
     let (mut cluster, old) = lose_the_primary_beside_two_full_disks(cluster);
     assert_eq!(balance_at(&mut cluster, B), Some(100));
 
@@ -374,6 +375,7 @@ fn reads_go_on_however_many_disks_have_no_room_for_a_write_and_whoever_restarts(
     for full in [&ALL[1..], &ALL[2..], &ALL[..3], &ALL[..5], &ALL[..]] {
         for (restarted, stopped) in [(&ALL[..], &[][..]), (&[], &[A]), (&[C, D], &[A, B])] {
             let mut cluster = six();
+            cluster.forbid_last_resorts();
             cluster.settle().leave_room(full.iter().copied(), 0);
             cluster.submit(A, transfer(1, 2, 1));
             cluster.run_for(millis(20)).crash(stopped.iter().copied());

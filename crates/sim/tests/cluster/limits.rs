@@ -642,11 +642,36 @@ fn the_reservations_in_the_id_window_outlast_restarts_of_half_the_cluster_during
 }
 
 #[test]
-#[should_panic(expected = "the busiest bank is refused")]
-fn known_bug_d20_the_reservations_in_the_id_window_outlast_restarts_of_the_whole_cluster() {
+fn the_reservations_in_the_id_window_outlast_restarts_of_the_whole_cluster() {
     assert_flood_spares_the_busiest_bank_after(|cluster| {
         cluster.reboot(ALL).assert_converges().run_for(seconds(1));
     });
+}
+
+#[test]
+fn the_reservations_in_the_id_window_outlast_power_cuts_that_a_flood_follows_at_once() {
+    assert_flood_spares_the_busiest_bank_after(|cluster| {
+        for _ in 0..3 {
+            cluster.crash(ALL).start(ALL).assert_serves();
+        }
+    });
+}
+
+/// The window was tight under a lower capacity, when bank 2 was the busiest.
+#[test]
+fn reservations_that_were_noted_in_an_earlier_flood_are_not_used_again() {
+    let mut cluster = with_window_capacity(10_000);
+    (0..420).for_each(|_| assert!(pay(&mut cluster, 2, 1, 20).is_ok()));
+    cluster.run_for(seconds(1));
+    cluster.world.setup.tuning.max_window_entries = Some(100_000);
+    cluster.reboot(ALL).assert_converges();
+    (0..100).for_each(|_| assert!(pay(&mut cluster, 1, 1, 100).is_ok()));
+
+    // Bank 1 would be refused with no reservation of its own.
+    cluster.world.setup.tuning.max_window_entries = Some(19_700);
+    cluster.reboot(ALL).assert_converges().run_for(seconds(1));
+    let paid = pay(&mut cluster, 1, 1, 1);
+    assert!(paid.is_ok(), "the busiest bank is refused: {paid:?}");
 }
 
 #[test]

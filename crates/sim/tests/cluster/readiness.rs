@@ -34,6 +34,25 @@ fn a_backup_whose_disk_finishes_no_write_reports_trouble() {
 }
 
 #[test]
+fn no_last_resort_is_advised_however_many_disks_stall() {
+    for stalled in [&ALL[..1], &ALL[..3], &ALL[3..], &ALL[..]] {
+        for restarted in [&[][..], &ALL[..]] {
+            let mut cluster = six();
+            cluster.forbid_last_resorts();
+            let until = cluster.world.now() + seconds(15);
+            for &replica in stalled {
+                cluster.world.machine(ReplicaId(replica)).stalled_until = until;
+            }
+            cluster.submit(A, transfer(1, 2, 1));
+            cluster
+                .run_for(seconds(2))
+                .reboot(restarted.iter().copied());
+            cluster.run_for(seconds(14)).assert_serves();
+        }
+    }
+}
+
+#[test]
 fn a_backup_that_is_just_below_its_reserve_reports_trouble() {
     let mut cluster = six();
     cluster.forbid_last_resorts();

@@ -662,6 +662,7 @@ fn a_peers_directory_is_refused_even_with_some_sectors_of_our_own_in_it() {
         tuning: setup.tuning.clone(),
         archive: Default::default(),
         key_seed: mendlog_ledger::KeySeed([1; 32]),
+        uptime: None,
         hash_seed: mendlog_replica::HashSeed(1),
         receipt_key: std::sync::Arc::new(mendlog_replica::FixedKey([1; 32])),
     };

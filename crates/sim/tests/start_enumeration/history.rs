@@ -157,6 +157,7 @@ impl History {
             tuning: setup.tuning.clone(),
             archive: Default::default(),
             key_seed: KeySeed([0; 32]),
+            uptime: None,
             hash_seed: HashSeed(1),
             receipt_key: Arc::new(FixedKey([0; 32])),
             release: Release::NEWEST,

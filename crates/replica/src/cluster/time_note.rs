@@ -1,0 +1,100 @@
+//! Keeps the lower bound on the time in a [note](crate::note), so that it outlasts the process.
+//!
+//! Four replicas that have all restarted, two of them with slow clocks, cannot tell from their
+//! clocks how much time has passed, and would expire holds late. A lower bound stays true for ever,
+//! so the noted one is still good. If the machine has not rebooted, its [`Uptime`] also shows how
+//! much to add. A note that is old, missing or damaged only leaves the bound lower.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::{Instant, ReplicaSet, Timestamp};
+use mendlog_store::NoteKind;
+
+use super::clock::{Clocks, advance};
+use crate::config::{TIME_NOTE_PERIOD, TIME_NOTE_PERIOD_WITH_HOLDS};
+use crate::context::Context;
+use crate::note::Note;
+use crate::{Lane, Now, Uptime};
+
+/// The contents of the `time` note.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Contents {
+    earliest: Timestamp,
+    /// The machine's clock, and what it read when the time was at least `earliest`.
+    uptime: Option<(u64, u64)>,
+}
+
+/// Reads the `time` note at the start, and keeps it up to date.
+pub(crate) struct TimeNote {
+    note: Note,
+    contents: Contents,
+    uptime: Option<Uptime>,
+    /// The bound that the note gave at the start, until it has been checked against the clocks.
+    recalled: Option<Now>,
+    /// When this process last changed the note.
+    noted_at: Option<Instant>,
+}
+
+impl TimeNote {
+    /// Reads the note.
+    pub fn open(cx: &Context, uptime: Option<Uptime>) -> Self {
+        let (note, contents) = if Note::are_kept(cx) && cx.founding.is_some() {
+            let owner = (cx.me, cx.store.ledger());
+            Note::read::<Contents>(cx.store.disk(), owner, NoteKind::Time)
+        } else {
+            (Note::absent(NoteKind::Time), None)
+        };
+        let recalled = contents.as_ref().map(|noted| {
+            // Readings of different clocks say nothing about the time between them.
+            let passed = match (noted.uptime, uptime) {
+                (Some((clock, then)), Some(own)) if clock == own.clock => {
+                    own.at(cx.now).saturating_sub(then)
+                }
+                _ => 0,
+            };
+            Now {
+                instant: cx.now,
+                wall: advance(cx, noted.earliest, passed, u64::saturating_sub),
+            }
+        });
+        Self {
+            note,
+            contents: contents.unwrap_or_default(),
+            uptime,
+            recalled,
+            noted_at: None,
+        }
+    }
+
+    /// Gives `clocks` the bound from the note, once they can check it.
+    pub fn recall(&mut self, cx: &Context, clocks: &mut Clocks, reachable: ReplicaSet) {
+        self.recalled
+            .take_if(|bound| clocks.recall(cx, reachable, bound));
+    }
+
+    /// Notes the present bound, if that is due. Call it in every gossip period.
+    pub fn poll(&mut self, cx: &mut Context, clocks: &Clocks, has_open_holds: bool) {
+        if !Note::are_kept(cx) || self.recalled.is_some() {
+            return;
+        }
+        let is_due = match self.noted_at {
+            Some(at) if has_open_holds => cx.now - at >= TIME_NOTE_PERIOD_WITH_HOLDS,
+            at => has_open_holds || cx.now - at.unwrap_or(cx.started) >= TIME_NOTE_PERIOD,
+        };
+        if let Some(bound) = clocks.proven().filter(|_| is_due) {
+            self.contents = Contents {
+                earliest: bound.wall,
+                uptime: self.uptime.map(|it| (it.clock, it.at(bound.instant))),
+            };
+            self.noted_at = Some(cx.now);
+            self.note.change();
+        }
+        self.note.poll(cx, Lane::Background, &self.contents);
+    }
+
+    /// Handles the result of writing the note.
+    pub fn on_written(&mut self, cx: &mut Context, result: io::Result<()>) {
+        self.note.on_written(cx, result);
+    }
+}
