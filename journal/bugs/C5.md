@@ -25,3 +25,5 @@ as a later date does in every client.
 about 18 s, against 1 s, with a few small epochs in a local store. At the planned load a day has 18 epochs, so at an estimated four round trips of 20 ms each, a line costs 1.4 s for each day
 of history. A large ledger's daily files therefore need `--new`, as does any dated file while the archive is down, and then wait up to 10 s. By that estimate the check reaches back
 a week for the marker and a day for the lines. A run with a later `--created-at` than the first is refused.
+
+**Review.** Its author ran it against a replica of the level 2 release, with a file that that release had imported. Nobody else has attacked the search for every line yet.

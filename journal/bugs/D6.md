@@ -21,3 +21,5 @@ A ledger that has been on one replica and on several needs two lists of keys.
 
 **Review.** In plain text, a list that left out the impersonated replica was still printed. It no longer is.
 A second review found no use of `receipt keys` on one replica in the documents or the checks, and no way to pose as a larger cluster.
+A third removed each rule in turn, and saw its test fail: the cluster of one and the wrong second signature in the Rust, Python, Java and Go verifiers, the
+numbers in Go's names, and all five checks of `receipt keys`.

@@ -1,6 +1,6 @@
 //! `mendlog return`: pays back an earlier payment.
 
-use mendlog_client::{Client, Entry, Outcome, Returnable, Transfer, TransferKind, Uuid};
+use mendlog_client::{Client, Entry, Original, Outcome, Returnable, Transfer, TransferKind, Uuid};
 
 use crate::error::{Error, Exit, Result};
 use crate::payment::{SenderFilter, Sending, choose_among, id_conflict, parse_amount, parse_id};
@@ -62,18 +62,24 @@ async fn returned_earlier(client: &Client, args: &Args, error: Error) -> Result<
     let TransferKind::Return { original } = earlier.kind else {
         unreachable!("only a return is the same");
     };
-    if args.sender.search().sender.is_some() {
-        let moment = original.time..=original.time;
-        let sent = args.sender.during(client, original.id, moment).await;
-        let sent = sent.map_err(|error| error.exit(Exit::NoAnswer))?;
-        if sent.iter().all(|it| it.position != original.position) {
-            return Err(id_conflict(earlier.id));
-        }
+    let is_senders = is_from_sender(client, args, original).await;
+    if !is_senders.map_err(|error| error.exit(Exit::NoAnswer))? {
+        return Err(id_conflict(earlier.id));
     }
     Ok(Transfer {
         kind: earlier.kind,
         ..Transfer::new(earlier.debit, earlier.credit, original.amount)
     })
+}
+
+/// Whether the sender that `--sender` names, if any, made the payment.
+async fn is_from_sender(client: &Client, args: &Args, payment: Original) -> Result<bool> {
+    if args.sender.search().sender.is_none() {
+        return Ok(true);
+    }
+    let moment = payment.time..=payment.time;
+    let sent = args.sender.during(client, payment.id, moment).await?;
+    Ok(sent.iter().any(|it| it.position == payment.position))
 }
 
 /// Finds the payment that the flags name. A restore uses positions again, so afterwards a position
@@ -96,6 +102,13 @@ async fn returnable(client: &Client, args: &Args) -> Result<Returnable> {
         )
         .help("give the payment's ID too, from your own record of it")
         .exit(Exit::Usage)),
+        _ if args.position.is_some() && !is_from_sender(client, args, payment.original).await? => {
+            Err(Error::new(format!(
+                "the payment at position {position} was not made by that --sender"
+            ))
+            .help(format!("see `mendlog lookup {found}`"))
+            .exit(Exit::NotFound))
+        }
         _ => Ok(payment),
     }
 }

@@ -118,6 +118,22 @@ async fn each_kind_of_failure_has_its_own_exit_code() {
 }
 
 #[tokio::test]
+async fn a_return_by_position_is_refused_if_it_names_another_sender() {
+    let cluster = with_accounts(1).await;
+    let paid = json_of(&cluster, "pay --from 1 --to 2 --amount 5");
+    let by_position = format!("return --position {}", paid["position"]);
+    let with_id = format!("{by_position} {}", paid["id"].as_str().unwrap());
+    for line in [&by_position, &with_id] {
+        let ran = cluster.run(&format!("{line} --sender 3"));
+        ran.assert_fails(4, "not made by that --sender");
+    }
+    assert_eq!(balance(&cluster, 2), 5);
+    let line = format!("{by_position} --sender operator");
+    cluster.run(&line).assert_ok();
+    assert_eq!(balance(&cluster, 2), 0);
+}
+
+#[tokio::test]
 async fn a_payment_run_again_under_its_id_is_reported_and_not_repeated() {
     let cluster = with_accounts(1).await;
     let pay = format!("pay --from 1 --to 2 --id {} --amount", Uuid::new_v4());
