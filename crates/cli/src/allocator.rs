@@ -2,7 +2,7 @@
 //!
 //! A replica's buffers move among some forty threads. glibc keeps an arena for each thread at its
 //! peak size, and the only way to shrink them, `malloc_trim`, blocks the threads for 30 to 90 ms.
-//! mimalloc shares free pages between threads, and returns them to the system a little at a time.
+//! mimalloc shares free pages between threads, and one thread returns them to the system.
 //! `journal/allocator.md` has the measurements.
 
 use mimalloc::MiMalloc;

@@ -596,6 +596,10 @@ const _: () = {
 /// visits each of the thread's pages, and a busy thread soon takes some of them again.
 pub const HEAP_RELEASE_PERIOD: Duration = Duration::from_secs(1);
 
+/// How often the allocator's free memory is returned to the system. This is mimalloc's own delay.
+/// With a much shorter one, full batches spend their time taking the same memory back.
+pub const HEAP_PURGE_PERIOD: Duration = Duration::from_secs(4);
+
 /// A pool thread ends once it has had no job for this long. The allocator releases a thread's free
 /// pages only when the thread next allocates or ends. So the extra threads that a burst starts
 /// would otherwise hold their peak memory for ever.

@@ -26,7 +26,7 @@ use crate::net::peers::{Links, Runtimes};
 use crate::observe::{Monitor, Pages};
 use crate::runtime::{Clock, Driver};
 use crate::threads::{
-    ThreadPriority, default_client_threads, spawn_prefaulters, spawn_runtime,
+    ThreadPriority, default_client_threads, spawn_prefaulters, spawn_purger, spawn_runtime,
     spawn_runtime_that_blocks,
 };
 use crate::{DirectoryError, FileDisk, IoInUse, IoMode, Security, net::handshakes, observe, rpc};
@@ -210,6 +210,7 @@ impl Server {
             monitor_runtime.spawn(observe::serve(pages, listener));
         }
         spawn_prefaulters()?;
+        spawn_purger()?;
         spawn_space_keeper(disk, config.tuning.reserve_bytes)?;
         Driver::new(
             replica,

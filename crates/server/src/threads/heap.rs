@@ -7,11 +7,15 @@
 
 use std::cell::Cell;
 use std::time::Instant;
+use std::{io, thread};
 
-use mimalloc::sys::{mi_theap_get_default, mi_theap_quiescent_abandon};
+use mimalloc::sys::{
+    mi_arenas_purge, mi_option_purge_delay, mi_option_set, mi_theap_get_default,
+    mi_theap_quiescent_abandon,
+};
 
 use super::ThreadPriority;
-use crate::config::HEAP_RELEASE_PERIOD;
+use crate::config::{HEAP_PURGE_PERIOD, HEAP_RELEASE_PERIOD};
 
 thread_local! {
     static RELEASED_AT: Cell<Instant> = Cell::new(Instant::now());
@@ -42,5 +46,82 @@ pub(super) async fn release_pages_forever(priority: ThreadPriority) {
     loop {
         release_pages_if_due(priority);
         tokio::time::sleep(HEAP_RELEASE_PERIOD).await;
+    }
+}
+
+/// Starts the one thread that returns the allocator's free memory to the system.
+///
+/// Left to itself, mimalloc has whichever thread next tidies its own pages do that for the whole
+/// process. After a burst it takes longer than the backups wait for a silent primary. The thread
+/// keeps the usual priority, because other threads can wait for the kernel's locks that it takes.
+pub fn spawn_purger() -> io::Result<()> {
+    thread::Builder::new().name("purge".into()).spawn(|| {
+        leave_purging_to_the_purger();
+        loop {
+            thread::sleep(HEAP_PURGE_PERIOD);
+            purge();
+        }
+    })?;
+    Ok(())
+}
+
+fn leave_purging_to_the_purger() {
+    // Each purge starts this delay again, so it never ends. A negative one would forbid purging.
+    const DAY_IN_MILLISECONDS: std::ffi::c_long = 24 * 3600 * 1000;
+    // SAFETY: mimalloc reads this option afresh each time, and either value is valid.
+    unsafe { mi_option_set(mi_option_purge_delay, DAY_IN_MILLISECONDS) };
+    // What has been freed so far is due after the old delay.
+    purge();
+}
+
+fn purge() {
+    // SAFETY: any thread may call this, and it touches only free memory.
+    unsafe { mi_arenas_purge() };
+}
+
+#[cfg(test)]
+mod tests {
+    use std::alloc::{GlobalAlloc, Layout};
+    use std::time::Duration;
+
+    use mimalloc::MiMalloc;
+
+    use super::*;
+
+    fn count_resident(blocks: &[*mut u8]) -> usize {
+        let page = rustix::param::page_size();
+        let is_resident = |block: &&*mut u8| {
+            let mut state = 0;
+            let inside = block.map_addr(|at| (at + 2 * page) / page * page);
+            // SAFETY: this reads no memory, and writes one byte for the one page.
+            assert_eq!(unsafe { libc::mincore(inside.cast(), 1, &mut state) }, 0);
+            state & 1 == 1
+        };
+        blocks.iter().filter(is_resident).count()
+    }
+
+    #[test]
+    fn a_thread_that_payments_wait_for_leaves_returning_memory_to_the_purger() {
+        leave_purging_to_the_purger();
+        let layout = Layout::from_size_align(1 << 20, 8).unwrap();
+        // SAFETY: the layout is not empty.
+        let blocks = [(); 64].map(|()| unsafe { MiMalloc.alloc(layout) });
+        for block in blocks {
+            // SAFETY: the block was allocated above with this layout, and is freed once.
+            unsafe {
+                block.write_bytes(1, layout.size());
+                MiMalloc.dealloc(block, layout);
+            }
+        }
+        release_pages_if_due(ThreadPriority::Live);
+
+        // This is longer than mimalloc's own delay.
+        thread::sleep(HEAP_PURGE_PERIOD + Duration::from_millis(500));
+        release_pages_if_due(ThreadPriority::Live);
+        assert!(count_resident(&blocks) > 56);
+
+        purge();
+        // Other tests' threads may have taken a little of the memory.
+        assert!(count_resident(&blocks) < 8);
     }
 }

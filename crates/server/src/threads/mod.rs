@@ -12,7 +12,7 @@ use std::{io, thread};
 
 use tokio::runtime::{Builder, Handle};
 
-pub use heap::release_pages_if_due;
+pub use heap::{release_pages_if_due, spawn_purger};
 pub use priority::ThreadPriority;
 
 /// Starts a thread with a single-threaded Tokio runtime, which runs until the process ends.
