@@ -1,6 +1,6 @@
 # B73: two replicas that start together beside a forked store halt a running cluster
 
-**Status:** open, partly fixed
+**Status:** fixed
 
 **How it showed.** Found in review of [B72](B72.md), whose fix caused it. A copy had written to the store, from just where the real cluster's current view began. Two backups
 restarted, and heard each other's gossip before anyone else's. A minute later, when the rest had found the store forked, every payment was refused with `DATA_LOSS`.
@@ -8,11 +8,17 @@ restarted, and heard each other's gossip before anyone else's. A minute later, w
 **Cause.** Each took its start for a cold start, so the copy's log looked like proof of old disks. Nobody calls a forked store fit, so nobody outvoted their alarm.
 
 **Fix.** A replica that rejoins a view which it had installed before its restart knows that the cluster has been running, whatever gossip it has.
+One that was down when the view began takes its start for a cold one only if the primary's own gossip says that it is not serving either. The primary's
+heartbeat already names the processes that voted. Those still need no such gossip, so a majority knows of every cold start, as B72 requires.
 
-It remains open for replicas that were also down when the view began. They see just what they would in a cold start on old disks in which the primary's gossip is late. To ignore
-that case would undo part of B72, and lose payments where this only stalls them. Restarting those replicas ends the halt. Next, have the primary say whether its view began as a cold start.
+To have the primary say that its view began cold would not have helped: that view did, a minute earlier.
 
-**Test.** `two_replicas_that_restart_beside_a_forked_store_do_not_halt_a_running_cluster`, `a_halt_by_replicas_that_missed_the_view_ends_when_they_restart`,
-`old_disks_stay_halted_if_two_replicas_restart_and_hear_only_each_other`, `known_bug_b73_two_replicas_that_missed_the_view_do_not_halt_a_running_cluster`
+A voter in a running cluster's view change could make the same mistake if it had gossip from no serving replica. But the candidate gossips as soon as it hears
+from a new peer, and that goes ahead of its heartbeat on the same connection. If that gossip and every other serving replica's are lost, the voter
+chooses the halt, which ends when it restarts.
+
+**Test.** `two_replicas_that_restart_beside_a_forked_store_do_not_halt_a_running_cluster`, `two_replicas_that_missed_the_view_do_not_halt_a_running_cluster`,
+`two_replicas_that_vote_as_they_start_do_not_take_a_view_change_for_a_cold_start`, `a_halt_by_replicas_that_missed_the_view_ends_when_they_restart`,
+`old_disks_stay_halted_if_two_replicas_restart_and_hear_only_each_other`, `old_disks_stay_halted_if_the_primary_of_the_cold_start_fails`
 
 **Cost.** None.

@@ -91,7 +91,7 @@ impl Primary {
             counted,
             cold_start,
         } = election;
-        common.request_install(view, start);
+        common.request_install(view, start, true);
         common.effects.extend([
             Effect::Commit(commit),
             Effect::Leading {

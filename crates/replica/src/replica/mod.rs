@@ -764,7 +764,8 @@ impl Replica {
                     view,
                     start,
                     installed,
-                } => self.begin_install(view, start, installed),
+                    took_part,
+                } => self.begin_install(view, start, installed, took_part),
                 vsr::Effect::Commit(head) => self.log.on_commit(cx, head),
                 vsr::Effect::Leading {
                     view,
@@ -803,7 +804,7 @@ impl Replica {
 
     /// Starts installing a view (rule 9). A backup copies the view's log from its peers. The
     /// primary copies it from the batches that it fetched as a candidate.
-    fn begin_install(&mut self, view: View, start: Head, installed: bool) {
+    fn begin_install(&mut self, view: View, start: Head, installed: bool, took_part: bool) {
         let primary = self.cx.quorums.owner(view);
         self.abandon_overflow();
         self.overflow.begin_view(view, start);
@@ -811,7 +812,12 @@ impl Replica {
             let cold_start = self.archiver.cold_start(start, self.committed_before(view));
             // A view that this replica installed before its restart has been running since.
             let is_rejoining = installed && self.cx.counters.views == 0;
-            let is_cold = !is_rejoining && self.is_nobody_serving(primary);
+            // A replica that missed the view change may be joining a view that began long ago.
+            // Only the primary's gossip can rule that out.
+            let is_view_new = took_part
+                || self.cold_start.is_some()
+                || self.peers.gossip(&self.cx).any(|it| it.0 == primary);
+            let is_cold = !is_rejoining && is_view_new && self.is_nobody_serving(primary);
             self.cold_start = is_cold.then_some(cold_start);
         }
         let cx = &mut self.cx;

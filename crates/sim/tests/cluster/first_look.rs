@@ -331,8 +331,7 @@ fn two_replicas_that_restart_beside_a_forked_store_do_not_halt_a_running_cluster
 }
 
 #[test]
-#[should_panic(expected = "a running cluster was halted")]
-fn known_bug_b73_two_replicas_that_missed_the_view_do_not_halt_a_running_cluster() {
+fn two_replicas_that_missed_the_view_do_not_halt_a_running_cluster() {
     let mut cluster = running_beside_a_forked_store(&[A, B, C, D]);
 
     assert_pair_joins_without_a_halt(&mut cluster, [E, F]);
@@ -397,4 +396,36 @@ fn old_disks_stay_halted_if_two_replicas_restart_and_hear_only_each_other() {
     cluster.start(pair).run_for(millis(300)).heal();
 
     assert_eq!(time_until_served(&mut cluster, &ALL, seconds(3)), None);
+}
+
+#[test]
+fn two_replicas_that_vote_as_they_start_do_not_take_a_view_change_for_a_cold_start() {
+    for wait in [1, 30, 60, 90] {
+        let copy = rolled_back().bucket(0).objects.clone();
+        let mut cluster = stopped();
+        let primary = cluster.start([A, B, C, D]).run_for(seconds(5)).primary();
+        let survivor = cluster.all_but([primary])[0];
+        cluster.crash([primary]).run_for(seconds(2) + millis(wait));
+        let objects = copy.with_objects(|it| it.clone());
+        (cluster.bucket(0).objects).with_objects(|it| it.extend(objects));
+
+        cluster.start([E, F]).run_for(seconds(100));
+
+        assert_eq!(pay(&mut cluster, survivor), Ok(()), "{wait}");
+    }
+}
+
+#[test]
+fn old_disks_stay_halted_if_the_primary_of_the_cold_start_fails() {
+    for started in [&ALL[..5], &ALL] {
+        let mut cluster = rolled_back();
+        let primary = cluster
+            .start(started.to_vec())
+            .run_for(seconds(5))
+            .primary();
+
+        cluster.reboot([primary]);
+
+        assert_eq!(time_until_served(&mut cluster, started, seconds(3)), None);
+    }
 }
