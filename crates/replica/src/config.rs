@@ -1051,6 +1051,9 @@ pub(crate) const MAX_BLOCK_REQUESTS_PER_PEER: usize = 2;
 /// successive values is at most what one response can carry.
 pub(crate) const SPLICE_DEPTHS: [u16; 11] =
     [0, 2, 24, 500, 1000, 1500, 2000, 2500, 3000, 3500, 4000];
+/// Beyond the last of [`SPLICE_DEPTHS`], preceding blocks are read this many at a time, and are not
+/// kept in memory. One response can carry them.
+pub(crate) const SPLICE_PIECE_BLOCKS: u64 = 500;
 /// How many blocks under repair may be reread from the local disk at once.
 pub(crate) const MAX_LOCAL_REREAD_JOBS: usize = 4;
 /// How many finished repairs are remembered, so that a job which read the block before its repair

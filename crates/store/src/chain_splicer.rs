@@ -4,8 +4,12 @@
 //! It can be computed by splicing the previous block, and so on back to a block that is intact on
 //! some replica. So a whole range of blocks is spliced in order, trying each candidate for each
 //! parent hash. The wanted block's known hash then verifies the entire chain.
+//!
+//! A row that is too long to hold in memory is read in *pieces*: backward until a piece has a block
+//! to start from, and then forward again, keeping only the candidates for the latest block's hash.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use bytes::Bytes;
 use mendlog_base::{Hash, Head, Position, View};
@@ -31,6 +35,18 @@ pub struct ChainSplicer {
     /// start there without any copy of the block.
     known: Head,
     copies: BTreeMap<u64, Vec<Bytes>>,
+    earlier: Option<Earlier>,
+}
+
+/// How far the blocks before those that are held in memory have been read.
+#[derive(Clone)]
+struct Earlier {
+    /// The index of the first block whose copies stay in memory.
+    held_from: u64,
+    /// The blocks whose copies are being collected. It is empty once all have been read.
+    piece: Range<u64>,
+    /// The candidates for the hash of the block before `piece`. It is `None` while going backward.
+    parents: Option<Vec<Guess>>,
 }
 
 #[derive(Clone, Copy)]
@@ -50,6 +66,7 @@ impl ChainSplicer {
             parent: None,
             known: Head::GENESIS,
             copies: BTreeMap::new(),
+            earlier: None,
         }
     }
 
@@ -82,22 +99,19 @@ impl ChainSplicer {
                 .into_iter()
                 .collect();
         }
-        let first = self
-            .anchor()
-            .unwrap_or_else(|| self.copies.keys().next().map_or(index, |&it| it.min(index)));
-        let known_parent = |index| {
-            let hash = self.known.hash;
-            (index == self.known.blocks).then(|| vec![Guess { hash, view: None }])
+        if self.piece().is_some() {
+            return Vec::new();
+        }
+        let (first, start) = match &self.earlier {
+            Some(earlier) => (earlier.held_from, earlier.parents.clone()),
+            None => {
+                let oldest = self.copies.keys().next().map_or(index, |&it| it.min(index));
+                (self.anchor(0..index).unwrap_or(oldest), None)
+            }
         };
-        let unknown = Guess {
-            hash: Hash::ZERO,
-            view: None,
-        };
-        let mut parents = vec![known_parent(first).unwrap_or(vec![unknown])];
+        let mut parents = vec![start.unwrap_or_else(|| self.first_parents(first))];
         for earlier in first..index {
-            let guesses = known_parent(earlier + 1)
-                .unwrap_or_else(|| self.guesses(earlier, &parents[parents.len() - 1]));
-            parents.push(guesses);
+            parents.push(self.parents_after(earlier, &parents[parents.len() - 1]));
         }
         let mut blocks = Vec::new();
         let mut wanted = self.wanted;
@@ -127,7 +141,75 @@ impl ChainSplicer {
         let index = self.wanted.address.index();
         let hopeless =
             self.parent.is_some() || bodies(self.ledger, index, self.at(index)).is_empty();
-        !hopeless && reach < index && self.anchor().is_none_or(|anchor| anchor < index - reach)
+        let is_far = |anchor| anchor < index - reach;
+        !hopeless && reach < index && self.anchor(0..index).is_none_or(is_far)
+    }
+
+    /// Goes on beyond the `reach` previous blocks, in pieces of up to `size` blocks. Call it again
+    /// whenever the copies of [`piece`](Self::piece) have been added, until there is no piece. Then
+    /// [`splice`](Self::splice) gives the wanted block and at most `reach` before it.
+    pub fn next_piece(&mut self, reach: u64, size: u64) {
+        let before = |end: u64| end.saturating_sub(size)..end;
+        let Some(mut earlier) = self.earlier.take() else {
+            let held_from = self.wanted.address.index().saturating_sub(reach);
+            self.earlier = Some(Earlier {
+                held_from,
+                piece: before(held_from),
+                parents: None,
+            });
+            return;
+        };
+        let piece = earlier.piece.clone();
+        let start = match earlier.parents.take() {
+            Some(parents) => Some((piece.start, parents)),
+            None => (self.start_in(piece.clone())).map(|it| (it, self.first_parents(it))),
+        };
+        earlier.piece = match start {
+            Some((first, parents)) => {
+                let step = |parents: Vec<Guess>, index| self.parents_after(index, &parents);
+                earlier.parents = Some((first..piece.end).fold(parents, step));
+                piece.end..earlier.held_from.min(piece.end.saturating_add(size))
+            }
+            None => before(piece.start),
+        };
+        self.copies.retain(|&index, _| index >= earlier.held_from);
+        self.earlier = Some(earlier);
+    }
+
+    /// The earlier blocks whose copies are to be added next, if any.
+    pub fn piece(&self) -> Option<Range<u64>> {
+        let piece = self.earlier.as_ref().map(|it| it.piece.clone());
+        piece.filter(|it| !it.is_empty())
+    }
+
+    /// Whether every piece has been read.
+    pub fn has_read_pieces(&self) -> bool {
+        self.earlier.is_some() && self.piece().is_none()
+    }
+
+    /// The block of `piece` before which no block can help, if it has one.
+    fn start_in(&self, piece: Range<u64>) -> Option<u64> {
+        let is_first = |&it: &u64| it == 0 || it == self.known.blocks || self.at(it).is_empty();
+        piece.clone().rfind(is_first).max(self.anchor(piece))
+    }
+
+    /// The candidates for the parent hash of block `index`, if splicing starts there.
+    fn first_parents(&self, index: u64) -> Vec<Guess> {
+        let is_known = index == self.known.blocks;
+        let hash = if is_known {
+            self.known.hash
+        } else {
+            Hash::ZERO
+        };
+        vec![Guess { hash, view: None }]
+    }
+
+    /// The candidates for the parent hash of the block after `index`, given those for `index`.
+    fn parents_after(&self, index: u64, parents: &[Guess]) -> Vec<Guess> {
+        match index + 1 == self.known.blocks {
+            true => self.first_parents(index + 1),
+            false => self.guesses(index, parents),
+        }
     }
 
     /// Returns the position of the last entry in the wanted block that can be recovered.
@@ -155,8 +237,8 @@ impl ChainSplicer {
     /// no information. That is the nearest block that is either intact in some copy, with no
     /// different block from another view at the same index, or so damaged that none of its entries
     /// survives.
-    fn anchor(&self) -> Option<u64> {
-        let mut earlier = self.copies.range(..self.wanted.address.index()).rev();
+    fn anchor(&self, within: Range<u64>) -> Option<u64> {
+        let mut earlier = self.copies.range(within).rev();
         let settled =
             earlier.find(
                 |&(&index, copies)| match bodies(self.ledger, index, copies).len() {

@@ -1,6 +1,8 @@
 //! The state of the search for one block, as it goes through the steps that the parent module
 //! describes.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use mendlog_base::{Hash, Head, Instant, Position, ReplicaId, ReplicaSet};
 use mendlog_store::{Address, Block, BlockRef, ChainSplicer, LogBlock, Store};
@@ -9,7 +11,7 @@ use mendlog_vsr::BootId;
 use super::archive_search::{ArchiveSearch, BucketSource};
 use crate::ArchiveConfig;
 use crate::Event;
-use crate::config::{MAX_DAMAGED_COPIES_PER_RESPONSE, SPLICE_DEPTHS};
+use crate::config::{MAX_DAMAGED_COPIES_PER_RESPONSE, SPLICE_DEPTHS, SPLICE_PIECE_BLOCKS};
 use crate::context::Context;
 
 /// Why a block is wanted.
@@ -124,8 +126,13 @@ pub(crate) struct Examined {
 
 impl Examined {
     /// Rereads a block. If it is still damaged, reads the damaged copies of it and of up to `reach`
-    /// blocks before it.
-    pub(super) fn look(store: &Store, block: BlockRef, reach: u16) -> Self {
+    /// blocks before it, or else those of `piece`.
+    pub(super) fn look(
+        store: &Store,
+        block: BlockRef,
+        reach: u16,
+        piece: Option<Range<u64>>,
+    ) -> Self {
         let intact = store.read_each(&[block]).remove(0).ok();
         let mut examined = Self {
             block,
@@ -144,8 +151,12 @@ impl Examined {
             examined.first = index
                 .checked_sub(1)
                 .map_or(Some(Position(1)), |index| Some(before(index)?.last() + 1));
+            let (last, reach) = match piece {
+                Some(piece) => (piece.end - 1, piece.end - 1 - piece.start),
+                None => (index, reach.max(1).into()),
+            };
             examined.damaged_copies = store
-                .raw_blocks_through(index, reach.max(1).into(), MAX_DAMAGED_COPIES_PER_RESPONSE)
+                .raw_blocks_through(last, reach, MAX_DAMAGED_COPIES_PER_RESPONSE)
                 .collect();
         }
         examined
@@ -312,12 +323,29 @@ impl BlockRepair {
     }
 
     /// How many preceding blocks the next attempt at splicing should look at. Returns `None` if
-    /// looking further back would not help.
-    fn further_reach(&self) -> Option<u16> {
+    /// looking further back would not help. At the greatest depth, it moves to the next
+    /// [`piece`](Self::piece) instead.
+    fn further_reach(&mut self) -> Option<u16> {
+        let reach = self.reach;
+        let chain_splicer = self.chain_splicer.as_mut()?;
+        let needs_more = chain_splicer.piece().is_some()
+            || !chain_splicer.has_read_pieces() && chain_splicer.needs_more_than(reach.into());
+        if !needs_more {
+            return None;
+        }
+        let deeper = SPLICE_DEPTHS.into_iter().find(|&it| it > reach);
+        if deeper.is_none() {
+            chain_splicer.next_piece(reach.into(), SPLICE_PIECE_BLOCKS);
+        }
+        deeper.or(Some(reach))
+    }
+
+    /// The log blocks whose damaged copies are being collected, if they are beyond `reach`.
+    pub fn piece(&self) -> Option<Range<u64>> {
         self.chain_splicer
-            .as_ref()
-            .filter(|chain_splicer| chain_splicer.needs_more_than(self.reach.into()))?;
-        SPLICE_DEPTHS.into_iter().find(|&reach| reach > self.reach)
+            .as_ref()?
+            .piece()
+            .filter(|_| self.reach > 0)
     }
 
     /// Ends the search successfully. `blocks` holds the wanted block and any preceding log blocks,

@@ -149,13 +149,19 @@ fn fetch(archive: &Archive, requests: &[Request]) -> Vec<Answer> {
         .collect()
 }
 
-/// Returns the bucket's last log block before `index`, if it is near enough to start splicing from.
+/// Returns the bucket's last log block before `index`, from which splicing can start.
 /// Its hash is not known, so it is only a hint: the wanted block's hash verifies what is spliced.
 fn last_block_before(archive: &Archive, index: u64) -> Option<Block> {
-    let deepest = SPLICE_DEPTHS.into_iter().max()?;
-    let first = index.saturating_sub(deepest.into());
-    let end = archive.last_listed(first..index).ok()?.min(index);
-    let last = (first..end).next_back()?;
+    // List the nearer keys first, since a whole archive has millions.
+    let mut depth = u64::from(SPLICE_DEPTHS.into_iter().max()?);
+    let last = loop {
+        let first = index.saturating_sub(depth);
+        let end = archive.last_listed(first..index).ok()?.min(index);
+        if end > first || first == 0 {
+            break (first..end).next_back()?;
+        }
+        depth = depth.saturating_mul(4);
+    };
     archive.read_unverified(&[Address::Log(last)]).pop()
 }
 

@@ -373,8 +373,9 @@ impl Repairer {
                 repair.stage = Stage::Examining;
                 self.examining += 1;
                 let reach = repair.reach;
+                let piece = repair.piece();
                 cx.run(Lane::Read, "examine", move |store| {
-                    Finished::Examined(Payload::new(Examined::look(store, block, reach)))
+                    Finished::Examined(Payload::new(Examined::look(store, block, reach, piece)))
                 });
             }
         }
@@ -440,11 +441,14 @@ impl Repairer {
             to_write.extend(repair.take(chain));
         }
         for (name, mut copies) in damaged_copies {
+            let name = self.requests.wanted_for(number, name);
             let Some(repair) = self.wants.get_mut(&name).filter(|repair| repair.is_open()) else {
                 continue;
             };
+            let piece = repair.piece().unwrap_or_default();
             copies.retain(|&(index, _)| {
                 name.address.index().wrapping_sub(index) <= repair.reach.into()
+                    || piece.contains(&index)
             });
             repair.count_bytes(cx, copies.len() * BLOCK_SIZE);
             to_write.extend(repair.add_damaged_copies(copies));

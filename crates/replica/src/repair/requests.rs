@@ -54,6 +54,8 @@ struct Outstanding {
     source_peer: ReplicaId,
     urgent: bool,
     request: RequestBlocks,
+    /// The blocks whose searches wait for the response. See [`Kind::piece_last`].
+    wanted: Vec<BlockRef>,
     sent_at: Instant,
     until: Instant,
 }
@@ -68,6 +70,9 @@ struct Kind {
     /// The peers that say that they have pruned the block.
     pruned_by: ReplicaSet,
     ancestors: u16,
+    /// The index of the last block of a [piece](BlockRepair::piece). The request names that address
+    /// with the wanted block's hash, so the peer finds no such block and sends its copies.
+    piece_last: Option<u64>,
     /// Whether unresponsive peers need not be waited for.
     skips_unresponsive: bool,
 }
@@ -83,10 +88,13 @@ impl Kind {
         let Stage::ToAsk(phase) = repair.stage else {
             return None;
         };
-        let ancestors = if phase == RepairPhase::DamagedCopies {
-            repair.reach
-        } else {
-            repair.ancestors
+        let piece = repair
+            .piece()
+            .filter(|_| phase == RepairPhase::DamagedCopies);
+        let ancestors = match (&piece, phase) {
+            (Some(piece), _) => (piece.end - piece.start - 1) as u16,
+            (None, RepairPhase::DamagedCopies) => repair.reach,
+            (None, RepairPhase::Intact) => repair.ancestors,
         };
         Some(Self {
             phase,
@@ -94,6 +102,7 @@ impl Kind {
             tried: repair.tried,
             pruned_by: sources.that_pruned(block.address),
             ancestors,
+            piece_last: piece.map(|it| it.end - 1),
             skips_unresponsive: repair.may_skip_unresponsive(cx),
         })
     }
@@ -102,7 +111,7 @@ impl Kind {
     /// preceding log blocks names only one.
     fn limit(self) -> usize {
         match self {
-            Self { ancestors: 1.., .. } => 1,
+            _ if self.ancestors > 0 || self.piece_last.is_some() => 1,
             Self { urgent: true, .. } => URGENT_REQUEST_BLOCKS,
             Self { urgent: false, .. } => BULK_REQUEST_BLOCKS,
         }
@@ -178,6 +187,14 @@ impl BlockRequests {
         passed_over
     }
 
+    /// The block on whose behalf the request with this number has named `name`.
+    pub fn wanted_for(&self, number: u64, name: BlockRef) -> BlockRef {
+        match self.outstanding.get(&number) {
+            Some(it) if it.request.blocks == [name] => it.wanted[0],
+            _ => name,
+        }
+    }
+
     /// Closes a request that has been answered. Call it after the blocks in the response have been
     /// handled. Any requested block that is still wanted was not in the response, so the peer is
     /// recorded as lacking it.
@@ -248,7 +265,7 @@ impl BlockRequests {
         for block in self
             .outstanding
             .remove(&number)
-            .map(|it| it.request.blocks)
+            .map(|it| it.wanted)
             .unwrap_or_default()
         {
             if let Some(repair) = wants.get_mut(&block)
@@ -313,9 +330,14 @@ impl BlockRequests {
         cx: &mut Context,
         source_peer: ReplicaId,
         kind: Kind,
-        blocks: Vec<BlockRef>,
+        wanted: Vec<BlockRef>,
         until: Instant,
     ) {
+        let named = |block: &BlockRef| BlockRef {
+            address: kind.piece_last.map_or(block.address, Address::Log),
+            hash: block.hash,
+        };
+        let blocks = wanted.iter().map(named).collect();
         self.numbered += 1;
         let number = self.numbered;
         let damaged_copies = kind.phase == RepairPhase::DamagedCopies;
@@ -333,6 +355,7 @@ impl BlockRequests {
                 source_peer,
                 urgent: kind.urgent,
                 request,
+                wanted,
                 sent_at: cx.now,
                 until,
             },

@@ -98,12 +98,33 @@ fn serves_without_headers(blocks: usize) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "intact entries were called lost")]
-fn known_bug_b67_a_row_of_over_4000_blocks_with_no_header_is_spliced() {
+fn a_row_of_over_4000_blocks_with_no_header_is_spliced() {
     assert!(
         serves_without_headers(4_010),
         "intact entries were called lost"
     );
+}
+
+#[test]
+fn a_row_with_no_header_that_is_too_long_for_memory_is_spliced_from_several_disks() {
+    let mut cluster = Cluster::of(3);
+    let firsts: Vec<_> = (0..4_700)
+        .map(|_| cluster.commit_all(pair()).first)
+        .collect();
+    cluster.assert_converges().run_for(millis(200)).crash(0..3);
+    // No disk has all the entries of these blocks, which are in the pieces that are read last.
+    for &first in &firsts[..700] {
+        cluster.damage([0], first).damage([1, 2], first + 1);
+    }
+    let file_blocks = u64::from(cluster.world.setup.geometry.log_file_blocks);
+    cluster.tamper(0..3, |drive| {
+        for index in 0..=4_700 {
+            let place = (FileName::LogFile(index / file_blocks), index % file_blocks);
+            drive.medium.edit(place, |it| it[..64].fill(0));
+        }
+    });
+
+    assert_eq!(cluster.start(0..3).balance(2), 4_700 * 3);
 }
 
 #[test]
