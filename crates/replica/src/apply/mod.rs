@@ -30,7 +30,7 @@ use mendlog_store::{Address, Damage, PruneFloor, Store, Table, TableKind, TableN
 
 pub(crate) use applier::Applier;
 pub(crate) use pipeline::{Applied, Need, Progress};
-pub(crate) use reload_action::{ReloadAction, ReloadActions, Situation};
+pub(crate) use reload_action::{BaseSearch, ReloadAction, ReloadActions, Situation};
 pub(crate) use stepper::Stepped;
 pub(crate) use sweep::{ScanRange, Sweep, Swept};
 

@@ -155,6 +155,20 @@ pub(crate) struct ReloadActions {
     /// A lost block whose table has not been recomputed yet, because the replay would need the
     /// archive and the archive is not answering.
     pub awaiting_archive: Option<BlockRef>,
+    /// The search that the archiver must make before a replay can begin, if any.
+    pub wanted_base: Option<BaseSearch>,
+    /// The last such search that has ended, and what it found.
+    pub found_base: Option<(BaseSearch, Option<Checkpoint>)>,
+}
+
+/// A search of the buckets' epoch markers, by a replica that has no manifest in which to look up a
+/// base checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct BaseSearch {
+    /// The base must cover fewer segments than this.
+    pub limit: u32,
+    /// The end of a committed log, of which the base's log must be the beginning.
+    pub descendant: Head,
 }
 
 /// The facts, apart from the block itself, that decide what to do about a lost block of a table.
@@ -285,6 +299,7 @@ impl ReloadActions {
         }: Situation,
     ) -> Option<ReloadAction> {
         self.awaiting_archive = None;
+        self.wanted_base = None;
         if peers
             .gossip(cx)
             .any(|(_, gossip)| gossip.alarms.recomputing)
@@ -403,7 +418,20 @@ impl ReloadActions {
             risk.has_working_state_machine || segments_in(base) < checkpoints.floor.segments;
         let must_wait = risk.archive_may_have_it && is_costly && !risk.has_waited_enough;
         self.awaiting_archive = must_wait.then_some(block);
-        (!must_wait).then_some(ReloadAction::Recompute(base))
+        if must_wait {
+            return None;
+        }
+        // With every manifest lost, ask the buckets. A replay from the beginning would need room
+        // for the whole log.
+        let oldest = checkpoints.previous.or(checkpoints.current);
+        let Some(oldest) = oldest.filter(|_| self.bases.is_empty()) else {
+            return Some(ReloadAction::Recompute(base));
+        };
+        let descendant = oldest.head;
+        let search = BaseSearch { limit, descendant };
+        let found = self.found_base.filter(|it| it.0 == search);
+        self.wanted_base = found.is_none().then_some(search);
+        found.map(|(_, base)| ReloadAction::Recompute(base))
     }
 }
 

@@ -27,6 +27,7 @@
 //! | `prune` | Decides how much archived history this replica deletes from its disk |
 //! | `removal` | Has the buckets checked again just before pruned files are removed |
 //! | `recompute` | Replays an epoch whose index every bucket has lost, and uploads the index |
+//! | `base_finder` | Finds a checkpoint to replay from, if every manifest on the disks is lost |
 //! | `turns` | Shares the work among the replicas, by gossip |
 //! | `backlog` | Tracks how long committed blocks have been waiting for upload |
 //!
@@ -35,6 +36,7 @@
 //! `docs/design/archive.md`.
 
 mod backlog;
+mod base_finder;
 mod epoch_markers;
 mod first_look;
 mod log_audit;
@@ -54,13 +56,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use mendlog_archive::{Archive, BucketId, Identity, Reader};
+use mendlog_archive::{Archive, BucketId, Identity, Outage, Reader};
 use mendlog_base::{Hash, Head, Instant, ReplicaId, ReplicaSet, View};
 use mendlog_ledger::Control;
-use mendlog_state::{ArchiveMarks, Epoch};
+use mendlog_state::{ArchiveMarks, Checkpoint, Epoch};
 use mendlog_store::{Address, Damage, FileName, Store};
 
 use backlog::Backlog;
+use base_finder::BaseFinder;
 use first_look::{FirstLook, Looked};
 pub(crate) use prune::{Conditions, Pruner, removable};
 use recompute::{Attempt, REPLAYING, Recompute};
@@ -69,7 +72,7 @@ use succession::Lineage;
 use target::{Outcome, Target};
 use turns::BucketIds;
 
-use crate::apply::CheckpointSet;
+use crate::apply::{BaseSearch, CheckpointSet};
 use crate::cluster::gossip::Peers;
 use crate::config::{
     ARCHIVE_REVIEW_PERIOD, FIRST_PROBE_WAIT, OLD_READ_CACHE_BLOCKS, PASS_CACHE_BLOCKS,
@@ -98,6 +101,7 @@ pub(crate) struct Archiver {
     continued_from: Option<u64>,
     lineage: Lineage,
     first_look: FirstLook,
+    base_finder: BaseFinder,
 }
 
 /// The archiver's state once it knows which ledger it holds, and so which keys to use.
@@ -197,6 +201,7 @@ enum JobResult {
     /// The job was part of the first look at the bucket with this index.
     Look(usize, Looked),
     Recompute(Attempt),
+    Base(BaseSearch, Result<Option<Checkpoint>, Outage>),
 }
 
 /// Something that an archive job found, and that the rest of the replica must act on.
@@ -223,6 +228,7 @@ impl Archiver {
             continued_from: None,
             lineage: Lineage::default(),
             first_look: FirstLook::default(),
+            base_finder: BaseFinder::default(),
         }
     }
 
@@ -407,6 +413,24 @@ impl Archiver {
     /// Whether some bucket can be read, and holds archived epochs.
     pub fn has_history(&self) -> bool {
         self.targets().iter().any(Target::has_history)
+    }
+
+    /// Starts a search for a base checkpoint, unless it is under way or has ended. Returns the last
+    /// search that has ended, with what it found.
+    pub fn find_base(
+        &mut self,
+        cx: &mut Context,
+        search: BaseSearch,
+    ) -> Option<(BaseSearch, Option<Checkpoint>)> {
+        if !self.is_configured() {
+            return Some((search, None));
+        }
+        // A bucket that has just come back may still count as unreadable.
+        let is_any_readable = self.buckets().any(|it| it.1);
+        let asked = self.buckets().filter(|it| it.1 || !is_any_readable);
+        let archives = asked.map(|it| it.0.clone()).collect();
+        let store = &self.connected.as_ref()?.sources.store;
+        self.base_finder.poll(cx, search, archives, store)
     }
 
     /// How many epochs' files may be removed from the disk now. See [`removal`].
@@ -607,6 +631,10 @@ impl Archiver {
             JobResult::Target(target, outcome) => (target, outcome),
             JobResult::Look(nth, looked) => {
                 self.first_look.on_looked(cx, nth, looked);
+                return None;
+            }
+            JobResult::Base(search, result) => {
+                self.base_finder.on_finished(cx, search, result);
                 return None;
             }
             JobResult::Recompute(attempt) => {

@@ -404,6 +404,9 @@ impl Replica {
         {
             self.cx.event(Event::AwaitingArchive(block.address));
         }
+        if let Some(search) = self.reload_actions.wanted_base {
+            self.reload_actions.found_base = self.archiver.find_base(&mut self.cx, search);
+        }
         // Do not start a recomputation on a full disk while the state machine still works. The
         // replay would close a state machine that answers most reads, and then have no room to
         // write its tables.

@@ -387,8 +387,7 @@ fn lose_manifests(cluster: &mut Cluster) -> &mut Cluster {
 }
 
 #[test]
-#[should_panic(expected = "the replay needs room for the whole log")]
-fn known_bug_b68_lost_manifests_are_recomputed_on_disks_that_cannot_hold_the_whole_log() {
+fn lost_manifests_are_recomputed_on_disks_that_cannot_hold_the_whole_log() {
     let (mut cluster, _) = pruned(1);
     pass_epochs(&mut cluster, 40);
     cluster.world.setup.tuning.reserve_bytes = 256 * BLOCK_SIZE as u64;
@@ -398,6 +397,51 @@ fn known_bug_b68_lost_manifests_are_recomputed_on_disks_that_cannot_hold_the_who
 
     let paid = pay(cluster.start(ALL).run_for(seconds(60)));
     assert!(paid.is_ok(), "the replay needs room for the whole log");
+}
+
+#[test]
+fn lost_manifests_are_recomputed_from_an_older_marker_once_a_damaged_store_is_back() {
+    let (mut cluster, paid) = pruned(1);
+    lose_manifests(pass_epochs(&mut cluster, 4));
+    let manifests = cluster.bucket(0).keys("manifest");
+    let newest = &manifests[manifests.len() - 2..];
+    newest
+        .iter()
+        .for_each(|key| _ = cluster.bucket(0).remove(key));
+    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+    cluster.start(ALL).run_for(seconds(20)).bucket(0).heal();
+
+    cluster
+        .run_for(seconds(30))
+        .assert_serves()
+        .assert_holds(paid);
+
+    let is_from_start = |it: &Event| matches!(it, Event::Recomputing(Position(0)));
+    assert!(!cluster.has_event(is_from_start));
+}
+
+#[test]
+fn lost_manifests_are_not_recomputed_from_a_checkpoint_of_a_copy_of_the_cluster() {
+    let [mut real, mut copy] = [(); 2].map(|()| pruned(1).0);
+    copy.commit(transfer(2, 1, 7));
+    pass_epochs(&mut copy, 6).assert_archived();
+    let paid = real.commit(transfer(1, 2, 9));
+    let before = real.assert_archived().bucket(0).keys("/epochs/");
+    lose_manifests(pass_epochs(&mut real, 4));
+    // The newer markers in the store are all the copy's.
+    let mut markers = real.bucket(0).keys("/epochs/");
+    markers.retain(|key| !before.contains(key));
+    markers
+        .iter()
+        .for_each(|key| _ = real.bucket(0).remove(key));
+    let objects = copy.bucket(0).objects.with_objects(|it| it.clone());
+    (real.bucket(0).objects).with_objects(|it| it.extend(objects));
+
+    real.start(ALL).run_for(seconds(30));
+
+    real.assert_serves().assert_holds(paid);
+    let is_replay = |it: &Event| matches!(it, Event::Recomputing(from) if *from < paid.position);
+    assert!(real.has_event(is_replay));
 }
 
 #[test]

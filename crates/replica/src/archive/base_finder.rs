@@ -1,0 +1,122 @@
+//! Finds a base checkpoint to replay from, for a replica that has pruned and has lost its manifests.
+//!
+//! Only a manifest lists the base checkpoints, but each epoch marker in a bucket names one. A copy
+//! of the cluster may have written the marker. So it counts only if the replica's own log, followed
+//! back by its hashes, passes through the marker's head.
+
+use mendlog_archive::{Archive, MetadataError, Outage, OutageCause};
+use mendlog_base::Instant;
+use mendlog_state::Checkpoint;
+use mendlog_store::{Address, BlockRef, Damage, Flaw, Store};
+
+use super::{ArchiveJob, JobResult};
+use crate::Lane;
+use crate::apply::BaseSearch;
+use crate::config::BUCKET_PROBE_PERIOD;
+use crate::context::Context;
+use crate::job::{Finished, Payload};
+use crate::walk::{last_block, walk_back};
+
+/// Runs one search at a time, and keeps the last result.
+#[derive(Default)]
+pub(super) struct BaseFinder {
+    is_running: bool,
+    retry_at: Instant,
+    found: Option<(BaseSearch, Option<Checkpoint>)>,
+}
+
+impl BaseFinder {
+    /// Starts `search` if it is due, and returns the last result. `store` must fall back to the
+    /// buckets for blocks that are not on the disk.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        search: BaseSearch,
+        archives: Vec<Archive>,
+        store: &Store,
+    ) -> Option<(BaseSearch, Option<Checkpoint>)> {
+        let has_ended = self.found.is_some_and(|it| it.0 == search);
+        if !has_ended && !self.is_running && cx.now >= self.retry_at {
+            self.is_running = true;
+            let store = store.clone();
+            cx.run(Lane::Archive, "find base checkpoint", move |_| {
+                let result = JobResult::Base(search, find(&store, &archives, search));
+                Finished::Archive(Payload::new(ArchiveJob(result)))
+            });
+        }
+        self.found
+    }
+
+    /// Records the result of a search. One that met an outage is made again later.
+    pub fn on_finished(
+        &mut self,
+        cx: &Context,
+        search: BaseSearch,
+        result: Result<Option<Checkpoint>, Outage>,
+    ) {
+        self.is_running = false;
+        match result {
+            Ok(base) => self.found = Some((search, base)),
+            Err(_) => self.retry_at = cx.now + BUCKET_PROBE_PERIOD,
+        }
+    }
+}
+
+/// The newest base checkpoint that is within the search's limit, and is on the replica's own log.
+fn find(
+    store: &Store,
+    archives: &[Archive],
+    search: BaseSearch,
+) -> Result<Option<Checkpoint>, Outage> {
+    let mut markers = Vec::new();
+    let mut outage = None;
+    for archive in archives {
+        match archive.epoch_markers(0) {
+            Ok(listed) => markers.extend(listed.into_iter().map(|it| (it, archive))),
+            Err(error) => outage = Some(error),
+        }
+    }
+    // One bucket that has the history is enough.
+    if let Some(outage) = outage.filter(|_| markers.is_empty()) {
+        return Err(outage);
+    }
+    markers.retain(|(it, _)| it.segments < search.limit);
+    markers.sort_by_key(|(it, _)| it.segments);
+    let mut own = last_block(search.descendant);
+    for (listed, archive) in markers.into_iter().rev() {
+        let Some(marker) = MetadataError::allow_lost(archive.read_epoch_marker(&listed))? else {
+            continue;
+        };
+        let theirs = last_block(marker.head);
+        own = match follow_back(store, own, theirs.address.index()) {
+            Ok(own) => own,
+            Err(damage) if damage.flaw == Flaw::Unreachable => {
+                return Err(Outage::new(OutageCause::Unreachable, "it does not answer"));
+            }
+            Err(_) => return Ok(None),
+        };
+        if own == theirs {
+            return Ok(Some(Checkpoint {
+                head: marker.head,
+                manifest: marker.manifest,
+            }));
+        }
+    }
+    Ok(None)
+}
+
+/// Follows the log back from the block `name`, and returns the name of its block at `index`. If that
+/// is not before `name`, it returns `name`.
+fn follow_back(store: &Store, mut name: BlockRef, index: u64) -> Result<BlockRef, Damage> {
+    while let Some(count @ 1..) = name.address.index().checked_sub(index) {
+        let walked = walk_back(store, name, count, drop);
+        name = walked.next;
+        if walked.flaw.is_some() {
+            name = BlockRef {
+                address: Address::Log(name.address.index() - 1),
+                hash: store.read_all(&[name])?[0].parent(),
+            };
+        }
+    }
+    Ok(name)
+}
