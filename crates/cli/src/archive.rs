@@ -241,7 +241,7 @@ pub fn explain(error: RestoreError) -> Error {
         }
         RestoreError::MissingOrigin(_) => failure.help(
             "give the other store, or put back the objects under incarnations/; --from-incarnation restores an earlier one, and gives up that log",
-        ),
+        ).help("if the store has an object named NAME/origin, it is a copy of incarnations/NAME"),
         RestoreError::StaleDisks(..) => failure.help(
             "leave out --salvage, or name the disks' own incarnation with --from-incarnation, which gives up the later ones",
         ),

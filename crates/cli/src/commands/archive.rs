@@ -196,6 +196,10 @@ impl Verify {
                 damaged.push(bucket.name());
             }
         }
+        if buckets.len() > 1 {
+            let together = ArchiveCheck::open(&buckets, self.incarnation);
+            (together.and_then(|it| it.compare_stores())).map_err(explain)?;
+        }
         if let Some(scratch) = scratch {
             self.replay(&buckets, scratch)?;
         }

@@ -213,7 +213,10 @@ impl Chain {
             let wave: &[Range<u64>] = &all.by_ref().take(PARTS_AT_ONCE).collect::<Vec<_>>();
             let read_first_store = |part: &Range<u64>| {
                 let mut successors = Successors::default();
-                successors.add_part(source, &source.archives()[0], part.start / part_blocks)?;
+                let stores = if source.has_two_logs { usize::MAX } else { 1 };
+                for archive in source.archives().iter().take(stores) {
+                    successors.add_part(source, archive, part.start / part_blocks)?;
+                }
                 Ok(successors)
             };
             for (part, mut successors) in wave.iter().zip(map_all(host, wave, read_first_store)?) {

@@ -119,7 +119,7 @@ impl Plan {
         if settings.from.is_none() {
             expect_no_later_log(&sources.buckets, parent.founding, geometry)?;
         }
-        let source = Source::new(sources, ledger, geometry, &[incarnation])?;
+        let mut source = Source::new(sources, ledger, geometry, &[incarnation])?;
         let target = settings.target;
 
         let epochs = match has_archive {
@@ -131,7 +131,9 @@ impl Plan {
             _ => epochs.readable.iter().map(|epoch| epoch.base).collect(),
         };
         // The newest checkpoint may be a copy's. Begin before the fork, so that it is seen.
-        let forked_from = source.forked_from()?;
+        let forks = [source.forked_from()?, search::stores_differ_at(&source)?];
+        let forked_from = forks.into_iter().flatten().min();
+        source.has_two_logs = forked_from.is_some();
         checkpoints.retain(|it| forked_from.is_none_or(|from| it.head.blocks <= from));
         // Both logs reach that far, but they may have forked earlier.
         while let Some(last) = checkpoints.last().filter(|_| forked_from.is_some())

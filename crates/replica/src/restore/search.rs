@@ -4,11 +4,12 @@
 //! goes on. And a cluster that `mendlog recover` made uploads the end of its log again, so for a
 //! while only the earlier incarnation has that part.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use mendlog_archive::{Archive, MetadataError};
 use mendlog_base::{Hash, Head};
-use mendlog_store::LogBlock;
+use mendlog_store::{Block, LogBlock};
 
 use super::chain::{Chain, Target};
 use super::salvage::{self, SalvageReport, Surveyed};
@@ -285,6 +286,31 @@ pub(super) fn listed_end(archives: &[Archive]) -> Result<u64, RestoreError> {
         }
     }
     Ok(end)
+}
+
+/// The index of a block at which the stores hold two logs, if they do where the shortest one ends.
+/// A replica records a fork only in a store that it can reach, and a search reads the second store
+/// only for what the first lacks.
+pub(super) fn stores_differ_at(source: &Source) -> Result<Option<u64>, RestoreError> {
+    let mut ends = Vec::new();
+    for archive in source
+        .archives()
+        .iter()
+        .filter(|_| source.archives().len() > 1)
+    {
+        ends.push(listed_end(std::slice::from_ref(archive))?);
+    }
+    let Some(last) = ends.into_iter().filter_map(|it| it.checked_sub(1)).min() else {
+        return Ok(None);
+    };
+    let mut names = BTreeSet::new();
+    for archive in source.archives() {
+        let blocks = archive.log_part(last / source.part_blocks())?;
+        names.extend(blocks.iter().map(Block::name));
+    }
+    let mut pairs = names.iter().zip(names.iter().skip(1));
+    let rivals = pairs.find(|(first, second)| first.address == second.address);
+    Ok(rivals.map(|(name, _)| name.address.index()))
 }
 
 fn has_same_block(first: &Source, second: &Source, index: u64) -> Result<bool, RestoreError> {

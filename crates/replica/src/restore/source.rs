@@ -3,6 +3,7 @@
 //! No source is trusted. A block is taken from any source whose copy has the expected hash.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use mendlog_archive::{
@@ -17,8 +18,8 @@ use mendlog_store::{
 };
 use parking_lot::Mutex;
 
-use super::RestoreError;
 use super::watched_disk::WatchedDisk;
+use super::{PARTS_AT_ONCE, RestoreError};
 use crate::Founding;
 
 /// How many times a bucket is asked for an object or listing before the object counts as absent,
@@ -33,6 +34,12 @@ const CACHE_BLOCKS: usize = 6 * 1024;
 /// damaged block's header is destroyed in every copy, the header is rebuilt from those earlier
 /// blocks.
 const SPLICE_REACH: u64 = 24;
+
+/// If that is not enough, earlier blocks are read in pieces of this many, and as many are spliced.
+const SPLICE_PIECE: u64 = 1024;
+
+/// The most blocks that are kept from such splicing. That is a piece for each part in flight.
+const MAX_SPLICED_BLOCKS: usize = 2 * PARTS_AT_ONCE * SPLICE_PIECE as usize;
 
 /// What the operator has given a restore to read from.
 #[derive(Clone, Default)]
@@ -292,6 +299,8 @@ pub(super) struct Source {
     store: Store,
     /// See [`Sources::branches`].
     pub branches: Vec<Hash>,
+    /// Whether the buckets are known to hold two logs, so that none may be left unread.
+    pub has_two_logs: bool,
 }
 
 /// What an incarnation's epoch markers show.
@@ -306,10 +315,11 @@ pub(super) struct Epochs {
 }
 
 impl Epochs {
-    /// How many blocks the log has had at least, by the markers that were passed over.
+    /// How many blocks the log has had at least, by the markers that could be read.
     pub fn marked_end(&self) -> u64 {
-        let ends = self.lost.iter().map(|(base, _)| base.head.blocks);
-        ends.max().unwrap_or(0)
+        let lost = self.lost.iter().map(|(base, _)| base.head.blocks);
+        let readable = self.readable.last().map(|epoch| epoch.end.blocks);
+        lost.chain(readable).max().unwrap_or(0)
     }
 }
 
@@ -323,6 +333,8 @@ struct Fetcher {
     /// The last failure of a bucket. A `Store` reports only that a block was unreachable, so the
     /// details are kept here for the error message.
     last_outage: Mutex<Option<Outage>>,
+    /// Blocks that were spliced along with a later one. Each would otherwise read its whole row.
+    spliced: Mutex<BTreeMap<BlockRef, Block>>,
 }
 
 impl Source {
@@ -359,12 +371,14 @@ impl Source {
             watched,
             reader,
             last_outage: Mutex::default(),
+            spliced: Mutex::default(),
         });
         let nothing = Store::new(Arc::new(MemoryDisk::default()), ledger, geometry, 0);
         Ok(Self {
             store: nothing.read_through(fetcher.clone(), CACHE_BLOCKS),
             fetcher,
             branches: sources.branches.clone(),
+            has_two_logs: false,
         })
     }
 
@@ -553,6 +567,9 @@ impl Fetcher {
         let Address::Log(index) = name.address else {
             return None;
         };
+        if let Some(block) = self.spliced.lock().get(&name) {
+            return Some(block.clone());
+        }
         let mut splicer = ChainSplicer::of(self.disks.first()?.ledger(), name);
         for disk in &self.disks {
             for (index, copy) in disk.raw_blocks_through(index, SPLICE_REACH, u64::MAX) {
@@ -576,7 +593,51 @@ impl Fetcher {
         // Try every archive, each by itself. A plan is carried out with more archives than it was
         // made with, some of them empty, and must still get every block that the planner spliced.
         let mut archives = self.reader.archives().iter();
-        spliced(&splicer).or_else(|| archives.find_map(spliced_from))
+        let block = spliced(&splicer).or_else(|| archives.find_map(spliced_from));
+        if block.is_none() && splicer.needs_more_than(SPLICE_REACH) {
+            return self.splice_long_row(splicer, index);
+        }
+        block
+    }
+
+    /// Splices the block at `index`, however many blocks before it have lost their headers too.
+    fn splice_long_row(&self, mut splicer: ChainSplicer, index: u64) -> Option<Block> {
+        self.add_copies(&mut splicer, index.saturating_sub(SPLICE_PIECE)..index);
+        if splicer.needs_more_than(SPLICE_PIECE) {
+            splicer.next_piece(SPLICE_PIECE, SPLICE_PIECE);
+        }
+        while let Some(piece) = splicer.piece() {
+            self.add_copies(&mut splicer, piece);
+            splicer.next_piece(SPLICE_PIECE, SPLICE_PIECE);
+        }
+        let blocks = splicer.splice();
+        let mut spliced = self.spliced.lock();
+        if spliced.len() > MAX_SPLICED_BLOCKS {
+            spliced.clear();
+        }
+        spliced.extend(blocks.iter().map(|it| (it.name(), it.clone())));
+        blocks.into_iter().next()
+    }
+
+    /// Gives a splicer whatever the disks and archives have of the log blocks at `indexes`.
+    fn add_copies(&self, splicer: &mut ChainSplicer, indexes: Range<u64>) {
+        let Some(last) = indexes.clone().next_back() else {
+            return;
+        };
+        for archive in self.reader.archives() {
+            let size = archive.part_blocks();
+            let parts = indexes.start / size..=last / size;
+            for block in parts.flat_map(|it| archive.log_part(it).unwrap_or_default()) {
+                if indexes.contains(&block.address().index()) {
+                    splicer.add(block.address().index(), block.bytes().clone());
+                }
+            }
+        }
+        for disk in &self.disks {
+            for (index, copy) in disk.raw_blocks_through(last, last - indexes.start, u64::MAX) {
+                splicer.add(index, copy);
+            }
+        }
     }
 
     fn read_archives(&self, names: &[BlockRef]) -> Fetched {
@@ -616,7 +677,8 @@ impl BlockSource for Fetcher {
             });
         }
         fill_from(&|wanted| self.read_archives(wanted));
-        for (result, &name) in results.iter_mut().zip(names) {
+        // Go backward, since splicing a block also splices those before it.
+        for (result, &name) in results.iter_mut().zip(names).rev() {
             let last_resort = || {
                 let overflowed = self.disks.iter().find_map(|it| it.read_overflow(name));
                 overflowed.or_else(|| self.splice(name))

@@ -13,8 +13,8 @@ use mendlog_store::{Address, Geometry, Table};
 
 use super::chain::{Chain, Target};
 use super::extent::Extent;
-use super::search::{OtherLog, other_logs};
-use super::source::{Contents, Epochs, Source, Sources};
+use super::search::{OtherLog, other_logs, stores_differ_at};
+use super::source::{Contents, Epochs, Source, Sources, expect_no_later_log};
 use super::{Host, Plan, RestoreError, Stage, map_in_waves};
 use crate::Founding;
 
@@ -91,6 +91,9 @@ impl ArchiveCheck {
             ..Sources::default()
         };
         let geometry = contents.identity.geometry;
+        if incarnation.is_none() {
+            expect_no_later_log(buckets, founding, geometry)?;
+        }
         let source = Source::new(&sources, founding.ledger, geometry, &[founding.incarnation])?;
         Ok(Self {
             epochs: source.epochs()?,
@@ -189,6 +192,14 @@ impl ArchiveCheck {
             });
         }
         Ok((checked, end))
+    }
+
+    /// Fails if the buckets hold different logs. Each may still be intact on its own.
+    pub fn compare_stores(&self) -> Result<(), RestoreError> {
+        match stores_differ_at(&self.source)? {
+            Some(_) => Err(RestoreError::TwoLogs(Vec::new())),
+            None => Ok(()),
+        }
     }
 
     /// Whether every block of `table` is intact in some bucket.

@@ -11,12 +11,14 @@ use mendlog_replica::restore::{
     Sequential, Settings, Sources, Target, Warning,
 };
 use mendlog_replica::{Founding, ROLL_CALL_WAIT};
-use mendlog_sim::{Cluster, CrashKind, Image, Paid, Setup, millis, replicas, seconds, transfer};
+use mendlog_sim::{
+    Cluster, Corruption, CrashKind, Image, Paid, Setup, millis, replicas, seconds, transfer,
+};
 use mendlog_state::{Found, Query};
 use mendlog_store::{BLOCK_SIZE, Disk, FileName, LogBlock, MemoryDisk};
 
 use crate::fixtures::*;
-use crate::pruning::{pass_epochs, prune};
+use crate::pruning::{archived, pass_epochs, prune};
 
 fn with_bucket() -> Cluster {
     let setup = Setup {
@@ -1081,5 +1083,128 @@ fn a_pruned_disk_from_a_copy_of_the_cluster_gives_no_plan_without_a_warning() {
         if let Ok(plan) = Plan::new(&sources, &Settings::default(), &Sequential) {
             assert_ne!(plan.assess(&sources).unwrap().warnings, []);
         }
+    }
+}
+
+/// A cluster with two stores that has lost every disk, and its last payment. It could not reach the
+/// store at index `nth`, to which a copy of the cluster has written `payments` of its own.
+fn with_a_copys_log_in_one_store(nth: usize, payments: u64) -> (Cluster, Paid) {
+    let [mut real, mut copy] = [(); 2].map(|()| Cluster::led_by(A, archived(6, seconds(0))));
+    for cluster in [&mut real, &mut copy] {
+        cluster.assert_archived();
+    }
+    pay(copy.run_for(seconds(60)), payments);
+    real.bucket(nth).service().outage = Some(OutageCause::Unreachable);
+    let last = pay(&mut real, 5)[4];
+    real.run_for(seconds(5)).destroy_all_disks();
+    let uploads = copy.assert_archived().bucket(nth).objects.clone();
+    real.bucket(nth).heal();
+    (real.bucket(nth).objects).with_objects(|it| it.extend(uploads.with_objects(|it| it.clone())));
+    (real, last)
+}
+
+#[test]
+fn a_restore_does_not_choose_between_two_stores_that_hold_different_logs() {
+    for (nth, payments) in [(0, 9), (0, 40), (1, 40), (0, 2), (1, 2), (1, 9)] {
+        let (mut cluster, last) = with_a_copys_log_in_one_store(nth, payments);
+        let mut sources = cluster.restore_sources([]);
+        let check = ArchiveCheck::open(&sources.buckets, None).unwrap();
+        assert!(check.compare_stores().is_err());
+        let plan = Plan::new(&sources, &Settings::default(), &Sequential);
+        let Err(RestoreError::TwoLogs(branches)) = plan else {
+            let assessment = plan.unwrap().assess(&sources);
+            panic!("a log was chosen, of {nth} {payments}: {assessment:?}");
+        };
+
+        let first = branches.iter().min_by_key(|it| it.time).unwrap();
+        sources.branches = vec![first.hash];
+        let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+        assert_eq!(plan.kept.position, last.position);
+        (cluster.carry_out_restore(&plan, &sources, ALL, History::Recent)).unwrap();
+        cluster.accept_restore(&plan, replicas(ALL), &[]);
+        cluster.start(ALL).open(&plan).assert_holds(last);
+    }
+}
+
+#[test]
+fn a_checkpoint_that_is_passed_over_shows_how_far_the_log_went() {
+    let mut cluster = with_epochs(0);
+    pay(&mut cluster, 30);
+    cluster.assert_archived().destroy_all_disks();
+
+    // All that is left of the newest epoch is its marker and its manifest.
+    let (whole, _) = assess(&cluster, Target::End, &[]);
+    for key in cluster.bucket(0).keys("/tables/") {
+        if !key.contains("manifest") {
+            cluster.bucket(0).remove(&key);
+        }
+    }
+    let keys = cluster.bucket(0).keys("/log/");
+    for key in keys.iter().filter(|key| !key.contains("/000/")) {
+        cluster.bucket(0).remove(key);
+    }
+
+    let (plan, assessment) = assess(&cluster, Target::End, &[]);
+    assert!(plan.kept.blocks < whole.base.unwrap().head.blocks);
+    assert!(
+        matches!(assessment.warnings[..], [Warning::Hole { .. }]),
+        "{assessment:?}"
+    );
+}
+
+#[test]
+fn a_lost_origin_does_not_make_a_check_pass_on_the_replaced_incarnation() {
+    let mut cluster = with_bucket();
+    cluster.assert_archived().destroy_all_disks();
+    let plan = cluster.restore(&Settings::default(), &[]);
+    let last = pay(cluster.start(ALL).open(&plan), 3)[2];
+    cluster
+        .assert_archived()
+        .run_for(seconds(5))
+        .destroy_all_disks();
+    let Founding {
+        ledger,
+        incarnation,
+    } = plan.founding;
+    let objects = cluster.bucket(0).objects.clone();
+    let buckets = cluster.restore_sources([]).buckets;
+    let checked = || ArchiveCheck::open(&buckets, None).map(|it| it.founding().incarnation);
+
+    let origin = format!("incarnations/{ledger}-{incarnation:016x}");
+    objects.with_objects(|it| it.remove(&origin).unwrap());
+    assert!(matches!(checked(), Err(RestoreError::MissingOrigin(it)) if it == incarnation));
+
+    // The way out that the error gives.
+    let copy = objects.get(&format!("{ledger}-{incarnation:016x}/origin"), None);
+    (objects.put(&origin, copy.unwrap(), PutMode::Create)).unwrap();
+    assert_eq!(checked().unwrap(), incarnation);
+    let plan = cluster.restore(&Settings::default(), &[]);
+    cluster.start(ALL).open(&plan).assert_holds(last);
+    assert_eq!(cluster.assert_archived().verify_archive(0), []);
+}
+
+#[test]
+fn a_salvage_splices_a_long_row_of_blocks_with_no_header() {
+    for blocks in [30, 2_200] {
+        let mut cluster = Cluster::with(Setup {
+            buckets: 1,
+            ..Setup::of(1)
+        });
+        let first = cluster.assert_archived().world.truth.commit_position().0 + 1;
+        cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+        cluster.commit_blocks(blocks).run_for(seconds(1)).crash([A]);
+        let last = cluster.world.truth.commit_position();
+        for position in (first..=last.0).map(Position) {
+            cluster
+                .damage_with([A], position, Corruption::Zero)
+                .put_back([A], position);
+        }
+        let old = cluster.destroy_all_disks();
+        cluster.bucket(0).heal();
+
+        let (plan, assessment) = assess(&cluster, Target::End, &old);
+        assert_eq!((plan.kept.position, assessment.warnings), (last, vec![]));
+        let plan = cluster.restore(&Settings::default(), &old);
+        cluster.start([A]).open(&plan).assert_serves();
     }
 }
