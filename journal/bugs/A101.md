@@ -12,3 +12,5 @@ A recovery from that disk kept the log's block in that place, and payments follo
 **Test.** `an_overflow_area_from_before_a_recovery_does_not_hide_what_that_recovery_kept`
 
 **Cost.** None.
+
+**Review.** Its planted bug is caught. The same disks were also started without that superblock, salvaged, and recovered with a power cut at every write. Nothing was lost.

@@ -31,3 +31,4 @@ fault under an older primary, and a second review fixed it.
 A third review ran it on real processes: a ledger founded by the level 2 release was recovered or salvaged from a deposed primary's disk, started first on
 either release, run mixed, rebuilt and raised. State hashes agreed, and this release refused the right cursors. A later restore to a point did not: [A61](A61.md).
 A fourth started disks that were recovered in the first way, recovered them again, and rolled back after both ways. It held, and the first way now has a test.
+A fifth returned a lost payment from among the doubted positions: [A118](A118.md).

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Review.** Read, and nothing found. Two CAs with the same subject both count while both are trusted, so replacing one by the other is still two changes.
+**Review.** Two CAs with the same subject both counted while both were trusted: [A119](A119.md). On real processes, three recoveries in a row, each followed by new addresses and a new CA, all served.

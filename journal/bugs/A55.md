@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Review.** Read, and its test was rerun. Nothing found.
+**Review.** Its test fails if a replica announces its environment before the flush. Nothing else was found.

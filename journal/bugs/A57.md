@@ -13,4 +13,4 @@ ran, so a cold start may wait for that replica's own turn to lead.
 
 **Cost.** One kind of frame.
 
-**Review.** Read, and nothing found. It was not run again beside an earlier build.
+**Review.** Three real replicas of a407ea2a ran beside three of 8f46f221 under ten seconds of payments. None logged anything, and their state hashes agreed.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Review.** Read, and its test was rerun. Nothing found.
+**Review.** Its planted bug is caught. Nothing else was found.

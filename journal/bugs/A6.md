@@ -30,3 +30,4 @@ if the ledger never had an archive, since its disks are then the same as those t
 got only a warning. A second review showed the lost notes.
 A third showed that disks from before a store was added still got only a warning, so no note now excuses the flag.
 A fourth read that change, saw its planted bug caught, and found nothing.
+A fifth saw three of its tests fail without that change, and showed two ways in which the archive was still given up: [A116](A116.md) and [A117](A117.md).

@@ -14,4 +14,4 @@ was published, and is the lineage.
 
 **Cost.** None.
 
-**Review.** Read, and its planted bug is caught. Nothing found.
+**Review.** Read, and its planted bug is caught, also since [A118](A118.md) made such numbers twice as likely. Nothing found.

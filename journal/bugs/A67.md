@@ -13,4 +13,5 @@ and left the ledger closed until `mendlog open`. Its plan said so.
 
 **Cost.** None.
 
-**Review.** Read for a way to open a closed ledger, by a damaged `Restored` entry or a gap in the chain, and none was found.
+**Review.** Its test fails without the fix. In the simulator, a ledger stayed closed that was restored to the middle of a batch, or was restored and never started, and then
+recovered with or without its superblocks. An open one stayed open through eleven recoveries. Nothing found.

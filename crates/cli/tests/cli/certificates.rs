@@ -346,6 +346,31 @@ async fn replacing_the_ca_changes_a_replicas_environment_once() {
     assert_eq!(noted(&mut cluster).await, second);
 }
 
+#[test]
+fn trusting_a_second_ca_of_the_same_name_does_not_change_a_replicas_environment() {
+    let authority = || {
+        let mut params = rcgen::CertificateParams::default();
+        params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+        let key = rcgen::KeyPair::generate().unwrap();
+        let pem = params.self_signed(&key).unwrap().pem();
+        (pem, rcgen::Issuer::new(params, key))
+    };
+    let (own, issuer) = authority();
+    let (next, _) = authority();
+    let mut params = rcgen::CertificateParams::default();
+    params.use_authority_key_identifier_extension = true;
+    let leaf = params.signed_by(&rcgen::KeyPair::generate().unwrap(), &issuer);
+    let directory = tempfile::tempdir().unwrap();
+    let [ca, cert] = ["ca.pem", "cert.pem"].map(|name| directory.path().join(name));
+    fs::write(&cert, leaf.unwrap().pem()).unwrap();
+    let issuer_among = |trusted: String| {
+        fs::write(&ca, trusted).unwrap();
+        mendlog_server::TlsFiles::issuer(&ca, &cert)
+    };
+
+    assert_eq!(issuer_among(next + &own), issuer_among(own));
+}
+
 #[tokio::test]
 async fn idle_connections_with_or_without_a_certificate_crowd_out_neither_banks_nor_peers() {
     let mut cluster = Cluster::certified(3);

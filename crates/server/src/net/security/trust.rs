@@ -22,7 +22,7 @@ use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, RootCertStore,
     ServerConfig, SignatureScheme,
 };
-use x509_parser::prelude::{FromDer, X509Certificate};
+use x509_parser::prelude::{FromDer, ParsedExtension, X509Certificate};
 
 use super::deny_list::DenyList;
 use super::identity::{CertIdentity, Identity};
@@ -122,6 +122,20 @@ pub(super) fn issuer_keys(ca: &[u8], chain: &[u8]) -> Vec<u8> {
     let is_issuer = |ca: &X509Certificate| chain.iter().any(|it| it.issuer() == ca.subject());
     if issuers.iter().any(is_issuer) {
         issuers.retain(is_issuer);
+    }
+    // A CA may get a new key and keep its name.
+    let named: Vec<_> = chain.iter().flat_map(|it| it.extensions()).collect();
+    let named = named.iter().filter_map(|it| match it.parsed_extension() {
+        ParsedExtension::AuthorityKeyIdentifier(id) => id.key_identifier.clone(),
+        _ => None,
+    });
+    let named: Vec<_> = named.map(ParsedExtension::SubjectKeyIdentifier).collect();
+    let is_named = |ca: &X509Certificate| {
+        let mut extensions = ca.extensions().iter();
+        extensions.any(|it| named.contains(it.parsed_extension()))
+    };
+    if issuers.iter().any(is_named) {
+        issuers.retain(is_named);
     }
     let keys: BTreeSet<_> = issuers.iter().map(|it| it.public_key().raw).collect();
     keys.into_iter().flatten().copied().collect()
