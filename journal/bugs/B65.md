@@ -14,4 +14,4 @@ restores too. A repair adds each store's damaged copy to those from the disks. T
 
 **Cost.** One more read of a damaged object.
 
-**Review.** Its tests were read, and run again. Nothing else was tried.
+**Review.** A restore was tried from two stores with every log block damaged. History was spliced, but the end of the log was not: [B78](B78.md).

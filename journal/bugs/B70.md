@@ -15,3 +15,4 @@ where it took minutes, and it printed only "reading back".
 **Cost.** A script that restores a ledger of over 4 GiB needs one more flag.
 
 **Review.** Its test fails if `--yes` reads the history again. Nothing was found.
+On real processes, `--yes` refused a plan with unread history and named the flag.

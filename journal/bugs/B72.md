@@ -16,4 +16,5 @@ some gossip has come or that this replica leads the view. A replica that joins l
 
 **Cost.** It caused [B73](B73.md). Beside a replica of the previous release that has lost archived entries, reads may be refused as well as writes.
 
-**Review.** Two replicas that started together beside a forked store halted a running cluster. That is [B73](B73.md), which is partly fixed.
+**Review.** Two replicas that started together beside a forked store halted a running cluster. That is [B73](B73.md).
+Six processes on old disks beside two stores refused payments in four starts of four. In the simulator the halt outlasted a restart of the primary.

@@ -90,9 +90,12 @@ impl Successors {
         archive: &Archive,
         part: u64,
     ) -> Result<(), RestoreError> {
+        self.add(source, archive.log_part(part)?)
+    }
+
+    fn add(&mut self, source: &Source, blocks: Vec<Block>) -> Result<(), RestoreError> {
         let mut children = BTreeMap::<_, Vec<Head>>::new();
-        let blocks = archive.log_part(part)?.into_iter();
-        for block in blocks.filter_map(LogBlock::parse) {
+        for block in blocks.into_iter().filter_map(LogBlock::parse) {
             if let Some(level) = mendlog_state::raised_level(&block) {
                 self.raises
                     .insert(block.block().hash(), (block.stamp().first, level));
@@ -224,6 +227,10 @@ impl Chain {
                     if successors.furthest(chain.end()).blocks < part.end {
                         successors.add_part(source, archive, part.start / part_blocks)?;
                     }
+                }
+                let reached = successors.furthest(chain.end());
+                if reached.blocks < part.end && target.keeps(reached) {
+                    successors.add(source, source.splice_archived(reached.blocks..part.end)?)?;
                 }
                 chain.raises.extend(successors.raises_after(chain.end()));
                 chain.push(successors.furthest(chain.end()));

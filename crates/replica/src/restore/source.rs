@@ -506,6 +506,48 @@ impl Source {
         Ok(epochs)
     }
 
+    /// The log blocks at `indexes`, which must lie in one part, as far as two buckets' damaged copies
+    /// give them. Each object is read backward from the hash in its key. The disks are not used,
+    /// since a plan counts these blocks as archived.
+    pub fn splice_archived(&self, indexes: Range<u64>) -> Result<Vec<Block>, RestoreError> {
+        if self.archives().len() < 2 {
+            return Ok(Vec::new());
+        }
+        let mut known = BTreeMap::new();
+        let mut listed = Vec::new();
+        for archive in self.archives() {
+            let blocks = archive.log_part(indexes.start / self.part_blocks())?;
+            known.extend(blocks.into_iter().map(|it| (it.name(), it)));
+            listed.extend(archive.list_log(indexes.start)?);
+        }
+        let mut found = Vec::new();
+        for it in listed
+            .iter()
+            .filter(|it| it.object.blocks.start < indexes.end)
+        {
+            let blocks = &it.object.blocks;
+            let mut hash = it.object.root;
+            for index in (blocks.start.max(indexes.start)..blocks.end).rev() {
+                let address = Address::Log(index);
+                let name = BlockRef { address, hash };
+                let read = || self.fetcher.reader.read(&[name]).remove(0);
+                let block = match known.get(&name).cloned().map_or_else(read, Ok) {
+                    Ok(block) => block,
+                    Err(Miss::Missing) => break,
+                    Err(Miss::Unavailable(outage)) => return Err(outage.into()),
+                };
+                hash = block.parent();
+                if indexes.contains(&index) && it.shared_blocks.is_none_or(|end| index < end) {
+                    found.push(block.clone());
+                }
+                known.insert(name, block);
+            }
+        }
+        found.sort_by_key(Block::name);
+        found.dedup_by_key(|it| it.name());
+        Ok(found)
+    }
+
     /// Reads the log from block `first` to `end`, which must lie in one part. The hash in `end`
     /// verifies all the blocks, since each block holds its parent's hash.
     pub fn log_run(&self, first: u64, end: Head) -> Result<Vec<Block>, RestoreError> {

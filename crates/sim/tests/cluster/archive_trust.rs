@@ -552,6 +552,26 @@ const IN_HEADER: usize = 1;
 const IN_FIRST_ENTRY: usize = 70;
 
 #[test]
+fn a_restore_splices_the_end_of_the_log_from_two_stores_that_both_have_it_damaged() {
+    let (mut cluster, paid) = pruned(2);
+    while cluster.world.truth.committed().len() % 16 != 8 {
+        cluster.commit_blocks(1);
+    }
+    let last = cluster.commit(transfer(1, 2, 3));
+    cluster.assert_archived().destroy_all_disks();
+    damage_log_blocks(&cluster, 0, IN_HEADER);
+    damage_log_blocks(&cluster, 1, IN_FIRST_ENTRY);
+
+    let sources = cluster.restore_sources([]);
+    let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+    assert_eq!(plan.assess(&sources).unwrap().warnings, []);
+
+    let plan = cluster.restore(&Settings::default(), &[]);
+    cluster.start(ALL).open(&plan);
+    cluster.assert_holds(paid).assert_holds(last);
+}
+
+#[test]
 fn pruned_history_is_spliced_from_two_stores_that_both_have_it_damaged() {
     let (mut cluster, paid) = pruned(2);
     cluster.reboot(ALL).assert_archived();
