@@ -88,7 +88,7 @@ pub struct Block {
 impl Block {
     /// An upper limit on block indexes, so that arithmetic on an index from a disk or a peer cannot
     /// overflow.
-    const INDEX_LIMIT: u64 = 1 << 48;
+    pub(crate) const INDEX_LIMIT: u64 = 1 << 48;
 
     /// Builds a block from its body, and computes its hash.
     pub fn seal(ledger: LedgerId, address: Address, parent: Hash, body: &[u8]) -> Self {

@@ -6,7 +6,9 @@
 
 use std::io;
 
-use crate::{Address, Block, BlockRef, Disk, Store};
+use bytes::Bytes;
+
+use crate::{Address, Block, BlockRef, Disk, Store, splice};
 
 /// The size of the overflow area in blocks. It is twice the most that can be uncommitted with the
 /// default replication window.
@@ -17,28 +19,53 @@ impl Store {
     /// that is there already is not written again, since a power cut could then destroy it, unless
     /// this is `after_failure`, when it may be only in a cache.
     pub fn write_overflow(&self, blocks: &[Block], after_failure: bool) -> io::Result<()> {
-        let missing = blocks
-            .iter()
-            .filter(|block| after_failure || self.read_overflow(block.name()).is_none());
+        let is_there = |block: &Block| {
+            self.disk().read_overflow(place(block.address())).as_ref() == Some(block.bytes())
+        };
+        let missing = blocks.iter().filter(|it| after_failure || !is_there(it));
         let placed = missing.map(|block| (place(block.address()), block.bytes().clone()));
         self.disk().write_overflow(&placed.collect::<Vec<_>>())
     }
 
-    /// Returns a log block if it is intact in the overflow area.
+    /// Returns a log block if the overflow area has it intact, or has enough to rebuild it.
     pub fn read_overflow(&self, name: BlockRef) -> Option<Block> {
         let Address::Log(_) = name.address else {
             return None;
         };
-        let block = Block::verify(self.disk().read_overflow(place(name.address))?).ok()?;
+        let block = verify_or_rebuild(self.disk().read_overflow(place(name.address))?)?;
         (block.name() == name).then_some(block)
+    }
+
+    /// The unverified bytes that the overflow area has for a log block, for splicing, unless they
+    /// are plainly another block's.
+    pub(crate) fn raw_overflow(&self, index: u64) -> Option<Bytes> {
+        let address = Address::Log(index);
+        let bytes = self.disk().read_overflow(place(address))?;
+        let is_another = Block::verify(bytes.clone()).is_ok_and(|it| it.address() != address);
+        (!is_another).then_some(bytes)
     }
 }
 
-/// Every intact log block in a disk's overflow area. Some may have been abandoned long ago.
+/// Every log block in a disk's overflow area that is intact, or can be rebuilt from its own bytes.
+/// Some may have been abandoned long ago.
 pub fn overflowed_blocks(disk: &dyn Disk) -> impl Iterator<Item = Block> {
     (0..OVERFLOW_BLOCKS).filter_map(|index| {
-        let block = Block::verify(disk.read_overflow(index)?).ok()?;
+        let block = verify_or_rebuild(disk.read_overflow(index)?)?;
         matches!(block.address(), Address::Log(_)).then_some(block)
+    })
+}
+
+/// The block in these bytes. It is rebuilt if only its padding or a part of its header is damaged.
+fn verify_or_rebuild(bytes: Bytes) -> Option<Block> {
+    Block::verify(bytes.clone()).ok().or_else(|| {
+        let is_blank = bytes.iter().all(|&byte| byte == 0);
+        let header =
+            Block::claimed(&bytes).filter(|it| !is_blank && it.index < Block::INDEX_LIMIT)?;
+        let wanted = BlockRef {
+            address: Address::Log(header.index),
+            hash: header.hash,
+        };
+        splice(header.ledger, wanted, &[bytes], &[])
     })
 }
 

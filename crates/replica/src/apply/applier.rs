@@ -154,7 +154,13 @@ impl Applier {
     /// before the restart, so it verifies only the newest blocks. If an older block is bad, it is
     /// repaired later like any other damaged block, and the replica's acks and reports stay the
     /// same.
-    pub fn may_count(&self, cx: &Context, was_empty: bool) -> bool {
+    ///
+    /// A disk that `is_full` cannot finish its state transfer, and reads may be waiting for its ack.
+    /// So unless it was empty it counts without the checkpoint, as it would had it not restarted.
+    pub fn may_count(&self, cx: &Context, was_empty: bool, is_full: bool) -> bool {
+        if is_full && !was_empty && self.checkpoints.gap.is_some() {
+            return self.checkpoints.log_checked;
+        }
         let is_rebuilding = was_empty || self.checkpoints.gap.is_some();
         self.checkpoints.is_checked() || !is_rebuilding && self.check.has_checked_end(cx)
     }

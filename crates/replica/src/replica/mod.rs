@@ -41,7 +41,7 @@ use crate::cluster::health::Health;
 use crate::cluster::time_note::TimeNote;
 use crate::config::FETCH_STALL_STEPS;
 use crate::context::Context;
-use crate::levels::Levels;
+use crate::levels::{Levels, RecordedLevels};
 use crate::log::{Audience, BlockServer, Fetch, Log, LogPuller, Overflow, RelayPicker};
 use crate::message::{Alarms, Body, Gossip};
 use crate::notary::Notary;
@@ -412,7 +412,7 @@ impl Replica {
     /// may have yet to record. It is above [`level`](Self::level) while a raise is in the log and
     /// has not been applied.
     pub fn required_level(&self) -> Level {
-        self.cx.levels.recorded().required
+        self.recorded_levels().required
     }
 
     /// Passes the current time to every module that keeps time, and gives the protocol the failure
@@ -559,7 +559,7 @@ impl Replica {
         let lacks_room = self.log.is_out_of_room() || is_too_far && self.health.must_not_grow(cx);
         let hard_state = self.node.hard_state();
         // An older release would not report the vouched log, and so could let a view drop it.
-        let may_vouch = cx.levels.in_force() >= Level::SAFEGUARDS && !hard_state.lost_state;
+        let may_vouch = self.is_raised_for_vouching(view) && !hard_state.lost_state;
         if !lacks_room || !may_vouch || hard_state.log_view == view || !self.is_prefix_of(view) {
             return self.abandon_overflow();
         }
@@ -569,6 +569,26 @@ impl Replica {
             self.overflow
                 .poll(&mut self.cx, &mut self.repairer, self.log.heard_commit());
         }
+    }
+
+    /// Whether the ledger is known to be at the level that allows vouching. A full disk may have had
+    /// no room for the raise, so the word of the primary of `view` counts too.
+    fn is_raised_for_vouching(&self, view: View) -> bool {
+        let primary = self.cx.quorums.owner(view);
+        let claim = self.peers.gossip(&self.cx).find(|it| it.0 == primary);
+        let claimed = claim.map_or(Level::FIRST, |(_, gossip)| gossip.level);
+        let level = self.cx.levels.in_force().max(claimed);
+        level.min(self.cx.release.level) >= Level::SAFEGUARDS
+    }
+
+    /// The levels that the superblock should record. A disk that vouches for a view requires the
+    /// level that allows it, even if its log lacks the raise.
+    fn recorded_levels(&self) -> RecordedLevels {
+        let mut levels = self.cx.levels.recorded();
+        if self.node.hard_state().vouched.is_some() {
+            levels.required = levels.required.max(Level::SAFEGUARDS);
+        }
+        levels
     }
 
     /// Whether a hash has shown that the log of `view`, which this replica is in, extends its own
@@ -720,9 +740,11 @@ impl Replica {
                 .filter(|_| has_flushed && self.log.is_anchored())
                 .filter(|_| self.environments.is_noted()),
             overflowed: self.overflow.stored(),
-            checked: self
-                .applier
-                .may_count(&self.cx, self.node.hard_state().lost_state),
+            checked: self.applier.may_count(
+                &self.cx,
+                self.node.hard_state().lost_state,
+                self.health.must_not_grow(&self.cx),
+            ),
             unfit_to_lead: self.fitness.should_delay_campaign(
                 &self.cx,
                 &self.peers,
@@ -1184,7 +1206,7 @@ impl Replica {
     fn wanted_superblock(&self) -> State {
         let checkpoints = &self.applier.checkpoints;
         let critical = Critical {
-            levels: self.cx.levels.recorded(),
+            levels: self.recorded_levels(),
             hard_state: self.node.hard_state(),
             truncations: self.log.truncations(),
             checkpoint: checkpoints.current,

@@ -12,25 +12,19 @@ use rustix::fs::OFlags;
 
 use super::directory::Directory;
 use super::space::preallocate;
+use crate::config::BALLAST_DIVISOR;
 
 /// The file's name in the data directory.
 pub const FILE: &str = "overflow";
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 
-/// Allocates the whole area, unless that would take free space below the reserve. Returns the bytes
-/// taken. An operator who sets a reserve smaller than the area has a disk that cannot spare it.
+/// Allocates the whole area as soon as it fits, and returns the bytes taken. It may come out of the
+/// reserve, since a disk that is full already needs it most. But it leaves as much as the ballast
+/// would hold, for the entry that lets history be pruned.
 pub fn allocate(directory: &Directory, free_bytes: u64, reserve_bytes: u64) -> io::Result<u64> {
-    let size = OVERFLOW_BLOCKS * BLOCK;
-    if size > reserve_bytes {
-        return Ok(0);
-    }
-    preallocate(
-        directory,
-        FILE,
-        size,
-        free_bytes.saturating_sub(reserve_bytes),
-    )
+    let spare_bytes = free_bytes.saturating_sub(reserve_bytes / BALLAST_DIVISOR);
+    preallocate(directory, FILE, OVERFLOW_BLOCKS * BLOCK, spare_bytes)
 }
 
 /// Writes blocks at these indexes, and flushes the file.

@@ -2,16 +2,17 @@
 
 use std::time::Duration;
 
-use mendlog_ledger::{AccountId, Caller, Operation};
+use mendlog_base::{Level, ReplicaId};
+use mendlog_ledger::{AccountId, Caller, Control, Operation};
 use mendlog_replica::recovery::{Plan, RecoveryError, Verdict};
 use mendlog_replica::restore::Settings;
-use mendlog_replica::{Call, Event, Lane, Rejection};
+use mendlog_replica::{Call, Event, Lane, RecordedLog, Rejection};
 use mendlog_sim::{
-    Cluster, Image, Messages, Paid, Setup, SimulatedDisk, account, check_write_to_full_disks,
+    Cluster, Image, Messages, Paid, Rng, Setup, SimulatedDisk, account, check_write_to_full_disks,
     millis, seconds, transfer,
 };
 use mendlog_state::Query;
-use mendlog_store::{FileName, TableKind};
+use mendlog_store::{BLOCK_SIZE, FileName, TableKind, superblock};
 
 use crate::fixtures::*;
 
@@ -371,6 +372,53 @@ fn no_replica_vouches_for_a_view_while_the_older_release_could_start_on_its_disk
 }
 
 #[test]
+fn full_disks_that_missed_the_raise_vouch_and_keep_the_older_release_out() {
+    let mut cluster = before_the_raise(with_a_small_window());
+    cluster.leave_room([E, F], 0).run_for(seconds(2));
+    let raise = Operation::Control(Control::RaiseLevel(Level::SAFEGUARDS));
+    cluster.commit_blocks(100).commit_all([raise]);
+    let (mut cluster, _) = lose_the_primary_beside_two_full_disks(cluster);
+    assert_eq!(balance_at(&mut cluster, B), Some(100));
+
+    cluster.reboot([B, C, D, E, F]).run_for(seconds(5));
+    assert_eq!(balance_at(&mut cluster, B), Some(100));
+    for it in [E, F] {
+        let disk = SimulatedDisk::new(cluster.disk_image(it).medium, Rng::new(0));
+        let newest = superblock::read(&disk).newest.unwrap();
+        let recorded = RecordedLog::from_contents(&newest.contents).unwrap();
+        assert!(recorded.vouched.is_some());
+        assert_eq!(recorded.required_level, Level::SAFEGUARDS);
+    }
+
+    make_room(&mut cluster, ALL).start([A]);
+    cluster.assert_serves().assert_repairs();
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn reads_go_on_when_two_disks_fill_during_a_state_transfer_and_restart() {
+    let mut cluster = six_tiny();
+    cluster.settle().stop([E, F]).commit_blocks(40);
+    cluster.lose(Messages::of("blocks").to([E, F]));
+    cluster.lose(Messages::of("pulled").to([E, F]));
+    for it in [E, F] {
+        cluster
+            .start([it])
+            .run_until_event(it, "takes a checkpoint", |event| {
+                matches!(event, Event::StateTransferStarted(_))
+            });
+    }
+    cluster.run_for(millis(100)).leave_room([E, F], 0).heal();
+    cluster.reboot([E, F]).run_for(seconds(1));
+
+    cluster.stop([A]).run_for(seconds(10));
+    assert_reads_go_on(&mut cluster, &[B, C, D]);
+    make_room(&mut cluster, ALL).start([A]);
+    cluster.assert_serves().assert_repairs();
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
 fn reads_go_on_however_many_disks_have_no_room_for_a_write_and_whoever_restarts() {
     for full in [&ALL[1..], &ALL[2..], &ALL[..3], &ALL[..5], &ALL[..]] {
         for (restarted, stopped) in [(&ALL[..], &[][..]), (&[], &[A]), (&[C, D], &[A, B])] {
@@ -454,6 +502,41 @@ fn an_empty_replica_of_three_reports_what_is_in_its_overflow_area() {
     }
 }
 
+/// Flips one bit in each block of these replicas' overflow areas.
+fn damage_overflow(cluster: &mut Cluster, whom: &[u8], offset: usize) {
+    cluster.tamper(whom.to_vec(), |drive| {
+        assert!(!drive.medium.overflow.is_empty());
+        for bytes in drive.medium.overflow.values_mut() {
+            let mut damaged = bytes.to_vec();
+            damaged[offset] ^= 1;
+            *bytes = damaged.into();
+        }
+    });
+}
+
+#[test]
+fn payments_are_spliced_from_a_damaged_block_of_an_overflow_area() {
+    for candidate in [A, B, C] {
+        let mut cluster = Cluster::led_by(A, Setup::of(3));
+        cluster.settle().leave_room([C], 0).commit_blocks(5);
+        let payments = [60, 40].map(|it| Operation::Transfer(transfer(1, 2, it)));
+        let request = cluster.request_all(payments);
+        cluster.stop([B]).call(A, Call::Write(request.clone()));
+        cluster.run_for(millis(20)).partition([A]);
+        cluster.run_for(seconds(2)).heal().run_for(seconds(2));
+        let first = cluster.write(&request).first;
+
+        // A's log loses the first payment, and C's overflow area the second.
+        cluster.crash([A, C]).damage([A], first);
+        let (_, second) = cluster.world.find_entry(ReplicaId(A), first + 1).unwrap();
+        damage_overflow(&mut cluster, &[C], second.end - 1);
+        make_room(&mut cluster, [C]).nominate(candidate);
+        cluster.start([A, B, C]).run_for(seconds(5)).heal();
+        assert_eq!(cluster.balance(2), 100);
+        cluster.assert_repairs().assert_guarantees_hold();
+    }
+}
+
 /// Commits a payment of 100, and destroys every copy but those in the overflow areas of E and F.
 fn leave_a_payment_only_in_two_overflow_areas() -> Cluster {
     let cluster = Cluster::led_by(A, with_a_small_window());
@@ -504,6 +587,25 @@ fn a_salvage_keeps_what_is_only_in_an_overflow_area() {
 
     let plan = cluster.wipe(ALL).restore(&Settings::default(), &salvaged);
     assert_eq!(cluster.start(ALL).open(&plan).balance(2), 100);
+}
+
+#[test]
+fn a_salvage_rebuilds_a_damaged_block_of_an_overflow_area() {
+    let mut cluster = leave_a_payment_only_in_two_overflow_areas();
+    damage_overflow(&mut cluster, &[E], BLOCK_SIZE - 1);
+    let salvaged = [A, E].map(|replica| cluster.disk_image(replica));
+
+    let plan = cluster.wipe(ALL).restore(&Settings::default(), &salvaged);
+    assert_eq!(cluster.start(ALL).open(&plan).balance(2), 100);
+}
+
+#[test]
+fn a_recovery_rebuilds_a_damaged_block_of_an_overflow_area() {
+    let mut cluster = leave_a_payment_only_in_two_overflow_areas();
+    damage_overflow(&mut cluster, &[E, F], BLOCK_SIZE - 1);
+
+    cluster.recover(ALL);
+    assert_eq!(cluster.start(ALL).balance(2), 100);
 }
 
 /// Returns a cluster, and the disks of a copy in which E has vouched for a batch.

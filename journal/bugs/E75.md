@@ -1,0 +1,14 @@
+# E75: with a `--reserve` below 32 MiB, reads stopped on full disks
+
+**Status:** fixed
+
+**How it showed.** Six real replicas ran with `--reserve 1MiB`. Three stopped during writes, another program filled every disk, and they restarted. No read was answered.
+
+**Cause.** The overflow area ([E5](E5.md)) was not allocated with such a reserve. Nor was it on a disk that had less than 32 MiB above its reserve when this release first ran.
+
+**Fix.** It is allocated as soon as it fits, whatever the reserve is, and even out of it. A sixteenth of the reserve is left, for the entry that lets history be pruned.
+A disk that has never had that much free since the upgrade has nowhere to put the area, and gets it when room is made.
+
+**Test.** `the_overflow_area_is_allocated_whatever_the_reserve_and_even_out_of_it`
+
+**Cost.** A small disk with a small reserve fills 32 MiB sooner.
