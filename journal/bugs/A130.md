@@ -7,10 +7,10 @@ reported it lost, and `recover` and `restore --salvage` left it out, although it
 
 **Cause.** Only whole, intact blocks were read from the area. Splicing looked only in the log.
 
-**Fix.** A block of the area is rebuilt from its own bytes if it can be, wherever the area is read. Where the log is blank, the area's damaged copy is offered for splicing.
-The plan of `recover` or a salvage still does not combine damaged entries of several overflow areas. It claims no proof from such disks.
+**Fix.** A block of the area is rebuilt from its own bytes if it can be, wherever the area is read. Where the log is blank, the area's damaged copy is used for splicing,
+by running replicas and by both tools.
 
 **Test.** `payments_are_spliced_from_a_damaged_block_of_an_overflow_area`, `a_recovery_rebuilds_a_damaged_block_of_an_overflow_area`,
-`a_salvage_rebuilds_a_damaged_block_of_an_overflow_area`
+`a_salvage_rebuilds_a_damaged_block_of_an_overflow_area`, `the_offline_tools_splice_payments_from_two_damaged_overflow_areas`
 
 **Cost.** None.

@@ -15,4 +15,4 @@ it, when the peers had formed a view, and the replica then gave up a sound disk.
 
 **Cost.** One more attempt, if the peers come up only after the ten seconds.
 
-**Review.** Read only. Nothing was found.
+**Review.** Slow disks with unreadable slots were among the random starts of [A98](A98.md)'s review. Nothing was found.

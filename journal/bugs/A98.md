@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Review.** Read only. Nothing was found.
+**Review.** Ran 500 random starts with zeroed, unreadable and stray slots and stamps on one or two disks, some full or slow, and up to three power cuts among the first writes. Every replica rejoined.

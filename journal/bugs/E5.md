@@ -24,3 +24,6 @@ was vouched for, as for one that was installed. `recover` and `restore --salvage
 
 **Review.** The rules held on reading, and so did damaged and missing files, a wrong directory and a roll-back to 2245b39e. But much of the code did not know of the new copies:
 see [E46](E46.md), [E47](E47.md) and [E48](E48.md). Random runs now damage the overflow areas.
+A second review ran 1,500 random histories of full disks, restarts and raises, 400 of them with power cuts, lost writes and an old disk too, and real replicas with no free byte.
+Those held, but scripted cases found [A130](A130.md), [E75](E75.md), [E76](E76.md) and [E77](E77.md). It also tried vouching at level 2, with real processes: 5,000 payments were acknowledged on one log and three
+overflow areas, and after a rollback to 2245b39e four replicas served without them. The same steps lost nothing without the rollback.

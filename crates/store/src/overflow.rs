@@ -8,7 +8,7 @@ use std::io;
 
 use bytes::Bytes;
 
-use crate::{Address, Block, BlockRef, Disk, Store, splice};
+use crate::{Address, Block, BlockRef, Disk, LedgerId, Store, splice};
 
 /// The size of the overflow area in blocks. It is twice the most that can be uncommitted with the
 /// default replication window.
@@ -52,6 +52,21 @@ pub fn overflowed_blocks(disk: &dyn Disk) -> impl Iterator<Item = Block> {
     (0..OVERFLOW_BLOCKS).filter_map(|index| {
         let block = verify_or_rebuild(disk.read_overflow(index)?)?;
         matches!(block.address(), Address::Log(_)).then_some(block)
+    })
+}
+
+/// The blocks of a ledger in a disk's overflow area that are damaged beyond rebuilding, each at the
+/// address that its header claims. Other copies may have the entries that they lack.
+pub(crate) fn damaged_blocks(
+    disk: &dyn Disk,
+    ledger: LedgerId,
+) -> impl Iterator<Item = (Address, Bytes)> {
+    (0..OVERFLOW_BLOCKS).filter_map(move |index| {
+        let bytes = disk.read_overflow(index)?;
+        let header = Block::claimed(&bytes).filter(|it| it.index < Block::INDEX_LIMIT)?;
+        let address = Address::Log(header.index);
+        let is_in_place = header.ledger == ledger && place(address) == index;
+        (is_in_place && verify_or_rebuild(bytes.clone()).is_none()).then_some((address, bytes))
     })
 }
 

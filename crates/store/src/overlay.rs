@@ -12,7 +12,8 @@ use bytes::Bytes;
 use mendlog_base::View;
 
 use crate::{
-    BLOCK_SIZE, Block, Disk, FileName, Geometry, LedgerId, LogBlock, Store, overflowed_blocks,
+    BLOCK_SIZE, Block, Disk, FileName, Flaw, Geometry, LedgerId, LogBlock, Store, overflow,
+    overflowed_blocks,
 };
 
 /// A wrapper around a disk. Wherever a starting replica would restore a block from a repair file,
@@ -44,6 +45,7 @@ impl RepairOverlay {
     /// wherever the log has no intact block, or has one of an earlier view. That one was abandoned,
     /// since a view adds blocks only after its starting log, and only once that is committed.
     /// But a recovery may have kept it, so a view that `predates_recovery` replaces no intact block.
+    /// A damaged block of the area appears only where the log is blank.
     pub fn with_overflow(
         disk: Arc<dyn Disk>,
         ledger: LedgerId,
@@ -62,7 +64,12 @@ impl RepairOverlay {
         };
         let blocks = overflowed_blocks(&*disk)
             .filter(|it| it.ledger() == ledger && it.address().index() >= first && is_lacking(it))
-            .map(|block| (geometry.place(block.address()), block.bytes().clone()))
+            .map(|block| (block.address(), block.bytes().clone()));
+        let is_blank = |address| matches!(log.survey(address, 1)[..], [Err(Flaw::Absent)]);
+        let damaged = overflow::damaged_blocks(&*disk, ledger)
+            .filter(|&(address, _)| address.index() >= first && is_blank(address));
+        let blocks = (blocks.chain(damaged))
+            .map(|(address, bytes)| (geometry.place(address), bytes))
             .collect();
         Arc::new(Self { blocks, disk })
     }

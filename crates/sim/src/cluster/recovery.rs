@@ -8,10 +8,10 @@ use mendlog_ledger::{Control, Operation};
 use mendlog_replica::recovery::{
     Applied, Assignment, Plan, RecoveryError, Report, Survey, Verdict,
 };
-use mendlog_store::{Address, Block, FileName, LogBlock};
+use mendlog_store::{Address, Block, FileName, LogBlock, OVERFLOW_BLOCKS};
 
 use super::Cluster;
-use crate::check::{Guarantee, ensure};
+use crate::check::{Guarantee, Loss, ensure};
 use crate::{Machine, Mark, Rng, SimulatedDisk, World, numbers};
 
 impl Cluster {
@@ -142,7 +142,14 @@ impl World {
             .iter()
             .skip(report.committed.blocks as usize)
         {
-            let gone = self.losses(block, members);
+            let mut gone = self.losses(block, members);
+            let is_overflowed = |loss: &Loss, replica| {
+                let overflow = &self.drive(replica).medium.overflow;
+                let copy = overflow.get(&(block.index() % OVERFLOW_BLOCKS));
+                let right = &block.block().bytes()[loss.span.clone()];
+                copy.is_some_and(|it| it.get(loss.span.clone()) == Some(right))
+            };
+            gone.retain(|loss| !members.iter().any(|it| is_overflowed(loss, it)));
             let survives = gone.is_empty()
                 || members
                     .iter()

@@ -608,6 +608,38 @@ fn a_recovery_rebuilds_a_damaged_block_of_an_overflow_area() {
     assert_eq!(cluster.start(ALL).balance(2), 100);
 }
 
+#[test]
+fn the_offline_tools_splice_payments_from_two_damaged_overflow_areas() {
+    for is_salvage in [false, true] {
+        let mut cluster = Cluster::led_by(A, with_a_small_window());
+        cluster.leave_room([E, F], 0).run_for(seconds(2));
+        cluster.commit_blocks(100).settle().stall([A], Lane::Log);
+        let payments = [60, 40].map(|it| Operation::Transfer(transfer(1, 2, it)));
+        let request = cluster.request_all(payments);
+        cluster.call(A, Call::Write(request.clone()));
+        cluster.run_for(millis(20)).crash([A]);
+        let first = cluster.unstall([A], Lane::Log).write(&request).first;
+
+        // Each area loses one of the payments, and the logs that had them are wiped.
+        make_room(cluster.crash(ALL), ALL);
+        for (replica, position) in [(E, first), (F, first + 1)] {
+            let (_, span) = cluster.world.find_entry(ReplicaId(B), position).unwrap();
+            damage_overflow(&mut cluster, &[replica], span.end - 1);
+        }
+        cluster.wipe([B, C, D]);
+        if is_salvage {
+            let salvaged = [A, E, F].map(|replica| cluster.disk_image(replica));
+            let plan = cluster.wipe(ALL).restore(&Settings::default(), &salvaged);
+            cluster.start(ALL).open(&plan);
+        } else {
+            cluster.recover(ALL);
+            cluster.start(ALL);
+        }
+        assert_eq!(cluster.balance(2), 100);
+        cluster.assert_repairs();
+    }
+}
+
 /// Returns a cluster, and the disks of a copy in which E has vouched for a batch.
 fn vouch_in_a_copy() -> (Cluster, [Image; 6]) {
     let start = || {
