@@ -13,4 +13,4 @@
 
 **Cost.** Two more idle threads.
 
-**Review.** The change was read, and not attacked by running. Nothing was found.
+**Review.** A bank was denied while a real replica's key hung. Replacing a file that hung had no effect ([E65](E65.md)), and a start waited for one ([E66](E66.md)).

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Review.** The change was read, and not attacked by running. Nothing was found.
+**Review.** Three real replicas were started under limits of 200 KB, 1 MiB and 40 MiB. None died. Under the first two they reported failing writes, and they paid once the limit was lifted.

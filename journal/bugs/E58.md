@@ -13,4 +13,4 @@ thread, and panics if it cannot start one.
 
 **Cost.** One or two idle threads.
 
-**Review.** The change was read, and not attacked by running. Nothing was found.
+**Review.** A real replica of an ordinary user waited 13 s for its peers, and its limit on threads was then set to 1. It caught up, wrote `archive-urls`, took 9,000 transfers and scrubbed.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Review.** The change was read, and not attacked by running. Nothing was found.
+**Review.** A real replica was started with six sparse files of 1 TiB: two repairs, a log file and three notes. It paid within 2 s.

@@ -14,4 +14,4 @@ with 1. The page says to use `Wants` and `After`.
 
 **Cost.** A mistyped `ca=` now shows in the status, and no longer as an error at the start.
 
-**Review.** The change was read, and not attacked by running. Nothing was found.
+**Review.** A real replica started and paid with a `ca=` file that was garbage, or a directory. One whose read hung kept it down: [E66](E66.md).

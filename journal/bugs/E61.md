@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Review.** The change was read, and not attacked by running. Nothing was found.
+**Review.** A real replica on a blank disk failed its scrub while on standby. Once it had joined three peers that could form no view, it passed: [E67](E67.md).

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Review.** The change was read, and not attacked by running. Nothing was found.
+**Review.** Real replicas on a blank disk and on a sound one reported their free space while they waited for their peers.

@@ -14,4 +14,4 @@ ever, and those checks go ahead of the scrub. The replay did meet the lost entri
 
 **Cost.** None.
 
-**Review.** The change was read, and not attacked by running. Nothing was found.
+**Review.** It held in the simulator with a restart of every replica after the first read, and with that read repeated until the loss was found.

@@ -29,6 +29,7 @@ mod config;
 mod directory_watch;
 mod disk;
 pub mod event_names;
+mod file_reader;
 mod inbox;
 mod log_rate_limiter;
 mod metrics;

@@ -88,8 +88,9 @@ pub async fn run(args: Args) -> Result {
     // A replica waits for its rebuild before it scrubs, but not for one that cannot go on.
     let statuses = reports.iter().flat_map(|report| &report.status);
     let rebuilding = statuses.filter(|status| {
-        status.catch_up.is_set()
-            || status.role == Role::ROLE_RECOVERING && status.missing_blocks > 0
+        // An empty replica learns what it lacks only from a view.
+        let lacks_blocks = status.missing_blocks > 0 || status.durable_position == 0;
+        status.catch_up.is_set() || status.role == Role::ROLE_RECOVERING && lacks_blocks
     });
     let rebuilding: Vec<u32> = rebuilding.map(|status| status.replica).collect();
     if !rebuilding.is_empty() {

@@ -267,6 +267,40 @@ async fn a_file_whose_read_hangs_delays_neither_the_deny_list_nor_an_expiry() {
     assert_closed(expiring);
 }
 
+/// Puts a named pipe in place of the deny list, so that a read of it hangs.
+fn hang_deny_list(cluster: &Cluster) {
+    let pipe = cluster.root().join("pipe");
+    Ran::of(Command::new("mkfifo").arg(&pipe)).assert_ok();
+    fs::rename(pipe, cluster.root().join("deny-list")).unwrap();
+}
+
+#[tokio::test]
+async fn a_deny_list_that_replaces_one_whose_read_hangs_takes_effect() {
+    let cluster = Cluster::secure(1).await;
+    hang_deny_list(&cluster);
+    assert_logs(&cluster, 0, "deny-list: a read of it has hung").await;
+
+    let next = cluster.root().join("next");
+    fs::write(&next, "bank-2\n").unwrap();
+    fs::rename(next, cluster.root().join("deny-list")).unwrap();
+    wait_for_copy(&cluster, "bank-2").await;
+}
+
+#[tokio::test]
+async fn a_replica_restarts_with_a_deny_list_whose_read_hangs_and_lets_nobody_back_in() {
+    let mut cluster = Cluster::secure(1).await;
+    save_deny_list(&mut cluster, "bank-1\n").await;
+    hang_deny_list(cluster.kill([0]));
+
+    cluster.start([0]).settle().await;
+    for (bank, is_served) in [(1, false), (2, true)] {
+        let options = cluster.options_of(&format!("certs/bank-{bank}"));
+        let replica = mendlog_client::Replica::new(&cluster.address(0), &options).unwrap();
+        assert_eq!(replica.status().await.is_ok(), is_served, "bank {bank}");
+    }
+    cluster.assert_no_last_resort();
+}
+
 #[tokio::test]
 async fn the_ca_and_every_certificate_are_replaced_under_load_without_a_restart() {
     let mut cluster = Cluster::certified(3);

@@ -293,6 +293,26 @@ async fn a_scrub_does_not_pass_a_replica_whose_rebuild_cannot_go_on() {
 }
 
 #[tokio::test]
+async fn a_scrub_does_not_pass_an_empty_replica_that_has_no_view_to_rebuild_from() {
+    let mut cluster = Cluster::of(6).await;
+    open_accounts(&cluster.client()).await;
+    cluster.assert_converges().await;
+    cluster.stop(0..6);
+    fs::remove_dir_all(cluster.data(0)).unwrap();
+    cluster.start(0..4);
+    eventually(async || {
+        let status = cluster.replica(0).status().await;
+        let trouble = status.map_err(|error| error.to_string())?.trouble;
+        let has_joined = trouble.contains("have not been able to form a view");
+        has_joined.then_some(()).ok_or(trouble)
+    })
+    .await;
+
+    let scrub = format!("scrub --addresses {}", cluster.address(0));
+    cluster.run(&scrub).assert_fails(1, "yet to fetch");
+}
+
+#[tokio::test]
 async fn a_log_file_that_is_deleted_under_a_running_replica_is_fetched_again() {
     let mut cluster = Cluster::of(3).await;
     let load = Load::start(&cluster).await;

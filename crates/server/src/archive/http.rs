@@ -5,6 +5,7 @@
 //! response to its status and its S3 error code, so that secrets are never logged: the body of a
 //! 403 response quotes the access key and the session token.
 
+use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -20,9 +21,12 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody,
     HttpResponse, HttpResponseBody, HttpService,
 };
+use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
+
+use crate::file_reader::FileReader;
 
 /// The timeout for connecting to a store. It is half of a call's timeout, which leaves time to try
 /// another of the host's addresses.
@@ -57,11 +61,19 @@ pub(super) struct UnusableCa {
 
 type Pool = legacy::Client<HttpsConnector<connect::HttpConnector>, HttpRequestBody>;
 
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub(super) struct Client {
     ca: Option<PathBuf>,
+    /// Reads `ca`, until that has succeeded.
+    reader: Arc<Mutex<Option<FileReader>>>,
     /// Empty until the CA certificates have been read.
     pool: Arc<OnceLock<Pool>>,
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_struct("Client").field("ca", &self.ca).finish()
+    }
 }
 
 impl Client {
@@ -70,6 +82,7 @@ impl Client {
     pub fn new(ca: Option<&Path>) -> Self {
         let client = Self {
             ca: ca.map(Path::to_owned),
+            reader: Arc::default(),
             pool: Arc::default(),
         };
         _ = client.pool();
@@ -80,20 +93,30 @@ impl Client {
         if let Some(pool) = self.pool.get() {
             return Ok(pool);
         }
-        let pool = Self::new_pool(self.ca.as_deref())?;
+        let pool = self.new_pool()?;
+        *self.reader.lock() = None;
         Ok(self.pool.get_or_init(|| pool))
     }
 
-    fn new_pool(ca: Option<&Path>) -> Result<Pool, UnusableCa> {
+    /// Reads the file of CA certificates, without waiting long for one whose read hangs.
+    fn read_ca(&self, path: &Path) -> Result<Vec<u8>, String> {
+        let mut reader = self.reader.lock();
+        let reader = match &mut *reader {
+            Some(reader) => reader,
+            none => none.insert(FileReader::start(vec![path.into()]).map_err(|it| it.to_string())?),
+        };
+        Ok(reader.wait().map_err(|unread| unread.why)?.concat())
+    }
+
+    fn new_pool(&self) -> Result<Pool, UnusableCa> {
         let mut roots = RootCertStore::empty();
-        if let Some(path) = ca {
+        if let Some(path) = &self.ca {
             let unusable = |why: String| UnusableCa {
                 path: path.to_owned(),
                 why,
             };
-            let certificates =
-                CertificateDer::pem_file_iter(path).map_err(|error| unusable(error.to_string()))?;
-            roots.add_parsable_certificates(certificates.flatten());
+            let pem = self.read_ca(path).map_err(unusable)?;
+            roots.add_parsable_certificates(CertificateDer::pem_slice_iter(&pem).flatten());
             if roots.is_empty() {
                 return Err(unusable("it holds no CA certificate".into()));
             }

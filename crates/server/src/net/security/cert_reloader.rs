@@ -10,9 +10,9 @@
 //! a read that hangs delays neither the other kind of file nor the check for expiry.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, mpsc};
-use std::time::{Instant, SystemTime};
+use std::time::SystemTime;
 use std::{fs, future, io, mem, thread};
 
 use mendlog_base::ReplicaId;
@@ -25,7 +25,8 @@ use super::deny_list::DenyList;
 use super::identity::{CertIdentity, Identity};
 use super::trust::{CertRejection, Keys, Trust};
 use super::{TlsError, TlsFiles, last_deny_list, refusal};
-use crate::config::{TLS_READ_TIMEOUT, TLS_RELOAD_PERIOD};
+use crate::config::TLS_RELOAD_PERIOD;
+use crate::file_reader::{Contents, FileReader, Unread};
 
 /// A connection's permission to stay open. The default, which is used without TLS, is never
 /// withdrawn.
@@ -102,7 +103,11 @@ impl CertReloader {
             .and_then(|_| last_deny_list::read(data));
         let has_last = last.is_some();
         let mut deny_list = last.map(|last| last.list).unwrap_or_default();
-        let read_at_first = read_all(reader.files.deny_list.as_slice());
+        let path = reader.files.cert.clone();
+        let start_reader = |paths| FileReader::start(paths).map_err(TlsError::about(&path));
+        let mut deny_list_thread = start_reader(reader.files.deny_list.as_slice().to_vec())?;
+        let keys_thread = start_reader(reader.pem_paths())?;
+        let read_at_first = deny_list_thread.wait().map_err(TlsError::from);
         let problem = match read_at_first.and_then(|it| reader.deny_list(&it, &mut deny_list)) {
             Err(error) if !has_last => return Err(error),
             result => result.err().map(|error| error.to_string()),
@@ -124,12 +129,8 @@ impl CertReloader {
             problem: Mutex::new(problem),
         });
 
-        let path = reader.files.cert.clone();
         let reloader = cert_reloader.clone();
-        let deny_list_paths = reader.files.deny_list.as_slice().to_vec();
-        let threads = [deny_list_paths, reader.pem_paths()].map(ReadingThread::start);
-        let [deny_list, keys] = threads.map(|it| it.map_err(TlsError::about(&path)));
-        let threads = [deny_list?, keys?];
+        let threads = [deny_list_thread, keys_thread];
         thread::Builder::new()
             .name("cert-reloader".into())
             .spawn(move || reloader.reload_forever(&reader, threads, pems))
@@ -209,12 +210,7 @@ impl CertReloader {
         ))
     }
 
-    fn reload_forever(
-        &self,
-        reader: &Reader,
-        threads: [ReadingThread; 2],
-        mut pems: Contents,
-    ) -> ! {
+    fn reload_forever(&self, reader: &Reader, threads: [FileReader; 2], mut pems: Contents) -> ! {
         let [mut deny_list_thread, mut keys_thread] = threads;
         let mut deny_list_result = Ok(());
         let mut keys_result = Ok(());
@@ -222,9 +218,11 @@ impl CertReloader {
         loop {
             thread::sleep(TLS_RELOAD_PERIOD);
             if let Some(read) = deny_list_thread.read() {
+                let read = read.map_err(TlsError::from);
                 deny_list_result = read.and_then(|it| self.update_deny_list(reader, &it));
             }
             if let Some(read) = keys_thread.read() {
+                let read = read.map_err(TlsError::from);
                 keys_result = read.and_then(|it| self.update_keys(reader, it, &mut pems));
             }
             let result = deny_list_result.as_ref().and(keys_result.as_ref());
@@ -371,67 +369,13 @@ impl Reader {
     }
 }
 
-/// The bytes of each of some files.
-type Contents = Vec<Vec<u8>>;
+impl From<Unread> for TlsError {
+    fn from(unread: Unread) -> Self {
+        Self::about(&unread.path)(unread.why)
+    }
+}
 
 fn read_all(paths: &[PathBuf]) -> Result<Contents, TlsError> {
     let read = |path: &PathBuf| fs::read(path).map_err(TlsError::about(path));
     paths.iter().map(read).collect()
-}
-
-/// A thread that reads some files when it is asked to. They may be on a file system that hangs.
-struct ReadingThread {
-    requests: mpsc::Sender<()>,
-    answers: mpsc::Receiver<Result<Contents, TlsError>>,
-    /// The file that the thread has opened last.
-    reading: Arc<Mutex<PathBuf>>,
-    /// When the read that has not finished was asked for.
-    asked_at: Option<Instant>,
-}
-
-impl ReadingThread {
-    fn start(paths: Vec<PathBuf>) -> io::Result<Self> {
-        let (requests, requested) = mpsc::channel();
-        let (answer, answers) = mpsc::channel();
-        let reading = Arc::<Mutex<PathBuf>>::default();
-        let current = reading.clone();
-        let read = move |path: &PathBuf| {
-            current.lock().clone_from(path);
-            fs::read(path).map_err(TlsError::about(path))
-        };
-        let serve = move || {
-            for () in requested {
-                _ = answer.send(paths.iter().map(&read).collect());
-            }
-        };
-        thread::Builder::new()
-            .name("cert-reader".into())
-            .spawn(serve)?;
-        Ok(Self {
-            requests,
-            answers,
-            reading,
-            asked_at: None,
-        })
-    }
-
-    /// Reads the files, and waits only briefly. Returns `None` if the read is still going on, and
-    /// an error if it has been for too long. A later call then gets its result.
-    fn read(&mut self) -> Option<Result<Contents, TlsError>> {
-        let asked_at = *self.asked_at.get_or_insert_with(|| {
-            _ = self.requests.send(());
-            Instant::now()
-        });
-        let wait = TLS_RELOAD_PERIOD.saturating_sub(asked_at.elapsed());
-        if let Ok(answer) = self.answers.recv_timeout(wait) {
-            self.asked_at = None;
-            return Some(answer);
-        }
-        let is_hung = asked_at.elapsed() > TLS_READ_TIMEOUT;
-        is_hung.then(|| {
-            Err(TlsError::about(&self.reading.lock())(
-                "a read of it has hung",
-            ))
-        })
-    }
 }
