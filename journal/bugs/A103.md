@@ -1,14 +1,20 @@
 # A103: a copy with no payment of its own drops a real one if fewer than three holders start
 
-**Status:** open, untouched
+**Status:** fixed
 
 **How it showed.** In the review of [A85](A85.md). Four replicas acknowledged the first payment since a copy was made at the same addresses, and the power failed before any
 superblock recorded that commit. Two of them started, with one that had been down and one on the copy's disk. The view dropped the payment.
 
-**Cause.** [A53](A53.md)'s fix keeps a tail only if three replicas hold it. Four that start need include only two holders, and only one if the copy's disk replaced another.
+**Cause.** [A53](A53.md)'s first fix kept a tail only if three replicas held it. Four that start need include only one holder.
 
-**Fix.** None yet. Keeping any intact tail that follows the best log would lose nothing, but would bring back more entries that were never acknowledged.
+**Fix.** The first commit after a pause is now on four superblocks before it is acknowledged ([A53](A53.md)), so no shorter log is chosen. For a copy that is
+too young for that, a candidate also tries every longer log if fewer than three reports have the best one's view, and takes one that follows the best by hash.
+It does not if three have that view, since the tail could as well be a copy's. A tail that cannot be fetched holds nothing up, because an honest cluster
+has such tails. One that would bring back a dropped raise beside an older release is left out. What these exceptions leave takes a copy from the last second, which is A53.
 
-**Test.** `known_bug_a103_a_copy_with_nothing_of_its_own_drops_no_payment_when_four_start`
+**Test.** `rule_17_a_copy_with_nothing_of_its_own_drops_no_payment_when_four_start`,
+`rule_17_one_holder_keeps_a_payment_although_its_commit_point_is_before_the_copys_head`,
+`rule_17_a_longer_tail_that_does_not_follow_the_best_log_replaces_nothing`, and the others in `first_commits.rs`
 
-**Cost.** None.
+**Cost.** A cold start can bring back an entry that was never acknowledged from one disk, and can make one more fetch for each longer log. If the payment is
+recorded on only one or two of the replicas that start, no view forms until the others start or the copy's disk is removed. The status names it.

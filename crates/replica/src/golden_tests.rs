@@ -788,6 +788,11 @@ fn bodies() -> Vec<Body> {
             known: Default::default(),
         })),
         Body::EarlierHash(crate::walk::last_block(head(1))),
+        Body::RecordCommit {
+            view: VIEW,
+            commit: head(1),
+        },
+        Body::CommitRecorded { blocks: 1 },
     ];
     bodies.extend(protocol_messages().into_iter().map(Body::Protocol));
     bodies

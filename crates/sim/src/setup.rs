@@ -55,7 +55,8 @@ pub struct Setup {
 
 impl Setup {
     /// The server's default settings, on fast hardware. The block cache is off, so that a read of a
-    /// damaged block always reaches the disk.
+    /// damaged block always reaches the disk. And no commit waits to be recorded, as none does in a
+    /// busy cluster, so that a test can cut the power while only the client knows of a commit.
     pub fn of(replicas: u8) -> Self {
         Self {
             seed: 0,
@@ -64,6 +65,7 @@ impl Setup {
             geometry: Geometry::default(),
             tuning: Tuning {
                 cache_blocks: 0,
+                recent_commit: None,
                 ..Tuning::default()
             },
             buckets: 0,
@@ -77,6 +79,12 @@ impl Setup {
             encoded: 1.0,
             trace: Trace::OnFailure,
         }
+    }
+
+    /// Has the first commit of a view, and the first after a pause, recorded as the server does.
+    pub fn recording_commits(mut self) -> Self {
+        self.tuning.recent_commit = Tuning::default().recent_commit;
+        self
     }
 
     /// Shrinks the sizes so that a few payments fill a log file, end a segment and cause a
@@ -135,6 +143,12 @@ impl Setup {
             relay_blocks: [1, 2, 16][(seed % 3) as usize],
             window_blocks: rng.of(&[4, 16, 4096]),
             parting_blocks: Tuning::default().parting_blocks,
+            // Derived from the seed too. `None` acts as a cluster that is always busy.
+            recent_commit: match seed / 7 % 4 {
+                0 => None,
+                1 => Some(heartbeat * 4),
+                _ => Tuning::default().recent_commit,
+            },
             min_window_transfers: rng.of(&[2, 64, 16_000]),
             max_queue_delay: Tuning::default().max_queue_delay,
             // Few enough that random runs fill them.

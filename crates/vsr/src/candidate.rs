@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
 use crate::common::{Common, RetryTimer};
-use crate::config::FETCH_STEPS;
+use crate::config::{FETCH_STEPS, SKIPPED_VIEWS};
 use crate::election_timer::is_too_far_behind;
 use crate::{BootId, Effect, LogState, Message, Reason, Report, TrustLevel};
 
@@ -30,6 +30,10 @@ pub(crate) struct Candidate {
     last_promise_at: Instant,
     /// The heads of the reported logs of which no intact copy could be fetched.
     unobtainable: Vec<Head>,
+    /// The heads of the longer logs that were tried as a [tail](Self::tail), and cannot be one.
+    failed_tails: Vec<Head>,
+    /// Whether the last fetch began as that of a tail.
+    fetches_tail: bool,
     /// The voters whose commit points the caller could not compare with the local log. Their disks
     /// may hold another log, so they count as empty (rule 17).
     pub unchecked: ReplicaSet,
@@ -87,6 +91,8 @@ impl Candidate {
             reports: BTreeMap::new(),
             last_promise_at: common.now,
             unobtainable: Vec::new(),
+            failed_tails: Vec::new(),
+            fetches_tail: false,
             unchecked: ReplicaSet::NONE,
             doubted: Vec::new(),
             has_silent_peer: false,
@@ -121,7 +127,10 @@ impl Candidate {
         if self.stage != Stage::Fetching(head) {
             return;
         }
-        if !intact {
+        if !intact && (self.fetches_tail || self.base_of(common, head).is_some()) {
+            self.failed_tails.push(head);
+            self.enter(common, Stage::Gathering);
+        } else if !intact {
             self.unobtainable.push(head);
             let holders = self
                 .reports
@@ -163,8 +172,15 @@ impl Candidate {
             (Stage::Confirming { start, pending }, _) if pending.is_empty() => {
                 return self.conclude(common, log_state, start);
             }
+            (Stage::Gathering, Some(_)) if self.may_reuse_view(common) => {
+                common.has_skipped_views = true;
+                let skipped = SKIPPED_VIEWS + common.boot.0 % SKIPPED_VIEWS;
+                common.seen = common.seen.max(View(self.view.0.saturating_add(skipped)));
+                *self = Self::campaign(common);
+            }
             (Stage::Gathering, Some(best)) => {
                 common.effects.push(Effect::Fetch(best));
+                self.fetches_tail = self.base_of(common, best).is_some();
                 self.enter(common, Stage::Fetching(best));
             }
             _ => {}
@@ -214,9 +230,43 @@ impl Candidate {
         self.retry_timer.next()
     }
 
-    /// Chooses the highest-ranking reported log, leaving out the logs that could not be fetched.
-    /// Returns `None` unless the remaining reports can be trusted (rules 6 and 8).
+    /// The log that a longer one, which ends at `head`, must include if the view is to start from it.
+    pub fn base_of(&self, common: &Common, head: Head) -> Option<Head> {
+        let (_, base) = self.choose_base(common)?;
+        (base.blocks < head.blocks).then_some(base)
+    }
+
+    /// The log to start the view from, or `None` until the reports can be trusted.
     fn choose(&self, common: &Common) -> Option<Head> {
+        let (best, base) = self.choose_base(common)?;
+        Some(self.tail(common, best, base).unwrap_or(base))
+    }
+
+    /// A longer log than `base` to try first, if too few replicas have the view of the `best` report
+    /// to show that it is not a copy's (rule 17). One replica may then be the only holder here of an
+    /// acknowledged entry. Keeping more loses nothing, and the caller checks by hash that it is more.
+    /// A tail that cannot be fetched holds nothing up, since it is far more likely to be one that
+    /// this cluster's own view has dropped.
+    fn tail(&self, common: &Common, best: &Report, base: Head) -> Option<Head> {
+        let reports = self.reports.values();
+        let in_view = (reports.clone())
+            .filter(|report| report.trust_level.is_sound() && report.log_view >= best.log_view);
+        let is_own_view = best.trust_level == TrustLevel::CaughtUp
+            || in_view.count() >= common.quorums.witnesses();
+        let longer = reports.filter(|report| {
+            report.head.blocks > base.blocks
+                && !self.doubted.contains(&report.boot)
+                && !self.unobtainable.contains(&report.head)
+                && !self.failed_tails.contains(&report.head)
+        });
+        let longer = longer.max_by_key(|report| report.rank());
+        longer.filter(|_| !is_own_view).map(|report| report.head)
+    }
+
+    /// Chooses the highest-ranking report, leaving out the logs that could not be fetched, and the
+    /// log that the view must include. Returns `None` unless the remaining reports can be trusted
+    /// (rules 6 and 8).
+    fn choose_base(&self, common: &Common) -> Option<(&Report, Head)> {
         let remaining = self
             .reports
             .iter()
@@ -240,7 +290,7 @@ impl Candidate {
         // faults that the cluster is designed to survive, the best log is always long enough. After
         // worse faults it might not be, and waiting is better than losing entries.
         (self.has_majority(common) && trusted && head.blocks >= self.commit().blocks)
-            .then_some(head)
+            .then_some((best, head))
     }
 
     /// The end of the `best` log, or of a longer one if a witness set has committed all of `best`
@@ -304,6 +354,17 @@ impl Candidate {
                 && other.commit.blocks > report.head.blocks
         };
         self.reports.values().filter(contradicts).count() >= common.quorums.witnesses()
+    }
+
+    /// Whether an earlier process of this replica may have led this view. That is so if the choice
+    /// rests on a bare majority (rule 3): one of its disks may be old, and the view's other voters
+    /// may be the empty ones. The candidate then moves on to a far later view, once in its life.
+    fn may_reuse_view(&self, common: &Common) -> bool {
+        let remembered = self.reports.values().map(|it| match it.trust_level {
+            TrustLevel::Unsure { .. } => TrustLevel::Suspect,
+            other => other,
+        });
+        !common.has_skipped_views && !common.quorums.trust(remembered, true)
     }
 
     /// Whether a voter's committed log is known to be this replica's too. Two caught-up replicas

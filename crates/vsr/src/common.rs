@@ -86,6 +86,8 @@ pub(crate) struct Common {
     pub remnant: Option<Remnant>,
     /// The highest view that any peer has mentioned. This replica campaigns only for a higher one.
     pub seen: View,
+    /// Whether this process has skipped the views that an earlier one may have led.
+    pub has_skipped_views: bool,
     /// How many times this replica has resigned, abandoned a view change or received a pre-vote too
     /// late, since it last saw a view commit. The timeouts grow with this count.
     pub failed_view_changes: u32,

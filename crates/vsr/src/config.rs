@@ -22,6 +22,10 @@ pub(crate) const MAX_CATCH_UP_BACKOFFS: u32 = 3;
 /// the candidate's own disk hangs.
 pub(crate) const FETCH_STEPS: u32 = 16;
 
+/// A candidate that may have forgotten a view of its own skips at least this many views. It skips up
+/// to as many again at random, in case it has also forgotten such a skip.
+pub(crate) const SKIPPED_VIEWS: u64 = 10_000;
+
 /// How many multiples of [`Timing::timeout`] a replica that is unfit to lead waits before it
 /// campaigns, so that a fitter replica can win first.
 const UNFIT_DELAY_TIMEOUTS: u32 = 6;

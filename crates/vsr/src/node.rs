@@ -97,6 +97,7 @@ impl Node {
             caught_up: false,
             remnant: None,
             seen,
+            has_skipped_views: false,
             failed_view_changes: 0,
             catch_up_timeouts: 0,
             extra_timeout: Duration::ZERO,
@@ -184,6 +185,31 @@ impl Node {
             Role::Primary(primary) => primary.backups_with(&self.common, blocks),
             _ => ReplicaSet::NONE,
         }
+    }
+
+    /// On a primary, the highest head that a replica has acked in this view since it last started.
+    pub fn ack_of(&self, replica: ReplicaId) -> Option<Head> {
+        let Role::Primary(primary) = &self.role else {
+            return None;
+        };
+        primary.ack_of(replica)
+    }
+
+    /// On a primary, keeps the commit point from passing `limit`, and the backups from counting
+    /// acks. A view begins with no limit. Returns whether the limit has changed.
+    pub fn set_commit_limit(&mut self, limit: Option<Head>) -> bool {
+        let Role::Primary(primary) = &mut self.role else {
+            return false;
+        };
+        std::mem::replace(&mut primary.commit_limit, limit) != limit
+    }
+
+    /// On a primary, the head that would be committed but for the [limit](Self::set_commit_limit).
+    pub fn held_commit(&self) -> Option<Head> {
+        let Role::Primary(primary) = &self.role else {
+            return None;
+        };
+        primary.held_commit(&self.common)
     }
 
     /// On a primary, whether the backups are so far away that they count acks themselves. Such
@@ -450,6 +476,16 @@ impl Node {
         if let Role::Candidate(candidate) = &mut self.role {
             candidate.has_silent_peer = true;
         }
+    }
+
+    /// On a candidate that has fetched the log that ends at `head`: a shorter log that it must
+    /// include, if there is one. The caller must check that by hash, and otherwise report the fetch
+    /// as failed (rule 17).
+    pub fn base_of(&self, head: Head) -> Option<Head> {
+        let Role::Candidate(candidate) = &self.role else {
+            return None;
+        };
+        candidate.base_of(&self.common, head)
     }
 
     /// Reports the result of an [`Effect::Fetch`].

@@ -29,6 +29,8 @@ pub(crate) struct Primary {
     /// The log that the view started from.
     pub start: Head,
     pub commit: Head,
+    /// If set, the commit point does not pass this head, whatever has been acked (rule 17).
+    pub commit_limit: Option<Head>,
     /// The boot IDs of the replicas that took part in the view change. Each of these processes has
     /// caught up, and so counts in quorums, as soon as it installs the view (rule 10).
     counted: Vec<BootId>,
@@ -112,6 +114,7 @@ impl Primary {
             view,
             start,
             commit,
+            commit_limit: None,
             counted,
             peers: [peer; ReplicaId::LIMIT as usize],
             ack_tracker: AckTracker::default(),
@@ -293,15 +296,30 @@ impl Primary {
             .collect()
     }
 
+    /// The highest head that a replica has acked in this view, since it last started.
+    pub fn ack_of(&self, replica: ReplicaId) -> Option<Head> {
+        self.ack_tracker.of(replica)
+    }
+
+    /// What a majority has acked, if that is beyond both the commit point and its limit.
+    pub fn held_commit(&self, common: &Common) -> Option<Head> {
+        let allowed = self.commit_limit?.max(self.commit);
+        let acked = self.ack_tracker.majority_ack(common)?;
+        (acked.blocks > allowed.blocks && acked.blocks >= self.start.blocks).then_some(acked)
+    }
+
     /// Commits what a majority has acked (rule 12). A replica acks only once it has installed this
     /// view and has caught up since its last restart.
     fn count_acks(&mut self, common: &mut Common, log_state: &LogState) {
         if let Some(own) = log_state.held_in(self.view).filter(|_| common.caught_up) {
             self.ack_tracker.record(common.me, own);
         }
-        let Some(head) = self.ack_tracker.majority_ack(common) else {
+        let Some(mut head) = self.ack_tracker.majority_ack(common) else {
             return;
         };
+        if let Some(limit) = self.commit_limit {
+            head = head.min(limit.max(self.commit));
+        }
         if head.blocks >= self.start.blocks
             && (!self.established || head.blocks > self.commit.blocks)
         {
@@ -331,6 +349,7 @@ impl Primary {
             |own: &Head| own.blocks > self.last_broadcast_ack.blocks.max(self.commit.blocks);
         if let Some(head) = self.ack_tracker.of(common.me).filter(is_new)
             && self.established
+            && self.commit_limit.is_none()
             && self.quorum_rtt.is_far(common)
         {
             self.last_broadcast_ack = head;

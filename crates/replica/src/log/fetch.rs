@@ -9,7 +9,8 @@
 
 use std::time::Duration;
 
-use mendlog_base::{Head, Instant};
+use mendlog_base::{Head, Instant, Level};
+use mendlog_state::raised_level;
 use mendlog_store::{Address, Batch, Block, BlockRef, Damage};
 
 use crate::Lane;
@@ -165,6 +166,18 @@ impl Fetch {
             .flat_map(Batch::blocks)
             .map(|block| block.block().name());
         names.any(|ours| ours.address == theirs.address && ours != theirs)
+    }
+
+    /// Whether the fetched log includes the log that ends at `base`, and after that raises the
+    /// ledger to no level above `offered`.
+    pub fn extends(&self, base: Head, offered: Level) -> bool {
+        let Stage::Over(Some(batches)) = &self.stage else {
+            return false;
+        };
+        let (before, after) =
+            batches.split_at(batches.partition_point(|it| it.start() < base.blocks));
+        let mut raises = after.iter().filter_map(|it| raised_level(&it.blocks()[0]));
+        before.last().map_or(self.floor, Batch::head) == base && raises.all(|it| it <= offered)
     }
 
     /// The blocks that were missing or damaged on the local disk and were requested from peers,

@@ -13,6 +13,7 @@
 //! overwritten with different ones.
 
 mod block_server;
+mod commit_record;
 mod fetch;
 mod overflow;
 mod pull_timer;
@@ -30,6 +31,7 @@ use mendlog_store::{Batch, BlockRef, Damage};
 use mendlog_vsr::Matched;
 
 pub(crate) use block_server::BlockServer;
+pub(crate) use commit_record::CommitRecorder;
 pub(crate) use fetch::Fetch;
 pub(crate) use overflow::Overflow;
 pub(crate) use puller::LogPuller;

@@ -152,6 +152,12 @@ pub(crate) enum Body {
         entries: u64,
         division: Division,
     } = 22,
+
+    /// From the primary: a majority has acked `commit`, and the receiver's superblock should say that
+    /// it is committed. Nothing is to be applied yet.
+    RecordCommit { view: View, commit: Head } = 30,
+    /// To the primary: how many blocks the sender's superblock says are committed.
+    CommitRecorded { blocks: u64 } = 31,
 }
 
 impl Body {
@@ -174,6 +180,7 @@ impl Body {
             | Self::CommitHash(_) => WireVersion::FIRST,
             Self::KnownTime { .. } => WireVersion::SAFEGUARDS,
             Self::FirstLook(_) | Self::WindowDivision { .. } => WireVersion::SAFEGUARDS,
+            Self::RecordCommit { .. } | Self::CommitRecorded { .. } => WireVersion::SAFEGUARDS,
             Self::TreeRoot(_) => WireVersion::RECEIPTS,
             Self::Environment(_) | Self::EarlierHash(_) => WireVersion::SAFEGUARDS,
             Self::Clock { .. } | Self::Archived { .. } | Self::WindowCapacity { .. } => {
@@ -382,6 +389,8 @@ impl Message {
             Body::Announce(_) => "announce",
             Body::CommitHash(_) => "commit-hash",
             Body::EarlierHash(_) => "earlier-hash",
+            Body::RecordCommit { .. } => "record-commit",
+            Body::CommitRecorded { .. } => "commit-recorded",
             Body::Environment(_) => "environment",
             Body::FirstLook(_) => "first-look",
             Body::TreeRoot(_) => "tree-root",

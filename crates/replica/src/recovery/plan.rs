@@ -122,14 +122,18 @@ impl Plan {
                 head: committed,
             });
 
-        // As in a view change, a later view does not drop what a witness set holds beyond it, since
-        // that view may be a copy's (rule 17). Those disks are witnesses only if it is all kept.
+        // As in a view change, a later view does not drop what a witness set holds beyond it, or what
+        // any disk does if too few have that view, since it may be a copy's (rule 17). Those disks
+        // are witnesses only if it is all kept.
         let holds_more = |disk: &Evidence, than: Head| {
             disk.metadata.commit().blocks >= best.head.blocks
                 && disk.metadata.state.head.blocks > than.blocks
         };
         let holders = evidence.iter().filter(|disk| holds_more(disk, best.head));
-        let has_tail = holders.count() >= quorums.witnesses();
+        let log_view = |disk: &Evidence| disk.metadata.state.critical.hard_state.log_view;
+        let in_view = evidence.iter().filter(|disk| log_view(disk) >= best.view);
+        let has_tail =
+            holders.count() >= quorums.witnesses() || in_view.count() < quorums.witnesses();
         let mut kept = best_extension(&tree, &candidates, best.head, best.head.blocks + 1)
             .filter(|_| has_tail)
             .map_or(best.head, |longer| longer.head);

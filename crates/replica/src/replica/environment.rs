@@ -55,6 +55,9 @@ impl Environments {
             (Note::absent(NoteKind::Environment), Default::default())
         };
         let last = known[cx.me.index()];
+        // An earlier release erases the superblock's record of a move, so make it again.
+        let sequence = note.sequence();
+        let last_move = last_move.or(last.map(|to| Move { sequence, to }));
         Self {
             current,
             known,

@@ -70,6 +70,7 @@ impl Replica {
         self.tick(now);
         if self.cx.peers().contains(from) && self.accepts(from, &message) {
             self.peers.hear(&self.cx, from, message.levels.offered);
+            self.commit_recorder.hear(from, message.boot, &message.body);
             if let Body::Environment(claim) = &message.body {
                 self.environments
                     .on_claim(&self.cx, from, message.boot, **claim);
@@ -300,6 +301,9 @@ impl Replica {
                 self.clocks
                     .on_known_time(cx, self.peers.detector.reachable(cx), earliest)
             }
+            Body::RecordCommit { view, commit } if from == cx.quorums.owner(view) => {
+                self.commit_recorder.on_request(view, commit)
+            }
             Body::Forward { frontend, requests } => self.on_forward(from, frontend, requests),
             Body::Answer { frontend, answers } if frontend == cx.boot => {
                 for (call, answer) in answers {
@@ -388,6 +392,8 @@ impl Replica {
             Body::Announce(_)
             | Body::CommitHash(_)
             | Body::EarlierHash(_)
+            | Body::RecordCommit { .. }
+            | Body::CommitRecorded { .. }
             | Body::Environment(_) => {}
             // Drop any message that failed its guard above. Such a message is from a replica that
             // does not lead the view, is for another view, or is addressed to this replica's

@@ -42,7 +42,9 @@ use crate::cluster::time_note::TimeNote;
 use crate::config::FETCH_STALL_STEPS;
 use crate::context::Context;
 use crate::levels::{Levels, RecordedLevels};
-use crate::log::{Audience, BlockServer, Fetch, Log, LogPuller, Overflow, RelayPicker};
+use crate::log::{
+    Audience, BlockServer, CommitRecorder, Fetch, Log, LogPuller, Overflow, RelayPicker,
+};
 use crate::message::{Alarms, Body, Gossip};
 use crate::notary::Notary;
 use crate::note::Note;
@@ -90,6 +92,7 @@ pub struct Replica {
     first_log_view: View,
     node: Node,
     superblock_writer: SuperblockWriter,
+    commit_recorder: CommitRecorder,
     log: Log,
     relay_picker: RelayPicker,
     puller: LogPuller,
@@ -315,6 +318,7 @@ impl Replica {
                 cx.now,
             ),
             superblock_writer,
+            commit_recorder: CommitRecorder::default(),
             applier: Applier::new(&state.critical, &log, cx.hash_seed.0),
             log,
             relay_picker: RelayPicker::default(),
@@ -656,12 +660,21 @@ impl Replica {
         loop {
             self.doubt_voters();
             self.poll_fetch();
+            self.poll_commit_recorder();
             let deadline = self.node.poll(&self.log_state());
-            if !self.run_protocol_effects() {
+            if !self.run_protocol_effects() && !self.poll_commit_recorder() {
                 self.cx.wake = self.cx.wake.min(deadline);
                 return;
             }
         }
+    }
+
+    /// Has commit points recorded before they take effect, where that is needed (rule 17). Returns
+    /// whether the protocol must be polled again.
+    fn poll_commit_recorder(&mut self) -> bool {
+        let durable = self.superblock_writer.state();
+        self.commit_recorder
+            .poll(&mut self.cx, &mut self.node, &self.log, durable)
     }
 
     /// On a candidate, tells the protocol whose logs may have been written in a copy of the cluster
@@ -708,6 +721,16 @@ impl Replica {
             fetch.wait_for_comparison(jobs.into_iter().flatten().min());
             None
         };
+        // A tail from an earlier view is kept only if it follows the best log. Nor may it bring back
+        // a raise that was dropped, if a voter has since gone back to an older release.
+        if let Some((head, true)) = fetched
+            && let Some(base) = self.node.base_of(head)
+        {
+            let offers = commits.iter().map(|it| self.peers.offered(it.0));
+            if !fetch.extends(base, offers.fold(self.cx.release.level, Level::min)) {
+                return self.node.fetched(head, false);
+            }
+        }
         let has_forked = |&(voter, commit): &(ReplicaId, Head)| {
             self.divergence.has_diverged(voter) || fetched.is_some() && fetch.contradicts(commit)
         };
@@ -1091,6 +1114,7 @@ impl Replica {
                 },
             )
         {
+            self.commit_recorder.on_sealed(cx, batch.head());
             // Send the batch to the backups before writing it locally, since the backups can start
             // their flushes only after a network hop.
             let backups_with = Audience {
@@ -1180,6 +1204,9 @@ impl Replica {
         // The superblock and the log take turns on the disk. The superblock goes first, since acks
         // are waiting for it.
         let wanted = self.wanted_superblock();
+        if (self.commit_recorder).is_awaited(self.superblock_writer.state(), &wanted) {
+            self.superblock_writer.write_hints_soon();
+        }
         self.superblock_writer
             .poll(&mut self.cx, wanted, self.log.activity());
         let recorded = self
@@ -1218,7 +1245,7 @@ impl Replica {
             id_window: self.formatted_id_window,
         };
         let hints = Hints {
-            commit: self.log.commit().min(self.log.flushed()),
+            commit: self.commit_recorder.commit(&self.log),
             scrubbed: self.scrubber.reached,
         };
         State {

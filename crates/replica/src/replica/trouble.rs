@@ -293,9 +293,25 @@ impl Replica {
                     "none has lost anything, so look for slow or failing links and disks",
                 )
             };
+            let lacking = self.why_best_log_is_short().unwrap_or_default();
             format!(
                 "replicas {reachable:?} have not been able to form a view; it takes {needed} whose disks are not \
-                 empty, and hold between them all that may have been acknowledged; {advice}"
+                 empty, and hold between them all that may have been acknowledged; {lacking}{advice}"
+            )
+        })
+    }
+
+    /// Names the replica with the best log, if that lacks what another has committed (rule 8).
+    fn why_best_log_is_short(&self) -> Option<String> {
+        let (log_view, head) = self.superblock_writer.durable().reported();
+        let peers = self.peers.gossip(&self.cx);
+        let ranks = peers.clone().map(|(peer, it)| (it.rank, peer));
+        let ((_, blocks), best) = ranks.chain([((log_view, head.blocks), self.cx.me)]).max()?;
+        let commits = peers.map(|(_, it)| it.commit.blocks);
+        (commits.fold(self.log.commit().blocks, u64::max) > blocks).then(|| {
+            format!(
+                "replica {best} has the latest view but lacks entries that another has committed, so \
+                 stop it if its disk is from a copy of the cluster; "
             )
         })
     }

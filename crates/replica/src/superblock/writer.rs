@@ -123,6 +123,11 @@ impl SuperblockWriter {
         self.check_at = Instant(0);
     }
 
+    /// Writes changed hints at the next opportunity, without the usual wait.
+    pub fn write_hints_soon(&mut self) {
+        self.hints_at = Instant(0);
+    }
+
     /// Whether a superblock write is in flight, or has failed and so left the copies that it was
     /// updating in an unknown state.
     pub fn is_writing(&self) -> bool {

@@ -29,11 +29,15 @@ pub fn simulate_fork(seed: u64, replicas: u8, trace: Trace) -> Coverage {
             seed,
             buckets: 2,
             keep: Duration::ZERO,
-            ..Setup::of(replicas).tiny()
+            ..Setup::of(replicas).tiny().recording_commits()
         };
     }
     let mut copy = Cluster::with(setup.clone());
     let mut cluster = Cluster::with(Setup { trace, ..setup });
+    // Not drawn from `rng`, so that the other seeds make the same choices as before.
+    if seed % 7 == 3 && cluster.world.setup.tuning.recent_commit.is_some() {
+        return cut_power_after_first_payment(&mut copy, &mut cluster, &mut rng);
+    }
     let has_own_addresses = !rng.one_in(3);
     if has_own_addresses {
         copy.readdress(0..replicas, 1).reboot(0..replicas);
@@ -103,6 +107,41 @@ pub fn simulate_fork(seed: u64, replicas: u8, trace: Trace) -> Coverage {
         cluster.wipe([victim]).start([victim]);
     }
     cluster.assert_converges().assert_guarantees_hold();
+    cluster.world.coverage.clone()
+}
+
+/// Cuts the power as soon as a cluster's first payment since it was copied is acknowledged, and
+/// starts it with one disk of the copy, which ran at the same addresses. Some replicas start late.
+fn cut_power_after_first_payment(
+    copy: &mut Cluster,
+    cluster: &mut Cluster,
+    rng: &mut Rng,
+) -> Coverage {
+    go_own_way(copy, 7, rng);
+    let all = cluster.all();
+    let victim = rng.of(&all);
+    let disk = copy.crash(all.clone()).disk_image(victim);
+    if rng.one_in(2) {
+        cluster.reboot(all.clone());
+    } else {
+        cluster.run_for(seconds(1));
+    }
+    let paid = cluster.commit(transfer(1, 2, 100));
+    cluster.crash(all.clone());
+    if extends(cluster, copy) {
+        cluster.roll_back(victim, &disk);
+    } else {
+        let victim = mendlog_base::ReplicaId(victim);
+        cluster.world.mount_foreign(victim, &disk);
+    }
+    for replica in rng.several(all.len(), all.clone()) {
+        let pause = rng.of(&[millis(10), seconds(3)]);
+        cluster.start([replica]).run_for(pause);
+    }
+    // The copy's disk may hold up the view change, until it is emptied.
+    cluster.crash([victim]).run_for(seconds(1));
+    cluster.wipe([victim]).start([victim]).assert_converges();
+    cluster.assert_holds(paid).assert_guarantees_hold();
     cluster.world.coverage.clone()
 }
 

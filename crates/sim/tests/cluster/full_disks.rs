@@ -699,7 +699,6 @@ fn an_abandoned_block_does_not_hide_the_overflow_area_from_a_recovery() {
 
 #[test]
 fn an_abandoned_block_does_not_hide_the_overflow_area_from_a_view_change() {
-    // Without C's superblock, no disk shows A's last view, and A would use its number again.
     for (candidate, has_superblock) in [(A, true), (B, true), (C, true), (B, false), (C, false)] {
         let mut cluster = leave_a_batch_behind_an_abandoned_payment();
         if !has_superblock {
@@ -829,8 +828,7 @@ fn an_overflow_area_from_before_a_recovery_does_not_hide_what_that_recovery_kept
 }
 
 #[test]
-#[should_panic(expected = "has been started twice")]
-fn known_bug_a104_an_old_disk_beside_an_empty_one_does_not_start_a_view_again() {
+fn an_old_disk_beside_an_empty_one_does_not_start_a_view_again() {
     let mut cluster = leave_a_batch_behind_an_abandoned_payment();
 
     cluster.lose_superblocks([C]).nominate(A).start([A, B, C]);

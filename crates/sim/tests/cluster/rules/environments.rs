@@ -320,7 +320,8 @@ fn rule_17_a_copy_at_the_same_addresses_with_nothing_of_its_own_drops_no_payment
 
 #[test]
 #[should_panic(expected = "broke the guarantee Durable")]
-fn known_bug_a53_a_copy_at_the_same_addresses_with_a_payment_of_its_own_drops_no_payment() {
+fn known_bug_a53_a_copy_made_just_before_the_power_cut_drops_no_payment() {
+    let six = || Cluster::led_by(A, Setup::of(6).recording_commits());
     let mut copy = six();
     change_views(&mut copy, 3).commit(transfer(2, 1, 7));
     let staging = images(copy.assert_converges().run_for(millis(200)).crash(ALL));
@@ -474,8 +475,7 @@ fn a_copys_later_view_does_not_prove_that_a_damaged_payment_was_never_acknowledg
 }
 
 #[test]
-#[should_panic(expected = "the plan drops an intact payment")]
-fn known_bug_a85_a_recovery_keeps_a_payment_on_two_disks_that_a_copys_later_view_lacks() {
+fn a_recovery_keeps_a_payment_on_two_disks_that_a_copys_later_view_lacks() {
     let (mut cluster, x) = with_a_payment_that_a_copy_lacks();
 
     let plan = cluster.wipe([D, E, F]).plan_recovery(ALL).unwrap();
@@ -488,8 +488,7 @@ fn known_bug_a85_a_recovery_keeps_a_payment_on_two_disks_that_a_copys_later_view
 }
 
 #[test]
-#[should_panic(expected = "but an earlier one committed")]
-fn known_bug_a103_a_copy_with_nothing_of_its_own_drops_no_payment_when_four_start() {
+fn rule_17_a_copy_with_nothing_of_its_own_drops_no_payment_when_four_start() {
     let (mut copy, mut cluster) = (six(), six());
     change_views(&mut copy, 3).crash(ALL);
     let x = cluster.settle().stop([B, F]).commit(transfer(1, 2, 100));
@@ -498,8 +497,7 @@ fn known_bug_a103_a_copy_with_nothing_of_its_own_drops_no_payment_when_four_star
 }
 
 #[test]
-#[should_panic(expected = "six replicas with their own disks have no primary")]
-fn known_bug_a102_a_change_of_addresses_is_remembered_across_an_earlier_release() {
+fn rule_17_a_change_of_addresses_is_remembered_across_an_earlier_release() {
     let mut cluster = before_the_raise(Setup::of(6));
     let before = cluster.run_for(seconds(3)).disk_image(E);
     move_to(&mut cluster, SECOND);

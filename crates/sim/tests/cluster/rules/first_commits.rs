@@ -1,0 +1,276 @@
+//! Rule 17: the power fails just after a cluster's first commit since it was copied, and the copy
+//! has run at the same addresses. Only commit points and hashes can then tell the disks apart.
+//!
+//! The numbered rules are in `docs/design/protocol.md`.
+
+use std::time::Duration;
+
+use mendlog_ledger::{Control, Operation};
+use mendlog_replica::recovery::RecoveryError;
+use mendlog_replica::{Call, Release};
+use mendlog_sim::{Cluster, Image, Messages, Paid, Setup, millis, seconds, transfer};
+
+use super::divergence::change_views;
+use crate::fixtures::*;
+
+fn recording(replicas: u8) -> Cluster {
+    Cluster::led_by(A, Setup::of(replicas).recording_commits())
+}
+
+/// Runs a copy of a cluster, which changes views and takes a payment. Returns its disks.
+fn staging(mut copy: Cluster) -> Vec<Image> {
+    let all = copy.all();
+    change_views(&mut copy, 3).commit(transfer(2, 1, 7));
+    copy.assert_converges().run_for(millis(200));
+    copy.crash(all.clone());
+    all.into_iter().map(|it| copy.disk_image(it)).collect()
+}
+
+/// Cuts the power, and starts some replicas with a copy's disk in B. The payment must be there once
+/// B has been emptied and all have started.
+#[track_caller]
+fn assert_survives(cluster: &mut Cluster, x: Paid, staging: &[Image], started: &[u8]) {
+    let all = cluster.all();
+    cluster.crash(all.clone()).heal();
+    cluster.mount_foreign([B], staging);
+    cluster.start(started.iter().copied()).run_for(seconds(5));
+    cluster.crash([B]).run_for(seconds(1));
+    cluster.wipe([B]).start(all).assert_holds(x);
+    assert_eq!(cluster.balance(2), 100);
+}
+
+#[test]
+fn rule_17_a_copys_payment_does_not_replace_the_first_after_a_pause() {
+    for (replicas, down, started) in [
+        (6, &[][..], &ALL[..]),
+        (6, &[E, F], &[A, B, E, F]),
+        (5, &[D, E], &[A, B, D, E]),
+        (3, &[C], &[A, B, C]),
+    ] {
+        let mut cluster = recording(replicas);
+        cluster.run_for(seconds(1)).stop(down.iter().copied());
+        let x = cluster.commit(transfer(1, 2, 100));
+        assert_survives(&mut cluster, x, &staging(recording(replicas)), started);
+    }
+}
+
+#[test]
+fn rule_17_a_copys_payment_does_not_replace_the_first_after_a_start() {
+    let mut cluster = recording(6);
+    let x = cluster.reboot(ALL).commit(transfer(1, 2, 100));
+    assert_survives(&mut cluster, x, &staging(recording(6)), &ALL);
+}
+
+#[test]
+fn rule_17_a_new_view_applies_its_starting_log_only_once_four_have_recorded_it() {
+    let mut cluster = recording(6);
+    let before = cluster.run_for(seconds(1)).status(A).applied;
+    cluster.lose(Messages::of("prepare-ok"));
+    cluster.submit(A, transfer(1, 2, 100));
+    cluster.settle().crash(ALL).heal();
+
+    cluster.lose(Messages::of("record-commit")).start(ALL);
+    cluster.run_until("a view starts", |it| it.leader().is_some());
+    cluster.run_for(millis(300));
+    assert!(ALL.iter().all(|&it| cluster.status(it).applied <= before));
+    assert_eq!(cluster.heal().balance(2), 100);
+}
+
+#[test]
+fn rule_17_a_copys_payment_does_not_replace_one_whose_acks_distant_backups_could_count() {
+    let mut cluster = recording(6);
+    for site in [[A, B], [C, D], [E, F]] {
+        let others = cluster.all_but(site);
+        cluster.delay(site, others, millis(5));
+    }
+    let request = cluster.run_for(seconds(2)).request(transfer(1, 2, 100));
+    assert!(cluster.ask(C, Call::Write(request.clone())).is_ok());
+    let x = Paid::of(&request, cluster.world.truth.commit_position());
+    assert_survives(&mut cluster, x, &staging(recording(6)), &ALL);
+}
+
+#[test]
+fn rule_17_one_holder_that_has_recorded_a_payment_waits_beside_a_copy_and_names_it() {
+    let mut copy = recording(6);
+    change_views(&mut copy, 3).crash(ALL);
+    let mut cluster = recording(6);
+    cluster.run_for(seconds(1)).stop([E, F]);
+    let x = cluster.commit(transfer(1, 2, 100));
+
+    cluster.crash(ALL).roll_back(B, &copy.disk_image(B));
+    cluster.start([A, B, E, F]).run_for(seconds(10));
+    let trouble = cluster.status(E).trouble;
+    assert!(
+        trouble.contains("replica 1 has the latest view"),
+        "{trouble}"
+    );
+    cluster.start([C, D]).assert_holds(x);
+}
+
+#[test]
+fn a_recovery_refuses_a_copy_whose_payment_would_replace_the_first_after_a_pause() {
+    let mut cluster = recording(6);
+    let x = cluster.run_for(seconds(1)).commit(transfer(1, 2, 100));
+    cluster
+        .crash(ALL)
+        .mount_foreign([B], &staging(recording(6)));
+
+    let plan = cluster.plan_recovery(ALL);
+    assert!(matches!(plan, Err(RecoveryError::Conflict(..))));
+    assert_eq!(
+        cluster.wipe([B]).recover(ALL).committed.position,
+        x.position
+    );
+}
+
+#[test]
+fn rule_17_no_replica_applies_a_first_commit_until_four_have_recorded_it() {
+    let mut cluster = recording(6);
+    let before = cluster.run_for(seconds(1)).status(A).applied;
+    cluster.lose(Messages::of("record-commit").to([D, E, F]));
+
+    let token = cluster.submit(B, transfer(1, 2, 100));
+    cluster.assert_unanswered(token, millis(300));
+    assert!(ALL.iter().all(|&it| cluster.status(it).applied == before));
+    assert!(cluster.heal().run_for(millis(100)).is_answered(token));
+}
+
+#[test]
+fn a_cluster_that_commits_twice_a_second_does_not_wait_for_its_records() {
+    let mut cluster = recording(6);
+    cluster.commit(transfer(1, 2, 1));
+    cluster.lose(Messages::of("record-commit"));
+    for _ in 0..10 {
+        let token = cluster.run_for(millis(490)).submit(A, transfer(1, 2, 1));
+        assert!(cluster.run_for(millis(10)).is_answered(token));
+    }
+}
+
+#[test]
+fn a_first_commit_does_not_wait_for_peers_that_cannot_record_it() {
+    let mut cluster = recording(6);
+    // They act as an earlier build of this wire version, which knows neither message.
+    for kind in ["record-commit", "commit-recorded"] {
+        cluster.lose(Messages::of(kind));
+    }
+    cluster.reboot([B, C, D]).assert_converges();
+
+    let token = cluster
+        .run_for(seconds(2))
+        .stop([E, F])
+        .submit(A, transfer(1, 2, 1));
+    assert!(cluster.run_for(millis(20)).is_answered(token));
+}
+
+/// With no age at all, every commit is recorded first, which is what closing A53 would take.
+#[test]
+fn rule_17_no_copy_replaces_a_payment_if_every_commit_is_recorded_first() {
+    let start = || {
+        let mut setup = Setup::of(6);
+        setup.tuning.recent_commit = Some(Duration::ZERO);
+        Cluster::led_by(A, setup)
+    };
+    let mut cluster = start();
+    let x = cluster.commit(transfer(1, 2, 100));
+    assert_survives(&mut cluster, x, &staging(start()), &ALL);
+}
+
+#[test]
+fn rule_17_one_holder_keeps_a_payment_although_its_commit_point_is_before_the_copys_head() {
+    let start = || {
+        let mut cluster = six();
+        cluster.settle().stop([E, F]);
+        cluster.hold(Messages::of("prepare-ok"));
+        cluster.submit(A, transfer(3, 4, 1));
+        cluster.run_for(millis(10));
+        cluster
+    };
+    for candidate in [A, B, F] {
+        let mut copy = start();
+        copy.crash(ALL).heal().start(ALL).assert_converges();
+        change_views(&mut copy, 3).crash(ALL);
+        let mut cluster = start();
+        let request = cluster.request(transfer(1, 2, 100));
+        let token = cluster.call(A, Call::Write(request.clone()));
+        cluster.run_for(millis(60)).heal();
+        assert!(cluster.response(token).is_ok());
+        let x = Paid::of(&request, cluster.world.truth.commit_position());
+
+        cluster.crash(ALL).roll_back(B, &copy.disk_image(B));
+        let plan = cluster.plan_recovery([B, C, E, F]).unwrap();
+        assert!(plan.report().kept.position >= x.position);
+        cluster.nominate(candidate).start([A, B, E, F]);
+        cluster.assert_holds(x);
+    }
+}
+
+/// Leaves A alone with two blocks that were never committed, and the others in a later view. The
+/// image is C's disk from before that view.
+fn with_a_dropped_tail() -> (Cluster, Paid, Image) {
+    let mut cluster = six();
+    cluster.settle().run_for(seconds(1));
+    cluster.write_uncommitted(A, [], transfer(1, 2, 7));
+    let last = cluster.write_uncommitted(A, [], transfer(1, 2, 8));
+    let old = cluster.crash([A, B]).disk_image(C);
+    cluster.heal().nominate(D).run_until_leading(D).heal();
+    assert_eq!(cluster.position_of(last.transfer.id), None);
+    (cluster, last, old)
+}
+
+#[test]
+fn rule_17_a_longer_tail_that_does_not_follow_the_best_log_replaces_nothing() {
+    for (candidate, is_recorded) in [(A, false), (B, true), (D, false), (D, true)] {
+        let (mut cluster, dropped, old) = with_a_dropped_tail();
+        let x = cluster.commit(transfer(1, 2, 100));
+        if is_recorded {
+            cluster.run_for(millis(300));
+        }
+
+        cluster.crash(ALL).roll_back(C, &old).nominate(candidate);
+        cluster.start([A, B, C, D]).assert_holds(x);
+        assert_eq!(cluster.position_of(dropped.transfer.id), None);
+    }
+}
+
+#[test]
+fn rule_17_a_dropped_tail_that_is_damaged_on_its_one_holder_holds_nothing_up() {
+    for candidate in [A, D] {
+        let (mut cluster, dropped, _) = with_a_dropped_tail();
+        cluster.crash(ALL).damage([A], dropped.position);
+
+        cluster.nominate(candidate).start([A, B, C, D]);
+        cluster.assert_served_by([A, B, C, D]);
+    }
+}
+
+/// The tail could as well be a copy's.
+#[test]
+fn rule_17_a_tail_stays_dropped_if_three_replicas_have_the_later_view() {
+    let (mut cluster, dropped, _) = with_a_dropped_tail();
+
+    cluster.crash(ALL).start([A, C, D, E]);
+    assert_eq!(cluster.position_of(dropped.transfer.id), None);
+}
+
+#[test]
+fn rule_18_a_dropped_raise_does_not_come_back_to_stop_a_replica_that_has_gone_back() {
+    let mut cluster = before_the_raise(Setup::of(6));
+    let primary = cluster.primary();
+    let others = cluster.all_but([primary]);
+    cluster.run_for(seconds(1));
+    cluster
+        .lose(Messages::of("prepare"))
+        .lose(Messages::of("pulled"));
+    let raise = Control::RaiseLevel(Release::NEWEST.level);
+    let request = cluster.request_all([Operation::Control(raise)]);
+    cluster.call(primary, Call::Write(request));
+    cluster.settle().crash([primary, others[0]]).heal();
+    cluster.balance(1);
+
+    let started = [primary, others[0], others[1], others[2]];
+    cluster
+        .crash(ALL)
+        .install([others[1]], Release::ALL[Release::ALL.len() - 2]);
+    cluster.nominate(primary).start(started);
+    cluster.assert_served_by(started);
+}
