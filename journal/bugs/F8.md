@@ -12,3 +12,6 @@ that runs the protocol giving back up to 250 MiB at once, which took 38 to 61 ms
 **Test.** `a_thread_that_payments_wait_for_leaves_returning_memory_to_the_purger`
 
 **Cost.** One thread.
+
+**Review.** Every `madvise` was timed again, in eight bursts of full batches on six replicas. No thread but the new one spent over 15 ms returning memory, where the protocol's thread had done so 18 times in five bursts.
+The new thread still returned up to 339 MiB at once, and the primary never changed. The highest use of memory has not been measured since.

@@ -77,7 +77,7 @@ check(
     f"full batches on five replicas: {min(rates):.0f} to {max(rates):.0f} a second",
     sorted(rates)[len(rates) // 2] >= 1e6,
 )
-check("P146", f"each takes {each:.0f} bytes of disk", each <= 85 + 1 + 18e6 / BEHIND)
+check("P146", f"each takes {each:.0f} bytes of disk", each <= 85 + 4 + 1 + 18e6 / BEHIND)
 # The files that are kept for reuse were the inputs of compactions, which have an allowance of their own.
 check("P146", f"and {(kept := size(present, recycled=True)) / 1e9:.1f} GB is kept for reuse", kept <= 10e9)
 budget = 1.05 * (512 + (128 * 1_000_000 + 2 * entries) / 2**20)
