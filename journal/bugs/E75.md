@@ -1,6 +1,6 @@
 # E75: with a `--reserve` below 32 MiB, reads stopped on full disks
 
-**Status:** fixed
+**Status:** open, partly fixed
 
 **How it showed.** Six real replicas ran with `--reserve 1MiB`. Three stopped during writes, another program filled every disk, and they restarted. No read was answered.
 
@@ -9,6 +9,10 @@
 **Fix.** It is allocated as soon as it fits, whatever the reserve is, and even out of it. A sixteenth of the reserve is left, for the entry that lets history be pruned.
 A disk that has never had that much free since the upgrade has nowhere to put the area, and gets it when room is made.
 
-**Test.** `the_overflow_area_is_allocated_whatever_the_reserve_and_even_out_of_it`
+What is left is a file system of under 96 MiB with a reserve under 32 MiB. Allocating the area there was tried: on the 80 MiB disks of `testing/black-box/checks/room.py`
+no epoch could end, so nothing was pruned and writes stopped for good. Refusing that setting would fail the same check. What to try next is a smaller area, with a replication
+window that shrinks to the smallest area in the cluster. That changes the area's format.
+
+**Test.** `the_overflow_area_is_allocated_whatever_the_reserve_and_even_out_of_it`. Still failing: `known_bug_e75_a_disk_of_80_mib_with_a_small_reserve_has_an_overflow_area`
 
 **Cost.** A small disk with a small reserve fills 32 MiB sooner.

@@ -227,6 +227,12 @@ impl Directory {
         self.0.sync_all()
     }
 
+    /// The size of the file system, or `u64::MAX` if it reports none.
+    pub fn total_bytes(&self) -> u64 {
+        let space = rustix::fs::fstatvfs(self).ok().filter(|it| it.f_blocks > 0);
+        space.map_or(u64::MAX, |it| it.f_blocks.saturating_mul(it.f_frsize))
+    }
+
     /// The free space on the file system that an unprivileged user may use.
     pub fn free_bytes(&self) -> io::Result<u64> {
         let space = rustix::fs::fstatvfs(self)?;

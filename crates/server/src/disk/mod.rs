@@ -180,7 +180,9 @@ impl FileDisk {
             return;
         };
         if self.is_own.load(Relaxed) {
-            let taken = overflow::allocate(&self.directory, free, reserve_bytes).unwrap_or(0);
+            let total = self.directory.total_bytes();
+            let taken =
+                overflow::allocate(&self.directory, total, free, reserve_bytes).unwrap_or(0);
             self.ballast
                 .top_up(&self.directory, free - taken, reserve_bytes)
                 .ok();

@@ -22,9 +22,21 @@ const BLOCK: u64 = BLOCK_SIZE as u64;
 /// Allocates the whole area as soon as it fits, and returns the bytes taken. It may come out of the
 /// reserve, since a disk that is full already needs it most. But it leaves as much as the ballast
 /// would hold, for the entry that lets history be pruned.
-pub fn allocate(directory: &Directory, free_bytes: u64, reserve_bytes: u64) -> io::Result<u64> {
+///
+/// A file system of under three times the area's size would have too little left to end an epoch
+/// and prune it. There the area is allocated only if the operator has set as large a reserve.
+pub fn allocate(
+    directory: &Directory,
+    total_bytes: u64,
+    free_bytes: u64,
+    reserve_bytes: u64,
+) -> io::Result<u64> {
+    let size = OVERFLOW_BLOCKS * BLOCK;
+    if size > reserve_bytes.max(total_bytes / 3) {
+        return Ok(0);
+    }
     let spare_bytes = free_bytes.saturating_sub(reserve_bytes / BALLAST_DIVISOR);
-    preallocate(directory, FILE, OVERFLOW_BLOCKS * BLOCK, spare_bytes)
+    preallocate(directory, FILE, size, spare_bytes)
 }
 
 /// Writes blocks at these indexes, and flushes the file.
