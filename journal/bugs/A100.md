@@ -15,3 +15,5 @@ where a second run finds them. The checker compares the whole log before and aft
 `a_recovery_that_is_cut_short_still_reports_and_copies_what_the_overflow_area_replaced`
 
 **Cost.** Each survey reads the overflow area, 32 MiB. `recovery-N` has one more field, which older releases ignore. Surveys that an earlier build saved must be made again.
+
+**Review.** Its planted bug is caught. A damaged block was still hidden: [A122](A122.md). The checker now allows a copy at the end only for a block that the overflow area has or can hide.

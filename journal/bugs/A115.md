@@ -11,4 +11,6 @@ first of them, and had lost its `recovery-N`. The ledger then accepted a cursor 
 
 **Test.** `a_second_recovery_keeps_the_doubt_of_a_first_whose_entry_its_disks_never_got`
 
-**Cost.** None.
+**Cost.** If nothing has been logged since a recovery by an older release, about one number in eight seems to hold a doubt, as in [A61](A61.md).
+
+**Review.** Read, and its planted bug is caught. Nothing found.

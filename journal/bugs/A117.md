@@ -12,3 +12,5 @@ The store had the real payments in the same places. The plan passed its check ag
 **Test.** `a_recovery_is_refused_if_the_archive_has_a_shorter_log_on_another_branch`
 
 **Cost.** One more part is read from each store.
+
+**Review.** Disks that had pruned that place passed: [A121](A121.md). A report from surveys alone cannot compare, but the machine of a disk that holds the log does.

@@ -11,3 +11,5 @@
 **Test.** `trusting_a_second_ca_of_the_same_name_does_not_change_a_replicas_environment`
 
 **Cost.** None.
+
+**Review.** Read, and its test was rerun. Nothing found.

@@ -23,3 +23,4 @@ At first only 4,096 positions were tried, and a count that had been rounded up b
 release is lost, about one number in eight seems to hold a doubt, and the restore then refuses good cursors.
 
 **Review.** The doubt was lost with the entry's block, which is now mended. A second recovery lost it too: [A115](A115.md).
+A second review checked the search's bounds against the rounding of the count, and found nothing.

@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use mendlog_base::{Hash, Head};
 use mendlog_store::superblock::{self, Change, DirectoryId, Writer};
-use mendlog_store::{Address, BlockRef, Disk, FileName, LogBlock, Store};
+use mendlog_store::{Address, BLOCK_SIZE, BlockRef, Disk, FileName, LogBlock, Store};
 use mendlog_vsr::HardState;
 
 use super::plan::Step;
@@ -232,6 +232,14 @@ impl Plan {
             if store.disk().read(file, at, 1).ok().as_ref() != Some(bytes) {
                 store.disk().write(file, at, std::slice::from_ref(bytes))?;
             }
+        }
+        // Where the overflow area's block has taken a damaged one's place, that one goes last.
+        let is_covered = |index| step.evidence.links.iter().any(|it| it.index() == index);
+        let covered = step.damaged.iter().filter(|it| is_covered(it.index));
+        for (at, block) in (start + step.hidden.len() as u64..).zip(covered) {
+            let mut bytes = block.bytes.to_vec();
+            bytes.resize(BLOCK_SIZE, 0);
+            store.disk().write(file, at, &[bytes.into()])?;
         }
         Backup {
             hidden: start..start + step.hidden.len() as u64,

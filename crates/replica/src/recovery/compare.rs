@@ -1,11 +1,12 @@
 //! Checks a plan against what the surveys do not carry: the hashes in the disks' history, and the
 //! archive. Both could show that the plan keeps the wrong log, or too little of it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mendlog_archive::{Archive, Bucket, Identity, MetadataError, Outage, Reader, incarnations};
-use mendlog_base::{Head, ReplicaId, ReplicaSet};
+use mendlog_base::{Hash, Head, ReplicaId, ReplicaSet};
+use mendlog_ledger::{Control, Operation};
 use mendlog_store::{Address, Block, Disk, LogBlock, Store};
 
 use super::survey::{CACHE_BLOCKS, Metadata};
@@ -14,6 +15,9 @@ use crate::Founding;
 
 /// How many times a store is listed, since a single listing may be stale.
 const LISTINGS: usize = 3;
+
+/// How many parts at the end of a store's log are searched for an intact block.
+const LAST_PARTS: usize = 16;
 
 impl Plan {
     /// Checks the plan against the archive's stores, and against those of its disks that are on
@@ -55,10 +59,10 @@ impl Plan {
             }
             _ => {
                 for in_store in archives.chunk_by(|a, b| a.bucket().name() == b.bucket().name()) {
-                    self.expect_same_branch(in_store, &disks)?;
+                    self.expect_same_branch(in_store, &disks, &archives)?;
                 }
                 for bucket in buckets {
-                    self.compare_with_other_incarnations(bucket)?;
+                    self.compare_with_other_incarnations(bucket, &disks, &archives)?;
                 }
                 Ok(unplaced)
             }
@@ -127,23 +131,14 @@ impl Plan {
                 return Err(RecoveryError::OtherArchive(bucket.name().into()));
             }
             // Without a superblock, the disks show only how many recoveries they have been through.
-            let candidates = listed.iter().map(|it| Founding {
-                ledger: it.ledger,
-                incarnation: it.incarnation,
-            });
             let foundings: Vec<Founding> = match report.previous {
                 Some(previous) => vec![previous],
-                None => candidates
-                    .filter(|it| {
-                        (it.ledger, it.generation()) == (ledger, report.previous_generation)
-                    })
+                None => (self.foundings_in(bucket)?.into_iter())
+                    .map(|(founding, _)| founding)
+                    .filter(|it| it.generation() == report.previous_generation)
                     .collect(),
             };
-            archives.extend(foundings.into_iter().map(|founding| {
-                let geometry = report.cluster.geometry;
-                Archive::new(bucket.clone(), ledger, founding.incarnation, geometry)
-                    .tolerating_lost_identity()
-            }));
+            archives.extend(foundings.into_iter().map(|it| self.archive_of(bucket, it)));
         }
         Ok(archives)
     }
@@ -179,80 +174,153 @@ impl Plan {
         Ok(())
     }
 
-    /// Fails if a store's log ends within the committed one, but on another branch. That happens if
-    /// the disks are old copies that have since taken payments of their own. `archives` are the
-    /// incarnations in that store that the disks may have belonged to.
-    fn expect_same_branch(
+    /// The hash of the kept log's first `blocks` blocks, if the surveys or one of `disks` show it.
+    /// The disks read what they lack from `archives`.
+    fn kept_hash(
         &self,
-        archives: &[Archive],
+        blocks: u64,
         disks: &[(ReplicaId, Arc<dyn Disk>)],
-    ) -> Result<(), RecoveryError> {
-        for archive in archives {
-            let (end, theirs) = last_blocks(archive)?;
-            let mut ours = self.prefixes.get(&end).copied();
-            for (replica, disk) in disks.iter().filter(|_| !theirs.is_empty()) {
-                if ours.is_none() {
-                    let own = &self.steps[replica].evidence.metadata;
-                    let store = own.store(disk, &self.report().cluster)?;
-                    ours = own.committed_block(&store, end - 1).map(|it| it.hash);
-                }
-            }
-            let is_other = |hash| theirs.iter().all(|it| it.head().hash != hash);
-            if theirs.is_empty() || !ours.is_some_and(is_other) {
-                return Ok(());
+        archives: &[Archive],
+    ) -> Result<Option<Hash>, RecoveryError> {
+        if let Some(&hash) = self.prefixes.get(&blocks) {
+            return Ok(Some(hash));
+        }
+        let Some(index) = blocks.checked_sub(1) else {
+            return Ok(None);
+        };
+        for (replica, disk) in disks {
+            let own = &self.steps[replica].evidence.metadata;
+            let local = own.store(disk, &self.report().cluster)?;
+            let store = local.read_through(Arc::new(Reader::new(archives.to_vec())), CACHE_BLOCKS);
+            if let Some(block) = own.committed_block(&store, index) {
+                return Ok(Some(block.hash));
             }
         }
-        Err(RecoveryError::OtherBranch(
-            archives[0].bucket().name().into(),
-        ))
+        Ok(None)
     }
 
-    /// Fails if another incarnation in a store has gone on after the end of the kept log. These
-    /// disks then missed a recovery, which marks neither them nor the store.
+    /// Fails if a store's log ends within the committed one, but on another branch. That happens if
+    /// the disks are old copies that have since taken payments of their own. `in_store` are the
+    /// incarnations in that store that the disks may have belonged to, and `archives` those in all.
+    fn expect_same_branch(
+        &self,
+        in_store: &[Archive],
+        disks: &[(ReplicaId, Arc<dyn Disk>)],
+        archives: &[Archive],
+    ) -> Result<(), RecoveryError> {
+        let name = || in_store[0].bucket().name().into();
+        for archive in in_store {
+            let (_, theirs) = last_blocks(archive)?;
+            let Some(end) = theirs.first().map(|it| it.head().blocks) else {
+                return Ok(());
+            };
+            // A disk prunes only what it has archived, so it wrote to some other store.
+            let has_pruned = |replica| self.steps[replica].evidence.metadata.floor.blocks >= end;
+            match self.kept_hash(end, disks, archives)? {
+                Some(ours) if theirs.iter().all(|it| it.head().hash != ours) => {}
+                None if disks.iter().any(|(replica, _)| has_pruned(replica)) => {
+                    return Err(RecoveryError::PrunedPast(name()));
+                }
+                _ => return Ok(()),
+            }
+        }
+        Err(RecoveryError::OtherBranch(name()))
+    }
+
+    /// Fails if another incarnation in a store has entries that the kept log lacks. These disks then
+    /// missed a recovery, which marks neither them nor the store.
     ///
-    /// An incarnation that stopped earlier, and is no further on, was abandoned for this one.
+    /// One of an earlier generation was abandoned for this one, unless it has gone on since.
     fn compare_with_other_incarnations(
         &self,
         bucket: &Arc<dyn Bucket>,
+        disks: &[(ReplicaId, Arc<dyn Disk>)],
+        archives: &[Archive],
     ) -> Result<(), RecoveryError> {
         let report = self.report();
         let kept = report.kept;
-        let mut listed = Vec::new();
-        for _ in 0..LISTINGS {
-            listed.extend(incarnations(&**bucket)?);
-        }
-        let superseded = listed.iter().filter(|it| it.is_superseded);
-        let superseded: BTreeSet<u64> = superseded.map(|it| it.incarnation).collect();
-        let ours = listed
-            .iter()
-            .filter(|it| it.ledger == report.founding.ledger);
-        let numbers: BTreeSet<u64> = ours.map(|it| it.incarnation).collect();
-        for &incarnation in numbers.difference(&superseded) {
-            let other = Founding {
-                incarnation,
-                ..report.founding
-            };
+        for (other, is_superseded) in self.foundings_in(bucket)? {
             // The cluster may be running already, if this plan is being applied to its last disk.
             let is_own = other == report.founding || Some(other) == report.previous;
-            if is_own || other.is_rehearsal() != report.founding.is_rehearsal() {
+            if is_own || is_superseded || other.is_rehearsal() != report.founding.is_rehearsal() {
                 continue;
             }
-            let geometry = report.cluster.geometry;
-            let archive = Archive::new(bucket.clone(), other.ledger, incarnation, geometry);
-            let (end, last) = last_blocks(&archive.tolerating_lost_identity())?;
-            // Its `Restored` entry takes one block, and has the time of the entry before it.
-            let is_further =
-                other.generation() > report.previous_generation && end > kept.blocks + 1;
-            let is_later = last.iter().any(|it| it.head().time > kept.time);
-            if is_further || is_later {
-                return Err(RecoveryError::WentOn(bucket.name().into(), incarnation));
+            let (end, last) = last_blocks(&self.archive_of(bucket, other))?;
+            // One more block, if it cannot be read, may have held only a `Restored` entry.
+            let mut has_more = end > kept.blocks + 1;
+            for block in &last {
+                // A `Restored` entry was acknowledged to nobody, so only the log before it counts.
+                let (blocks, hash, generation) = match begins_incarnation(block) {
+                    true => (block.index(), block.block().parent(), 0),
+                    false => {
+                        let generation = Founding::generation_of(block.stamp().view);
+                        (block.head().blocks, block.head().hash, generation)
+                    }
+                };
+                has_more |= blocks > kept.blocks || block.head().time > kept.time;
+                // Clocks may be wrong, so an earlier time does not show that it was abandoned.
+                if other.generation() >= report.previous_generation {
+                    has_more |= match self.kept_hash(blocks, disks, archives)? {
+                        Some(ours) => ours != hash,
+                        // Disks without a superblock may belong to any of their generation.
+                        None if report.previous.is_none() => {
+                            generation > report.previous_generation
+                        }
+                        None => generation >= report.previous_generation.max(1),
+                    };
+                }
+            }
+            if has_more {
+                let name = bucket.name().into();
+                return Err(RecoveryError::WentOn(name, other.incarnation));
             }
         }
         Ok(())
     }
+
+    /// This ledger's incarnations in a store, each with whether a restore has replaced it.
+    fn foundings_in(&self, bucket: &Arc<dyn Bucket>) -> Result<Vec<(Founding, bool)>, Outage> {
+        let ledger = self.report().founding.ledger;
+        let founding = |incarnation| Founding {
+            ledger,
+            incarnation,
+        };
+        let mut found = BTreeMap::new();
+        for _ in 0..LISTINGS {
+            let listed = incarnations(&**bucket)?.into_iter();
+            for it in listed.filter(|it| it.ledger == ledger) {
+                *found.entry(it.incarnation).or_default() |= it.is_superseded;
+            }
+        }
+        // An incarnation whose origin object is lost is not listed. Nor is an interrupted restore,
+        // but that has no block from a view that its cluster started.
+        let mut next = Some(0);
+        while let Some(incarnation) = next {
+            let archive = self.archive_of(bucket, founding(incarnation));
+            if !found.contains_key(&incarnation)
+                && archive.has_log_after(founding(incarnation).first_view())?
+            {
+                found.insert(incarnation, false);
+            }
+            next = archive.next_incarnation()?;
+        }
+        Ok(found.into_iter().map(|it| (founding(it.0), it.1)).collect())
+    }
+
+    fn archive_of(&self, bucket: &Arc<dyn Bucket>, of: Founding) -> Archive {
+        let geometry = self.report().cluster.geometry;
+        Archive::new(bucket.clone(), of.ledger, of.incarnation, geometry).tolerating_lost_identity()
+    }
 }
 
-/// How many blocks an archive's log has, by its listings, and the intact blocks in the last place.
+/// Whether a block begins with a `Restored` entry.
+fn begins_incarnation(block: &LogBlock) -> bool {
+    let first = mendlog_state::operations(block).next();
+    matches!(first, Some(Operation::Control(Control::Restored(_))))
+}
+
+/// How many blocks an archive's log has, by its listings, and the blocks in the last place that has
+/// an intact one.
 fn last_blocks(archive: &Archive) -> Result<(u64, Vec<LogBlock>), Outage> {
     let mut end = 0;
     if let Some(newest) = archive.epoch_markers(0)?.last() {
@@ -262,12 +330,18 @@ fn last_blocks(archive: &Archive) -> Result<(u64, Vec<LogBlock>), Outage> {
     for _ in 0..LISTINGS {
         end = archive.last_listed(end..u64::MAX)?;
     }
-    let mut last = Vec::new();
-    for _ in 0..LISTINGS {
-        if end > 0 && last.is_empty() {
-            let part = archive.log_part((end - 1) / archive.part_blocks())?;
-            let blocks = part.into_iter().filter_map(LogBlock::parse);
-            last.extend(blocks.filter(|it| it.head().blocks == end));
+    let parts = 0..end.div_ceil(archive.part_blocks());
+    let mut last: Vec<LogBlock> = Vec::new();
+    for part in parts.rev().take(LAST_PARTS) {
+        for _ in 0..LISTINGS {
+            if last.iter().all(|it| it.head().blocks < end) {
+                let blocks = archive.log_part(part)?.into_iter();
+                last.extend(blocks.filter_map(LogBlock::parse));
+            }
+        }
+        if let Some(index) = last.iter().map(LogBlock::index).max() {
+            last.retain(|it| it.index() == index);
+            break;
         }
     }
     Ok((end, last))

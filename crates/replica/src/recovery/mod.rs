@@ -101,8 +101,11 @@ pub enum RecoveryError {
     /// The store with this name ends on another branch of the log than the disks have committed.
     #[error("{0} holds committed entries in whose place these disks have committed others")]
     OtherBranch(String),
-    /// In the store with this name, another incarnation has gone on after the kept log.
-    #[error("{0} holds later entries than these disks, from the ledger's incarnation {1}")]
+    /// The store with this name ends in history whose hashes the disks and the stores all lack.
+    #[error("{0} ends in history that these disks have pruned, so it may hold another log")]
+    PrunedPast(String),
+    /// In the store with this name, another incarnation has entries that the kept log lacks.
+    #[error("{0} holds entries that these disks lack, from the ledger's incarnation {1}")]
     WentOn(String, u64),
     /// The store with this name is empty, or holds another ledger.
     #[error("{0} does not hold this ledger")]

@@ -173,6 +173,7 @@ impl Survey {
             let mut evidence = Evidence::scan(&store, &store.disk().list()?, metadata)?;
             let hidden = evidence.hidden_blocks(disk, cluster.geometry)?;
             evidence.hidden = hidden.iter().map(Link::of).collect();
+            evidence.add_covered_damage(&metadata.store_with(disk, &cluster, false)?);
             io::Result::Ok(evidence)
         };
         let current = scan(&disk, metadata)?;
@@ -591,6 +592,21 @@ impl Evidence {
         found.sort_by_key(Block::name);
         found.dedup_by_key(|it| it.name());
         Ok(found.into_iter().filter_map(LogBlock::parse).collect())
+    }
+
+    /// Adds the damaged blocks of `log` in whose place the survey saw another, from the overflow area.
+    /// That one may be stale, and the damaged one needed for a splice.
+    fn add_covered_damage(&mut self, log: &Store) {
+        let seen: BTreeSet<Hash> = self.links.iter().map(|link| link.head.hash).collect();
+        for block in overflowed_blocks(log.disk()) {
+            let claimed = || Block::claimed(&log.raw_block(block.address())?);
+            if seen.contains(&block.hash())
+                && let Some(Err(flaw)) = log.survey(block.address(), 1).pop()
+                && claimed().is_none_or(|it| it.hash != block.hash())
+            {
+                self.add(log, block.address().index(), Err(flaw));
+            }
+        }
     }
 
     /// On a disk with no superblock, takes no account of the view in an entry that a plan wrote here.

@@ -317,10 +317,14 @@ impl World {
         });
         let backup = FileName::Recovery(report.founding.incarnation);
         let mut places = vec![(1 + block.index()).saturating_sub(disk.first_copy)];
-        // Where the log and the overflow area both have a place for a block, one goes at the end.
+        // A block of the overflow area may go at the end, and so may one that a later view's hides.
         let overflowed = self.blocks_in_overflow(report, replica);
         let medium = &self.drive(replica).medium;
-        if overflowed.iter().any(|it| it.index() == block.index()) {
+        let displaces = |it: &LogBlock| {
+            it.head() == block.head()
+                || it.index() == block.index() && it.stamp().view > block.stamp().view
+        };
+        if overflowed.iter().any(displaces) {
             places.extend(medium.written(backup));
         }
         let is_copy = |at| medium.read(backup, at, 1).ok().as_ref() == Some(block.block().bytes());

@@ -8,8 +8,8 @@ use mendlog_replica::recovery::{Plan, RecoveryError, Verdict};
 use mendlog_replica::restore::Settings;
 use mendlog_replica::{Call, Event, Lane, RecordedLog, Rejection};
 use mendlog_sim::{
-    Cluster, Image, Messages, Paid, Rng, Setup, SimulatedDisk, account, check_write_to_full_disks,
-    millis, seconds, transfer,
+    Cluster, Corruption, Image, Messages, Paid, Rng, Setup, SimulatedDisk, account,
+    check_write_to_full_disks, millis, seconds, transfer,
 };
 use mendlog_state::Query;
 use mendlog_store::{BLOCK_SIZE, FileName, TableKind, superblock};
@@ -825,6 +825,21 @@ fn an_overflow_area_from_before_a_recovery_does_not_hide_what_that_recovery_kept
         assert!(cluster.recover([A, B, C]).kept.position >= x.position);
         assert_eq!(cluster.start([A, B, C]).assert_holds(x).balance(2), 107);
     }
+}
+
+#[test]
+fn a_stale_overflow_area_does_not_hide_a_damaged_block_that_a_recovery_can_splice() {
+    let (mut cluster, _) = recover_beside_an_unused_overflow_area();
+    cluster.recover([A, B, C]);
+    let first = cluster.start([A, B, C]).commit_all(pair()).first;
+    cluster.commit_blocks(1).assert_converges();
+    cluster.lose_superblocks([A, B, C]).wipe([A]);
+    cluster.damage_with([B, C], first, Corruption::Zero);
+    cluster.put_back([B], first).put_back([C], first + 1);
+
+    let kept = cluster.recover([A, B, C]).kept.position;
+    assert!(kept > first, "a block that could be spliced is given up");
+    cluster.start([A, B, C]).assert_serves().assert_repairs();
 }
 
 #[test]

@@ -18,7 +18,7 @@ use mendlog_sim::{
     replicas, seconds, simulate_disaster, transfer,
 };
 use mendlog_state::{Found, Query};
-use mendlog_store::FileName;
+use mendlog_store::{BLOCK_SIZE, FileName};
 
 use crate::fixtures::*;
 use crate::pruning::{archived, prune};
@@ -809,6 +809,131 @@ fn a_recovery_is_refused_if_its_disks_missed_an_earlier_one_whose_payments_are_a
             "{verified:?}"
         );
     }
+}
+
+#[track_caller]
+fn assert_refused_for_another_incarnation(cluster: &Cluster) {
+    let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
+    assert!(
+        matches!(verified, Err(RecoveryError::WentOn(..))),
+        "{verified:?}"
+    );
+}
+
+/// Returns a cluster with only E's disk. It missed a recovery, and has more blocks than the recovered
+/// cluster, which archived two payments with its clocks off by `skew` seconds.
+fn miss_a_recovery(skew: i64) -> Cluster {
+    let mut cluster = six_archived();
+    cluster.assert_archived().run_for(seconds(1));
+    for _ in 0..3 {
+        cluster.write_uncommitted(A, [E], transfer(2, 1, 7));
+    }
+    cluster.crash(ALL).heal().wipe([A]).recover([A, B, C, D]);
+    cluster.jump_clock(ALL, skew).start([A, B, C, D]);
+    cluster.commit_blocks(2).run_for(seconds(3)).crash(ALL);
+    cluster.wipe([A, B, C, D, F]);
+    cluster
+}
+
+#[test]
+fn a_recovery_that_was_missed_is_seen_although_its_clocks_were_slow() {
+    assert_refused_for_another_incarnation(&miss_a_recovery(-3600));
+}
+
+#[test]
+fn a_recovery_that_was_missed_is_seen_although_the_store_has_lost_its_origin() {
+    let cluster = miss_a_recovery(0);
+    for bucket in [0, 1].map(|nth| cluster.bucket(nth)) {
+        let origin = bucket.keys("incarnations/").pop().unwrap();
+        assert!(!origin.contains("-0000000000000000"));
+        bucket.remove(&origin[.."incarnations/".len() + 33]);
+    }
+    assert_refused_for_another_incarnation(&cluster);
+}
+
+#[test]
+fn a_recovery_that_was_missed_is_seen_although_its_last_block_is_damaged() {
+    let cluster = miss_a_recovery(0);
+    for bucket in [0, 1].map(|nth| cluster.bucket(nth)) {
+        let last = bucket.keys("/log/").pop().unwrap();
+        let (_, bytes) = bucket.remove(&last).pop().unwrap();
+        let mut bytes = bytes.to_vec();
+        let last_block = (bytes.len() - 1) / BLOCK_SIZE * BLOCK_SIZE;
+        bytes[last_block..].fill(0xff);
+        let objects = &bucket.objects;
+        objects.with_objects(|objects| objects.insert(last, bytes.into()));
+    }
+    assert_refused_for_another_incarnation(&cluster);
+}
+
+#[test]
+fn a_recovery_that_was_missed_is_seen_if_it_archived_only_a_payment_from_before() {
+    let mut cluster = six_archived();
+    cluster.assert_archived().run_for(seconds(1));
+    (0..2).for_each(|nth| cluster.bucket(nth).service().outage = Some(OutageCause::Full));
+    // A goes on as primary for a moment, so its entry has the later time.
+    cluster.write_uncommitted(A, [], transfer(2, 1, 7));
+    cluster.pause([A]).heal().partition([A]);
+    cluster.commit(transfer(1, 2, 100));
+    cluster.crash([B, C, D, E, F]).submit(A, transfer(2, 1, 8));
+    cluster.resume([A]).run_for(seconds(1)).crash([A]).heal();
+    (0..2).for_each(|nth| cluster.bucket(nth).heal());
+    cluster.wipe([C, D, E, F]).recover([B, C, D, E, F]);
+    cluster.start([B, C, D, E, F]).run_for(seconds(5));
+
+    assert_refused_for_another_incarnation(cluster.crash(ALL).wipe([B, C, D, E, F]));
+}
+
+#[test]
+fn recoveries_in_a_row_are_not_refused_for_the_archives_of_the_earlier_ones() {
+    let mut cluster = six_archived();
+    for round in 0..6 {
+        if round % 3 != 2 {
+            let paid = cluster.commit(transfer(1, 2, 1));
+            prune(&mut cluster, ALL, paid.position);
+        }
+        cluster.run_for(seconds(3)).crash(ALL);
+        match round % 2 {
+            0 => cluster.wipe([A, B, C, D]),
+            _ => cluster.lose_superblocks(ALL),
+        };
+        let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
+        assert!(verified.is_ok(), "round {round}: {verified:?}");
+        cluster.recover(ALL);
+        cluster.start(ALL).assert_converges();
+    }
+}
+
+#[test]
+fn a_recovery_is_refused_if_the_archive_ends_in_history_that_the_disks_have_pruned() {
+    let mut cluster = six_archived();
+    cluster.commit(transfer(1, 2, 100));
+    cluster.assert_archived().crash(ALL);
+    let mut copy = six_archived();
+    copy.commit(transfer(2, 1, 7));
+    prune(&mut copy, ALL, Position(64)).run_for(seconds(1));
+    copy.crash(ALL);
+    cluster.mount_foreign(ALL, &ALL.map(|replica| copy.disk_image(replica)));
+
+    let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
+    assert!(
+        matches!(verified, Err(RecoveryError::PrunedPast(_))),
+        "{verified:?}"
+    );
+}
+
+#[test]
+fn a_store_that_ends_in_pruned_history_is_compared_by_way_of_the_other() {
+    let mut cluster = six_archived();
+    cluster.commit(transfer(1, 2, 100));
+    cluster.assert_archived();
+    let early = cluster.bucket(1).objects.with_objects(|it| it.clone());
+    prune(&mut cluster, ALL, Position(64)).crash(ALL);
+    cluster.bucket(1).remove("");
+    cluster.bucket(1).objects.with_objects(|it| *it = early);
+
+    let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
+    assert!(verified.is_ok(), "{verified:?}");
 }
 
 #[test]

@@ -535,6 +535,9 @@ fn explain(error: RecoveryError) -> Error {
         RecoveryError::OtherBranch(_) => failure
             .help("if these disks are old or from a copy, keep them, and run `mendlog restore --archive URL` on empty ones")
             .help("only if it was a copy of the cluster that wrote to that store, leave the store out, or give --no-archive"),
+        RecoveryError::PrunedPast(_) => failure
+            .help("give --archive the store that these disks wrote to, as well")
+            .help("only if they are not from a copy of the cluster, leave this store out, or give --no-archive"),
         RecoveryError::WentOn(..) => failure
             .help("these disks missed a recovery: give the disks that took part, or run `mendlog restore --archive URL`")
             .help("only if that incarnation's entries are to be given up, give --no-archive"),
