@@ -8,7 +8,7 @@ use mendlog_base::Timestamp;
 use mendlog_base::hash_table::{Hasher, Index, Pages, Slab, Slot, Tag};
 use mendlog_base::memory::Burst;
 
-use crate::expiry::{ExpiryKey, ExpiryQueues};
+use crate::expiry::{ExpiryKey, ExpiryQueues, QueueId};
 use crate::{BankId, Caller, TransferId};
 
 /// An open hold: funds reserved on the debit account until the hold is posted, voided or expired.
@@ -106,9 +106,14 @@ impl Holds {
     }
 
     /// Returns up to `limit` holds that are due at `now`. See [`ExpiryQueues::due`].
-    pub fn due(&self, now: Timestamp, limit: usize) -> impl Iterator<Item = &Hold> {
+    pub fn due(
+        &self,
+        now: Timestamp,
+        limit: usize,
+        wanted: impl Fn(QueueId) -> bool,
+    ) -> impl Iterator<Item = &Hold> {
         self.queues
-            .due(now, limit)
+            .due(now, limit, wanted)
             .into_iter()
             .map(|slot| &self.records[slot])
     }

@@ -38,6 +38,7 @@ pub use banks::{BankPosition, BankState, Cycle, CycleStart, Totals};
 pub use chunks::BadSnapshot;
 pub use clients::{Activity, ClientLimits, Clients, ClientsLoader, ClientsScan, Seen, TrackedBy};
 pub use control::{AccountRange, BankStatus, Control, CursorLimits, Restored};
+pub use expiry::QueueId;
 pub use ids::{AccountId, BankId, Caller, Currency, TransferId};
 pub use incarnation::IncarnationFlags;
 pub use ledger::{Ledger, PlacedHold, ScanId, SnapshotLoader};

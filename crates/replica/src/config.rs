@@ -1172,8 +1172,10 @@ pub(crate) const MAX_RESOLVE_AHEAD_BLOCKS: u64 = 1024;
 /// When applying is about to wait for a flush, a tenant's requests wait once it has sent one part in
 /// this many of a segment, which is a quarter of the room that was left.
 pub(crate) const NEAR_STALL_SHARES: usize = 16;
-/// Expiries have such a share too. Once they have used it, a batch has at most this many, which fill
-/// about one block.
+/// Meanwhile a bank's expiries are rationed once they have taken one part in this many of the room
+/// that is left.
+pub(crate) const NEAR_STALL_EXPIRY_SHARES: usize = 4;
+/// The most rationed expiries in a batch. They fill about one block.
 pub(crate) const NEAR_STALL_EXPIRIES: usize = 64;
 /// A little more than the bytes that an expiry takes in the log.
 pub(crate) const LOGGED_EXPIRY_SIZE: usize = 64;

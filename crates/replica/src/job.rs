@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use mendlog_base::{Hash, View};
-use mendlog_ledger::Transfer;
+use mendlog_ledger::{QueueId, Transfer};
 use mendlog_state::KnownDuplicates;
 use mendlog_state::feed::TailChunk;
 use mendlog_store::superblock::{Reading, Writer};
@@ -218,7 +218,7 @@ pub(crate) enum Finished {
 
     LookupResult(Generation, Payload),
     TailRead(Generation, CallToken, Result<TailChunk, Damage>),
-    Expiries(View, Vec<Transfer>),
+    Expiries(View, Vec<(QueueId, Transfer)>),
     Screened(View, Option<Arc<KnownDuplicates>>),
     Listed(io::Result<Vec<FileName>>),
     Removed,

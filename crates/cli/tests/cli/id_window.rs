@@ -341,7 +341,8 @@ async fn without_the_archive_an_import_stops_unless_its_file_is_said_to_be_new()
     import_now(&cluster, "--name june --new", file).assert_ok();
     assert_eq!(balance(&cluster, 2), 2000);
 
-    let unchecked = import_now(&cluster, "--name may --new --deadline 2s", file);
+    // A short deadline would be quicker, but the steps before the search must meet it too.
+    let unchecked = import_now(&cluster, "--name may --new", file);
     assert!(unchecked.stderr.contains("only --new"), "{unchecked:?}");
 }
 

@@ -24,7 +24,7 @@ use tournament::Tournament;
 /// opens, and one for the holds that the operator opens on the bank's accounts. The operator's
 /// holds therefore neither count toward the bank's limit nor delay the bank's expiries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct QueueId(u64);
+pub struct QueueId(u64);
 
 impl QueueId {
     /// The bit of a [`QueueId`] that marks a queue of holds placed by the operator. It is packed
@@ -32,7 +32,7 @@ impl QueueId {
     const OPERATORS: u64 = 1 << 32;
 
     /// The queue for a hold that `sender` opens on an account of `bank`.
-    pub fn of(sender: Caller, bank: BankId) -> Self {
+    pub(crate) fn of(sender: Caller, bank: BankId) -> Self {
         Self(
             u64::from(bank.0)
                 | if sender == Caller::Operator {
@@ -214,9 +214,10 @@ impl ExpiryQueues {
 
     /// Returns the slots of up to `limit` holds that are due at `now`, in order of deadline. If
     /// more than `limit` holds are due, the queues take turns to contribute one hold each, starting
-    /// with the queue that has been overdue longest.
-    pub fn due(&self, now: Timestamp, limit: usize) -> Vec<Slot> {
+    /// with the queue that has been overdue longest. Only `wanted` queues take part.
+    pub fn due(&self, now: Timestamp, limit: usize, wanted: impl Fn(QueueId) -> bool) -> Vec<Slot> {
         let mut overdue = self.earliest.overdue(now);
+        overdue.retain(|&(_, number)| wanted(self.queues[number].0));
         overdue.sort_unstable_by_key(|&(deadline, number)| (deadline, self.queues[number].0));
         overdue.truncate(limit);
         let mut queues: Vec<_> = overdue

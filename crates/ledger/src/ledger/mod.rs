@@ -17,7 +17,8 @@ use self::snapshot::Scans;
 pub use self::snapshot::{ScanId, SnapshotLoader};
 use crate::accounts::Accounts;
 use crate::banks::Banks;
-use crate::holds::Holds;
+use crate::expiry::QueueId;
+use crate::holds::{Hold, Holds};
 use crate::returns::Returns;
 use crate::window_shares::WindowShares;
 use crate::{
@@ -328,7 +329,25 @@ impl Ledger {
     /// If more than `limit` holds are due, each bank gets an equal share of `limit`, so that one
     /// bank's backlog does not delay other banks' expiries.
     pub fn due(&self, now: Timestamp, limit: usize) -> Vec<Transfer> {
-        let expiries = self.holds.due(now, limit).map(|hold| Transfer {
+        let holds = self.holds.due(now, limit, |_| true);
+        holds.map(|hold| self.expiry_of(hold)).collect()
+    }
+
+    /// Like [`Self::due`], for the `wanted` queues only. Each expiry comes with its queue.
+    pub fn due_in(
+        &self,
+        now: Timestamp,
+        limit: usize,
+        wanted: impl Fn(QueueId) -> bool,
+    ) -> Vec<(QueueId, Transfer)> {
+        let holds = self.holds.due(now, limit, wanted);
+        holds
+            .map(|hold| (hold.expiry_key.queue, self.expiry_of(hold)))
+            .collect()
+    }
+
+    fn expiry_of(&self, hold: &Hold) -> Transfer {
+        Transfer {
             id: TransferId::NIL,
             kind: TransferKind::Expire { hold: hold.id },
             debit: self.accounts.records[hold.debit].account.id,
@@ -337,8 +356,7 @@ impl Ledger {
             linked: false,
             reference: Reference::EMPTY,
             created_at: None,
-        });
-        expiries.collect()
+        }
     }
 
     /// Returns the earliest time at which [`Self::due`] will return an expiry.

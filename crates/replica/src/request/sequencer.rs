@@ -6,13 +6,13 @@
 //! bank's backlog cannot delay the other banks' payments. The sequencer also logs the expiry of
 //! holds.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_base::{Head, Instant, Level, ReplicaId, ReplicaSet, Timestamp, View};
 use mendlog_ledger::{
-    Control, CursorLimits, IdWindow, MAX_ALLOWED_LEAD, MAX_DATE_LEAD, Operation, Request,
+    Control, CursorLimits, IdWindow, MAX_ALLOWED_LEAD, MAX_DATE_LEAD, Operation, QueueId, Request,
     RequestId, Restored, Transfer,
 };
 use mendlog_state::{KnownDuplicates, RequestResult, StateMachine, seal_control, seal_with_seed};
@@ -32,7 +32,8 @@ use crate::cluster::clock::{Clocks, Time};
 use crate::cluster::gossip::Peers;
 use crate::config::{
     DATE_ALLOWANCE_MARGIN, EXPIRY_BATCH_INTERVAL, FULL_BATCH_TRANSFERS, LOGGED_ENTRY_OVERHEAD,
-    LOGGED_EXPIRY_SIZE, MAX_BATCH_TRANSFERS, NEAR_STALL_EXPIRIES, NEAR_STALL_SHARES,
+    LOGGED_EXPIRY_SIZE, MAX_BATCH_TRANSFERS, NEAR_STALL_EXPIRIES, NEAR_STALL_EXPIRY_SHARES,
+    NEAR_STALL_SHARES,
 };
 use crate::context::Context;
 use crate::job::Finished;
@@ -71,8 +72,8 @@ pub(crate) struct Sequencer {
     open_segment_bytes: usize,
     /// How many bytes of requests each tenant has had queued since then.
     sent_near_stall: BTreeMap<Tenant, usize>,
-    /// How many expiries have been sealed since then.
-    expired_near_stall: usize,
+    /// How many expiries have been found in each bank's queue since then.
+    expired_near_stall: BTreeMap<QueueId, usize>,
     /// The requests that are held back meanwhile. They wait apart from `queue`, where they would in
     /// time block the requests behind them.
     parked: FairQueue<(Origin, Request)>,
@@ -186,7 +187,7 @@ impl Sequencer {
             room_before_stall: None,
             open_segment_bytes: 0,
             sent_near_stall: BTreeMap::new(),
-            expired_near_stall: 0,
+            expired_near_stall: BTreeMap::new(),
             parked: FairQueue::default(),
             timer: BatchTimer::default(),
             expiries: Expiries::NotBefore(Instant(0)),
@@ -406,7 +407,7 @@ impl Sequencer {
         let has_begun = room.is_some() && self.room_before_stall.is_none();
         self.room_before_stall = room.map(|it| it.min(self.room_before_stall.unwrap_or(it)));
         if has_begun {
-            self.expired_near_stall = 0;
+            self.expired_near_stall.clear();
             let blocks = primary.state_machine.open_segment_blocks();
             self.open_segment_bytes = blocks as usize * BLOCK_SIZE;
             // The queue may already hold more than there is room for.
@@ -536,7 +537,6 @@ impl Sequencer {
                 cx.now + EXPIRY_BATCH_INTERVAL
             });
             self.seek_from = batch.head().blocks;
-            self.expired_near_stall += expiries.len();
         }
         self.timer.on_sealed(cx.now, &batch);
         self.inflight.push_back(InflightBatch {
@@ -841,11 +841,16 @@ impl Sequencer {
     }
 
     /// Handles the result of a search for expired holds.
-    pub fn on_expiries(&mut self, cx: &Context, found: Vec<Transfer>) {
+    pub fn on_expiries(&mut self, cx: &Context, found: Vec<(QueueId, Transfer)>) {
+        if self.room_before_stall.is_some() {
+            for (queue, _) in &found {
+                *self.expired_near_stall.entry(*queue).or_default() += 1;
+            }
+        }
         self.expiries = if found.is_empty() {
             Expiries::NotBefore(cx.now + EXPIRY_BATCH_INTERVAL)
         } else {
-            Expiries::Found(found)
+            Expiries::Found(found.into_iter().map(|(_, expiry)| expiry).collect())
         };
     }
 
@@ -1054,23 +1059,27 @@ impl Sequencer {
             let state_machine = primary.state_machine.clone();
             let view = self.view;
             let time = primary.time.earliest;
-            let limit = self.expiry_limit(cx);
+            let rationed = self.rationed_queues();
             self.expiries = Expiries::Seeking;
             cx.run(Lane::Read, "seek expiries", move |_| {
-                Finished::Expiries(view, state_machine.expiries_up_to(time, limit))
+                let found = state_machine.rationed_expiries(time, &rationed, NEAR_STALL_EXPIRIES);
+                Finished::Expiries(view, found)
             });
         }
     }
 
-    /// The most expiries for the next batch. Near a stall, one bank's overdue holds could otherwise
-    /// fill the open segment. Banks take turns within a batch, so the others' still expire on time.
-    fn expiry_limit(&self, cx: &Context) -> usize {
-        let share = cx.store.geometry().segment_blocks as usize * BLOCK_SIZE / NEAR_STALL_SHARES;
-        let has_used_share = self.expired_near_stall * LOGGED_EXPIRY_SIZE >= share;
-        if self.room_before_stall.is_some() && has_used_share {
-            return NEAR_STALL_EXPIRIES;
-        }
-        mendlog_state::MAX_EXPIRIES
+    /// The queues of expiries that have used their shares of the room near a stall. One bank's
+    /// overdue holds could otherwise fill the open segment. The others' still expire on time.
+    fn rationed_queues(&self) -> BTreeSet<QueueId> {
+        let Some(room) = self.room_before_stall else {
+            return BTreeSet::new();
+        };
+        let share = room / NEAR_STALL_EXPIRY_SHARES / LOGGED_EXPIRY_SIZE;
+        let over = self
+            .expired_near_stall
+            .iter()
+            .filter(|(_, count)| **count > share);
+        over.map(|(queue, _)| *queue).collect()
     }
 }
 

@@ -774,18 +774,63 @@ fn one_banks_expiries_do_not_stop_another_banks_payments_while_the_flushes_are_b
     let held = send(&mut cluster, 2, hold(10, 2, 1, 1), 1);
     assert!(held.is_ok(), "applying has stalled");
     cluster.run_for(seconds(2));
-    let held = |cluster: &mut Cluster, id| {
-        let query = Query::Accounts(vec![AccountId(id)]);
-        match cluster.ask(A, Call::Read(Caller::Operator, query)) {
-            Ok(Reply::Read(Answer {
-                found: Found::Accounts(states),
-                ..
-            })) => states[0].held,
-            other => panic!("{other:?}"),
-        }
-    };
-    assert_eq!(held(&mut cluster, 10), 0, "the other bank's hold is late");
+    assert_eq!(
+        amount_held(&mut cluster, 10),
+        0,
+        "the other bank's hold is late"
+    );
 
     cluster.unstall([A], Lane::Background).run_for(seconds(2));
-    assert_eq!(held(&mut cluster, 1), 0);
+    assert_eq!(amount_held(&mut cluster, 1), 0);
+}
+
+/// How much of an account's money is held.
+fn amount_held(cluster: &mut Cluster, id: u64) -> u64 {
+    let query = Query::Accounts(vec![AccountId(id)]);
+    match cluster.ask(A, Call::Read(Caller::Operator, query)) {
+        Ok(Reply::Read(Answer {
+            found: Found::Accounts(states),
+            ..
+        })) => states[0].held,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Lets `count` holds of each of `flooders` fall due while the flushes are behind, and 2,000 of
+/// bank 2's a little later. Those must expire within a second, and leave room for a payment.
+fn check_expiries_beside_backlogs(flooders: std::ops::Range<u32>, count: usize) {
+    let mut cluster = with_full_sized_segments();
+    let due = cluster.world.now() + seconds(40);
+    let hold_until = |cluster: &mut Cluster, bank, id, until: Duration, count| {
+        let timeout = (due + until - cluster.world.now()).as_secs() as u32;
+        assert!(send(cluster, bank, hold(id, 2, 1, timeout), count).is_ok());
+    };
+    for flooder in flooders {
+        let (id, bank) = (u64::from(flooder), BankId(flooder));
+        cluster.commit_all([Operation::Account(Account {
+            bank,
+            ..account(id)
+        })]);
+        for _ in 0..count / 10_000 {
+            hold_until(&mut cluster, flooder, id, seconds(0), 10_000);
+        }
+    }
+    hold_until(&mut cluster, 2, 10, seconds(3), 2000);
+    cluster.run_for(seconds(2)).stall([A], Lane::Background);
+    while send(&mut cluster, 1, transfer(1, 2, 1), 1600).is_ok() {}
+    assert_eq!(amount_held(&mut cluster, 10), 2000);
+
+    cluster.run_for(due + seconds(4) - cluster.world.now());
+    assert!(send(&mut cluster, 2, transfer(10, 2, 1), 1).is_ok());
+    assert_eq!(amount_held(&mut cluster, 10), 0, "the holds are late");
+}
+
+#[test]
+fn one_banks_expiries_do_not_delay_anothers_many_while_the_flushes_are_behind() {
+    check_expiries_beside_backlogs(20..21, 100_000);
+}
+
+#[test]
+fn four_banks_expiries_do_not_delay_anothers_many_while_the_flushes_are_behind() {
+    check_expiries_beside_backlogs(20..24, 30_000);
 }

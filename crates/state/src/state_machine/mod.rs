@@ -27,11 +27,11 @@ mod search;
 mod settlement;
 mod snapshot;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use mendlog_base::{Hash, Head, Level, Position, Timestamp};
-use mendlog_ledger::{Clients, Ledger, RequestId, Seen, Transfer, WindowState};
+use mendlog_ledger::{Clients, Ledger, QueueId, RequestId, Seen, Transfer, WindowState};
 use mendlog_store::{Damage, Flaw, Store};
 use parking_lot::{Mutex, RwLock};
 
@@ -365,13 +365,24 @@ impl StateMachine {
     /// Returns expiry transfers for up to `MAX_EXPIRIES` overdue holds, shared fairly among banks.
     /// Log the expiries in a batch whose time is `now` or later.
     pub fn expiries(&self, now: Timestamp) -> Vec<Transfer> {
-        self.expiries_up_to(now, MAX_EXPIRIES)
+        self.with_ledger(|ledger| ledger.due(now, MAX_EXPIRIES)).1
     }
 
-    /// Like [`Self::expiries`], with a `limit` that may be lower.
-    pub fn expiries_up_to(&self, now: Timestamp, limit: usize) -> Vec<Transfer> {
-        let limit = limit.min(MAX_EXPIRIES);
-        self.with_ledger(|ledger| ledger.due(now, limit)).1
+    /// Like [`Self::expiries`], but takes at most `ration` from all the `rationed` queues together.
+    /// Each expiry comes with its queue.
+    pub fn rationed_expiries(
+        &self,
+        now: Timestamp,
+        rationed: &BTreeSet<QueueId>,
+        ration: usize,
+    ) -> Vec<(QueueId, Transfer)> {
+        let due = |ledger: &Ledger| {
+            let mut due = ledger.due_in(now, ration.min(MAX_EXPIRIES), |it| rationed.contains(&it));
+            let left = MAX_EXPIRIES - due.len();
+            due.extend(ledger.due_in(now, left, |it| !rationed.contains(&it)));
+            due
+        };
+        self.with_ledger(due).1
     }
 
     /// Computes the state hash: a hash of the accounts, holds, limits and clients as they are when
