@@ -13,3 +13,5 @@ and the command line takes no numbers, so there is no shared case.
 **Test.** `test_a_query_with_a_time_in_seconds_milliseconds_or_microseconds_is_invalid`
 
 **Cost.** None.
+
+**Review.** Floats, dates, strings and numbers out of range raise an exception. Nothing was found.

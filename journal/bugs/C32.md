@@ -13,3 +13,5 @@ as docs/clients.md does. The libraries return a list, and make no such claim.
 **Test.** `each_kind_of_failure_has_its_own_exit_code`
 
 **Cost.** None.
+
+**Review.** Ran with `--until` alone, after the ID window. Nothing was found.

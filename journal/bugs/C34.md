@@ -12,3 +12,5 @@ guard against a wrong position if two senders have used it, as along a chain of 
 **Test.** `a_return_by_position_is_refused_if_it_names_another_sender`
 
 **Cost.** One more look-up when both flags are given.
+
+**Review.** Ran with TLS, as the payee and the operator, with each kind of sender, repeated under one `--id`, and after the ID window. Nothing was found.

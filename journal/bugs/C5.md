@@ -26,4 +26,6 @@ about 18 s, against 1 s, with a few small epochs in a local store. At the planne
 of history. A large ledger's daily files therefore need `--new`, as does any dated file while the archive is down, and then wait up to 10 s. By that estimate the check reaches back
 a week for the marker and a day for the lines. A run with a later `--created-at` than the first is refused.
 
-**Review.** Its author ran it against a replica of the level 2 release, with a file that that release had imported. Nobody else has attacked the search for every line yet.
+**Review.** Its author ran it against a replica of the level 2 release, with a file that that release had imported.
+A reviewer ran it on 4.2 million archived entries, where 2,000 new lines took 5 s. An old line was found in a later request's lines too, and both planted bugs are caught. A false `--new` with no name
+paid one old line among 53 new ones again, with no warning. The README now says so. Stopping when the check cannot finish would make every dated file wait for the archive.

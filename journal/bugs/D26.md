@@ -20,3 +20,4 @@ use up the room, which is plain overload.
 It is now a sixteenth of the open segment, which no request exceeds once segments have their default size.
 The largest request is under half of such a share. A third review attacked it in the simulator, with the flushes stopped. Expiries were not held back, which is fixed ([C33](C33.md)).
 Banks that took turns to send ever smaller requests left room for 243 single payments if they were two, 59 if five, and one if eight or more. Each at most halves the room, so that is the overload described above.
+That breaks no promise: the guarantees are about one bank, and with the flushes stopped, single payments alone fill the same room after a few thousand.

@@ -14,3 +14,5 @@ The tests' own clients and S3 server crawled, and the replicas were not at fault
 **Test.** `commands_start_without_a_fork_of_the_tests_and_end_with_their_thread`
 
 **Cost.** The tests need those two commands, from util-linux. The suite took 54 s beside other work, against 113 s at best before.
+
+**Review.** The signal, the thread that it is tied to, and the soft and hard limits on open files are the same, and the test in a user namespace still runs. The tie is now made just after a command starts, not before.

@@ -15,3 +15,5 @@ that runs the protocol giving back up to 250 MiB at once, which took 38 to 61 ms
 
 **Review.** Every `madvise` was timed again, in eight bursts of full batches on six replicas. No thread but the new one spent over 15 ms returning memory, where the protocol's thread had done so 18 times in five bursts.
 The new thread still returned up to 339 MiB at once, and the primary never changed. The highest use of memory has not been measured since.
+With every `madvise` timed on six replicas under full batches, the purge thread returned all 2.5 GiB, and resident memory fell as far as before. Commands other than `start` keep
+mimalloc's own delay. The test fails with that delay.
