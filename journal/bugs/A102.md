@@ -13,3 +13,5 @@ the disk shows the change, and it is the disk of a copy at the former addresses 
 **Test.** `rule_17_a_change_of_addresses_is_remembered_across_an_earlier_release`
 
 **Cost.** None. The 16 bytes are now filled from a replica's second start on.
+
+**Review.** Read only. The record overrules no note but an older one, as before. Nothing found.

@@ -18,3 +18,6 @@ has such tails. One that would bring back a dropped raise beside an older releas
 
 **Cost.** A cold start can bring back an entry that was never acknowledged from one disk, and can make one more fetch for each longer log. If the payment is
 recorded on only one or two of the replicas that start, no view forms until the others start or the copy's disk is removed. The status names it.
+
+**Review.** It kept a copy's tail ([A105](A105.md)), and waited for a silent holder ([A108](A108.md)). No answer says that a logged request will never run, so bringing one back breaks no
+promise. A dropped raise can still come back if the replica that went back is not a voter, or in a recovery. That replica then stops until it is upgraded.

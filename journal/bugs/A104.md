@@ -13,3 +13,5 @@ owner of a view can use it twice, and only after a restart. The distance is rand
 **Test.** `an_old_disk_beside_an_empty_one_does_not_start_a_view_again`
 
 **Cost.** Only with three or five replicas: one more round of promises in a cold start beside an empty disk.
+
+**Review.** Read, and run in random simulations of three and five replicas. A lone replica and six never skip. Nothing found.

@@ -32,3 +32,6 @@ That would undo the cross-site commit path and fail its tests, so it is not the 
 batch after about a second's pause, which so takes the times above. Protocol: two kinds of message, one of which each backup sends with its gossip.
 A cold start can bring back an entry that was never acknowledged. If three disks hold it and it is damaged on all three, no view forms until `recover` is run:
 `rule_17_a_dropped_tail_that_is_damaged_on_its_three_holders_needs_a_recovery`
+
+**Review.** The record let a read go back in time ([A106](A106.md)), and was missing from a running replica's report ([A107](A107.md)). The second is measured on the primary's
+monotonic clock alone. Real processes kept serving through upgrades and rollbacks beside 2245b39e and a407ea2a, with two down and after a cold start.

@@ -16,3 +16,5 @@ Those that hold more than can be kept are not witnesses. A copy from the last se
 `a_recovery_refuses_a_copy_whose_payment_would_replace_the_first_after_a_pause`
 
 **Cost.** A plan may keep an entry that was never acknowledged, or lack a proof if that entry is damaged on every disk.
+
+**Review.** The plan kept a copy's uncommitted payment: [A105](A105.md).

@@ -40,6 +40,9 @@ pub(crate) struct Primary {
     /// The last ack that the primary broadcast to distant backups. A backup that counts acks itself
     /// may have committed this far before the primary knows.
     last_broadcast_ack: Head,
+    /// The most blocks that a majority has acked. Beyond the commit point, a backup may have
+    /// recorded them as committed (rule 17), and it shows them if it restarts.
+    acked_blocks: u64,
     /// The number of the last heartbeat. Backups echo the number, which shows that they were still
     /// in this view when that heartbeat arrived.
     round: u64,
@@ -79,8 +82,8 @@ struct WaitingRead {
     read: ReadId,
     /// The first round of heartbeats that began after the request arrived.
     round: u64,
-    /// The length in blocks of [`Primary::last_broadcast_ack`] when the request arrived. A backup
-    /// may already have committed that much.
+    /// How many blocks a backup may already have committed when the request arrived: those of
+    /// [`Primary::last_broadcast_ack`], or [`Primary::acked_blocks`].
     blocks: u64,
 }
 
@@ -120,6 +123,7 @@ impl Primary {
             ack_tracker: AckTracker::default(),
             quorum_rtt: QuorumRtt::new(common),
             last_broadcast_ack: Head::GENESIS,
+            acked_blocks: 0,
             round: 0,
             round_began: common.now,
             isolated: false,
@@ -175,7 +179,7 @@ impl Primary {
             asker,
             read,
             round: self.round + 1,
-            blocks: self.last_broadcast_ack.blocks,
+            blocks: self.last_broadcast_ack.blocks.max(self.acked_blocks),
         });
     }
 
@@ -317,6 +321,7 @@ impl Primary {
         let Some(mut head) = self.ack_tracker.majority_ack(common) else {
             return;
         };
+        self.acked_blocks = self.acked_blocks.max(head.blocks);
         if let Some(limit) = self.commit_limit {
             head = head.min(limit.max(self.commit));
         }
@@ -368,8 +373,9 @@ impl Primary {
     /// If a quorum was still in this view after a request arrived, no later view had committed
     /// anything by then. So the commit point covers every acknowledged write, with one exception:
     /// distant backups count acks themselves, and may have committed and answered more than the
-    /// primary knows. A request therefore also waits until the primary has committed as far as any
-    /// backup could have, or has shown that no backup is ahead of it.
+    /// primary knows. So may a backup that has recorded a commit point and restarted. A request
+    /// therefore also waits until the primary has committed as far as any backup could have, or has
+    /// shown that no backup is ahead of it.
     fn grant_reads(&mut self, common: &mut Common, log_state: &LogState) {
         while let Some(&WaitingRead {
             from,

@@ -9,9 +9,9 @@
 
 use std::time::Duration;
 
-use mendlog_base::{Head, Instant, Level};
+use mendlog_base::{Head, Instant, Level, View};
 use mendlog_state::raised_level;
-use mendlog_store::{Address, Batch, Block, BlockRef, Damage};
+use mendlog_store::{Address, Batch, Block, BlockRef, Damage, LogBlock};
 
 use crate::Lane;
 use crate::cluster::failure_detector::FailureDetector;
@@ -25,6 +25,8 @@ pub(crate) struct Fetch {
     head: Head,
     /// This replica's commit point, where the fetch stops.
     floor: Head,
+    /// Once the last block of `floor` has been read: the view that wrote it, if it was intact.
+    floor_view: Option<Option<View>>,
     began: Instant,
     next: BlockRef,
     /// The blocks gathered so far, newest first.
@@ -59,6 +61,7 @@ impl Fetch {
         Self {
             head,
             floor: commit,
+            floor_view: None,
             began,
             next,
             blocks: Vec::new(),
@@ -69,9 +72,20 @@ impl Fetch {
         }
     }
 
+    /// The end of the log that is being fetched.
+    pub fn head(&self) -> Head {
+        self.head
+    }
+
     /// Advances the fetch. When the fetch ends, this returns, once, the chosen log's head and
-    /// whether the whole log was obtained. Otherwise it returns `None`.
-    pub fn poll(&mut self, cx: &mut Context, repairer: &mut Repairer) -> Option<(Head, bool)> {
+    /// whether the whole log was obtained. Otherwise it returns `None`. `base` is the log that it
+    /// must [extend](Self::extends), if there is one.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        repairer: &mut Repairer,
+        base: Option<Head>,
+    ) -> Option<(Head, bool)> {
         if let Stage::Asking = self.stage {
             match repairer.collect(&self.next) {
                 Collected::Pending => return None,
@@ -89,6 +103,14 @@ impl Fetch {
             .head
             .blocks
             .saturating_sub(self.floor.blocks + self.blocks.len() as u64);
+        if left == 0 && base == Some(self.floor) && self.floor_view.is_none() {
+            let next = self.next;
+            self.stage = Stage::Reading(cx.now);
+            cx.run(Lane::Read, "fetch", move |store| {
+                Finished::Fetched(next, walk_back(store, next, 1, |block| block), Vec::new())
+            });
+            return None;
+        }
         if left == 0 {
             let batches = Batch::split(self.blocks.drain(..).rev());
             let joins = batches
@@ -118,6 +140,12 @@ impl Fetch {
         repairer: &mut Repairer,
     ) {
         if !matches!(self.stage, Stage::Reading(_)) || from != self.next {
+            return;
+        }
+        if from.address == last_block(self.floor).address {
+            let block = walked.found.pop().and_then(LogBlock::parse);
+            self.floor_view = Some(block.map(|it| it.stamp().view));
+            self.stage = Stage::Ready;
             return;
         }
         self.gather(std::mem::take(&mut walked.found));
@@ -169,13 +197,19 @@ impl Fetch {
     }
 
     /// Whether the fetched log includes the log that ends at `base`, and after that raises the
-    /// ledger to no level above `offered`.
+    /// ledger to no level above `offered`. What follows must also be from the view that wrote the
+    /// end of `base`, if that is known. A view's first batch is recorded before it is acknowledged
+    /// (rule 17), whereas a copy of the cluster begins with a view of its own.
     pub fn extends(&self, base: Head, offered: Level) -> bool {
         let Stage::Over(Some(batches)) = &self.stage else {
             return false;
         };
         let (before, after) =
             batches.split_at(batches.partition_point(|it| it.start() < base.blocks));
+        let view = (before.last().map(|it| it.stamp().view)).or(self.floor_view.flatten());
+        if view.is_some_and(|view| after.iter().any(|it| it.stamp().view != view)) {
+            return false;
+        }
         let mut raises = after.iter().filter_map(|it| raised_level(&it.blocks()[0]));
         before.last().map_or(self.floor, Batch::head) == base && raises.all(|it| it <= offered)
     }

@@ -57,7 +57,11 @@ impl Overflow {
                 _ => return,
             }
         }
-        let Some((_, is_whole)) = self.fetch.as_mut().and_then(|it| it.poll(cx, repairer)) else {
+        let Some((_, is_whole)) = self
+            .fetch
+            .as_mut()
+            .and_then(|it| it.poll(cx, repairer, None))
+        else {
             return;
         };
         let batches = self.fetch.take().map(Fetch::into_batches);

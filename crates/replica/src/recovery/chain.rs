@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use mendlog_base::{Hash, Head};
+use mendlog_base::{Hash, Head, View};
 use mendlog_store::{Address, Block, BlockRef, ChainSplicer, LedgerId, LogBlock};
 
 use super::survey::{Evidence, Link};
@@ -76,6 +76,11 @@ impl BlockTree {
             let hash = Block::claimed(&copy.bytes)?.hash;
             self.links.get(&(copy.index + 1, hash)).copied()
         })
+    }
+
+    /// The view that wrote the last block of the log that ends at `head`, if the tree has it.
+    pub fn view_of(&self, head: Head) -> Option<View> {
+        self.links.get(&tip(head)).map(|link| link.view)
     }
 
     /// These logs, and all of their prefixes that the tree shows.

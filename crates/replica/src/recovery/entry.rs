@@ -23,6 +23,11 @@ pub(super) fn is_open(disks: &[&Evidence], kept: Head, generation: u64) -> bool 
 
 /// The generation of the last block of `kept`, if the surveys show it.
 pub(super) fn last_generation(disks: &[&Evidence], kept: Head) -> Option<u64> {
+    last_view(disks, kept).map(Founding::generation_of)
+}
+
+/// The view that wrote the last block of `kept`, if the surveys show it.
+pub(super) fn last_view(disks: &[&Evidence], kept: Head) -> Option<View> {
     let mut views = BTreeMap::new();
     for disk in disks {
         views.extend(disk.links.iter().map(|link| (link.head.hash, link.view)));
@@ -31,8 +36,7 @@ pub(super) fn last_generation(disks: &[&Evidence], kept: Head) -> Option<u64> {
     }
     let last = views.get(&kept.hash).copied();
     // A survey does not give the view of an abandoned plan's entry.
-    let last = last.filter(|&view| view > View(0));
-    last.map(Founding::generation_of)
+    last.filter(|&view| view > View(0))
 }
 
 /// Builds the block with the entry. It gets the time of the entry before it, so that every machine

@@ -124,7 +124,8 @@ impl Plan {
 
         // As in a view change, a later view does not drop what a witness set holds beyond it, or what
         // any disk does if too few have that view, since it may be a copy's (rule 17). Those disks
-        // are witnesses only if it is all kept.
+        // are witnesses only if it is all kept. But a few disks' tail may itself be a copy's, unless
+        // it is from the view that wrote the end of the best log.
         let holds_more = |disk: &Evidence, than: Head| {
             disk.metadata.commit().blocks >= best.head.blocks
                 && disk.metadata.state.head.blocks > than.blocks
@@ -132,16 +133,22 @@ impl Plan {
         let holders = evidence.iter().filter(|disk| holds_more(disk, best.head));
         let log_view = |disk: &Evidence| disk.metadata.state.critical.hard_state.log_view;
         let in_view = evidence.iter().filter(|disk| log_view(disk) >= best.view);
-        let has_tail =
-            holders.count() >= quorums.witnesses() || in_view.count() < quorums.witnesses();
-        let mut kept = best_extension(&tree, &candidates, best.head, best.head.blocks + 1)
-            .filter(|_| has_tail)
+        let many_hold_more = holders.count() >= quorums.witnesses();
+        let few_have_view = in_view.count() < quorums.witnesses();
+        let last_view = entry::last_view(&evidence, best.head);
+        let is_tail = |head| {
+            let views = last_view.zip(tree.view_of(head));
+            many_hold_more || few_have_view && views.is_none_or(|it| it.0 == it.1)
+        };
+        let mut tails = candidates.clone();
+        tails.retain(|it| is_tail(it.head));
+        let mut kept = best_extension(&tree, &tails, best.head, best.head.blocks + 1)
             .map_or(best.head, |longer| longer.head);
 
         let witnesses: ReplicaSet = ours
             .iter()
             .filter(|(_, disk)| is_covered(disk, best, committed))
-            .filter(|(_, disk)| !(has_tail && holds_more(disk, kept)))
+            .filter(|(_, disk)| !(is_tail(disk.metadata.state.head) && holds_more(disk, kept)))
             .map(|(&id, _)| id)
             .filter(|&id| !unchecked.contains(id))
             .collect();

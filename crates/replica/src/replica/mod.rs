@@ -711,8 +711,9 @@ impl Replica {
             }
         }
         self.node.set_unchecked_voters(unchecked);
+        let base = self.node.base_of(fetch.head());
         let fetched = if are_compared {
-            fetch.poll(&mut self.cx, &mut self.repairer)
+            fetch.poll(&mut self.cx, &mut self.repairer, base)
         } else {
             let jobs = [
                 self.divergence.looking_up_since(),
@@ -723,9 +724,8 @@ impl Replica {
         };
         // A tail from an earlier view is kept only if it follows the best log. Nor may it bring back
         // a raise that was dropped, if a voter has since gone back to an older release.
-        if let Some((head, true)) = fetched
-            && let Some(base) = self.node.base_of(head)
-        {
+        // Nothing waits for a tail, so it does not matter if its holder was silent.
+        if let Some(((head, _), base)) = fetched.zip(base) {
             let offers = commits.iter().map(|it| self.peers.offered(it.0));
             if !fetch.extends(base, offers.fold(self.cx.release.level, Level::min)) {
                 return self.node.fetched(head, false);
@@ -734,7 +734,9 @@ impl Replica {
         let has_forked = |&(voter, commit): &(ReplicaId, Head)| {
             self.divergence.has_diverged(voter) || fetched.is_some() && fetch.contradicts(commit)
         };
-        if commits.iter().any(has_forked) {
+        let lacks_recorded =
+            fetched.is_some() && fetch.contradicts(self.commit_recorder.commit(&self.log));
+        if commits.iter().any(has_forked) || lacks_recorded {
             self.node.give_up(Reason::ForkedLog);
         } else if let Some((head, intact)) = fetched {
             if fetch.has_silent_peer {
@@ -756,7 +758,8 @@ impl Replica {
                 && (self.log.is_idle() || self.log.is_out_of_room())
                 && (recorded.head, recorded.critical.truncations)
                     == (self.log.recordable(), self.log.truncations()),
-            commit: self.log.commit(),
+            // A report includes what has only been recorded, as it would after a restart (rule 17).
+            commit: (self.log.commit()).max(self.commit_recorder.commit(&self.log)),
             matched: self
                 .log
                 .matched()

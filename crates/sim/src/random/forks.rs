@@ -33,10 +33,15 @@ pub fn simulate_fork(seed: u64, replicas: u8, trace: Trace) -> Coverage {
         };
     }
     let mut copy = Cluster::with(setup.clone());
-    let mut cluster = Cluster::with(Setup { trace, ..setup });
-    // Not drawn from `rng`, so that the other seeds make the same choices as before.
+    let traced = Setup {
+        trace,
+        ..setup.clone()
+    };
+    let mut cluster = Cluster::with(traced.clone());
+    // Some seeds first run another story, on clusters of its own and without drawing from `rng`.
     if seed % 7 == 3 && cluster.world.setup.tuning.recent_commit.is_some() {
-        return cut_power_after_first_payment(&mut copy, &mut cluster, &mut rng);
+        let (mut copy, mut cluster) = (Cluster::with(setup), Cluster::with(traced));
+        cut_power_after_first_payment(&mut copy, &mut cluster, &mut rng.clone());
     }
     let has_own_addresses = !rng.one_in(3);
     if has_own_addresses {
@@ -112,11 +117,7 @@ pub fn simulate_fork(seed: u64, replicas: u8, trace: Trace) -> Coverage {
 
 /// Cuts the power as soon as a cluster's first payment since it was copied is acknowledged, and
 /// starts it with one disk of the copy, which ran at the same addresses. Some replicas start late.
-fn cut_power_after_first_payment(
-    copy: &mut Cluster,
-    cluster: &mut Cluster,
-    rng: &mut Rng,
-) -> Coverage {
+fn cut_power_after_first_payment(copy: &mut Cluster, cluster: &mut Cluster, rng: &mut Rng) {
     go_own_way(copy, 7, rng);
     let all = cluster.all();
     let victim = rng.of(&all);
@@ -142,7 +143,6 @@ fn cut_power_after_first_payment(
     cluster.crash([victim]).run_for(seconds(1));
     cluster.wipe([victim]).start([victim]).assert_converges();
     cluster.assert_holds(paid).assert_guarantees_hold();
-    cluster.world.coverage.clone()
 }
 
 /// Changes a cluster's view a few times. It then commits nothing, or a payment of `amount` and some

@@ -274,3 +274,101 @@ fn rule_18_a_dropped_raise_does_not_come_back_to_stop_a_replica_that_has_gone_ba
     cluster.nominate(primary).start(started);
     cluster.assert_served_by(started);
 }
+
+/// Stops an idle cluster in a later view than its copy's, which E and F have missed. B gets the
+/// disk of the copy's primary, with a payment that the copy never committed.
+fn with_a_copys_tail() -> Cluster {
+    let mut copy = recording(6);
+    copy.run_for(seconds(1)).crash(ALL).nominate(B).start(ALL);
+    copy.run_until_leading(B).heal().assert_converges();
+    copy.write_uncommitted(B, [], transfer(2, 1, 7));
+    let staging = copy.crash(ALL).disk_image(B);
+
+    let mut cluster = recording(6);
+    cluster.run_for(seconds(1)).crash([E, F]);
+    for primary in [D, C, B, A] {
+        cluster.crash([A, B, C, D]).nominate(primary);
+        cluster.start([A, B, C, D]).run_until_leading(primary);
+        cluster.run_for(millis(300));
+    }
+    cluster.crash(ALL).heal().roll_back(B, &staging);
+    cluster
+}
+
+#[test]
+fn rule_17_a_copys_tail_is_not_kept_although_few_have_the_later_view() {
+    for started in [[A, B, C, E], [A, B, E, F]] {
+        for candidate in [A, B, E] {
+            let mut cluster = with_a_copys_tail();
+            cluster.nominate(candidate).start(started);
+            assert_eq!(cluster.balance(1), 0);
+        }
+    }
+}
+
+#[test]
+fn a_recovery_does_not_keep_a_copys_tail_although_few_have_the_later_view() {
+    let cluster = with_a_copys_tail();
+    for disks in [&[A, B, C, E][..], &[A, B, E, F], &[A, B, C]] {
+        let plan = cluster.plan_recovery(disks.iter().copied()).unwrap();
+        assert_eq!(plan.report().kept, plan.report().committed, "{disks:?}");
+    }
+}
+
+#[test]
+fn rule_12_a_read_misses_nothing_that_a_backup_has_shown_from_its_record() {
+    let mut cluster = recording(6);
+    cluster.run_for(seconds(1));
+    cluster.lose(Messages::of("record-commit").to([D, E, F]));
+    let payment = transfer(1, 2, 100);
+    let id = payment.id;
+    cluster.submit(A, payment);
+
+    // B's superblock says that the payment is committed, so B applies it when it starts.
+    cluster.settle().reboot([B]).run_until_caught_up(B);
+    let at_backup = cluster.look_up(B, id);
+    let at_primary = cluster.settle().look_up(A, id);
+    cluster.settle().heal();
+    assert!(cluster.response(at_backup).is_ok() && cluster.response(at_primary).is_ok());
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn rule_17_a_running_backup_reports_the_commit_point_that_it_has_recorded() {
+    let staging = staging(recording(6));
+    for candidate in [B, C, E] {
+        let mut cluster = recording(6);
+        cluster.run_for(seconds(1)).stop([E, F]);
+        let request = cluster.request(transfer(1, 2, 100));
+        assert!(cluster.ask(A, Call::Write(request.clone())).is_ok());
+        let x = Paid::of(&request, cluster.world.truth.commit_position());
+
+        // C stays up, and never hears that the payment has taken effect.
+        cluster.cut([A, B, D], [C]).crash([A, B, D]).settle().heal();
+        cluster.mount_foreign([B], &staging).nominate(candidate);
+        cluster.start([B, E, F]).run_for(seconds(5));
+        cluster.crash([B]).heal().run_for(seconds(1));
+        cluster.wipe([B]).start([A, B, D]).assert_holds(x);
+    }
+}
+
+#[test]
+fn rule_17_a_tail_whose_holder_does_not_answer_holds_nothing_up() {
+    let (mut cluster, ..) = with_a_dropped_tail();
+
+    cluster.crash(ALL).lose(Messages::of("blocks").from([A]));
+    cluster.nominate(D).start([A, B, C, D]);
+    cluster.assert_served_by([A, B, C, D]);
+}
+
+#[test]
+fn rule_17_a_tail_whose_holder_does_not_answer_holds_nothing_up_beside_an_empty_disk() {
+    let mut cluster = Cluster::led_by(A, Setup::of(3));
+    cluster.run_for(seconds(1));
+    cluster.write_uncommitted(A, [], transfer(1, 2, 7));
+    cluster.crash([A]).heal().nominate(B).run_until_leading(B);
+
+    cluster.run_for(seconds(1)).crash([B, C]).wipe([C]);
+    cluster.lose(Messages::of("blocks").from([A]));
+    cluster.start([A, B, C]).assert_served_by([A, B]);
+}

@@ -1,0 +1,14 @@
+# A106: a read misses a payment that a restarted backup has already shown
+
+**Status:** fixed
+
+**How it showed.** In the review of [A53](A53.md), with no bad disk and no copy. A backup recorded a commit point and restarted while the primary still waited for four records. A read
+there showed the payment, and a later read at the primary did not.
+
+**Cause.** A replica applies up to its superblock's commit point when it starts. The primary's read index was its own commit point, which was held back.
+
+**Fix.** A read waits until the primary has committed what four had acked when the read arrived, as it already does for acks that distant backups count.
+
+**Test.** `rule_12_a_read_misses_nothing_that_a_backup_has_shown_from_its_record`
+
+**Cost.** A read that arrives while a commit is being recorded waits for that.
