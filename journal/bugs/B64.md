@@ -21,3 +21,4 @@ cluster the ledger, with all its payments. The status points to the runbook for 
 **Cost.** To undo a restore without the archive and then use that archive again takes a second restore.
 
 **Review.** The way out was followed on real processes, and kept every payment of the salvaged cluster. The fix caused [A66](A66.md).
+The cluster also stopped after each of eight sequences of salvages and recoveries without the archive, at levels 2 and 3, whether or not it ran in between.

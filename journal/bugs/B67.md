@@ -13,3 +13,5 @@ last address, so the message is unchanged and any release answers it. The search
 **Test.** `a_row_of_over_4000_blocks_with_no_header_is_spliced`, `a_row_with_no_header_that_is_too_long_for_memory_is_spliced_from_several_disks`
 
 **Cost.** The start of such a row is read twice for every 4,000 blocks in it.
+
+**Review.** Only read, and its tests were run. The previous release's code for answering a request for a piece differs only in having no overflow area.

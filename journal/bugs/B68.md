@@ -15,3 +15,5 @@ marker that the log passes through. So a copy's marker is never used. If that ch
 `lost_manifests_are_recomputed_from_an_older_marker_once_a_damaged_store_is_back`
 
 **Cost.** The log since that marker is read once more. Nothing changes unless every manifest is lost.
+
+**Review.** It held beside one and two stores that garbled reads or said "not found". Stale listings brought back the replay from position 1 ([B82](B82.md)).

@@ -16,3 +16,4 @@ come from an earlier start of these disks, and halts nothing. The audit reads mo
 **Cost.** A copy of such disks that writes to the real store halts the real cluster's start in this case too. The way out is the same.
 
 **Review.** It held. No halt came of power cuts that left a tail on one to three disks, kept or dropped, or of one replica whose wrong store parts from the tail.
+Old disks halted in all of 96 more starts: the tail kept or dropped on either side, a store that was late or not, and a real log of up to two epochs.

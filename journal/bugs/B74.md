@@ -13,3 +13,6 @@ lacked five acknowledged payments that the second store held, and had no warning
 **Test.** `a_restore_does_not_choose_between_two_stores_that_hold_different_logs`
 
 **Cost.** A plan with two stores lists the end of each log once more, and reads up to 8 MiB more.
+
+**Review.** Damage or one wrong read hid the fork ([B79](B79.md)), and so did a second incarnation ([B80](B80.md), [B81](B81.md)). One log in two stores gave no warning, with one of them
+lagging, damaged, or without its log or tables. A second restore soon after one with `--branch` may ask for it again, and kept every payment.

@@ -12,3 +12,5 @@ before the newest marker, and said that it lost only what had not reached the ar
 **Test.** `a_checkpoint_that_is_passed_over_shows_how_far_the_log_went`
 
 **Cost.** None.
+
+**Review.** It held. With [B79](B79.md) fixed, none of 3,600 plans from two stores with objects removed or damaged at random was short or wrong without a warning.

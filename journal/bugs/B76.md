@@ -12,3 +12,5 @@ replaced incarnation for the newest, and read none of the later log.
 **Test.** `a_lost_origin_does_not_make_a_check_pass_on_the_replaced_incarnation`
 
 **Cost.** None.
+
+**Review.** Read, and its test was run. A sibling with two stores is [B81](B81.md).

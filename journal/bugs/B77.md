@@ -11,3 +11,5 @@
 **Test.** `a_salvage_splices_a_long_row_of_blocks_with_no_header`
 
 **Cost.** Up to 128 MiB of memory while such a row is restored.
+
+**Review.** Only read, and its test was run.

@@ -952,6 +952,10 @@ pub(crate) const UPLOAD_ALL_EPOCHS_WITHIN: u32 = 4;
 /// comes to 2 TB a day.
 pub(crate) const ARCHIVE_SCRUB_RATE: f64 = 24e6;
 
+/// How many times, a probe period apart, a search for a base checkpoint may find objects missing
+/// before the replica replays the whole log instead. Its disk may have no room for that.
+pub(crate) const BASE_SEARCH_ATTEMPTS: u32 = 10;
+
 /// How often a bucket is probed, which costs three requests. A probe is how a cluster learns that a
 /// restore has replaced it, so this period bounds how long the old cluster keeps running.
 pub(crate) const BUCKET_PROBE_PERIOD: Duration = Duration::from_secs(3);

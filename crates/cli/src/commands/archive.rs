@@ -198,7 +198,9 @@ impl Verify {
         }
         if buckets.len() > 1 {
             let together = ArchiveCheck::open(&buckets, self.incarnation);
-            (together.and_then(|it| it.compare_stores())).map_err(explain)?;
+            let progress = Progress::default();
+            (together.and_then(|it| it.compare_stores(&progress))).map_err(explain)?;
+            progress.clear();
         }
         if let Some(scratch) = scratch {
             self.replay(&buckets, scratch)?;

@@ -4,7 +4,7 @@
 //! of the cluster may have written the marker. So it counts only if the replica's own log, followed
 //! back by its hashes, passes through the marker's head.
 
-use mendlog_archive::{Archive, MetadataError, Outage, OutageCause};
+use mendlog_archive::{Archive, MetadataError, Miss, Outage, OutageCause};
 use mendlog_base::Instant;
 use mendlog_state::Checkpoint;
 use mendlog_store::{Address, BlockRef, Damage, Flaw, Store};
@@ -12,7 +12,7 @@ use mendlog_store::{Address, BlockRef, Damage, Flaw, Store};
 use super::{ArchiveJob, JobResult};
 use crate::Lane;
 use crate::apply::BaseSearch;
-use crate::config::BUCKET_PROBE_PERIOD;
+use crate::config::{BASE_SEARCH_ATTEMPTS, BUCKET_PROBE_PERIOD};
 use crate::context::Context;
 use crate::job::{Finished, Payload};
 use crate::walk::{last_block, walk_back};
@@ -22,6 +22,8 @@ use crate::walk::{last_block, walk_back};
 pub(super) struct BaseFinder {
     is_running: bool,
     retry_at: Instant,
+    /// How many attempts since the last result have found objects missing.
+    misses: u32,
     found: Option<(BaseSearch, Option<Checkpoint>)>,
 }
 
@@ -47,17 +49,21 @@ impl BaseFinder {
         self.found
     }
 
-    /// Records the result of a search. One that met an outage is made again later.
+    /// Records the result of a search. One that met an outage is made again later. So is one that
+    /// found objects missing, a few times, since a bucket may say that wrongly.
     pub fn on_finished(
         &mut self,
         cx: &Context,
         search: BaseSearch,
-        result: Result<Option<Checkpoint>, Outage>,
+        result: Result<Option<Checkpoint>, Miss>,
     ) {
         self.is_running = false;
-        match result {
-            Ok(base) => self.found = Some((search, base)),
-            Err(_) => self.retry_at = cx.now + BUCKET_PROBE_PERIOD,
+        self.misses += u32::from(result == Err(Miss::Missing));
+        if result.is_ok() || self.misses >= BASE_SEARCH_ATTEMPTS {
+            self.misses = 0;
+            self.found = Some((search, result.unwrap_or(None)));
+        } else {
+            self.retry_at = cx.now + BUCKET_PROBE_PERIOD;
         }
     }
 }
@@ -67,7 +73,7 @@ fn find(
     store: &Store,
     archives: &[Archive],
     search: BaseSearch,
-) -> Result<Option<Checkpoint>, Outage> {
+) -> Result<Option<Checkpoint>, Miss> {
     let mut markers = Vec::new();
     let mut outage = None;
     for archive in archives {
@@ -76,9 +82,9 @@ fn find(
             Err(error) => outage = Some(error),
         }
     }
-    // One bucket that has the history is enough.
-    if let Some(outage) = outage.filter(|_| markers.is_empty()) {
-        return Err(outage);
+    // One bucket that has the history is enough. There was a marker, or nothing had been pruned.
+    if markers.is_empty() {
+        return Err(outage.map_or(Miss::Missing, Miss::Unavailable));
     }
     markers.retain(|(it, _)| it.segments < search.limit);
     markers.sort_by_key(|(it, _)| it.segments);
@@ -91,9 +97,9 @@ fn find(
         own = match follow_back(store, own, theirs.address.index()) {
             Ok(own) => own,
             Err(damage) if damage.flaw == Flaw::Unreachable => {
-                return Err(Outage::new(OutageCause::Unreachable, "it does not answer"));
+                return Err(Outage::new(OutageCause::Unreachable, "it does not answer").into());
             }
-            Err(_) => return Ok(None),
+            Err(_) => return Err(Miss::Missing),
         };
         if own == theirs {
             return Ok(Some(Checkpoint {

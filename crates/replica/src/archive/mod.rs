@@ -56,7 +56,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use mendlog_archive::{Archive, BucketId, Identity, Outage, Reader};
+use mendlog_archive::{Archive, BucketId, Identity, Miss, Reader};
 use mendlog_base::{Hash, Head, Instant, ReplicaId, ReplicaSet, View};
 use mendlog_ledger::Control;
 use mendlog_state::{ArchiveMarks, Checkpoint, Epoch};
@@ -201,7 +201,7 @@ enum JobResult {
     /// The job was part of the first look at the bucket with this index.
     Look(usize, Looked),
     Recompute(Attempt),
-    Base(BaseSearch, Result<Option<Checkpoint>, Outage>),
+    Base(BaseSearch, Result<Option<Checkpoint>, Miss>),
 }
 
 /// Something that an archive job found, and that the rest of the replica must act on.

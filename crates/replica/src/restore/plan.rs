@@ -13,7 +13,7 @@ use super::chain::{Chain, Run, Target};
 use super::extent::{Extent, Needed};
 use super::salvage::{self, SalvageReport, Surveyed};
 use super::search::{Cut, Findings, Found, Search, disks_differ, has_block, other_logs};
-use super::source::{Contents, Epochs, Source, Sources, expect_no_later_log};
+use super::source::{Contents, Epochs, Rival, Source, Sources, expect_no_later_log};
 use super::{History, Host, RestoreError, Stage, history, map_in_waves, search, unproven};
 use crate::config::PLAN_HISTORY_BLOCKS;
 use crate::{Cluster, Founding};
@@ -91,7 +91,7 @@ struct Parent {
     next_generation: u64,
     disks: Option<Surveyed>,
     /// See [`Contents::rivals`].
-    rivals: Vec<Founding>,
+    rivals: Vec<Rival>,
     /// See [`Contents::predecessors`].
     predecessors: Vec<Founding>,
     /// The archive's other incarnations, apart from rehearsals, newest first.
@@ -214,7 +214,7 @@ impl Plan {
             _ => false,
         };
         let added = |other| Self::blocks_added_by(sources, other, geometry);
-        let others = other_logs(sources, &source, &chain, at_target, parent.rivals, added)?;
+        let others = other_logs(sources, &source, &chain, at_target, &parent.rivals, added)?;
         let is_end_proven = salvage.is_some_and(|it| it.is_complete);
         // Only this flag is stored with the plan, so it must not be set if there is any doubt.
         if let Some(salvage) = &mut salvage {
@@ -411,7 +411,7 @@ impl Parent {
         }
         let contents = Contents::read(&sources.buckets)?;
         let mut parent = Self::choose(sources, &contents, wanted)?;
-        parent.rivals = contents.rivals(parent.founding);
+        parent.rivals = contents.rivals(&sources.buckets, parent.founding);
         parent.predecessors = contents.predecessors(parent.founding);
         let all = contents.foundings().map(|it| it.0);
         parent.others = all

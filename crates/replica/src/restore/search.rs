@@ -6,14 +6,15 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 
-use mendlog_archive::{Archive, MetadataError};
+use mendlog_archive::{Archive, Bucket, MetadataError};
 use mendlog_base::{Hash, Head};
-use mendlog_store::{Block, LogBlock};
+use mendlog_store::{Address, Block, BlockRef, LogBlock};
 
 use super::chain::{Chain, Target};
 use super::salvage::{self, SalvageReport, Surveyed};
-use super::source::{ATTEMPTS, Source, Sources};
+use super::source::{ATTEMPTS, Rival, Source, Sources};
 use super::{Host, RestoreError};
 use crate::Founding;
 
@@ -199,13 +200,22 @@ pub(super) fn other_logs(
     source: &Source,
     chain: &Chain,
     cut: Option<Cut>,
-    others: impl IntoIterator<Item = Founding>,
+    others: &[Rival],
     added: impl Fn(Founding) -> Result<Option<Range<u64>>, RestoreError>,
 ) -> Result<Vec<OtherLog>, RestoreError> {
     let geometry = source.store().geometry();
     let mut found = Vec::new();
-    for other in others {
-        let theirs = Source::new(sources, other.ledger, geometry, &[other.incarnation])?;
+    for rival in others {
+        let other = rival.founding;
+        let open = |buckets: &[Arc<dyn Bucket>]| {
+            let sources = Sources {
+                buckets: buckets.to_vec(),
+                ..sources.clone()
+            };
+            let sources = sources.without_unused_stores()?;
+            Source::new(&sources, other.ledger, geometry, &[other.incarnation])
+        };
+        let theirs = open(&rival.standing_in)?;
         let mut end = listed_end(theirs.archives())?;
         // The entries that a restore adds itself were acknowledged to nobody.
         if let Some(added) = added(other)?
@@ -223,7 +233,10 @@ pub(super) fn other_logs(
         };
         let their_blocks = blocks_at(&theirs, last)?;
         let our_hashes = hashes_at(source, chain, last)?;
-        if !their_blocks.iter().any(|it| our_hashes.contains(&it.hash)) {
+        let given_up = blocks_at(&open(&rival.replaced_in)?, last)?;
+        let is_known = |it: &Head| our_hashes.contains(&it.hash) || given_up.contains(it);
+        // The longest of its logs may be ours, while another store has a shorter one that is not.
+        if !their_blocks.iter().any(is_known) || stores_differ_at(&theirs)?.is_some() {
             found.push(OtherLog {
                 incarnation: other.incarnation,
                 end: their_blocks.first().copied(),
@@ -300,17 +313,52 @@ pub(super) fn stores_differ_at(source: &Source) -> Result<Option<u64>, RestoreEr
     {
         ends.push(listed_end(std::slice::from_ref(archive))?);
     }
-    let Some(last) = ends.into_iter().filter_map(|it| it.checked_sub(1)).min() else {
+    let Some(last) = ends.iter().filter_map(|it| it.checked_sub(1)).min() else {
         return Ok(None);
     };
+    let address = Address::Log(last);
     let mut names = BTreeSet::new();
-    for archive in source.archives() {
-        let blocks = archive.log_part(last / source.part_blocks())?;
-        names.extend(blocks.iter().map(Block::name));
+    let mut is_damaged = false;
+    for (archive, end) in source.archives().iter().zip(ends) {
+        let mut has_last = false;
+        for _ in 0..ATTEMPTS {
+            if !has_last {
+                let blocks = archive.log_part(last / source.part_blocks())?;
+                has_last = blocks.iter().any(|it| it.address() == address);
+                names.extend(blocks.iter().map(Block::name));
+            }
+        }
+        is_damaged |= !has_last && end > last;
+        // The search may never read the shorter log, so nothing else would report damage there.
+        if !has_last && end == last + 1 {
+            let hashes = last_hashes(archive, end)?.into_iter();
+            names.extend(hashes.map(|hash| BlockRef { address, hash }));
+        }
+    }
+    // Nor would anything report a damaged block of the longer log that can be spliced.
+    if is_damaged {
+        let spliced = source.splice_archived(last..last + 1)?;
+        names.extend(spliced.iter().map(Block::name));
     }
     let mut pairs = names.iter().zip(names.iter().skip(1));
     let rivals = pairs.find(|(first, second)| first.address == second.address);
     Ok(rivals.map(|(name, _)| name.address.index()))
+}
+
+/// The hashes that keys and the newest epoch marker give for the last block of a log of `end` blocks.
+fn last_hashes(archive: &Archive, end: u64) -> Result<Vec<Hash>, RestoreError> {
+    let mut hashes = Vec::new();
+    for listed in archive.list_log(end - 1)? {
+        if listed.object.blocks.end == end && listed.shared_blocks.is_none_or(|it| end <= it) {
+            hashes.push(listed.object.root);
+        }
+    }
+    if let Some(newest) = archive.epoch_markers(0)?.last() {
+        let marker = MetadataError::allow_lost(archive.read_epoch_marker(newest))?;
+        let head = marker.map(|it| it.head).filter(|it| it.blocks == end);
+        hashes.extend(head.map(|it| it.hash));
+    }
+    Ok(hashes)
 }
 
 fn has_same_block(first: &Source, second: &Source, index: u64) -> Result<bool, RestoreError> {

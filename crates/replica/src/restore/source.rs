@@ -78,6 +78,20 @@ pub(super) struct Contents {
     pub identity: Identity,
     /// The ledger's incarnations, oldest first.
     pub incarnations: Vec<Incarnation>,
+    /// For each bucket's index and each incarnation that it lists, whether it says that a restore
+    /// has replaced that incarnation.
+    superseded_in: BTreeMap<(usize, u64), bool>,
+}
+
+/// Another incarnation, whose entries a plan must keep or warn of.
+#[derive(Clone)]
+pub(super) struct Rival {
+    pub founding: Founding,
+    /// The buckets in which no restore has replaced it. A restore that was not given a bucket has
+    /// not seen the entries there, and has not stopped a cluster that reaches only that one.
+    pub standing_in: Vec<Arc<dyn Bucket>>,
+    /// The buckets in which a restore has given up its entries.
+    pub replaced_in: Vec<Arc<dyn Bucket>>,
 }
 
 impl Contents {
@@ -86,7 +100,8 @@ impl Contents {
     pub fn read(buckets: &[Arc<dyn Bucket>]) -> Result<Self, RestoreError> {
         let mut identities = Vec::new();
         let mut listed = BTreeMap::<_, Incarnation>::new();
-        for bucket in buckets {
+        let mut superseded_in = BTreeMap::new();
+        for (nth, bucket) in buckets.iter().enumerate() {
             identities.extend(Identity::read_any_copy(&**bucket)?);
             for _ in 0..ATTEMPTS {
                 for found in incarnations(&**bucket)? {
@@ -94,6 +109,8 @@ impl Contents {
                         .entry((found.ledger, found.incarnation))
                         .or_insert(found);
                     known.is_superseded |= found.is_superseded;
+                    *superseded_in.entry((nth, found.incarnation)).or_default() |=
+                        found.is_superseded;
                 }
             }
         }
@@ -129,6 +146,7 @@ impl Contents {
         Ok(Self {
             identity,
             incarnations,
+            superseded_in,
         })
     }
 
@@ -143,13 +161,30 @@ impl Contents {
             .map(move |it| (founding(it), it.is_superseded))
     }
 
-    /// The incarnations besides `chosen` whose entries no confirmed restore has given up. A
-    /// rehearsal is never compared with a real incarnation.
-    pub fn rivals(&self, chosen: Founding) -> Vec<Founding> {
-        let is_rival = |&(other, is_superseded): &(Founding, bool)| {
-            other != chosen && !is_superseded && !other.is_rehearsal() && !chosen.is_rehearsal()
-        };
-        self.foundings().filter(is_rival).map(|it| it.0).collect()
+    /// The incarnations besides `chosen` that may have entries which no confirmed restore has given
+    /// up. A rehearsal is never compared with a real incarnation. `buckets` are those that were read.
+    pub fn rivals(&self, buckets: &[Arc<dyn Bucket>], chosen: Founding) -> Vec<Rival> {
+        let mut rivals = Vec::new();
+        for (founding, is_superseded) in self.foundings() {
+            let mut rival = Rival {
+                founding,
+                standing_in: Vec::new(),
+                replaced_in: Vec::new(),
+            };
+            for (nth, bucket) in buckets.iter().enumerate() {
+                let listed = self.superseded_in.get(&(nth, founding.incarnation));
+                match listed {
+                    Some(true) if is_superseded => rival.replaced_in.push(bucket.clone()),
+                    None if is_superseded => {}
+                    _ => rival.standing_in.push(bucket.clone()),
+                }
+            }
+            let is_real = !founding.is_rehearsal() && !chosen.is_rehearsal();
+            if founding != chosen && is_real && !rival.standing_in.is_empty() {
+                rivals.push(rival);
+            }
+        }
+        rivals
     }
 
     /// The incarnations that `chosen` may have been recovered from, newest first.

@@ -14,7 +14,7 @@ use mendlog_store::{Address, Geometry, Table};
 use super::chain::{Chain, Target};
 use super::extent::Extent;
 use super::search::{OtherLog, other_logs, stores_differ_at};
-use super::source::{Contents, Epochs, Source, Sources, expect_no_later_log};
+use super::source::{Contents, Epochs, Rival, Source, Sources, expect_no_later_log};
 use super::{Host, Plan, RestoreError, Stage, map_in_waves};
 use crate::Founding;
 
@@ -25,7 +25,7 @@ pub struct ArchiveCheck {
     epochs: Epochs,
     sources: Sources,
     /// The other incarnations that could be the ledger, if the operator has named none.
-    rivals: Vec<Founding>,
+    rivals: Vec<Rival>,
 }
 
 /// The result of checking one epoch in the archive, or the newest base checkpoint and the log after
@@ -100,7 +100,7 @@ impl ArchiveCheck {
             source,
             founding,
             sources,
-            rivals: incarnation.map_or_else(|| contents.rivals(founding), |_| Vec::new()),
+            rivals: incarnation.map_or_else(|| contents.rivals(buckets, founding), |_| Vec::new()),
         })
     }
 
@@ -178,11 +178,7 @@ impl ArchiveCheck {
         RestoreError::expect_level(chain.raised_level().unwrap_or_default())?;
         let end = chain.end();
         checked.intact_blocks += end.blocks - chain.start().blocks;
-        let geometry = source.store().geometry();
-        let added = |other| Plan::blocks_added_by(&self.sources, other, geometry);
-        let rivals = self.rivals.clone();
-        checked.later_logs = other_logs(&self.sources, source, &chain, None, rivals, added)?;
-        (checked.later_logs).retain(|it| it.end.is_some_and(|theirs| theirs.time > end.time));
+        checked.later_logs = self.later_logs(&chain, &self.rivals)?;
         let listed_end = listed_end.max(self.epochs.marked_end());
         if listed_end > end.blocks {
             let first = Address::Log(end.blocks);
@@ -194,12 +190,38 @@ impl ArchiveCheck {
         Ok((checked, end))
     }
 
-    /// Fails if the buckets hold different logs. Each may still be intact on its own.
-    pub fn compare_stores(&self) -> Result<(), RestoreError> {
-        match stores_differ_at(&self.source)? {
-            Some(_) => Err(RestoreError::TwoLogs(Vec::new())),
-            None => Ok(()),
+    /// Those of `rivals` that have later entries than the log that ends with `chain`.
+    fn later_logs(&self, chain: &Chain, rivals: &[Rival]) -> Result<Vec<OtherLog>, RestoreError> {
+        let geometry = self.source.store().geometry();
+        let added = |other| Plan::blocks_added_by(&self.sources, other, geometry);
+        let mut logs = other_logs(&self.sources, &self.source, chain, None, rivals, added)?;
+        logs.retain(|it| it.end.is_some_and(|theirs| theirs.time > chain.end().time));
+        Ok(logs)
+    }
+
+    /// Fails if the buckets hold different logs, or if one of them has later entries under another
+    /// incarnation. Each may still be intact on its own.
+    pub fn compare_stores(&self, host: &dyn Host) -> Result<(), RestoreError> {
+        if stores_differ_at(&self.source)?.is_some() {
+            return Err(RestoreError::TwoLogs(Vec::new()));
         }
+        if self.rivals.is_empty() {
+            return Ok(());
+        }
+        let (chain, _) = self.follow_tail(host)?;
+        for rival in &self.rivals {
+            for bucket in &rival.standing_in {
+                let in_one = Rival {
+                    standing_in: vec![bucket.clone()],
+                    ..rival.clone()
+                };
+                if let Some(later) = self.later_logs(&chain, &[in_one])?.first() {
+                    let both = vec![self.founding.incarnation, later.incarnation];
+                    return Err(RestoreError::Ambiguous(both));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Whether every block of `table` is intact in some bucket.

@@ -421,6 +421,33 @@ fn lost_manifests_are_recomputed_from_an_older_marker_once_a_damaged_store_is_ba
 }
 
 #[test]
+fn a_store_that_hides_objects_for_a_while_does_not_cause_a_replay_of_the_whole_log() {
+    for pattern in ["/epochs/", "/log/"] {
+        let (mut cluster, paid) = pruned(1);
+        lose_manifests(pass_epochs(&mut cluster, 8));
+        let hidden = cluster.bucket(0).remove(pattern);
+        cluster.start(ALL).run_for(seconds(15));
+        (cluster.bucket(0).objects).with_objects(|it| it.extend(hidden));
+
+        cluster.run_for(seconds(30));
+
+        let is_from_start = |it: &Event| matches!(it, Event::Recomputing(Position(0)));
+        assert!(!cluster.has_event(is_from_start), "{pattern}");
+        cluster.assert_serves().assert_holds(paid);
+    }
+}
+
+#[test]
+fn lost_manifests_are_recomputed_from_the_start_if_every_marker_is_lost_for_good() {
+    let (mut cluster, paid) = pruned(1);
+    lose_manifests(&mut cluster).bucket(0).remove("/epochs/");
+
+    cluster.start(ALL).run_for(seconds(60));
+
+    cluster.assert_serves().assert_holds(paid);
+}
+
+#[test]
 fn lost_manifests_are_not_recomputed_from_a_checkpoint_of_a_copy_of_the_cluster() {
     let [mut real, mut copy] = [(); 2].map(|()| pruned(1).0);
     copy.commit(transfer(2, 1, 7));

@@ -415,6 +415,43 @@ fn two_replicas_that_vote_as_they_start_do_not_take_a_view_change_for_a_cold_sta
     }
 }
 
+/// A running cluster beside a forked store, and a replica that has been up throughout. `E` and `F`
+/// have just started and voted in a view change, with gossip only from each other.
+fn after_a_vote_without_gossip() -> (Cluster, u8) {
+    let copy = rolled_back().bucket(0).objects.clone();
+    let mut cluster = stopped();
+    let primary = cluster.start([A, B, C, D]).run_for(seconds(5)).primary();
+    let survivor = cluster.all_but([primary])[0];
+    cluster.crash([primary]).run_for(seconds(2));
+    let objects = copy.with_objects(|it| it.clone());
+    (cluster.bucket(0).objects).with_objects(|it| it.extend(objects));
+    cluster.lose(Messages::of("gossip").from([A, B, C, D]).to([E, F]));
+    cluster.start([E, F]).run_for(seconds(1)).heal();
+    cluster.run_for(seconds(100));
+    (cluster, survivor)
+}
+
+#[test]
+#[should_panic(expected = "a running cluster was halted")]
+fn known_bug_b73_two_voters_that_miss_all_other_gossip_do_not_halt_a_running_cluster() {
+    let (mut cluster, survivor) = after_a_vote_without_gossip();
+
+    let paid = pay(&mut cluster, survivor);
+
+    assert_eq!(paid, Ok(()), "a running cluster was halted");
+}
+
+#[test]
+fn a_halt_by_voters_that_missed_all_other_gossip_ends_when_they_restart() {
+    let (mut cluster, survivor) = after_a_vote_without_gossip();
+
+    for replica in [E, F] {
+        cluster.reboot([replica]).run_for(seconds(5));
+    }
+
+    assert_eq!(pay(&mut cluster, survivor), Ok(()));
+}
+
 #[test]
 fn old_disks_stay_halted_if_the_primary_of_the_cold_start_fails() {
     for started in [&ALL[..5], &ALL] {

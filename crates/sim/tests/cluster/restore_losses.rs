@@ -1,9 +1,11 @@
 //! Tests that a restore keeps all that its sources hold, or else warns.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use mendlog_archive::{Bucket, OutageCause, PutMode};
+use mendlog_archive::{Bucket, BucketError, OutageCause, PutMode};
 use mendlog_base::{Position, ReplicaId, Timestamp};
 use mendlog_ledger::Operation;
 use mendlog_replica::restore::{
@@ -15,7 +17,7 @@ use mendlog_sim::{
     Cluster, Corruption, CrashKind, Image, Paid, Setup, millis, replicas, seconds, transfer,
 };
 use mendlog_state::{Found, Query};
-use mendlog_store::{BLOCK_SIZE, Disk, FileName, LogBlock, MemoryDisk};
+use mendlog_store::{BLOCK_SIZE, Block, Disk, FileName, LogBlock, MemoryDisk};
 
 use crate::fixtures::*;
 use crate::pruning::{archived, pass_epochs, prune};
@@ -1109,7 +1111,7 @@ fn a_restore_does_not_choose_between_two_stores_that_hold_different_logs() {
         let (mut cluster, last) = with_a_copys_log_in_one_store(nth, payments);
         let mut sources = cluster.restore_sources([]);
         let check = ArchiveCheck::open(&sources.buckets, None).unwrap();
-        assert!(check.compare_stores().is_err());
+        assert!(check.compare_stores(&Sequential).is_err());
         let plan = Plan::new(&sources, &Settings::default(), &Sequential);
         let Err(RestoreError::TwoLogs(branches)) = plan else {
             let assessment = plan.unwrap().assess(&sources);
@@ -1207,4 +1209,191 @@ fn a_salvage_splices_a_long_row_of_blocks_with_no_header() {
         let plan = cluster.restore(&Settings::default(), &old);
         cluster.start([A]).open(&plan).assert_serves();
     }
+}
+
+fn warnings(sources: &Sources) -> Result<Vec<Warning>, RestoreError> {
+    let plan = Plan::new(sources, &Settings::default(), &Sequential)?;
+    Ok(plan.assess(sources)?.warnings)
+}
+
+#[track_caller]
+fn assert_two_logs_are_seen(sources: &Sources) {
+    match warnings(sources) {
+        Err(RestoreError::TwoLogs(_)) => {}
+        Ok(warnings) if warnings.contains(&Warning::TwoLogs) => {}
+        other => panic!("a log was chosen: {other:?}"),
+    }
+    let check = ArchiveCheck::open(&sources.buckets, None).unwrap();
+    assert!(check.compare_stores(&Sequential).is_err());
+}
+
+#[test]
+fn damage_at_the_end_of_the_shorter_log_does_not_hide_that_two_stores_differ() {
+    for nth in [0, 1] {
+        let (cluster, _) = with_a_copys_log_in_one_store(nth, 40);
+        let real = cluster.bucket(1 - nth);
+        // Each round damages one more object, until none of the real payments is intact.
+        for key in real.keys("/log/").into_iter().rev() {
+            (real.objects).with_objects(|it| it.insert(key, Bytes::new()));
+
+            assert_two_logs_are_seen(&cluster.restore_sources([]));
+        }
+    }
+}
+
+/// A bucket that does not find a log object the first time that it is asked for.
+struct MissesOnce(Arc<dyn Bucket>, Mutex<BTreeSet<String>>);
+
+impl Bucket for MissesOnce {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn put(&self, key: &str, bytes: Bytes, mode: PutMode) -> Result<(), BucketError> {
+        self.0.put(key, bytes, mode)
+    }
+
+    fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        if key.contains("/log/") && self.1.lock().unwrap().insert(key.into()) {
+            return Err(BucketError::NotFound);
+        }
+        self.0.get(key, range)
+    }
+
+    fn list(&self, prefix: &str, after: &str, limit: usize) -> Result<Vec<String>, BucketError> {
+        self.0.list(prefix, after, limit)
+    }
+}
+
+#[test]
+fn one_wrong_read_does_not_hide_that_two_stores_differ() {
+    for (nth, flaky) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+        let (cluster, _) = with_a_copys_log_in_one_store(nth, 40);
+        let mut sources = cluster.restore_sources([]);
+        let bucket = sources.buckets[flaky].clone();
+        sources.buckets[flaky] = Arc::new(MissesOnce(bucket, Mutex::default()));
+
+        assert_two_logs_are_seen(&sources);
+    }
+}
+
+/// Two clusters with the same beginning. The first has lost its disks. Its last `payments` are
+/// only in the second store, since it could not reach the first. Nor can the other reach the second.
+fn parted_between_two_stores(payments: u64) -> [Cluster; 2] {
+    let [mut real, mut copy] = [(); 2].map(|()| Cluster::led_by(A, archived(6, seconds(0))));
+    for (cluster, nth) in [(&mut real, 0), (&mut copy, 1)] {
+        cluster.assert_archived().bucket(nth).service().outage = Some(OutageCause::Unreachable);
+    }
+    pay(real.run_for(seconds(200)), payments);
+    real.run_for(seconds(5)).destroy_all_disks();
+    real.bucket(0).heal();
+    [real, copy]
+}
+
+fn first_store_of(first: &Cluster, second: &Cluster) -> Sources {
+    let mut sources = second.restore_sources([]);
+    sources.buckets[0] = first.restore_sources([]).buckets.remove(0);
+    sources
+}
+
+#[test]
+fn an_epoch_marker_shows_that_two_stores_differ_if_the_shorter_log_is_lost() {
+    let [real, mut copy] = parted_between_two_stores(20);
+    pay(&mut copy, 60);
+    copy.run_for(seconds(10));
+    real.bucket(1).remove("/log/");
+
+    assert_two_logs_are_seen(&first_store_of(&copy, &real));
+}
+
+#[test]
+fn a_recovered_copy_in_one_store_does_not_hide_the_real_payments_in_the_other() {
+    for payments in [2, 40] {
+        let [real, mut copy] = parted_between_two_stores(5);
+        pay(&mut copy, payments);
+        copy.run_for(seconds(5)).crash(ALL).recover(ALL);
+        copy.start(ALL).assert_serves().run_for(seconds(10));
+
+        let sources = first_store_of(&copy, &real);
+
+        assert_eq!(warnings(&sources).unwrap(), [Warning::OtherLog(0)]);
+        let check = ArchiveCheck::open(&sources.buckets, None).unwrap();
+        assert!(check.compare_stores(&Sequential).is_err());
+    }
+}
+
+#[test]
+fn a_restore_that_never_saw_a_store_has_not_given_up_the_payments_in_it() {
+    let [real, mut other] = parted_between_two_stores(5);
+    other.destroy_all_disks();
+    let mut first = other.restore_sources([]);
+    first.buckets.truncate(1);
+    let plan = Plan::new(&first, &Settings::default(), &Sequential).unwrap();
+    (other.carry_out_restore(&plan, &first, ALL, History::Recent)).unwrap();
+    other.accept_restore(&plan, replicas(ALL), &[]);
+    pay(other.start(ALL).open(&plan), 1);
+    other.run_for(seconds(10)).destroy_all_disks();
+
+    let sources = first_store_of(&other, &real);
+    assert_eq!(warnings(&sources).unwrap(), [Warning::OtherLog(0)]);
+    let check = ArchiveCheck::open(&sources.buckets, None).unwrap();
+    assert!(check.compare_stores(&Sequential).is_err());
+
+    // A store that is merely behind has nothing to warn of.
+    other.bucket(1).heal();
+    let sources = other.restore_sources([]);
+    assert_eq!(warnings(&sources).unwrap(), []);
+    let check = ArchiveCheck::open(&sources.buckets, None).unwrap();
+    check.compare_stores(&Sequential).unwrap();
+}
+
+#[test]
+fn two_stores_of_one_log_give_no_warning_if_one_lags_is_damaged_or_has_lost_its_history() {
+    for (nth, lag) in [(0, 0), (0, 3), (0, 40), (1, 0), (1, 3), (1, 40)] {
+        let mut cluster = Cluster::led_by(A, archived(6, seconds(0)));
+        pass_epochs(&mut cluster, 2).assert_archived();
+        cluster.bucket(nth).service().outage = Some(OutageCause::Unreachable);
+        pay(&mut cluster, lag);
+        let last = cluster.world.truth.commit_position();
+        cluster.run_for(seconds(10)).destroy_all_disks();
+        let store = cluster.bucket(nth);
+        store.heal();
+        let keys = store.keys("/log/");
+        let harms: [&dyn Fn(); 6] = [
+            &|| {},
+            &|| _ = store.corrupt(keys.last().unwrap()),
+            &|| _ = store.remove("/log/000/"),
+            &|| _ = store.corrupt("/log/"),
+            &|| _ = store.remove("/log/"),
+            &|| _ = store.remove("/tables/"),
+        ];
+        for harm in harms {
+            harm();
+
+            let (plan, assessment) = assess(&cluster, Target::End, &[]);
+            assert_eq!(assessment.warnings, [], "{nth} {lag}");
+            assert!(plan.kept.position >= last);
+            let check = ArchiveCheck::open(&cluster.restore_sources([]).buckets, None).unwrap();
+            check.compare_stores(&Sequential).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_damaged_header_in_the_longer_log_does_not_hide_that_two_stores_differ() {
+    let [real, mut copy] = parted_between_two_stores(1);
+    pay(&mut copy, 40);
+    copy.run_for(seconds(10));
+    let store = copy.bucket(0);
+    // The real payment is in block 1. The copy's can still be read there, by its hash.
+    for key in store.keys("/log/") {
+        let mut bytes = store.objects.get(&key, None).unwrap().to_vec();
+        for block in bytes.chunks_mut(BLOCK_SIZE) {
+            let intact = Block::verify(Bytes::copy_from_slice(block)).unwrap();
+            block[0] ^= u8::from(intact.address().index() == 1);
+        }
+        (store.objects).with_objects(|it| it.insert(key, bytes.into()));
+    }
+
+    assert_two_logs_are_seen(&first_store_of(&copy, &real));
 }
