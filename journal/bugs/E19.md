@@ -13,8 +13,8 @@ dates, so paying at most once still depends on no clock. It cannot be done at le
 wrong date expire holds early.
 
 For holds, each replica remembers the lower bound, advances it by its monotonic clock, and tells its peers. It also keeps the bound in a note on its disk, with the
-kernel's boot ID and uptime. A new process on the same kernel adds the time that it was down, so one machine of the four that has not rebooted is enough.
-If all four have, the noted bound still holds, and a hold is late by little more than the replicas were down. The new kernel's uptime is not added, since the disk may
+kernel's boot ID and uptime. A new process on the same kernel adds the time that it was down, so it is enough that one of the two slow machines has not rebooted ([E68](E68.md)).
+If both have, the noted bound still holds, and a hold is late by little more than the replicas were down. The new kernel's uptime is not added, since the disk may
 have been moved to a machine that was up all along.
 
 **What remains cannot be fixed.**
@@ -39,4 +39,5 @@ ten minutes. Protocol: a new message, `KnownTime`, from wire version 11. The fir
 The ID window is longer by the lead of the allowed dates, until they have left it.
 
 **Review.** A payment with an allowed date was paid once through restarts, a rebuild, moves of the horizon and a restore
-(`a_payment_with_an_allowed_date_is_paid_once_through_restarts_and_moves_of_the_horizon`). No flaw was found in the proof. The note has not been reviewed.
+(`a_payment_with_an_allowed_date_is_paid_once_through_restarts_and_moves_of_the_horizon`). No flaw was found in the proof.
+A second review found that the note let two machines with wrong uptimes expire a hold early: [E68](E68.md). It confirmed that the case which only sets the clocks is one of two fast clocks.

@@ -51,9 +51,12 @@ pub(crate) struct Clocks {
     /// The sum of the wall clock's jumps that no other clocks have confirmed, in nanoseconds. It is
     /// negative if the clock has been set back, so that correcting it is not taken for a step.
     stepped: i128,
-    /// The best lower bound that the clocks have given, and when. It stays true as time passes,
-    /// whichever clocks go wrong or fall silent afterwards.
-    proven: Option<Now>,
+    /// The best lower bound that the clocks have given. It stays true, whichever clocks go wrong or
+    /// fall silent afterwards.
+    proven: Option<Timestamp>,
+    /// A lower bound and when it held, for the monotonic clock to advance. That clock can be wrong
+    /// too, so the result counts only as a reading of this replica's own clock.
+    memory: Option<Now>,
     peers: [PeerClock; REPLICAS],
 }
 
@@ -82,13 +85,14 @@ struct PeerClock {
 }
 
 impl Clocks {
-    /// Starts with no readings of any peer.
-    pub fn new(own: Now) -> Self {
+    /// Starts with no readings of any peer. `memory` is what the last process remembered.
+    pub fn new(own: Now, memory: Option<Now>) -> Self {
         Self {
             own,
             steady_since: own.instant,
             stepped: 0,
             proven: None,
+            memory,
             peers: Default::default(),
         }
     }
@@ -118,16 +122,47 @@ impl Clocks {
         if confirming.count() >= wrong {
             self.stepped = self.stepped.min(0);
         }
-        self.proven = self.combine(cx, reachable, Timestamp(0)).map(|time| Now {
-            instant: cx.now,
-            wall: time.earliest,
-        });
+        if let Some(time) = self.combine(cx, reachable, Timestamp(0)) {
+            let remembered = self.memory(cx);
+            let contradicts = |upper| remembered.is_some_and(|it| it - upper > MAX_CLOCK_SKEW);
+            if time.possible.is_some_and(contradicts) {
+                self.memory = None;
+            }
+            self.remember(cx, time.earliest);
+        }
+    }
+
+    /// Takes `earliest` as the lower bound, and advances it from now on unless the memory is later.
+    fn remember(&mut self, cx: &Context, earliest: Timestamp) {
+        self.proven = Some(earliest);
+        if Some(earliest) >= self.memory(cx) {
+            self.memory = Some(Now {
+                instant: cx.now,
+                wall: earliest,
+            });
+        }
+    }
+
+    /// A lower bound on the present time, if this machine's monotonic clock is right.
+    pub fn memory(&self, cx: &Context) -> Option<Timestamp> {
+        Some(run_on(cx, &self.memory?, u64::saturating_sub))
+    }
+
+    /// As much of the memory as the clocks of enough peers confirm. Together with this replica they
+    /// include a machine whose clocks are right.
+    fn confirmed_memory(&self, cx: &Context, reachable: ReplicaSet) -> Option<Timestamp> {
+        let wrong = cx.quorums.witnesses() - 1;
+        let peers = self.recent_peer_clocks(cx, reachable);
+        let mut clocks: Vec<_> = peers.map(|clock| clock.earliest).collect();
+        clocks.push(self.memory(cx)?);
+        clocks.sort_unstable();
+        clocks.into_iter().nth_back(wrong)
     }
 
     /// The remembered lower bound, if it is well above what the clocks now give. A peer that has
-    /// restarted would not know it.
+    /// restarted would not know it, and one whose clock is right cannot confirm its own memory.
     pub fn remembered(&self, cx: &Context, reachable: ReplicaSet) -> Option<Timestamp> {
-        let proven = run_on(cx, &self.proven?, u64::saturating_sub);
+        let proven = self.proven?;
         let by_clocks = self.combine_with(cx, reachable, None, Timestamp(0))?;
         (proven - by_clocks.earliest > MAX_CLOCK_SKEW).then_some(proven)
     }
@@ -139,26 +174,10 @@ impl Clocks {
         let upper = self
             .combine(cx, reachable, Timestamp(0))
             .and_then(|it| it.possible);
-        let own = self.proven.map(|it| run_on(cx, &it, u64::saturating_sub));
-        if Some(earliest) > own && upper.is_some_and(|upper| earliest - upper <= MAX_CLOCK_SKEW) {
-            self.proven = Some(Now {
-                instant: cx.now,
-                wall: earliest,
-            });
+        let is_possible = upper.is_some_and(|upper| earliest - upper <= MAX_CLOCK_SKEW);
+        if Some(earliest) > self.proven && is_possible {
+            self.remember(cx, earliest);
         }
-    }
-
-    /// Adopts a lower bound from before this process started, as if a peer had told of it. Returns
-    /// false if that must wait, because there is no upper bound to check it against yet.
-    pub fn recall(&mut self, cx: &Context, reachable: ReplicaSet, bound: &Now) -> bool {
-        self.on_known_time(cx, reachable, run_on(cx, bound, u64::saturating_sub));
-        let time = self.combine(cx, reachable, Timestamp(0));
-        time.is_some_and(|it| it.possible.is_some())
-    }
-
-    /// The best lower bound that is known, and when it held.
-    pub fn proven(&self) -> Option<Now> {
-        self.proven
     }
 
     /// How far the own clock has stepped forward, if that is too far to believe unconfirmed.
@@ -317,7 +336,7 @@ impl Clocks {
     /// The bounds that follow from the recent readings, the remembered bound and the log. Returns
     /// `None` if too few clocks have been read to give a lower bound.
     fn combine(&self, cx: &Context, reachable: ReplicaSet, logged: Timestamp) -> Option<Time> {
-        let proven = self.proven.map(|it| run_on(cx, &it, u64::saturating_sub));
+        let proven = self.proven.max(self.confirmed_memory(cx, reachable));
         self.combine_with(cx, reachable, proven, logged)
     }
 

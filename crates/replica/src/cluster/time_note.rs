@@ -3,12 +3,13 @@
 //! Four replicas that have all restarted, two of them with slow clocks, cannot tell from their
 //! clocks how much time has passed, and would expire holds late. A lower bound stays true for ever,
 //! so the noted one is still good. If the machine has not rebooted, its [`Uptime`] also shows how
-//! much to add. A note that is old, missing or damaged only leaves the bound lower.
+//! much to add. A note that is old, missing or damaged only leaves the bound lower. The result is
+//! only this replica's [memory](Clocks::memory), which its peers' clocks must confirm.
 
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Instant, ReplicaSet, Timestamp};
+use mendlog_base::{Instant, Timestamp};
 use mendlog_store::NoteKind;
 
 use super::clock::{Clocks, advance};
@@ -30,15 +31,13 @@ pub(crate) struct TimeNote {
     note: Note,
     contents: Contents,
     uptime: Option<Uptime>,
-    /// The bound that the note gave at the start, until it has been checked against the clocks.
-    recalled: Option<Now>,
     /// When this process last changed the note.
     noted_at: Option<Instant>,
 }
 
 impl TimeNote {
-    /// Reads the note.
-    pub fn open(cx: &Context, uptime: Option<Uptime>) -> Self {
+    /// Reads the note. Also returns the bound that it gives.
+    pub fn open(cx: &Context, uptime: Option<Uptime>) -> (Self, Option<Now>) {
         let (note, contents) = if Note::are_kept(cx) && cx.founding.is_some() {
             let owner = (cx.me, cx.store.ledger());
             Note::read::<Contents>(cx.store.disk(), owner, NoteKind::Time)
@@ -58,34 +57,28 @@ impl TimeNote {
                 wall: advance(cx, noted.earliest, passed, u64::saturating_sub),
             }
         });
-        Self {
+        let time_note = Self {
             note,
             contents: contents.unwrap_or_default(),
             uptime,
-            recalled,
             noted_at: None,
-        }
-    }
-
-    /// Gives `clocks` the bound from the note, once they can check it.
-    pub fn recall(&mut self, cx: &Context, clocks: &mut Clocks, reachable: ReplicaSet) {
-        self.recalled
-            .take_if(|bound| clocks.recall(cx, reachable, bound));
+        };
+        (time_note, recalled)
     }
 
     /// Notes the present bound, if that is due. Call it in every gossip period.
     pub fn poll(&mut self, cx: &mut Context, clocks: &Clocks, has_open_holds: bool) {
-        if !Note::are_kept(cx) || self.recalled.is_some() {
+        if !Note::are_kept(cx) {
             return;
         }
         let is_due = match self.noted_at {
             Some(at) if has_open_holds => cx.now - at >= TIME_NOTE_PERIOD_WITH_HOLDS,
             at => has_open_holds || cx.now - at.unwrap_or(cx.started) >= TIME_NOTE_PERIOD,
         };
-        if let Some(bound) = clocks.proven().filter(|_| is_due) {
+        if let Some(earliest) = clocks.memory(cx).filter(|_| is_due) {
             self.contents = Contents {
-                earliest: bound.wall,
-                uptime: self.uptime.map(|it| (it.clock, it.at(bound.instant))),
+                earliest,
+                uptime: self.uptime.map(|it| (it.clock, it.at(cx.now))),
             };
             self.noted_at = Some(cx.now);
             self.note.change();

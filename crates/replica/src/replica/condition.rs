@@ -461,10 +461,8 @@ impl Replica {
         }
     }
 
-    /// Recalls the lower bound on the time from the disk, and keeps it up to date there.
+    /// Keeps the lower bound on the time up to date on the disk.
     fn note_time(&mut self) {
-        let reachable = self.peers.detector.reachable(&self.cx);
-        self.time_note.recall(&self.cx, &mut self.clocks, reachable);
         if self.log.is_anchored() && !self.alarms.full {
             let state_machine = self.applier.checkpoints.state_machine();
             let has_open_holds = state_machine.is_some_and(|it| it.stats().open_holds > 0);

@@ -280,6 +280,11 @@ impl Replica {
     ) -> Self {
         let state = *superblock_writer.state();
         archiver.begin_first_look(&mut cx, state.head);
+        let (time_note, noted_time) = TimeNote::open(&cx, uptime);
+        let now = Now {
+            instant: cx.now,
+            wall,
+        };
         let log = Log::open(&mut cx, &state, used);
         archiver.resume_loss(state.lost_in_archive);
         archiver.resume_continued_from(state.continued_from);
@@ -292,11 +297,8 @@ impl Replica {
             }
         }
         Self {
-            clocks: Clocks::new(Now {
-                instant: cx.now,
-                wall,
-            }),
-            time_note: TimeNote::open(&cx, uptime),
+            clocks: Clocks::new(now, noted_time),
+            time_note,
             division_note: DivisionNote::open(&cx),
             unreadable: None,
             founder,

@@ -269,6 +269,17 @@ impl World {
         });
     }
 
+    /// Moves a machine's monotonic clock forward, whether or not its replica is up.
+    pub fn advance_monotonic_clock(&mut self, me: ReplicaId, by: Duration) {
+        let machine = self.machine(me);
+        if let Some(kernel) = &mut machine.kernel {
+            kernel.origin = kernel.origin + by;
+        }
+        if let Some(process) = &mut machine.process {
+            process.origin = process.origin + by;
+        }
+    }
+
     /// Starts a replica, unless it is up already.
     pub fn start(&mut self, me: ReplicaId) {
         if self.machine(me).is_up() {

@@ -683,6 +683,51 @@ fn the_uptime_of_another_machine_expires_no_hold() {
     cluster.assert_guarantees_hold();
 }
 
+/// Moves both the wall clocks and the monotonic clocks of two replicas forward.
+fn advance_both_clocks(cluster: &mut Cluster, pair: [u8; 2], by: u64) -> &mut Cluster {
+    for replica in pair.map(ReplicaId) {
+        cluster.world.advance_monotonic_clock(replica, seconds(by));
+    }
+    cluster.jump_clock(pair, by as i64)
+}
+
+/// That is how it looks if their disks move to clones of their virtual machines, which have the
+/// same boot IDs, or if they are suspended and wake with a wrong hardware clock.
+#[test]
+fn two_machines_whose_uptimes_and_clocks_gain_between_processes_expire_no_hold() {
+    for pair in [[A, B], [C, D]] {
+        let mut cluster = six();
+        cluster.commit(hold(1, 2, 100, 90 * 60));
+        cluster.run_for(seconds(1));
+        for replica in ALL.map(ReplicaId) {
+            cluster.world.end(replica, CrashKind::Kill);
+        }
+        advance_both_clocks(&mut cluster, pair, 2 * 3600).start([A, B, C, D]);
+
+        let open_holds = cluster.run_for(seconds(10)).status(B).open_holds;
+        assert_eq!(open_holds, 1, "the hold expired early");
+        cluster.commit(transfer(1, 2, 1));
+        cluster.assert_guarantees_hold();
+    }
+}
+
+/// A time service that slews a clock moves the monotonic clock too, here by a second in every ten.
+#[test]
+fn two_running_machines_whose_monotonic_and_wall_clocks_gain_expire_no_hold() {
+    for pair in [[A, B], [C, D]] {
+        for (steps, gain) in [(1, 2 * 3600), (6, 1)] {
+            let mut cluster = six();
+            cluster.commit(hold(1, 2, 100, 64));
+            cluster.stop([E, F]);
+            for _ in 0..steps {
+                advance_both_clocks(cluster.run_for(seconds(5)), pair, gain).run_for(seconds(5));
+            }
+
+            assert_eq!(cluster.status(B).open_holds, 1, "the hold expired early");
+        }
+    }
+}
+
 /// The ledger is idle, so the log's last time is long before the power cut.
 #[test]
 fn a_power_cut_with_two_slow_clocks_of_four_delays_a_hold_by_little_more_than_its_length() {
@@ -709,6 +754,20 @@ fn a_noted_time_that_the_corrected_clocks_contradict_is_dropped() {
 
     cluster.commit(hold(1, 2, 100, 4));
     assert_eq!(cluster.run_for(seconds(3)).status(B).open_holds, 2);
+    assert_eq!(cluster.run_for(seconds(3)).status(B).open_holds, 1);
+}
+
+/// Nothing is logged while three clocks are wrong, since only those three replicas are up.
+#[test]
+fn a_noted_time_that_was_contradicted_does_not_come_back_beside_two_fast_clocks() {
+    let mut cluster = six();
+    cluster.commit(hold(1, 2, 100, 3600));
+    cluster.stop([D, E, F]).jump_clock([A, B, C], DAY);
+    cluster.reboot([A, B, C]).run_for(seconds(10)).stop(ALL);
+    cluster.jump_clock([A, B, C], -DAY);
+    cluster.start(ALL).run_for(seconds(7));
+
+    split(cluster.stop(ALL).jump_clock([A, B], DAY), 0);
     assert_eq!(cluster.run_for(seconds(3)).status(B).open_holds, 1);
 }
 
