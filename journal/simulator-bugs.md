@@ -452,7 +452,7 @@ It went past the root block of each index, and so past the leaves whose hashes t
 The next background pass would have found them, by default within a day. It looked as if the files were wholly absent, but each had its root.
 
 The scrubber now remembers each such block of hashes, whichever sweep met it. When its repair ends, the scrubber checks the table again, with the segment's log blocks if it is a segment index.
-The status shows at least one damaged block until that is done. The same holds when the scrub went on because of a lost entry or a full disk. A restart forgets the list, and leaves those blocks to the background pass.
+The status shows at least one damaged block until that is done. The same holds when the scrub went on because of a lost entry or a full disk. After a restart it scrubs everything ([E71](bugs/E71.md)).
 
 Making the scrub wait for the archive was rejected: an outage would stop the search for other damage, and the other two cases would remain.
 The test is `blocks_that_a_scrub_skipped_are_checked_once_the_archive_supplies_their_hashes`.

@@ -24,4 +24,5 @@ hostile one. Only the operator knows, and has had notice.
 of 12 bytes for each bank, sent in each gossip period while the window is tight. Format: the note `division`, which earlier releases ignore.
 
 **Review.** Rolling restarts during a flood brought the bug back. They no longer do.
-In a second review, they also outlasted restarts of three replicas at a time while the flood went on. The note has not been reviewed.
+In a second review, they also outlasted restarts of three replicas at a time while the flood went on. The note held through power cuts with one disk empty and four notes lost
+(`the_reservations_in_the_id_window_outlast_power_cuts_with_an_empty_disk_and_lost_notes`).

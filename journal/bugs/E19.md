@@ -14,7 +14,7 @@ wrong date expire holds early.
 
 For holds, each replica remembers the lower bound, advances it by its monotonic clock, and tells its peers. It also keeps the bound in a note on its disk, with the
 kernel's boot ID and uptime. A new process on the same kernel adds the time that it was down, so it is enough that one of the two slow machines has not rebooted ([E68](E68.md)).
-If both have, the noted bound still holds, and a hold is late by little more than the replicas were down. The new kernel's uptime is not added, since the disk may
+If both have, or neither had written a note since it booted, the noted bound still holds, and a hold is late by little more than the replicas were down. The new kernel's uptime is not added, since the disk may
 have been moved to a machine that was up all along.
 
 **What remains cannot be fixed.**

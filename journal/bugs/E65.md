@@ -12,3 +12,5 @@ The same held for a replica's key.
 **Test.** `a_deny_list_that_replaces_one_whose_read_hangs_takes_effect`
 
 **Cost.** A file that hangs for a day holds about 50 threads.
+
+**Review.** By reading, the threads are bounded as stated. The `credentials=` file had the same flaw: [E69](E69.md).

@@ -10,4 +10,6 @@
 
 **Test.** `a_replica_restarts_with_a_deny_list_whose_read_hangs_and_lets_nobody_back_in`, `a_replica_starts_with_a_stores_ca_file_whose_read_hangs`
 
-**Cost.** A first start, which has no copy of the deny list, now fails if the list takes over 5 s to read.
+**Cost.** A first start, which has no copy of the deny list, now fails if the list takes over a minute to read.
+
+**Review.** Five seconds were too few for a first start: [E70](E70.md).

@@ -11,3 +11,5 @@
 **Test.** `a_scrub_does_not_pass_an_empty_replica_that_has_no_view_to_rebuild_from`
 
 **Cost.** It also fails for a ledger with no entries, until the replica has rejoined.
+
+**Review.** Read, and its test was run. Nothing was found.

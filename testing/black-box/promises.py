@@ -186,6 +186,7 @@ def report(all_runs, outputs):
             if not is_held:
                 failures[row].setdefault(run.name, text[:90].replace("|", " "))
     legacy = {row for output in outputs.values() for row in re.findall(r"^LEGACY +\[(P\d+)\]", output, flags=re.M)}
+    limits = dict(re.findall(r"^LIMIT +\[(P\d+)\] (\w+)", "\n".join(outputs.values()), flags=re.M))
     print("| | Result | Runs |\n|---|---|---|")
     for row in re.findall(r"^\| (P\d+) ", (HERE / "PROMISES.md").read_text(), flags=re.M):
         lacking = [run.name for run in checkers[row] if not run.is_complete(outputs.get(run.name, ""))]
@@ -197,6 +198,8 @@ def report(all_runs, outputs):
             result, runs = "partly checked", ["lacks " + ", ".join(lacking)]
         else:
             result, runs = "held", [run.name for run in checkers[row]]
+        if row in limits:
+            result += f"; **broken by the known limit {limits[row]}**"
         if row in legacy:
             result += "; **broken by 2245b39e** before its upgrade"
         print(f"| {row} | {result} | {'; '.join(runs)} |")

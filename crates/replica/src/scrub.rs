@@ -16,12 +16,16 @@ use crate::repair::{Repairer, StepId};
 use crate::superblock::SuperblockWriter;
 use crate::{CallToken, Effect, Reply, ScrubReport};
 
+/// What the superblock has in place of a segment while some blocks have been skipped. The next
+/// process does not know which, so it scrubs everything. To an earlier release it ends the pass.
+const SCRUB_AFTER_RESTART: u32 = u32::MAX;
+
 /// The state of all four kinds of scrub.
 pub(crate) struct Scrubber {
     round: Round,
     /// The segment that the background pass has reached. It is kept in the superblock, so that the
     /// pass resumes after a restart.
-    pub reached: u32,
+    reached: u32,
     pace: RateLimit,
     nearby: Sweep,
     skipped: Skipped,
@@ -108,17 +112,33 @@ impl Skipped {
 }
 
 impl Scrubber {
-    /// A scrubber whose background pass will resume at segment `reached`.
-    pub fn new(cx: &Context, reached: u32) -> Self {
+    /// A scrubber that goes on from what [`Self::hint`] last gave.
+    pub fn new(cx: &Context, hint: u32) -> Self {
         let round = Round::NotBefore(cx.now + cx.tuning.first_scrub_delay());
+        let (reached, waiting) = match hint {
+            SCRUB_AFTER_RESTART => (0, vec![None]),
+            reached => (reached, Vec::new()),
+        };
         Self {
             round,
             reached,
             pace: RateLimit::default(),
             nearby: Sweep::default(),
             skipped: Skipped::default(),
-            waiting: Vec::new(),
+            waiting,
             pass: None,
+        }
+    }
+
+    /// What to keep in the superblock: the segment at which the background pass is to resume,
+    /// unless skipped blocks or an unfinished internal request call for a full scrub.
+    pub fn hint(&self) -> u32 {
+        let running = self.pass.iter().flat_map(|pass| &pass.tokens);
+        let is_requested = running.chain(&self.waiting).any(Option::is_none);
+        if is_requested || self.has_skipped_blocks() {
+            SCRUB_AFTER_RESTART
+        } else {
+            self.reached
         }
     }
 

@@ -1,8 +1,8 @@
 //! Reads small files of settings on a thread of their own, since their file system may hang.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use parking_lot::Mutex;
@@ -111,13 +111,26 @@ impl FileReader {
         })
     }
 
-    /// Like [`Self::read`], but waits until the read has finished or counts as hung.
-    pub fn wait(&mut self) -> Result<Contents, Unread> {
+    /// Like [`Self::read`], but waits until the read has finished, or both counts as hung and has
+    /// taken `patience`.
+    pub fn wait(&mut self, patience: Duration) -> Result<Contents, Unread> {
         loop {
-            match self.read() {
+            let result = self.read();
+            let is_patient = self.asked_at.is_some_and(|at| at.elapsed() < patience);
+            match result.filter(|_| !is_patient) {
                 Some(result) => return result,
                 None => thread::sleep(TLS_RELOAD_PERIOD / 10),
             }
         }
     }
+}
+
+/// Reads `path` with `reader`, which is started if it is `None`. An error does not quote the path.
+pub fn read_lazily(reader: &mut Option<FileReader>, path: &Path) -> Result<Vec<u8>, String> {
+    let reader = match reader {
+        Some(reader) => reader,
+        none => none.insert(FileReader::start(vec![path.into()]).map_err(|it| it.to_string())?),
+    };
+    let contents = reader.wait(Duration::ZERO);
+    Ok(contents.map_err(|unread| unread.why)?.concat())
 }

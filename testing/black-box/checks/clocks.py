@@ -44,8 +44,31 @@ check(
 )
 code, text = c.cli("pay", "--from", 1, "--to", 2, "--amount", 1)
 check("P59", "and one with a date", code == 0, text)
+# No monotonic clock saw those hours. The replicas would see just the same if one hour had passed and replicas 2 and 3
+# were fast, when the hold must stay open. No rule can keep both promises, and a hold must rather be late than early.
+has_expired = until(lambda: not is_open(c, placed), 10)
+check("P57", "a hold that only two of four clocks call overdue stays open", not has_expired)
+if not has_expired:
+    print("LIMIT   [P58] E19: a hold stays open 90 minutes after a time that no monotonic clock saw", flush=True)
+c.kill(*c.live())
+
+# Here the time really passes. The slow clocks are not behind the log, and reach the deadline only after the check.
+c = Cluster("outage")
+for i in ALL:
+    set_clock(c, i, 0)
+placed = hold(c.found(), 45)
+time.sleep(1)
+c.kill(*ALL)
+time.sleep(50)
+for i in (0, 1):
+    set_clock(c, i, -48)
+c.start(0, 1, 2, 3)
+answer = c.write(request([transfer()]), seconds=20)
 check(
-    "P58", "a hold that is 90 minutes overdue expires while they take writes", until(lambda: not is_open(c, placed), 10)
+    "P58",
+    "an overdue hold expires while four replicas with two slow clocks take writes",
+    "code" not in answer and until(lambda: not is_open(c, placed), 10),
+    answer,
 )
 c.kill(*c.live())
 

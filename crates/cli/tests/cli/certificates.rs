@@ -287,6 +287,20 @@ async fn a_deny_list_that_replaces_one_whose_read_hangs_takes_effect() {
 }
 
 #[tokio::test]
+async fn a_first_start_waits_for_a_deny_list_that_is_slow_to_read() {
+    let mut cluster = Cluster::certified(1);
+    hang_deny_list(&cluster);
+    cluster.start([0]);
+    tokio::time::sleep(Duration::from_secs(7)).await;
+
+    let next = cluster.root().join("next");
+    fs::write(&next, "bank-2\n").unwrap();
+    fs::rename(next, cluster.root().join("deny-list")).unwrap();
+    cluster.settle().await;
+    wait_for_copy(&cluster, "bank-2").await;
+}
+
+#[tokio::test]
 async fn a_replica_restarts_with_a_deny_list_whose_read_hangs_and_lets_nobody_back_in() {
     let mut cluster = Cluster::secure(1).await;
     save_deny_list(&mut cluster, "bank-1\n").await;

@@ -115,7 +115,8 @@ impl S3Server {
         self.read_delay_millis.store(millis, Relaxed);
     }
 
-    fn keys(&self) -> PathBuf {
+    /// The file of credentials that the URL names.
+    pub fn keys(&self) -> PathBuf {
         self.root.path().join("keys")
     }
 }

@@ -1251,7 +1251,7 @@ impl Replica {
         };
         let hints = Hints {
             commit: self.commit_recorder.commit(&self.log),
-            scrubbed: self.scrubber.reached,
+            scrubbed: self.scrubber.hint(),
         };
         State {
             critical,

@@ -26,7 +26,7 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 
-use crate::file_reader::FileReader;
+use crate::file_reader::{FileReader, read_lazily};
 
 /// The timeout for connecting to a store. It is half of a call's timeout, which leaves time to try
 /// another of the host's addresses.
@@ -98,16 +98,6 @@ impl Client {
         Ok(self.pool.get_or_init(|| pool))
     }
 
-    /// Reads the file of CA certificates, without waiting long for one whose read hangs.
-    fn read_ca(&self, path: &Path) -> Result<Vec<u8>, String> {
-        let mut reader = self.reader.lock();
-        let reader = match &mut *reader {
-            Some(reader) => reader,
-            none => none.insert(FileReader::start(vec![path.into()]).map_err(|it| it.to_string())?),
-        };
-        Ok(reader.wait().map_err(|unread| unread.why)?.concat())
-    }
-
     fn new_pool(&self) -> Result<Pool, UnusableCa> {
         let mut roots = RootCertStore::empty();
         if let Some(path) = &self.ca {
@@ -115,7 +105,7 @@ impl Client {
                 path: path.to_owned(),
                 why,
             };
-            let pem = self.read_ca(path).map_err(unusable)?;
+            let pem = read_lazily(&mut self.reader.lock(), path).map_err(unusable)?;
             roots.add_parsable_certificates(CertificateDer::pem_slice_iter(&pem).flatten());
             if roots.is_empty() {
                 return Err(unusable("it holds no CA certificate".into()));

@@ -4,6 +4,7 @@
 //! since the replica decides when to try again.
 
 use std::error::Error;
+use std::fmt;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,10 +15,12 @@ use mendlog_archive::{Bucket, BucketError, Outage, OutageCause, PutMode, Task};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::{CredentialProvider, GetOptions, ObjectStore, RetryConfig};
+use parking_lot::Mutex;
 
 use super::http::{Client, ErrorResponse, UnusableCa};
 use super::url::{S3Location, check_endpoint};
 use super::{ArchiveUrlError, Caller, unreachable};
+use crate::file_reader::{FileReader, read_lazily};
 
 pub(super) struct S3Bucket {
     name: String,
@@ -51,7 +54,7 @@ impl S3Bucket {
             builder = builder.with_region(region);
         }
         if let Some(path) = &location.credentials {
-            builder = builder.with_credentials(Arc::new(CredentialsFile(path.clone())));
+            builder = builder.with_credentials(Arc::new(CredentialsFile::new(path)));
         }
         let store = builder
             .build()
@@ -197,8 +200,45 @@ fn classify(error: &object_store::Error) -> BucketError {
 /// A file of S3 credentials, which is read for each call so that they can be rotated without a
 /// restart. Errors do not quote its path, in case somebody has passed the secret itself as the
 /// path.
-#[derive(Debug)]
-struct CredentialsFile(PathBuf);
+struct CredentialsFile {
+    path: PathBuf,
+    /// `None` while its thread cannot be started.
+    reader: Mutex<Option<FileReader>>,
+    /// What the last read gave, if it succeeded.
+    last: Mutex<Option<Arc<AwsCredential>>>,
+}
+
+impl fmt::Debug for CredentialsFile {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("CredentialsFile")
+    }
+}
+
+impl CredentialsFile {
+    fn new(path: &Path) -> Self {
+        Self {
+            path: path.into(),
+            reader: Mutex::new(FileReader::start(vec![path.into()]).ok()),
+            last: Mutex::default(),
+        }
+    }
+
+    /// Reads the file, without waiting long for one whose read hangs. A call that overlaps
+    /// another's read takes the last result, so that calls do not queue up here.
+    fn read(&self) -> Result<Arc<AwsCredential>, String> {
+        let last = self.last.lock().clone();
+        if let Some(last) = last.filter(|_| self.reader.is_locked()) {
+            return Ok(last);
+        }
+        let mut reader = self.reader.lock();
+        let result = read_lazily(&mut reader, &self.path)
+            .map_err(|why| format!("cannot be read: {why}"))
+            .and_then(|bytes| parse_credentials(&String::from_utf8_lossy(&bytes)))
+            .map(Arc::new);
+        *self.last.lock() = result.clone().ok();
+        result
+    }
+}
 
 #[derive(Debug, thiserror::Error)]
 #[error("its credentials file {0}")]
@@ -213,14 +253,13 @@ impl CredentialProvider for CredentialsFile {
             store: "S3",
             source: Box::new(UnusableCredentials(why)),
         };
-        read_credentials(&self.0).map(Arc::new).map_err(unusable)
+        self.read().map_err(unusable)
     }
 }
 
 /// Parses credentials from lines of `name = value`, as in one profile of an AWS credentials file,
 /// or in a file of environment variables.
-fn read_credentials(path: &Path) -> Result<AwsCredential, String> {
-    let text = std::fs::read_to_string(path).map_err(|error| format!("cannot be read: {error}"))?;
+fn parse_credentials(text: &str) -> Result<AwsCredential, String> {
     let settings = text.lines().filter_map(|line| line.split_once('='));
     let find = |wanted: &str| {
         let mut found = settings

@@ -169,6 +169,31 @@ fn a_search_of_the_archive_stops_with_its_call_and_goes_on_with_the_next() {
 }
 
 #[test]
+fn the_end_of_a_hold_that_was_open_for_many_archived_epochs_is_found_by_asking_again() {
+    let mut cluster = Cluster::led_by(A, with_window());
+    let held = cluster.commit(mendlog_sim::hold(1, 2, 100, 3600));
+    pay_for(&mut cluster, seconds(20));
+    cluster.commit(Transfer {
+        kind: mendlog_ledger::TransferKind::Void {
+            hold: held.transfer.id,
+            reason: mendlog_ledger::Reason::NONE,
+        },
+        ..transfer(1, 2, 100)
+    });
+    pay_for(&mut cluster, seconds(20));
+    forget(&mut cluster);
+    for bucket in &cluster.world.buckets {
+        bucket.service().latency = millis(100);
+    }
+    let call = Call::Read(Caller::Operator, Query::Holds(vec![held.position]));
+    let answer = (0..10).find_map(|_| cluster.ask(B, call.clone()).ok());
+    let Some(Reply::Read(answer)) = answer else {
+        panic!("the look-up never finishes");
+    };
+    assert!(matches!(answer.found, Found::Holds(it) if it[0].closed_by.is_some()));
+}
+
+#[test]
 fn no_outcome_waits_for_the_archive_and_nothing_is_forgotten_while_it_is_out() {
     let mut cluster = Cluster::led_by(A, with_window());
     let old = cluster.request(transfer(1, 2, 1));

@@ -657,6 +657,19 @@ fn the_reservations_in_the_id_window_outlast_power_cuts_that_a_flood_follows_at_
     });
 }
 
+#[test]
+fn the_reservations_in_the_id_window_outlast_power_cuts_with_an_empty_disk_and_lost_notes() {
+    assert_flood_spares_the_busiest_bank_after(|cluster| {
+        cluster.crash(ALL).wipe([A]).tamper([B, C, D, E], |drive| {
+            for copy in 0..2 {
+                let note = mendlog_store::FileName::Note(mendlog_store::NoteKind::Division, copy);
+                drive.medium.lose_file(note);
+            }
+        });
+        cluster.start(ALL).assert_converges().run_for(seconds(1));
+    });
+}
+
 /// The window was tight under a lower capacity, when bank 2 was the busiest.
 #[test]
 fn reservations_that_were_noted_in_an_earlier_flood_are_not_used_again() {

@@ -753,8 +753,8 @@ fn a_random_run_heals_the_buckets_for_a_scrub_only_if_the_scrub_needs_them() {
     assert!(!cluster.has_event(|event| matches!(event, Event::Recomputing(_))));
 }
 
-#[test]
-fn blocks_that_a_scrub_skipped_are_checked_once_the_archive_supplies_their_hashes() {
+/// A cluster in which a scrub of C has skipped a damaged block, and C's archive lane is stalled.
+fn with_a_skipped_block() -> Cluster {
     let mut cluster = Cluster::led_by(A, archived(3, Duration::ZERO));
     cut_off_from_archive(&mut cluster, [C]);
     let first = cluster.commit(transfer(1, 2, 100));
@@ -776,6 +776,25 @@ fn blocks_that_a_scrub_skipped_are_checked_once_the_archive_supplies_their_hashe
     }
     let report = cluster.stall([C], Lane::Archive).scrub(C);
     assert!(report.damaged > report.repaired);
+    cluster
+}
+
+#[test]
+fn blocks_that_a_scrub_skipped_are_checked_after_a_restart() {
+    let mut cluster = with_a_skipped_block();
+    cluster.run_for(millis(400)).stop([C]);
+
+    // Neither the background pass nor pruning will come to them during this test.
+    cluster.world.setup.keep = seconds(86_400);
+    cluster.world.setup.tuning.scrub_period = seconds(86_400);
+    cut_off_from_archive(&mut cluster, []).unstall([C], Lane::Archive);
+    cluster.start([C]).assert_converges().run_for(seconds(3));
+    cluster.assert_verifies(C);
+}
+
+#[test]
+fn blocks_that_a_scrub_skipped_are_checked_once_the_archive_supplies_their_hashes() {
+    let mut cluster = with_a_skipped_block();
 
     // The archive answers before C would recompute the indexes, which would rewrite them whole.
     cut_off_from_archive(&mut cluster, []).unstall([C], Lane::Archive);

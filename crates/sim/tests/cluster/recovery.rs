@@ -50,6 +50,18 @@ fn contents(cluster: &Cluster, replica: u8) -> Vec<(FileName, Vec<u8>)> {
 }
 
 #[test]
+#[should_panic(expected = "the cluster is still down")]
+fn known_bug_e73_three_replicas_mend_their_superblocks_although_a_fourth_restarts() {
+    let mut cluster = six();
+    cluster.commit(transfer(1, 2, 100));
+    cluster.crash([A, B, C, D]).lose_superblocks([A, B, C]);
+
+    cluster.start([A, B, C, D]).run_for(seconds(15));
+    let trouble = cluster.status(E).trouble;
+    assert!(trouble.is_empty(), "the cluster is still down: {trouble}");
+}
+
+#[test]
 fn three_replicas_lose_their_superblocks_and_the_other_three_prove_that_nothing_is_lost() {
     let mut cluster = six();
     let paid = cluster.commit_and_crash(A, transfer(1, 2, 100));

@@ -25,7 +25,7 @@ use super::deny_list::DenyList;
 use super::identity::{CertIdentity, Identity};
 use super::trust::{CertRejection, Keys, Trust};
 use super::{TlsError, TlsFiles, last_deny_list, refusal};
-use crate::config::TLS_RELOAD_PERIOD;
+use crate::config::{FIRST_DENY_LIST_TIMEOUT, TLS_READ_TIMEOUT, TLS_RELOAD_PERIOD};
 use crate::file_reader::{Contents, FileReader, Unread};
 
 /// A connection's permission to stay open. The default, which is used without TLS, is never
@@ -107,7 +107,12 @@ impl CertReloader {
         let start_reader = |paths| FileReader::start(paths).map_err(TlsError::about(&path));
         let mut deny_list_thread = start_reader(reader.files.deny_list.as_slice().to_vec())?;
         let keys_thread = start_reader(reader.pem_paths())?;
-        let read_at_first = deny_list_thread.wait().map_err(TlsError::from);
+        let patience = if has_last {
+            TLS_READ_TIMEOUT
+        } else {
+            FIRST_DENY_LIST_TIMEOUT
+        };
+        let read_at_first = deny_list_thread.wait(patience).map_err(TlsError::from);
         let problem = match read_at_first.and_then(|it| reader.deny_list(&it, &mut deny_list)) {
             Err(error) if !has_last => return Err(error),
             result => result.err().map(|error| error.to_string()),

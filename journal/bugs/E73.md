@@ -1,0 +1,15 @@
+# E73: three replicas cannot mend their superblocks if a fourth restarts
+
+**Status:** open, proved impossible
+
+**How it showed.** Three replicas lost every copy of their superblocks, and a fourth restarted before any had caught up. No view formed, although three disks were sound. The Convergent guarantee says that any sectors are mended.
+
+**Cause.** A replica with no superblock does not know what it promised, so it counts as empty. The replica that restarted may have an old disk.
+
+**Fix.** None is possible. If that disk is old, a payment that it and the three acknowledged is on neither of the other two, and a view would drop it. The replicas see the same in both cases,
+and one old disk must be survived whatever else happens. `mendlog recover` lets the operator vouch for the disks.
+A replica also gives up a superblock that stays unreadable for ten seconds. Giving up one replica at a time would help if the sectors came back later, and has not been tried.
+
+**Test.** `known_bug_e73_three_replicas_mend_their_superblocks_although_a_fourth_restarts`
+
+**Cost.** None.
