@@ -743,6 +743,24 @@ fn a_power_cut_with_two_slow_clocks_of_four_delays_a_hold_by_little_more_than_it
     cluster.assert_guarantees_hold();
 }
 
+#[test]
+fn two_machines_of_four_that_reboot_with_slow_clocks_delay_a_hold_by_little_more_than_that_took() {
+    let mut cluster = six();
+    cluster.commit(hold(1, 2, 100, 70));
+    cluster.run_for(seconds(55)).crash([C, D, E, F]);
+    cluster.run_for(seconds(5)).jump_clock([C, D], -50);
+
+    let open_holds = cluster
+        .start([C, D])
+        .run_for(seconds(9))
+        .status(B)
+        .open_holds;
+    assert_eq!(open_holds, 1, "the hold expired early");
+    let open_holds = cluster.run_for(seconds(12)).status(B).open_holds;
+    assert_eq!(open_holds, 0, "the hold is overdue");
+    cluster.assert_guarantees_hold();
+}
+
 /// Every clock is a day fast for a while, during which nothing is logged.
 #[test]
 fn a_noted_time_that_the_corrected_clocks_contradict_is_dropped() {
