@@ -775,18 +775,18 @@ fn a_noted_time_that_the_corrected_clocks_contradict_is_dropped() {
     assert_eq!(cluster.run_for(seconds(3)).status(B).open_holds, 1);
 }
 
-/// Nothing is logged while three clocks are wrong, since only those three replicas are up.
 #[test]
 fn a_noted_time_that_was_contradicted_does_not_come_back_beside_two_fast_clocks() {
     let mut cluster = six();
+    cluster.commit(hold(1, 2, 100, 48 * 3600));
+    cluster.stop(ALL).jump_clock(ALL, DAY);
+    cluster.start(ALL).run_for(seconds(10));
+    cluster.stop(ALL).jump_clock(ALL, -DAY).start(ALL);
     cluster.commit(hold(1, 2, 100, 3600));
-    cluster.stop([D, E, F]).jump_clock([A, B, C], DAY);
-    cluster.reboot([A, B, C]).run_for(seconds(10)).stop(ALL);
-    cluster.jump_clock([A, B, C], -DAY);
-    cluster.start(ALL).run_for(seconds(7));
+    cluster.run_for(seconds(7));
 
     split(cluster.stop(ALL).jump_clock([A, B], DAY), 0);
-    assert_eq!(cluster.run_for(seconds(3)).status(B).open_holds, 1);
+    assert_eq!(cluster.run_for(seconds(3)).status(B).open_holds, 2);
 }
 
 /// Here the machines' monotonic clocks show that only seconds have passed.
