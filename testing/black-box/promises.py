@@ -159,7 +159,7 @@ def runs(new, old, rate):
             script,
             "room aftermath machines archive searches starts inputs hangs restore growth disks banks outage tools clocks ports".split(),
         ),
-        *map(script, "followers monitoring recovery recipe retries".split()),
+        *map(script, "followers monitoring recovery recipe retries sizes".split()),
         *(script(name, is_alone=True) for name in ("hostile", "figures", "readme")),
     ]
 

@@ -372,3 +372,16 @@ fn rule_17_a_tail_whose_holder_does_not_answer_holds_nothing_up_beside_an_empty_
     cluster.lose(Messages::of("blocks").from([A]));
     cluster.start([A, B, C]).assert_served_by([A, B]);
 }
+
+#[test]
+fn reads_go_on_if_a_commit_cannot_be_recorded_because_the_other_disks_are_full() {
+    let mut cluster = recording(6);
+    cluster.leave_room([E, F], 0).commit_blocks(40);
+    cluster.run_for(seconds(2));
+    cluster.lose(Messages::of("record-commit").to([D]));
+    let token = cluster.submit(A, transfer(1, 2, 100));
+    assert!(!cluster.settle().is_answered(token));
+
+    cluster.crash([D]).heal().balance(2);
+    assert!(cluster.status(E).durable < cluster.status(A).durable);
+}
