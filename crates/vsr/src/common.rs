@@ -165,7 +165,11 @@ impl Common {
             && remnant.rank() > (log_view, head.blocks)
         {
             log_view = remnant.log_view;
-            head = remnant.head;
+            // A replica that has skipped to a checkpoint knows of commits beyond its old blocks.
+            // Those blocks may be pruned everywhere else, or have been abandoned.
+            let committed = log_state.commit.min(head);
+            let is_longer = remnant.head.blocks > committed.blocks;
+            head = if is_longer { remnant.head } else { committed };
         }
         let report = Report {
             boot: self.boot,

@@ -125,8 +125,9 @@ struct Peer {
     /// disk.
     looking_up_pruned: bool,
     /// The last commit point from this peer's `DoViewChange` for which the local hash has been read
-    /// from the disk. It is remembered so that the read is not repeated.
-    looked_up: Option<BlockRef>,
+    /// from the disk, and whether it matched. It is remembered so that the read is not repeated.
+    /// A full disk reports an earlier commit point than it gossips, so `matched` would not do.
+    looked_up: Option<(BlockRef, bool)>,
     /// The peer's last commit point that matched a hash from the disk or the archive.
     matched: Option<BlockRef>,
     /// The peer's latest gossip that is known to have been sent after this replica started.
@@ -238,10 +239,11 @@ impl Divergence {
     ) -> Check {
         let theirs = last_block(commit);
         let known = &self.peers[peer.index()];
-        if known.matched == Some(theirs) {
+        if known.matched == Some(theirs) || known.looked_up == Some((theirs, true)) {
             return Check::Done;
         }
-        if known.looked_up == Some(theirs) && own.log.name(theirs.address.index()).is_none() {
+        let has_failed = known.looked_up == Some((theirs, false));
+        if has_failed && own.log.name(theirs.address.index()).is_none() {
             return Check::Impossible;
         }
         self.compare(cx, Comparison::new(peer, theirs, Source::DoViewChange), own)
@@ -284,7 +286,10 @@ impl Divergence {
         let ours = found.ok().or_else(kept);
         let peer = &mut self.peers[comparison.peer.index()];
         if comparison.source == Source::DoViewChange {
-            peer.looked_up = Some(comparison.theirs);
+            peer.looked_up = Some((comparison.theirs, ours == Some(comparison.theirs)));
+        } else if ours == Some(comparison.theirs) {
+            // The damage that failed that read may have been repaired, so let it be tried again.
+            peer.looked_up.take_if(|(_, has_matched)| !*has_matched);
         }
         if ours == Some(comparison.theirs) && comparison.source != Source::Earlier {
             peer.matched = ours;

@@ -128,12 +128,26 @@ impl Environments {
     }
 
     /// Records what a peer's process says of its environment.
-    pub fn on_claim(&mut self, cx: &Context, from: ReplicaId, boot: BootId, it: EnvironmentClaim) {
-        self.peers[from.index()] = Some(Heard {
-            claim: it,
-            boot,
-            at: cx.now,
-        });
+    ///
+    /// A peer that does not know this replica's environment is told it at once. If that peer has
+    /// been rebuilt at new addresses, it would otherwise deny the old ones when this replica moves.
+    pub fn on_claim(
+        &mut self,
+        cx: &mut Context,
+        from: ReplicaId,
+        boot: BootId,
+        claim: EnvironmentClaim,
+    ) {
+        let at = cx.now;
+        let earlier = self.peers[from.index()].replace(Heard { claim, boot, at });
+        let is_settled = self.last == Some(self.current);
+        if is_settled && opinion_of(&claim, cx.me, self.current) != Opinion::Knows {
+            self.sent_at = None;
+            // Two replicas that cannot note each other yet must not answer each other for ever.
+            if earlier.is_none_or(|it| it.boot != boot || it.claim.last != claim.last) {
+                cx.send(from, Body::Environment(Box::new(self.claim())));
+            }
+        }
     }
 
     /// Which of the processes in a view change are doubted. `voters` are those, apart from this

@@ -73,7 +73,7 @@ impl Replica {
             self.commit_recorder.hear(from, message.boot, &message.body);
             if let Body::Environment(claim) = &message.body {
                 self.environments
-                    .on_claim(&self.cx, from, message.boot, **claim);
+                    .on_claim(&mut self.cx, from, message.boot, **claim);
             }
             self.deliver(from, message.body);
         }

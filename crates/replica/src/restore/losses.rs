@@ -91,6 +91,15 @@ pub enum Warning {
          keeps the real log; blocks that seem to follow a hole may be the other log's"
     )]
     TwoLogs,
+    /// The salvaged disks end in other entries than the archive has there, and none of the disks
+    /// knows whether they were committed.
+    #[error(
+        "the salvaged disks end in other entries than the archive has at those positions; they \
+         were abandoned, or else a copy of the cluster has written to the archive and they may \
+         have been acknowledged; give more disks with --salvage, or check in a rehearsal that \
+         this plan keeps the real log"
+    )]
+    OtherTail,
     /// A salvaged disk records that the restore to this incarnation replaced its cluster, and there
     /// is no store in which to find that one's log.
     #[error(
@@ -189,6 +198,7 @@ impl Plan {
     fn doubts(&self, findings: &Findings) -> Vec<Warning> {
         let mut warnings = Vec::new();
         warnings.extend(findings.has_two_logs.then_some(Warning::TwoLogs));
+        warnings.extend(findings.has_other_tail.then_some(Warning::OtherTail));
         match (findings.lost_history, self.base) {
             (Some(lost @ 1..), _) => warnings.push(Warning::LostHistory(lost)),
             (None, Some(base)) => warnings.push(Warning::UnreadHistory(base.head.position)),

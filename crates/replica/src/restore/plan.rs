@@ -207,11 +207,14 @@ impl Plan {
             target,
             end: cut.end(),
         });
-        let disks_differ = match parent.disks.as_ref().zip(at_target) {
-            Some((disks, at_target)) if has_archive => {
-                disks_differ(&source, disks, &chain, at_target)?
-            }
-            _ => false,
+        let compared = parent.disks.as_ref().zip(at_target).filter(|_| has_archive);
+        let disks_differ = match compared {
+            Some((disks, at_target)) => disks_differ(&source, disks, &chain, at_target)?,
+            None => false,
+        };
+        let has_other_tail = match compared.filter(|_| !disks_differ) {
+            Some((disks, at_target)) => search::tail_differs(&source, disks, &chain, at_target)?,
+            None => false,
         };
         let added = |other| Self::blocks_added_by(sources, other, geometry);
         let others = other_logs(sources, &source, &chain, at_target, &parent.rivals, added)?;
@@ -222,6 +225,7 @@ impl Plan {
         }
         let history_limit = settings.history_limit.unwrap_or(PLAN_HISTORY_BLOCKS);
         let findings = Findings {
+            has_other_tail,
             reaches_target,
             is_end_proven,
             has_two_logs: forked_from.is_some() || !sources.branches.is_empty() || disks_differ,

@@ -61,6 +61,18 @@ impl Surveyed {
         }
         heads
     }
+
+    /// The head of the log at block `index`, from each disk that has an intact block there. If the
+    /// chosen log ends there, it is only that log's head.
+    pub fn held_at(&self, source: &Source, index: u64) -> Vec<Head> {
+        if index + 1 == self.report.kept.blocks {
+            return vec![self.report.kept];
+        }
+        let disks = source.disks().iter();
+        let copies = disks.flat_map(|disk| disk.survey(Address::Log(index), 1));
+        let blocks = copies.flatten().filter_map(LogBlock::parse);
+        blocks.map(|it| it.head()).collect()
+    }
 }
 
 /// Surveys the disks, and chooses the log to keep. A disk that has lost its superblock is assumed

@@ -49,6 +49,9 @@ pub(super) struct Found {
 pub(super) struct Findings {
     /// Whether a copy of the cluster is known to have written to the archive.
     pub has_two_logs: bool,
+    /// Whether the disks' log differs from the archive's within the target, but only in entries
+    /// that no disk knows to be committed.
+    pub has_other_tail: bool,
     /// Whether the log was followed as far as the target.
     pub reaches_target: bool,
     /// Whether the disks prove that the incarnation acknowledged nothing beyond the log.
@@ -254,10 +257,35 @@ pub(super) fn disks_differ(
     chain: &Chain,
     cut: Cut,
 ) -> Result<bool, RestoreError> {
-    let end = disks.report.committed.blocks.min(cut.end.blocks + 1);
+    let committed_at = |index| disks.committed_at(source, index);
+    differs(source, chain, cut, disks.report.committed, committed_at)
+}
+
+/// Like [`disks_differ`], for the whole of the disks' log. Its last entries may have been
+/// acknowledged although no disk has recorded that they are committed.
+pub(super) fn tail_differs(
+    source: &Source,
+    disks: &Surveyed,
+    chain: &Chain,
+    cut: Cut,
+) -> Result<bool, RestoreError> {
+    let held_at = |index| disks.held_at(source, index);
+    differs(source, chain, cut, disks.report.kept, held_at)
+}
+
+/// Whether the log that ends at `last` differs from `chain` within the target. `copies_at` gives
+/// the head at each disk's copy of one of its blocks.
+fn differs(
+    source: &Source,
+    chain: &Chain,
+    cut: Cut,
+    last: Head,
+    copies_at: impl Fn(u64) -> Vec<Head>,
+) -> Result<bool, RestoreError> {
+    let end = last.blocks.min(cut.end.blocks + 1);
     for index in end.saturating_sub(2)..end {
         let ours = hashes_at(source, chain, index)?;
-        let theirs = disks.committed_at(source, index);
+        let theirs = copies_at(index);
         let is_wanted = theirs
             .iter()
             .any(|&it| index < cut.end.blocks || cut.wants(it));

@@ -850,3 +850,22 @@ fn an_old_disk_beside_an_empty_one_does_not_start_a_view_again() {
     assert_eq!(cluster.run_for(seconds(5)).heal().balance(2), 1000);
     cluster.assert_converges();
 }
+
+#[test]
+fn a_full_disk_that_knows_of_commits_beyond_its_log_counts_in_a_slow_view_change() {
+    let mut cluster = with_checkpoints();
+    cluster.leave_room([D], 0).commit_blocks(2).settle();
+    cluster.partition([D]).commit_blocks(12).run_for(seconds(1));
+    let status = cluster.status(D);
+    assert!(status.durable < status.commit, "{status:?}");
+    // The candidate has to fetch an entry, and gets D's gossip meanwhile.
+    cluster.write_uncommitted(A, [B], transfer(1, 2, 7));
+    cluster.crash([A, B, C, E, F]).heal().nominate(C);
+    cluster
+        .hold(Messages::of("blocks").to([C]))
+        .start([A, B, C]);
+    cluster.run_until_held(Messages::of("blocks"));
+    cluster.run_for(millis(300)).clear_rules_for("blocks");
+
+    cluster.release(Messages::all()).run_until_leading(C);
+}

@@ -613,6 +613,33 @@ fn a_restore_to_a_point_warns_if_the_salvaged_disks_have_another_log_than_the_st
 }
 
 #[test]
+fn a_restore_to_a_point_warns_of_another_payment_that_no_salvaged_disk_knows_to_be_committed() {
+    let [mut real, mut copy] = [(); 2].map(|()| with_bucket());
+    for cluster in [&mut real, &mut copy] {
+        cluster.assert_archived();
+    }
+    let shared = real.world.truth.commit_position();
+    pay(copy.run_for(seconds(60)), 9);
+    real.bucket(0).service().outage = Some(OutageCause::Unreachable);
+    let paid = real.commit_and_crash(A, transfer(1, 2, 100));
+    let time = real.world.truth.committed().last().unwrap().stamp().time;
+    let old = real.destroy_all_disks();
+    let uploads = copy.assert_archived().bucket(0).objects.clone();
+    let uploads = uploads.with_objects(|it| it.clone());
+    real.bucket(0).heal();
+    (real.bucket(0).objects).with_objects(|objects| objects.extend(uploads));
+
+    for disks in [&old[1..2], &old[1..]] {
+        for target in [Target::Position(paid.position), Target::Time(time)] {
+            let warnings = assess(&real, target, disks).1.warnings;
+            assert_eq!(warnings, [Warning::OtherTail]);
+        }
+        let before = assess(&real, Target::Position(shared), disks).1;
+        assert_eq!(before.warnings, []);
+    }
+}
+
+#[test]
 fn a_restore_that_was_cut_short_as_it_published_hides_no_other_log_from_the_next() {
     let [mut real, mut hasty] = [(); 2].map(|()| with_bucket());
     for cluster in [&mut real, &mut hasty] {

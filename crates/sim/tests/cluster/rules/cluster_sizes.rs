@@ -263,3 +263,29 @@ fn a_deposed_primarys_tail_does_not_come_back_when_it_loses_its_superblock() {
         }
     }
 }
+
+#[test]
+fn an_empty_replica_that_has_skipped_past_its_old_log_does_not_hold_up_a_cold_start() {
+    let setup = Setup {
+        buckets: 1,
+        keep: seconds(0),
+        ..Setup::of(3).tiny()
+    };
+    let mut cluster = Cluster::led_by(0, setup);
+    cluster.commit_blocks(3).assert_converges().stop([2]);
+    while cluster.status(0).pruned_epochs < 2 || cluster.status(1).pruned_epochs < 2 {
+        cluster.commit_blocks(4).run_for(millis(500));
+    }
+    let x = cluster.commit(transfer(1, 2, 100));
+    // The view starts after the last checkpoint, so replica 2 skips to that without installing it.
+    let status = cluster.commit_blocks(1).run_for(seconds(1)).status(0);
+    assert!(status.checkpoint < status.commit);
+    cluster.reboot([0]).heal().lose_superblocks([2]);
+    cluster.lose(Messages::of("pulled").to([2])).start([2]);
+    cluster.run_until_event(2, "takes a checkpoint", |event| {
+        matches!(event, Event::StateTransferStarted(_))
+    });
+
+    cluster.settle().nominate(0).reboot([0, 1]);
+    cluster.assert_served_by([0, 1]).heal().assert_holds(x);
+}

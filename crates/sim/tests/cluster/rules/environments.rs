@@ -515,3 +515,18 @@ fn rule_17_a_change_of_addresses_is_remembered_across_an_earlier_release() {
     );
     cluster.assert_converges().assert_holds(x);
 }
+
+#[test]
+fn rule_17_a_replica_rebuilt_at_new_addresses_knows_the_old_ones_as_soon_as_it_counts() {
+    // The others repeat their environments once a second, so try several moments.
+    for wait in [0, 250, 500, 750] {
+        let mut cluster = Cluster::led_by(A, Setup::of(3));
+        cluster.run_for(seconds(2) + millis(wait));
+        cluster.readdress([A, B, C], SECOND).wipe([C]).start([C]);
+        cluster.run_until_caught_up(C).settle().wipe([B]);
+        cluster.write_uncommitted(A, [], transfer(1, 2, 7));
+        cluster.crash([A]).heal();
+
+        cluster.start([A, B]).assert_serves();
+    }
+}
