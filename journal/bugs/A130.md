@@ -14,3 +14,5 @@ by running replicas and by both tools.
 `a_salvage_rebuilds_a_damaged_block_of_an_overflow_area`, `the_offline_tools_splice_payments_from_two_damaged_overflow_areas`
 
 **Cost.** None.
+
+**Review.** Damage to each field of the header, and an abandoned block in the same place, found [A131](A131.md), [A132](A132.md) and [A133](A133.md).

@@ -11,3 +11,5 @@
 **Test.** `full_disks_that_missed_the_raise_vouch_and_keep_the_older_release_out`
 
 **Cost.** None.
+
+**Review.** A recovery from disks that vouch without the raise held, as did random histories with raises. A primary that dies as it acknowledges the raise found [E78](E78.md).

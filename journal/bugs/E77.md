@@ -13,3 +13,5 @@ It still answers no read itself.
 **Test.** `reads_go_on_when_two_disks_fill_during_a_state_transfer_and_restart`
 
 **Cost.** None.
+
+**Review.** A payment was read on the word of two such disks. It survived a power cut, an old disk and a start of four replicas, in twelve combinations.

@@ -144,6 +144,17 @@ impl Block {
         EndMark::parse(&block).map_or(Ok(block), |_| Err(Flaw::Absent))
     }
 
+    /// The log block that these bytes would be but for one flipped bit in the header, if any.
+    pub(crate) fn with_header_mended(bytes: &[u8]) -> Option<Self> {
+        // Spare the search on zeros and on noise.
+        Header::claimed(bytes).filter(|it| it.version == FORMAT_VERSION && it.kind == 0)?;
+        (0..HEADER_SIZE * 8).find_map(|bit| {
+            let mut bytes = bytes.to_vec();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            Self::verify(bytes.into()).ok()
+        })
+    }
+
     /// Like [`verify`](Self::verify), but also returns an end mark as a block.
     pub fn verify_block_or_mark(bytes: Bytes) -> Result<Self, Flaw> {
         let mut unhashed: [u8; BLOCK_SIZE] = bytes[..].try_into().map_err(|_| Flaw::Absent)?;

@@ -8,6 +8,7 @@ use std::io;
 
 use bytes::Bytes;
 
+use crate::splice::bodies;
 use crate::{Address, Block, BlockRef, Disk, LedgerId, Store, splice};
 
 /// The size of the overflow area in blocks. It is twice the most that can be uncommitted with the
@@ -37,10 +38,11 @@ impl Store {
     }
 
     /// The unverified bytes that the overflow area has for a log block, for splicing, unless they
-    /// are plainly another block's.
+    /// are blank or plainly another block's.
     pub(crate) fn raw_overflow(&self, index: u64) -> Option<Bytes> {
         let address = Address::Log(index);
-        let bytes = self.disk().read_overflow(place(address))?;
+        let bytes = self.disk().read_overflow(place(address));
+        let bytes = bytes.filter(|it| !is_blank(it))?;
         let is_another = Block::verify(bytes.clone()).is_ok_and(|it| it.address() != address);
         (!is_another).then_some(bytes)
     }
@@ -56,32 +58,46 @@ pub fn overflowed_blocks(disk: &dyn Disk) -> impl Iterator<Item = Block> {
 }
 
 /// The blocks of a ledger in a disk's overflow area that are damaged beyond rebuilding, each at the
-/// address that its header claims. Other copies may have the entries that they lack.
-pub(crate) fn damaged_blocks(
+/// address that its header claims. Other copies may have the entries that they lack. One whose
+/// header is damaged is taken for the last block before index `end` that has its place.
+pub fn damaged_overflow_blocks(
     disk: &dyn Disk,
     ledger: LedgerId,
+    end: u64,
 ) -> impl Iterator<Item = (Address, Bytes)> {
-    (0..OVERFLOW_BLOCKS).filter_map(move |index| {
-        let bytes = disk.read_overflow(index)?;
-        let header = Block::claimed(&bytes).filter(|it| it.index < Block::INDEX_LIMIT)?;
-        let address = Address::Log(header.index);
-        let is_in_place = header.ledger == ledger && place(address) == index;
-        (is_in_place && verify_or_rebuild(bytes.clone()).is_none()).then_some((address, bytes))
+    (0..OVERFLOW_BLOCKS).filter_map(move |at| {
+        let bytes = disk.read_overflow(at).filter(|it| !is_blank(it))?;
+        let header = Block::claimed(&bytes).filter(|it| {
+            it.ledger == ledger && it.index < Block::INDEX_LIMIT && it.index % OVERFLOW_BLOCKS == at
+        });
+        let turns = end.checked_sub(at + 1).map(|it| it / OVERFLOW_BLOCKS);
+        let by_place = turns.map(|it| it * OVERFLOW_BLOCKS + at);
+        // The first entry's checksum covers the block's index.
+        let fits = |&index: &u64| !bodies(ledger, index, std::slice::from_ref(&bytes)).is_empty();
+        let index = (by_place.filter(fits)).or(header.map(|it| it.index));
+        let address = Address::Log(index.or(by_place)?);
+        let is_damaged = verify_or_rebuild(bytes.clone()).is_none();
+        is_damaged.then_some((address, bytes))
     })
 }
 
-/// The block in these bytes. It is rebuilt if only its padding or a part of its header is damaged.
+fn is_blank(bytes: &[u8]) -> bool {
+    bytes.iter().all(|&byte| byte == 0)
+}
+
+/// The block in these bytes. It is rebuilt if only its padding or a part of its header is damaged,
+/// or any one bit of its header.
 fn verify_or_rebuild(bytes: Bytes) -> Option<Block> {
-    Block::verify(bytes.clone()).ok().or_else(|| {
-        let is_blank = bytes.iter().all(|&byte| byte == 0);
-        let header =
-            Block::claimed(&bytes).filter(|it| !is_blank && it.index < Block::INDEX_LIMIT)?;
+    let whole = Block::verify(bytes.clone()).ok().or_else(|| {
+        let header = Block::claimed(&bytes)
+            .filter(|it| !is_blank(&bytes) && it.index < Block::INDEX_LIMIT)?;
         let wanted = BlockRef {
             address: Address::Log(header.index),
             hash: header.hash,
         };
-        splice(header.ledger, wanted, &[bytes], &[])
-    })
+        splice(header.ledger, wanted, std::slice::from_ref(&bytes), &[])
+    });
+    whole.or_else(|| Block::with_header_mended(&bytes))
 }
 
 fn place(address: Address) -> u64 {

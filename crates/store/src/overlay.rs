@@ -66,7 +66,7 @@ impl RepairOverlay {
             .filter(|it| it.ledger() == ledger && it.address().index() >= first && is_lacking(it))
             .map(|block| (block.address(), block.bytes().clone()));
         let is_blank = |address| matches!(log.survey(address, 1)[..], [Err(Flaw::Absent)]);
-        let damaged = overflow::damaged_blocks(&*disk, ledger)
+        let damaged = overflow::damaged_overflow_blocks(&*disk, ledger, 0)
             .filter(|&(address, _)| address.index() >= first && is_blank(address));
         let blocks = (blocks.chain(damaged))
             .map(|(address, bytes)| (geometry.place(address), bytes))

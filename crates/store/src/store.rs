@@ -497,7 +497,7 @@ impl Store {
 
     /// Returns the raw bytes of log block `index` and of the `reach` blocks before it, with their
     /// indexes. At most `most` blocks are returned, starting from the earliest. Blocks that cannot
-    /// be read are left out. Where the log is blank, the overflow area's copy is returned.
+    /// be read are left out. If the overflow area has other bytes for a block, they are returned too.
     pub fn raw_blocks_through(
         &self,
         index: u64,
@@ -524,10 +524,12 @@ impl Store {
                 } else {
                     copy
                 };
-                let is_blank = copy.iter().all(|&byte| byte == 0);
-                let overflowed = is_blank.then(|| self.raw_overflow(next + nth)).flatten();
-                Some((next + nth, overflowed.unwrap_or(copy)))
+                Some((next + nth, copy))
             }));
+            for index in next..next + stride {
+                let overflowed = self.raw_overflow(index).map(|copy| (index, copy));
+                found.extend(overflowed.filter(|it| !found.contains(it)));
+            }
             next += stride;
         }
         found.into_iter()

@@ -13,6 +13,7 @@
 //! any block that the entry has replaced, and so leads to the same plan again. Only blocks from the
 //! overflow area can change the plan's token, by lengthening the disk's log.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -213,7 +214,11 @@ impl Plan {
                 block.map_err(|_| vanished(link.index()))?.bytes().clone(),
             )?;
         }
-        for block in step.damaged.iter().filter(|block| !block.unreadable) {
+        // A place can have two damaged blocks. The second is the overflow area's.
+        let mut places = BTreeSet::new();
+        let (firsts, seconds): (Vec<_>, Vec<_>) =
+            step.damaged.iter().partition(|it| places.insert(it.index));
+        for block in firsts.iter().filter(|block| !block.unreadable) {
             copy(
                 block.index,
                 store
@@ -233,10 +238,10 @@ impl Plan {
                 store.disk().write(file, at, std::slice::from_ref(bytes))?;
             }
         }
-        // Where the overflow area's block has taken a damaged one's place, that one goes last.
+        // A damaged block whose place another has taken goes last.
         let is_covered = |index| step.evidence.links.iter().any(|it| it.index() == index);
-        let covered = step.damaged.iter().filter(|it| is_covered(it.index));
-        for (at, block) in (start + step.hidden.len() as u64..).zip(covered) {
+        let covered = firsts.into_iter().filter(|it| is_covered(it.index));
+        for (at, block) in (start + step.hidden.len() as u64..).zip(covered.chain(seconds)) {
             let mut bytes = block.bytes.to_vec();
             bytes.resize(BLOCK_SIZE, 0);
             store.disk().write(file, at, &[bytes.into()])?;

@@ -17,7 +17,7 @@ use mendlog_state::{Checkpoint, Manifest};
 use mendlog_store::superblock::Reading;
 use mendlog_store::{
     Address, BLOCK_SIZE, Block, BlockRef, Disk, FORMAT_VERSION, FileName, Flaw, Geometry, LedgerId,
-    LogBlock, PruneFloor, RepairOverlay, Store, overflowed_blocks,
+    LogBlock, PruneFloor, RepairOverlay, Store, damaged_overflow_blocks, overflowed_blocks,
 };
 
 use super::openness::Openness;
@@ -174,6 +174,7 @@ impl Survey {
             let hidden = evidence.hidden_blocks(disk, cluster.geometry)?;
             evidence.hidden = hidden.iter().map(Link::of).collect();
             evidence.add_covered_damage(&metadata.store_with(disk, &cluster, false)?);
+            evidence.add_overflow_damage(&**disk);
             io::Result::Ok(evidence)
         };
         let current = scan(&disk, metadata)?;
@@ -342,7 +343,14 @@ impl Metadata {
         // A replica that has vouched for a view has acked more than its log shows, so its disk is no
         // witness.
         let hard_state = &mut metadata.state.critical.hard_state;
-        if hard_state.vouched_log().is_some() {
+        if let Some(vouched) = hard_state.vouched_log() {
+            // If the last block's header is destroyed, only the superblock still names that block.
+            let end = vouched.head.blocks;
+            let last = last_block(vouched.head).address;
+            if damaged_overflow_blocks(&**disk, metadata.ledger, end).any(|it| it.0 == last) {
+                hard_state.log_view = vouched.view;
+                metadata.state.head = vouched.head;
+            }
             hard_state.lost_state = true;
             hard_state.max_acked_blocks = None;
         }
@@ -605,6 +613,28 @@ impl Evidence {
                 && claimed().is_none_or(|it| it.hash != block.hash())
             {
                 self.add(log, block.address().index(), Err(flaw));
+            }
+        }
+    }
+
+    /// Adds the damaged blocks of the overflow area that do not appear in the log, if the replica may
+    /// have vouched for them.
+    fn add_overflow_damage(&mut self, disk: &dyn Disk) {
+        if !self.metadata.state.critical.hard_state.lost_state {
+            return;
+        }
+        let heads = self.links.iter().map(|link| link.head.blocks);
+        let end = heads.fold(self.metadata.state.head.blocks, u64::max);
+        for (address, bytes) in damaged_overflow_blocks(disk, self.metadata.ledger, end) {
+            let copy = DamagedBlock {
+                index: address.index(),
+                unreadable: false,
+                bytes: bytes.to_vec(),
+            };
+            let has_room = self.damaged.len() < MAX_DAMAGED_COPIES;
+            let is_wanted = copy.index >= self.metadata.commit().blocks;
+            if has_room && is_wanted && !self.damaged.contains(&copy) {
+                self.damaged.push(copy);
             }
         }
     }

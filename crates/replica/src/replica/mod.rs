@@ -565,15 +565,23 @@ impl Replica {
         let lacks_room = self.log.is_out_of_room() || is_too_far && self.health.must_not_grow(cx);
         let hard_state = self.node.hard_state();
         // An older release would not report the vouched log, and so could let a view drop it.
-        let may_vouch = self.is_raised_for_vouching(view) && !hard_state.lost_state;
+        let is_raised = self.is_raised_for_vouching(view);
+        let may_vouch = cx.release.level >= Level::SAFEGUARDS && !hard_state.lost_state;
         if !lacks_room || !may_vouch || hard_state.log_view == view || !self.is_prefix_of(view) {
             return self.abandon_overflow();
         }
         // The disk is about to hold entries, so it must first say where it got them (rule 17).
         self.environments.poll(&mut self.cx);
         if self.environments.is_noted() {
-            self.overflow
-                .poll(&mut self.cx, &mut self.repairer, self.log.heard_commit());
+            let commit = self.log.heard_commit();
+            let required = self.superblock_writer.state().critical.levels.required;
+            self.overflow.poll(
+                &mut self.cx,
+                &mut self.repairer,
+                commit,
+                is_raised,
+                required,
+            );
         }
     }
 
@@ -583,8 +591,7 @@ impl Replica {
         let primary = self.cx.quorums.owner(view);
         let claim = self.peers.gossip(&self.cx).find(|it| it.0 == primary);
         let claimed = claim.map_or(Level::FIRST, |(_, gossip)| gossip.level);
-        let level = self.cx.levels.in_force().max(claimed);
-        level.min(self.cx.release.level) >= Level::SAFEGUARDS
+        self.cx.levels.in_force().max(claimed) >= Level::SAFEGUARDS
     }
 
     /// The levels that the superblock should record. A disk that vouches for a view requires the

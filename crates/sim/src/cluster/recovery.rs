@@ -8,7 +8,7 @@ use mendlog_ledger::{Control, Operation};
 use mendlog_replica::recovery::{
     Applied, Assignment, Plan, RecoveryError, Report, Survey, Verdict,
 };
-use mendlog_store::{Address, Block, FileName, LogBlock, OVERFLOW_BLOCKS};
+use mendlog_store::{Address, Block, FileName, LogBlock, OVERFLOW_BLOCKS, overflowed_blocks};
 
 use super::Cluster;
 use crate::check::{Guarantee, Loss, ensure};
@@ -285,12 +285,11 @@ impl World {
         locations.into_iter().filter_map(block).collect()
     }
 
-    /// The intact blocks of the report's ledger in a disk's overflow area.
+    /// The blocks of the report's ledger in a disk's overflow area that are intact or can be rebuilt.
     fn blocks_in_overflow(&self, report: &Report, replica: ReplicaId) -> Vec<LogBlock> {
-        let medium = &self.drive(replica).medium;
-        let copies = medium.overflow.values().cloned();
-        copies
-            .filter_map(|bytes| LogBlock::parse(Block::verify(bytes).ok()?))
+        let disk = SimulatedDisk::new(self.drive(replica).medium.clone(), Rng::new(0));
+        overflowed_blocks(&disk)
+            .filter_map(LogBlock::parse)
             .filter(|it| it.block().ledger() == report.founding.ledger)
             .collect()
     }

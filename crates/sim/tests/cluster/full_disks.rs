@@ -396,6 +396,23 @@ fn full_disks_that_missed_the_raise_vouch_and_keep_the_older_release_out() {
 }
 
 #[test]
+fn reads_go_on_beside_two_full_disks_if_the_primary_dies_as_it_acknowledges_the_raise() {
+    for restarted in [&[][..], &ALL[1..]] {
+        let mut cluster = before_the_raise(with_a_small_window());
+        cluster.leave_room([E, F], 0).run_for(seconds(2));
+        let raise = Operation::Control(Control::RaiseLevel(Level::SAFEGUARDS));
+        let request = cluster.commit_blocks(100).request_all([raise]);
+        cluster.ask(A, Call::Write(request)).unwrap();
+
+        cluster.crash([A]).reboot(restarted.iter().copied());
+        assert_reads_go_on(cluster.run_for(seconds(10)), &[B, C, D]);
+        make_room(&mut cluster, ALL).start([A]);
+        cluster.assert_serves().assert_repairs();
+        cluster.assert_guarantees_hold();
+    }
+}
+
+#[test]
 fn reads_go_on_when_two_disks_fill_during_a_state_transfer_and_restart() {
     let mut cluster = six_tiny();
     cluster.settle().stop([E, F]).commit_blocks(40);
@@ -682,6 +699,119 @@ fn leave_a_batch_behind_an_abandoned_payment() -> Cluster {
     assert!(!cluster.disk_image(C).medium.overflow.is_empty());
     make_room(cluster.crash([A, C]), [C]).roll_back(A, &old);
     cluster
+}
+
+/// A byte of each of these fields of a block's header: its hash, its parent, its ledger, and the
+/// low and high ends of its index.
+const HEADER_FIELDS: [usize; 5] = [0, 16, 32, 56, 58];
+
+#[test]
+fn a_flipped_bit_in_a_header_does_not_hide_an_overflow_area_from_a_view_change() {
+    for offset in HEADER_FIELDS {
+        let mut cluster = leave_a_batch_only_in_an_overflow_area();
+        damage_overflow(&mut cluster, &[C], offset);
+        make_room(&mut cluster, [C]).lose_superblocks([C]);
+
+        assert_eq!(cluster.start([A, B, C]).balance(2), 1000);
+    }
+}
+
+#[test]
+fn a_flipped_bit_in_a_header_does_not_hide_an_overflow_area_from_the_offline_tools() {
+    for offset in HEADER_FIELDS {
+        let mut cluster = leave_a_batch_behind_an_abandoned_payment();
+        damage_overflow(&mut cluster, &[C], offset);
+        cluster.wipe([A, B]).recover([A, B, C]);
+        assert_eq!(cluster.start([A, B, C]).balance(2), 1000);
+
+        let mut cluster = leave_a_batch_behind_an_abandoned_payment();
+        damage_overflow(&mut cluster, &[C], offset);
+        let salvaged = [cluster.disk_image(C)];
+        let plan = (cluster.wipe([A, B, C])).restore(&Settings::default(), &salvaged);
+        assert_eq!(cluster.start([A, B, C]).open(&plan).balance(2), 1000);
+    }
+}
+
+#[test]
+fn the_offline_tools_keep_vouched_blocks_whose_headers_are_destroyed() {
+    let start = || {
+        let mut cluster = leave_a_batch_behind_an_abandoned_payment();
+        for offset in HEADER_FIELDS {
+            damage_overflow(&mut cluster, &[C], offset);
+        }
+        cluster
+    };
+    for calls in 0.. {
+        let mut cluster = start();
+        let plan = cluster.wipe([A, B]).plan_recovery([A, B, C]).unwrap();
+        let applied = cluster.crash_after([C], calls).apply_recovery(&plan, C);
+
+        cluster.crash([C]).recover([A, B, C]);
+        assert_eq!(cluster.start([A, B, C]).balance(2), 1000, "{calls} calls");
+        if applied.is_ok() {
+            break;
+        }
+    }
+
+    let mut cluster = start();
+    let salvaged = [cluster.disk_image(C)];
+    let plan = (cluster.wipe([A, B, C])).restore(&Settings::default(), &salvaged);
+    assert_eq!(cluster.start([A, B, C]).open(&plan).balance(2), 1000);
+}
+
+/// Commits a batch on A's log and C's overflow area, and cuts the power. C's log has an abandoned
+/// payment where the batch begins. A then loses the batch's first payment, and C its second.
+fn damage_a_block_behind_an_abandoned_payment() -> Cluster {
+    let mut setup = Setup::of(3);
+    setup.tuning.window_blocks = 4;
+    let mut cluster = Cluster::led_by(C, setup);
+    cluster.settle().run_for(seconds(1)).partition([C]);
+    cluster.submit(C, transfer(1, 2, 7));
+    cluster.run_for(millis(20)).nominate(A).run_until_leading(A);
+    let payments = (0..1000).map(|_| Operation::Transfer(transfer(1, 2, 1)));
+    let request = cluster.run_for(seconds(1)).request_all(payments);
+    cluster.stop([B]).leave_room([C], 0);
+    cluster.call(A, Call::Write(request.clone()));
+    let first = cluster.run_for(seconds(2)).heal().write(&request).first;
+
+    make_room(cluster.crash([A, C]), [C]).damage([A], first);
+    let (place, second) = cluster.world.find_entry(ReplicaId(A), first + 1).unwrap();
+    cluster.tamper([C], |drive| {
+        let bytes = drive.medium.overflow.get_mut(&place.1).unwrap();
+        let mut damaged = bytes.to_vec();
+        damaged[second.end - 1] ^= 1;
+        *bytes = damaged.into();
+    });
+    cluster
+}
+
+#[test]
+fn an_abandoned_block_does_not_hide_a_damaged_one_of_the_overflow_area_from_a_view_change() {
+    for candidate in [A, B, C] {
+        let mut cluster = damage_a_block_behind_an_abandoned_payment();
+
+        cluster.nominate(candidate).start([A, B, C]);
+        assert_eq!(cluster.run_for(seconds(5)).heal().balance(2), 1000);
+        cluster.assert_repairs().assert_guarantees_hold();
+    }
+}
+
+#[test]
+fn an_abandoned_block_does_not_hide_a_damaged_one_of_the_overflow_area_from_a_recovery() {
+    let mut cluster = damage_a_block_behind_an_abandoned_payment();
+
+    cluster.lose_superblocks([A]).wipe([B]).recover([A, B, C]);
+    assert_eq!(cluster.start([A, B, C]).balance(2), 1000);
+    cluster.assert_repairs();
+}
+
+#[test]
+fn an_abandoned_block_does_not_hide_a_damaged_one_of_the_overflow_area_from_a_salvage() {
+    let mut cluster = damage_a_block_behind_an_abandoned_payment();
+    let salvaged = [A, C].map(|it| cluster.lose_superblocks([A]).disk_image(it));
+
+    let plan = (cluster.wipe([A, B, C])).restore(&Settings::default(), &salvaged);
+    assert_eq!(cluster.start([A, B, C]).open(&plan).balance(2), 1000);
 }
 
 #[test]
