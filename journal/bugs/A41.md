@@ -15,3 +15,4 @@ seal while the log is a whole window of blocks ahead of the state machine, and o
 **Cost.** None.
 
 **Review.** Read only. The change can only shrink the window, which grows back as after any other slow start.
+A second review ran repeated stalls of the state machine on slow disks, with one and three replicas and three windows. Service resumed each time.

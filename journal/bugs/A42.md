@@ -19,3 +19,4 @@ have been acknowledged, and that no disk held. The simulator now puts such block
 
 **Review.** Read only. A superblock without marks, and the next, go to the spare file, as after debris. The simulator puts back only
 blocks that no disk holds, and only if the sound disks are too few to rule them out.
+A second review cut the power at twenty points of a wiped replica's rebuild. Nothing was found.

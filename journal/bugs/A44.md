@@ -15,3 +15,4 @@ bit of the block's own hash.
 **Cost.** None.
 
 **Review.** Read only. A mended block must match its own hash and its parent's. Nothing was found.
+A second review flipped a bit in each field of every block of the batch, with three and five replicas. The log held. The overflow area did not: [A131](A131.md).

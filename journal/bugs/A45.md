@@ -14,3 +14,4 @@ The replica joined the cluster and began to overwrite the directory. After a pow
 **Cost.** None.
 
 **Review.** Read only. Nothing was found.
+A second review ran sixteen patterns of lost slots with no log, at three and six replicas, each through a restart. Nothing was found.

@@ -14,3 +14,4 @@ The replica cannot report until it hears that peer, and a cold start waits only 
 **Cost.** Sometimes one connection that is closed unused.
 
 **Review.** By reading only. Nothing found.
+A second review dropped SYNs to a real replica until it restarted. In five runs, all its peers had connected within 80 ms of the first.

@@ -14,3 +14,4 @@ when it found the log's end. So the disk never matched a survey that had been re
 **Cost.** None.
 
 **Review.** Read only. Nothing was found.
+A second review cut the recovery short at twelve points and ran it again. The loss was remembered each time.

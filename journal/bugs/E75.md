@@ -16,3 +16,6 @@ window that shrinks to the smallest area in the cluster. That changes the area's
 **Test.** `the_overflow_area_is_allocated_whatever_the_reserve_and_even_out_of_it`. Still failing: `known_bug_e75_a_disk_of_80_mib_with_a_small_reserve_has_an_overflow_area`
 
 **Cost.** A small disk with a small reserve fills 32 MiB sooner.
+
+**Review.** The first test fails without the fix. No way was found to close the rest: 16 MiB can be uncommitted in any geometry, so a smaller area needs a smaller window
+on every primary. A real replica had its area 0.4 s after its first start on this release. A disk that fills sooner is like one that was full before.
