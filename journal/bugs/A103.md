@@ -10,7 +10,7 @@ superblock recorded that commit. Two of them started, with one that had been dow
 **Fix.** The first commit after a pause is now on four superblocks before it is acknowledged ([A53](A53.md)), so no shorter log is chosen. For a copy that is
 too young for that, a candidate also tries every longer log if fewer than three reports have the best one's view, and takes one that follows the best by hash.
 It does not if three have that view, since the tail could as well be a copy's. A tail that cannot be fetched holds nothing up, because an honest cluster
-has such tails. One that would bring back a dropped raise beside an older release is left out. What these exceptions leave takes a copy from the last second, which is A53.
+has such tails. One that would bring back a dropped raise is left out. What these exceptions leave takes a copy from the last second, which is A53.
 
 **Test.** `rule_17_a_copy_with_nothing_of_its_own_drops_no_payment_when_four_start`,
 `rule_17_one_holder_keeps_a_payment_although_its_commit_point_is_before_the_copys_head`,
@@ -19,5 +19,4 @@ has such tails. One that would bring back a dropped raise beside an older releas
 **Cost.** A cold start can bring back an entry that was never acknowledged from one disk, and can make one more fetch for each longer log. If the payment is
 recorded on only one or two of the replicas that start, no view forms until the others start or the copy's disk is removed. The status names it.
 
-**Review.** It kept a copy's tail ([A105](A105.md)), and waited for a silent holder ([A108](A108.md)). No answer says that a logged request will never run, so bringing one back breaks no
-promise. A dropped raise can still come back if the replica that went back is not a voter, or in a recovery. That replica then stops until it is upgraded.
+**Review.** It kept a copy's tail ([A105](A105.md)), and waited for a silent holder ([A108](A108.md)). It also brought back a raise that had been refused ([A109](A109.md)).

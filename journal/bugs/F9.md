@@ -15,4 +15,4 @@ The new `checks/sizes.py` holds transfers with no date to the old 85 and 1, and 
 
 **Cost.** A disk that was sized from the old page fills about 4% sooner than planned.
 
-**Review.** Added `sizes.py`. Its first run gave 94, since it counted the inputs of a compaction, which the page allows for apart. `figures.py` still counts any that it finds.
+**Review.** Added `sizes.py`. Its first run gave 94, since it counted the inputs of a compaction, which the page allows for apart. `figures.py` still counts any that it finds. A second review had `sizes.py` require every transfer to be accepted, and took away its allowance for accounts, which was larger than in `figures.py`.

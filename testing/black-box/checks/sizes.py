@@ -40,6 +40,9 @@ def send(transfers):
             answer = connection.getresponse()
             text = answer.read()
         if answer.status == 200:
+            # A refused transfer takes less room.
+            if text.count(b"OUTCOME_ACCEPTED") != BATCH:
+                set_up_failed(text[:900])
             return
         time.sleep(0.1)
     set_up_failed(text)
@@ -65,5 +68,5 @@ first_size = size()
 with ThreadPoolExecutor(4) as pool:
     list(pool.map(send, itertools.islice(itertools.cycle(templates), TRANSFERS // BATCH)))
 each = (size() - first_size) / TRANSFERS
-check("P146", f"each transfer with no date takes {each:.1f} bytes of disk", each <= 85 + 1 + 18e6 / TRANSFERS)
+check("P146", f"each transfer with no date takes {each:.1f} bytes of disk", each <= 85 + 1)
 finish()

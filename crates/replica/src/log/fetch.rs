@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use mendlog_base::{Head, Instant, Level, View};
+use mendlog_base::{Head, Instant, View};
 use mendlog_state::raised_level;
 use mendlog_store::{Address, Batch, Block, BlockRef, Damage, LogBlock};
 
@@ -196,11 +196,11 @@ impl Fetch {
         names.any(|ours| ours.address == theirs.address && ours != theirs)
     }
 
-    /// Whether the fetched log includes the log that ends at `base`, and after that raises the
-    /// ledger to no level above `offered`. What follows must also be from the view that wrote the
-    /// end of `base`, if that is known. A view's first batch is recorded before it is acknowledged
-    /// (rule 17), whereas a copy of the cluster begins with a view of its own.
-    pub fn extends(&self, base: Head, offered: Level) -> bool {
+    /// Whether the fetched log includes the log that ends at `base`, and after that does not
+    /// raise the level. What follows must also be from the view that wrote the end of `base`, if
+    /// that is known. A view's first batch is recorded before it is acknowledged (rule 17), whereas
+    /// a copy of the cluster begins with a view of its own.
+    pub fn extends(&self, base: Head) -> bool {
         let Stage::Over(Some(batches)) = &self.stage else {
             return false;
         };
@@ -210,8 +210,8 @@ impl Fetch {
         if view.is_some_and(|view| after.iter().any(|it| it.stamp().view != view)) {
             return false;
         }
-        let mut raises = after.iter().filter_map(|it| raised_level(&it.blocks()[0]));
-        before.last().map_or(self.floor, Batch::head) == base && raises.all(|it| it <= offered)
+        let is_raise = |batch: &Batch| raised_level(&batch.blocks()[0]).is_some();
+        before.last().map_or(self.floor, Batch::head) == base && !after.iter().any(is_raise)
     }
 
     /// The blocks that were missing or damaged on the local disk and were requested from peers,

@@ -125,7 +125,7 @@ impl Plan {
         // As in a view change, a later view does not drop what a witness set holds beyond it, or what
         // any disk does if too few have that view, since it may be a copy's (rule 17). Those disks
         // are witnesses only if it is all kept. But a few disks' tail may itself be a copy's, unless
-        // it is from the view that wrote the end of the best log.
+        // it is from the view that wrote the end of the best log. Nor may it bring back a raise.
         let holds_more = |disk: &Evidence, than: Head| {
             disk.metadata.commit().blocks >= best.head.blocks
                 && disk.metadata.state.head.blocks > than.blocks
@@ -134,7 +134,8 @@ impl Plan {
         let log_view = |disk: &Evidence| disk.metadata.state.critical.hard_state.log_view;
         let in_view = evidence.iter().filter(|disk| log_view(disk) >= best.view);
         let many_hold_more = holders.count() >= quorums.witnesses();
-        let few_have_view = in_view.count() < quorums.witnesses();
+        let few_have_view =
+            in_view.count() < quorums.witnesses() && !may_drop_raise(&evidence, best);
         let last_view = entry::last_view(&evidence, best.head);
         let is_tail = |head| {
             let views = last_view.zip(tree.view_of(head));
@@ -414,6 +415,17 @@ fn best_extension(
         .iter()
         .filter(|it| it.head.blocks >= least_blocks && complete.contains(&tip(it.head)));
     eligible.max_by_key(|candidate| candidate.rank()).copied()
+}
+
+/// Whether a disk from before the `best` log's view has logged a raise that the disks of that view
+/// know nothing of. The view may have told the operator that the raise was refused.
+fn may_drop_raise(disks: &[&Evidence], best: Candidate) -> bool {
+    let required = |is_in_view: bool| {
+        let states = disks.iter().map(|disk| &disk.metadata.state.critical);
+        let states = states.filter(|it| (it.hard_state.log_view >= best.view) == is_in_view);
+        states.map(|it| it.levels.required).max()
+    };
+    required(true).is_some_and(|in_view| required(false) > Some(in_view))
 }
 
 /// Whether a disk is a *witness*: its superblock shows that the best log contains every committed

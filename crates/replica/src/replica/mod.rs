@@ -732,13 +732,12 @@ impl Replica {
             None
         };
         // A tail from an earlier view is kept only if it follows the best log. Nor may it bring back
-        // a raise that was dropped, if a voter has since gone back to an older release.
+        // a raise: the view that dropped it may have refused it too, and replicas may have gone back.
         // Nothing waits for a tail, so it does not matter if its holder was silent.
-        if let Some(((head, _), base)) = fetched.zip(base) {
-            let offers = commits.iter().map(|it| self.peers.offered(it.0));
-            if !fetch.extends(base, offers.fold(self.cx.release.level, Level::min)) {
-                return self.node.fetched(head, false);
-            }
+        if let Some(((head, _), base)) = fetched.zip(base)
+            && !fetch.extends(base)
+        {
+            return self.node.fetched(head, false);
         }
         let has_forked = |&(voter, commit): &(ReplicaId, Head)| {
             self.divergence.has_diverged(voter) || fetched.is_some() && fetch.contradicts(commit)

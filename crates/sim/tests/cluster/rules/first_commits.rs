@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use mendlog_ledger::{Control, Operation};
 use mendlog_replica::recovery::RecoveryError;
-use mendlog_replica::{Call, Release};
-use mendlog_sim::{Cluster, Image, Messages, Paid, Setup, millis, seconds, transfer};
+use mendlog_replica::{Call, Rejection, Release};
+use mendlog_sim::{Cluster, Image, Messages, Paid, Setup, millis, replicas, seconds, transfer};
 
 use super::divergence::change_views;
 use crate::fixtures::*;
@@ -257,6 +257,8 @@ fn rule_18_a_dropped_raise_does_not_come_back_to_stop_a_replica_that_has_gone_ba
     let mut cluster = before_the_raise(Setup::of(6));
     let primary = cluster.primary();
     let others = cluster.all_but([primary]);
+    // A view's first batch never comes back, whatever it holds.
+    cluster.commit(transfer(1, 2, 1));
     cluster.run_for(seconds(1));
     cluster
         .lose(Messages::of("prepare"))
@@ -273,6 +275,41 @@ fn rule_18_a_dropped_raise_does_not_come_back_to_stop_a_replica_that_has_gone_ba
         .install([others[1]], Release::ALL[Release::ALL.len() - 2]);
     cluster.nominate(primary).start(started);
     cluster.assert_served_by(started);
+}
+
+/// Stops an idle cluster in which only A has logged a raise. A later view, which A and B have missed,
+/// has dropped it and refused its retry. The operator has then taken E and F back a release.
+fn with_a_refused_raise() -> Cluster {
+    let mut cluster = before_the_raise(Setup::of(6).recording_commits());
+    let raise = Control::RaiseLevel(Release::NEWEST.level);
+    let raise = Call::Write(cluster.request_all([Operation::Control(raise)]));
+    cluster.commit(transfer(1, 2, 1));
+    cluster.run_for(seconds(1)).partition([A]);
+    cluster.call(A, raise.clone());
+    cluster.settle().crash([A, B]).heal().run_for(seconds(3));
+    let refusal = Rejection::LevelNotOffered(replicas([A, B]));
+    assert_eq!(cluster.ask(C, raise), Err(refusal));
+    let older = Release::ALL[Release::ALL.len() - 2];
+    cluster.crash(ALL).install([E, F], older);
+    cluster
+}
+
+#[test]
+fn rule_18_a_refused_raise_does_not_come_back_while_the_replicas_that_went_back_are_down() {
+    for candidate in [A, B, C] {
+        let mut cluster = with_a_refused_raise();
+        cluster.nominate(candidate).start([A, B, C, D]);
+        cluster.assert_served_by([A, B, C, D]).start([E, F]);
+        let status = cluster.run_for(seconds(3)).status(E);
+        assert_eq!(status.stopped, None);
+        assert!(cluster.status(C).level < Release::NEWEST.level);
+    }
+}
+
+#[test]
+fn a_recovery_does_not_bring_back_a_refused_raise() {
+    let plan = with_a_refused_raise().plan_recovery([A, B, C, D]).unwrap();
+    assert_eq!(plan.report().kept, plan.report().committed);
 }
 
 /// Stops an idle cluster in a later view than its copy's, which E and F have missed. B gets the
