@@ -11,4 +11,7 @@ and were still open after the second that docs/limits.md promises, although ther
 
 **Test.** `one_banks_expiries_do_not_delay_anothers_many_while_the_flushes_are_behind`, `four_banks_expiries_do_not_delay_anothers_many_while_the_flushes_are_behind`
 
-**Cost.** Many banks' backlogs leave less room than with one share: ten leave about a quarter of it. Hundreds can use it up, as their requests can ([D26](D26.md)).
+**Cost.** Many banks' backlogs leave less room than with one share: ten can use it up, as their requests can ([D26](D26.md)).
+
+**Review.** With the flushes stopped, 10, 20 and 70 backlogs each stopped payments within four seconds, and everything had expired two seconds after the flushes resumed.
+Shares that shrink with the number of backlogs did not help, since each new one takes a whole batch first. That breaks no promise: those are about one bank, and expiries come before payments.

@@ -16,3 +16,5 @@ gets its memory confirmed by two right ones, and tells the others. A memory that
 
 **Cost.** With four replicas and two slow clocks, one of the slow two must have its memory, and speak wire version 11. If both their machines have rebooted, holds are late as in E19,
 although the other two kept running. That looks exactly like this bug.
+
+**Review.** The primary's own monotonic clock could still make a hold early: [E72](E72.md). The README's line on E19 named too few ways for a slow machine to lose its memory.

@@ -11,3 +11,5 @@
 **Test.** `blocks_that_a_scrub_skipped_are_checked_after_a_restart`
 
 **Cost.** Such a restart is followed by a full scrub, within the budget for background work. Format: an earlier release takes the value for the end of a pass.
+
+**Review.** After a rollback, 2245b39e and a407ea2a skip the rest of one background pass, and then scrub as usual.

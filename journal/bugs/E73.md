@@ -8,8 +8,10 @@
 
 **Fix.** None is possible. If that disk is old, a payment that it and the three acknowledged is on neither of the other two, and a view would drop it. The replicas see the same in both cases,
 and one old disk must be survived whatever else happens. `mendlog recover` lets the operator vouch for the disks.
-A replica also gives up a superblock that stays unreadable for ten seconds. Giving up one replica at a time would help if the sectors came back later, and has not been tried.
+Superblocks that were only unreadable for a while used to end the same way, which is fixed ([E95](E95.md)).
 
 **Test.** `known_bug_e73_three_replicas_mend_their_superblocks_although_a_fourth_restarts`
 
 **Cost.** None.
+
+**Review.** The proof holds for superblocks that are gone for good. The untried part was tried, and is E95.

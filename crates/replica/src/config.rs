@@ -837,6 +837,8 @@ pub(crate) const FLUSH_ATTEMPTS: u32 = 5;
 pub(crate) const UNREADABLE_RETRY_PERIOD: Duration = Duration::from_millis(100);
 /// How long sectors must stay unreadable at startup before they are treated as permanently bad.
 pub(crate) const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How much longer a replica waits for each one that may be about to give up its sectors before it.
+pub(crate) const UNREADABLE_TURN: Duration = Duration::from_secs(5);
 /// The most time that the longest attempt to read the disk counts toward [`UNREADABLE_TIMEOUT`].
 /// Without this cap, a process that was paused between two attempts would give up after only those
 /// two. The other attempts count in full, since a failing disk may be slow at every read.

@@ -63,10 +63,12 @@ pub(crate) struct Clocks {
 /// The last few readings of a peer's clock. A message can be delayed by any amount, so each reading
 /// gives only a lower bound or only an upper bound on the peer's time.
 ///
-/// To get a bound for the present, the time that has passed locally is added to a reading. If this
-/// machine was suspended meanwhile, too little is added. The lower bounds are then still true, but
-/// the upper bounds are too low. So an upper bound is used only while it is recent, the peer is
-/// reachable, and no lower bound contradicts it.
+/// A lower bound is used as it was read. If the local monotonic clock advanced it, a gain of that
+/// one clock would make every peer's seem fast.
+///
+/// To get an upper bound for the present, the time that has passed locally is added to a reading.
+/// If this machine was suspended meanwhile, too little is added. So an upper bound is used only
+/// while it is recent, the peer is reachable, and no lower bound contradicts it.
 #[derive(Default)]
 struct PeerClock {
     /// The peer's last ping and the local wall time at which it arrived, to be echoed back.
@@ -377,10 +379,10 @@ impl PeerClock {
     fn read(&self, cx: &Context) -> Option<Time> {
         let is_new = |instant: Instant| cx.now - instant < cx.tuning.outage_threshold();
         let lowers = self.at_least.iter().zip(self.read_after);
-        let earliest = lowers
+        let lowers = lowers
             .filter_map(|(reading, after)| reading.filter(|_| after.is_some_and(is_new)))
-            .map(|it| run_on(cx, &it, u64::saturating_sub))
-            .max()?;
+            .map(|it| (it.wall, run_on(cx, &it, u64::saturating_sub)));
+        let (earliest, advanced) = lowers.reduce(|a, b| (a.0.max(b.0), a.1.max(b.1)))?;
         let uppers = self
             .at_most
             .iter()
@@ -390,7 +392,7 @@ impl PeerClock {
         Some(Time {
             earliest,
             latest: uppers
-                .filter(|&latest| earliest - latest <= CLOCK_JUMP_THRESHOLD)
+                .filter(|&latest| advanced - latest <= CLOCK_JUMP_THRESHOLD)
                 .min(),
             possible: None,
         })

@@ -27,7 +27,9 @@ use mendlog_vsr::{HardState, TrustLevel};
 
 use super::Replica;
 use crate::cluster::failure_detector::is_recent;
-use crate::config::{UNREADABLE_MAX_ATTEMPT, UNREADABLE_RETRY_PERIOD, UNREADABLE_TIMEOUT};
+use crate::config::{
+    UNREADABLE_MAX_ATTEMPT, UNREADABLE_RETRY_PERIOD, UNREADABLE_TIMEOUT, UNREADABLE_TURN,
+};
 use crate::context::Context;
 use crate::job::{Finished, Payload};
 use crate::message::Body;
@@ -96,7 +98,8 @@ impl Unreadable {
         let disk = self.disk.clone();
         let config = self.config.clone();
         let pause = self.longest_attempt.saturating_sub(UNREADABLE_MAX_ATTEMPT);
-        let has_timed_out = self.was_safe && self.bad_for >= UNREADABLE_TIMEOUT + pause;
+        let timeout = UNREADABLE_TIMEOUT + pause + UNREADABLE_TURN * self.turn(cx);
+        let has_timed_out = self.was_safe && self.bad_for >= timeout;
         cx.run(Lane::Superblock, "recover", move |_| {
             let is_final = has_timed_out && superblock::probe(&*disk).is_ok();
             Finished::Recovered(Payload::new(Attempt {
@@ -104,6 +107,20 @@ impl Unreadable {
                 is_final,
             }))
         });
+    }
+
+    /// How many other replicas may be about to give up their superblocks, and go first. While fewer
+    /// than a majority have their logs, one more restart would leave those that have given up
+    /// unable to catch up. Those that still wait can end that, if their sectors come back.
+    fn turn(&self, cx: &Context) -> u32 {
+        let is_sound = |peer: &&Option<Peer>| {
+            peer.is_some_and(|it| is_recent(cx, it.heard_at) && it.trust_level.is_sound())
+        };
+        if self.peers.iter().filter(is_sound).count() >= cx.quorums.majority() {
+            return 0;
+        }
+        let earlier = self.peers[..cx.me.index()].iter();
+        earlier.filter(|peer| !is_sound(peer)).count() as u32
     }
 
     /// Records the trust level and the log's rank from a peer's gossip. All other messages are

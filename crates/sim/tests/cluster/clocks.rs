@@ -728,6 +728,26 @@ fn two_running_machines_whose_monotonic_and_wall_clocks_gain_expire_no_hold() {
     }
 }
 
+/// The primary advanced its readings of all the right clocks by its own monotonic clock.
+#[test]
+fn a_primary_whose_monotonic_clock_gains_expires_no_hold_early() {
+    for (gain, every) in [(400, 1600), (900, 1200), (1500, 600), (20, 10)] {
+        let mut cluster = six();
+        cluster.commit(hold(1, 2, 100, 2));
+        let almost_due = cluster.world.now() + millis(1900);
+        while cluster.world.now() + millis(every) < almost_due {
+            let world = &mut cluster.run_for(millis(every)).world;
+            world.advance_monotonic_clock(ReplicaId(A), millis(gain));
+        }
+
+        cluster.run_for(almost_due - cluster.world.now());
+        let open_holds = cluster.status(B).open_holds;
+        assert_eq!(open_holds, 1, "early with a gain of {gain} ms");
+        assert_eq!(cluster.run_for(seconds(1)).status(B).open_holds, 0);
+        cluster.assert_guarantees_hold();
+    }
+}
+
 /// The ledger is idle, so the log's last time is long before the power cut.
 #[test]
 fn a_power_cut_with_two_slow_clocks_of_four_delays_a_hold_by_little_more_than_its_length() {

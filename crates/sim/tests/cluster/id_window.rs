@@ -168,8 +168,8 @@ fn a_search_of_the_archive_stops_with_its_call_and_goes_on_with_the_next() {
     cluster.assert_guarantees_hold();
 }
 
-#[test]
-fn the_end_of_a_hold_that_was_open_for_many_archived_epochs_is_found_by_asking_again() {
+/// Also returns a look-up of that hold. The archive answers, in 100 ms.
+fn with_a_hold_that_was_open_for_many_archived_epochs() -> (Cluster, Call) {
     let mut cluster = Cluster::led_by(A, with_window());
     let held = cluster.commit(mendlog_sim::hold(1, 2, 100, 3600));
     pay_for(&mut cluster, seconds(20));
@@ -186,6 +186,20 @@ fn the_end_of_a_hold_that_was_open_for_many_archived_epochs_is_found_by_asking_a
         bucket.service().latency = millis(100);
     }
     let call = Call::Read(Caller::Operator, Query::Holds(vec![held.position]));
+    (cluster, call)
+}
+
+#[test]
+#[should_panic(expected = "refused although the archive answers")]
+fn known_bug_e74_a_hold_that_was_open_for_many_archived_epochs_is_found_in_one_call() {
+    let (mut cluster, call) = with_a_hold_that_was_open_for_many_archived_epochs();
+    let answer = cluster.ask(B, call);
+    assert!(answer.is_ok(), "refused although the archive answers");
+}
+
+#[test]
+fn the_end_of_a_hold_that_was_open_for_many_archived_epochs_is_found_by_asking_again() {
+    let (mut cluster, call) = with_a_hold_that_was_open_for_many_archived_epochs();
     let answer = (0..10).find_map(|_| cluster.ask(B, call.clone()).ok());
     let Some(Reply::Read(answer)) = answer else {
         panic!("the look-up never finishes");

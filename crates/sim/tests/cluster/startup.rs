@@ -174,6 +174,24 @@ fn a_superblock_that_is_unreadable_for_good_is_rewritten_once_the_peers_can_do_w
         .assert_holds(x);
 }
 
+/// D restarts just after the first replica has given up its superblock.
+#[test]
+fn three_replicas_do_not_give_up_their_superblocks_together() {
+    let mut cluster = six();
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster.assert_converges().crash([A, B, C]);
+    cluster.may_be_empty([A, B, C]);
+    let failing = failing_reads(Files::Superblock);
+    cluster.outage([A, B, C], failing).start([A, B, C]);
+    cluster.run_for(millis(9900)).stall([D], Lane::Superblock);
+    cluster.run_for(seconds(2)).crash([D]);
+    assert!(cluster.has_event(|event| *event == Event::Empty));
+
+    cluster.unstall([D], Lane::Superblock).start([D]);
+    cluster.run_for(seconds(20)).outage([A, B, C], None);
+    cluster.assert_converges().assert_holds(x);
+}
+
 #[test]
 fn superblocks_that_become_readable_again_do_not_outrank_a_later_promise() {
     let mut cluster = six();
