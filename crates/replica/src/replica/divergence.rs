@@ -492,12 +492,13 @@ impl Divergence {
 
     /// Compares a block that has been pruned locally, by reading its hash from the archive. If the
     /// read fails and the hash is not remembered, the peer is told that this replica cannot tell.
-    /// Only hashes from gossip are compared this way, so a view change waits for the archive only
-    /// if it needs that voter.
+    /// A voter counts as empty meanwhile, so a view change waits for the archive only if it needs
+    /// that voter. Its report is compared too, since that may name another block than its gossip.
     fn compare_pruned(&mut self, cx: &mut Context, comparison: Comparison, own: OwnLog) {
-        let Source::Gossip { .. } = comparison.source else {
+        let is_gossip = matches!(comparison.source, Source::Gossip { .. });
+        if !is_gossip && comparison.source != Source::DoViewChange {
             return;
-        };
+        }
         let comparison = Comparison {
             is_proven_unforked: own.log.is_proven_unforked(),
             ..comparison
@@ -509,6 +510,7 @@ impl Divergence {
         let epoch_end = before.last().map(|epoch| last_block(epoch.end));
         let earlier = self.parting.landmark(index).into_iter().chain(epoch_end);
         if let Some(block) = earlier.max_by_key(|block| block.address.index())
+            && is_gossip
             && !comparison.is_proven_unforked
             && Note::are_kept(cx)
         {
@@ -520,10 +522,18 @@ impl Divergence {
                 (!own.archiver.is_configured()).then_some(cx.now);
             let ours = self.kept_hash(cx, comparison);
             if let Some(ours) = ours {
-                self.peers[comparison.peer.index()].matched = Some(ours);
+                let peer = &mut self.peers[comparison.peer.index()];
+                if is_gossip {
+                    peer.matched = Some(ours);
+                } else {
+                    peer.looked_up = Some((comparison.theirs, ours == comparison.theirs));
+                }
                 self.conclude(cx, comparison, ours);
             }
-            return reply(cx, comparison, ours);
+            if is_gossip {
+                reply(cx, comparison, ours);
+            }
+            return;
         };
         if std::mem::replace(
             &mut self.peers[comparison.peer.index()].looking_up_pruned,

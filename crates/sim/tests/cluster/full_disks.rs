@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use mendlog_archive::OutageCause;
 use mendlog_base::{Level, ReplicaId};
 use mendlog_ledger::{AccountId, Caller, Control, Operation};
 use mendlog_replica::recovery::{Plan, RecoveryError, Verdict};
@@ -998,4 +999,28 @@ fn a_full_disk_that_knows_of_commits_beyond_its_log_counts_in_a_slow_view_change
     cluster.run_for(millis(300)).clear_rules_for("blocks");
 
     cluster.release(Messages::all()).run_until_leading(C);
+}
+
+#[test]
+fn a_full_disk_whose_log_ends_in_pruned_history_counts_in_a_view_change() {
+    for outage in [None, Some(OutageCause::Unreachable)] {
+        let setup = Setup {
+            buckets: 1,
+            keep: seconds(0),
+            ..Setup::of(6).tiny()
+        };
+        let mut cluster = Cluster::led_by(A, setup);
+        cluster.commit_blocks(4).run_for(seconds(1));
+        cluster.leave_room([D], 0).commit_blocks(4).settle();
+        cluster.run_for(millis(200)).partition([D]);
+        while cluster.status(C).pruned_epochs < 4 {
+            cluster.commit_blocks(4).run_for(millis(500));
+        }
+        let status = cluster.status(D);
+        assert!(status.durable < status.commit, "{status:?}");
+        cluster.crash([A, B, C, E, F]).heal().nominate(C);
+        cluster.bucket(0).service().outage = outage;
+
+        cluster.start([A, B, C]).run_until_leading(C);
+    }
 }
