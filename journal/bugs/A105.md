@@ -13,3 +13,5 @@ payment that this leaves out is the first of its view, and so was on four superb
 **Test.** `rule_17_a_copys_tail_is_not_kept_although_few_have_the_later_view`, `a_recovery_does_not_keep_a_copys_tail_although_few_have_the_later_view`
 
 **Cost.** A candidate that tries a tail reads one more block. Beside an earlier release, which records nothing, a view's first payment is again open to A103.
+
+**Review.** It held, and its test fails without it. It had made the test of a dropped raise pass without its rule ([A109](A109.md)).

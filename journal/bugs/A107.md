@@ -12,3 +12,5 @@ that had been down and one on a copy's disk, and the copy's payment replaced the
 **Test.** `rule_17_a_running_backup_reports_the_commit_point_that_it_has_recorded`
 
 **Cost.** None.
+
+**Review.** Reading found no fault in it, and its test fails without it.

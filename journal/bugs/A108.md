@@ -11,3 +11,5 @@
 **Test.** `rule_17_a_tail_whose_holder_does_not_answer_holds_nothing_up_beside_an_empty_disk`, `rule_17_a_tail_whose_holder_does_not_answer_holds_nothing_up`
 
 **Cost.** None.
+
+**Review.** Reading found no fault in it, and its test fails without it.

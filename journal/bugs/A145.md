@@ -14,3 +14,5 @@ as one that could not be compared, in every later attempt too.
 **Test.** `a_full_disk_that_knows_of_commits_beyond_its_log_counts_in_a_slow_view_change`
 
 **Cost.** None.
+
+**Review.** Reading found no fault in it, and its test fails without it.

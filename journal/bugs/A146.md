@@ -13,3 +13,5 @@ report hid commits that the replica knew of.
 **Test.** `an_empty_replica_that_has_skipped_past_its_old_log_does_not_hold_up_a_cold_start`
 
 **Cost.** None.
+
+**Review.** Reading found no fault in it, and its test fails without it.

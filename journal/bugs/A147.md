@@ -14,3 +14,5 @@ restarts within that round trip is still doubted, and the status says what to do
 **Test.** `rule_17_a_replica_rebuilt_at_new_addresses_knows_the_old_ones_as_soon_as_it_counts`
 
 **Cost.** A few small messages when a replica is rebuilt at other addresses.
+
+**Review.** Reading found no fault in it, and its test fails without it.

@@ -13,3 +13,5 @@ are acknowledged before any superblock records that.
 **Test.** `a_restore_to_a_point_warns_of_another_payment_that_no_salvaged_disk_knows_to_be_committed`
 
 **Cost.** `--yes` refuses a restore to a point whose only salvaged disks are a deposed primary's, if the point lies after the start of its abandoned tail.
+
+**Review.** Reading found no fault in it, and its test fails without it.
