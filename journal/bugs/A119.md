@@ -6,10 +6,11 @@
 
 **Cause.** The replica's own CA was picked out by its subject alone.
 
-**Fix.** The authority key identifier in the replica's certificate picks among CAs of one subject. RFC 5280 requires it. If it is absent, they all still count.
+**Fix.** The authority key identifier in the replica's certificate picks among CAs of one subject. If it is absent, the signature does.
 
-**Test.** `trusting_a_second_ca_of_the_same_name_does_not_change_a_replicas_environment`
+**Test.** `trusting_a_second_ca_of_the_same_name_does_not_change_a_replicas_environment`,
+`a_replicas_own_ca_is_told_from_one_of_the_same_name_without_a_key_identifier`
 
 **Cost.** None.
 
-**Review.** Read, and its test was rerun. Nothing found.
+**Review.** Six kinds of certificate from OpenSSL were tried. The three with no key identifier still changed the environment, which is now mended.

@@ -17,3 +17,5 @@ Incarnations are also found by their log objects.
 
 **Cost.** If an abandoned recovery, or a recovered copy, has archived entries of its own in the store, a recovery needs `--no-archive` until the ledger's generation is later than
 that one's. This refusal comes last, so the disks' own archive has been checked by then.
+
+**Review.** Its refusal names `--no-archive`, but hid any other: [A124](A124.md). A recovery after a restore to a point is not refused: `a_recovery_is_not_refused_for_what_a_restore_to_a_point_gave_up`.

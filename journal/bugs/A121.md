@@ -12,3 +12,5 @@ Their plan passed its check against the real store.
 **Test.** `a_recovery_is_refused_if_the_archive_ends_in_history_that_the_disks_have_pruned`, `a_store_that_ends_in_pruned_history_is_compared_by_way_of_the_other`
 
 **Cost.** If the only store that can be read ends before the disks' history begins, a recovery needs `--no-archive`.
+
+**Review.** A damaged hash, or surveys alone, still counted as agreement: [A123](A123.md).

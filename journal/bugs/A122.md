@@ -11,4 +11,6 @@ One had an abandoned block in that place of its overflow area. The plan ended be
 
 **Test.** `a_stale_overflow_area_does_not_hide_a_damaged_block_that_a_recovery_can_splice`
 
-**Cost.** Each survey reads the overflow area once more. If the plan keeps the overflow area's block, it overwrites the damaged one, so a second run has another token.
+**Cost.** Each survey reads the overflow area once more. If the plan keeps the overflow area's block, it copies and overwrites the damaged one, so a second run has another token.
+
+**Review.** It held with each set of lost superblocks and with power cuts. The log could hide the area's damaged block in turn ([A132](A132.md)), and an overwritten one had no copy ([A125](A125.md)).

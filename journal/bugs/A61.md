@@ -24,3 +24,4 @@ release is lost, about one number in eight seems to hold a doubt, and the restor
 
 **Review.** The doubt was lost with the entry's block, which is now mended. A second recovery lost it too: [A115](A115.md).
 A second review checked the search's bounds against the rounding of the count, and found nothing.
+A third ran 84 mixtures of cuts, lost entries, second recoveries and second restores. Each refused the cursor.

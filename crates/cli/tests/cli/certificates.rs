@@ -692,3 +692,25 @@ async fn a_rolled_back_replica_with_an_unusable_list_learns_the_denials_from_its
     save_deny_list(&mut cluster, "bank-3\n").await;
     assert!(is_served(&cluster, 2).await);
 }
+
+#[test]
+fn a_replicas_own_ca_is_told_from_one_of_the_same_name_without_a_key_identifier() {
+    let [(own, issuer), (next, _)] = [(); 2].map(|()| {
+        let mut params = rcgen::CertificateParams::default();
+        params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+        let key = rcgen::KeyPair::generate().unwrap();
+        let pem = params.self_signed(&key).unwrap().pem();
+        (pem, rcgen::Issuer::new(params, key))
+    });
+    let key = rcgen::KeyPair::generate().unwrap();
+    let leaf = rcgen::CertificateParams::default().signed_by(&key, &issuer);
+    let directory = tempfile::tempdir().unwrap();
+    let [ca, cert] = ["ca.pem", "cert.pem"].map(|name| directory.path().join(name));
+    fs::write(&cert, leaf.unwrap().pem()).unwrap();
+    let issuer_among = |trusted: String| {
+        fs::write(&ca, trusted).unwrap();
+        mendlog_server::TlsFiles::issuer(&ca, &cert)
+    };
+
+    assert_eq!(issuer_among(next + &own), issuer_among(own));
+}

@@ -2,10 +2,11 @@
 //! archive. Both could show that the plan keeps the wrong log, or too little of it.
 
 use std::collections::BTreeMap;
+use std::mem::discriminant;
 use std::sync::Arc;
 
 use mendlog_archive::{Archive, Bucket, Identity, MetadataError, Outage, Reader, incarnations};
-use mendlog_base::{Hash, Head, ReplicaId, ReplicaSet};
+use mendlog_base::{Head, ReplicaId, ReplicaSet};
 use mendlog_ledger::{Control, Operation};
 use mendlog_store::{Address, Block, Disk, LogBlock, Store};
 
@@ -19,18 +20,28 @@ const LISTINGS: usize = 3;
 /// How many parts at the end of a store's log are searched for an intact block.
 const LAST_PARTS: usize = 16;
 
+/// What [`Plan::verify`] has left to the machines that hold the kept log.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Pending {
+    /// The disks whose commit points are still to be found in the kept log.
+    pub disks: ReplicaSet,
+    /// Whether the end of some store's log is still to be found in the kept log.
+    pub archive: bool,
+}
+
 impl Plan {
     /// Checks the plan against the archive's stores, and against those of its disks that are on
     /// this machine. It writes nothing. Call it before the plan is shown or applied.
     ///
     /// Every disk's commit point must be found in the kept log. A disk that has the furthest commit
     /// point must show that, and so must any that holds the kept log, since a view could start from
-    /// it. If no such disk is here, this returns the disks that remain to be compared elsewhere.
+    /// it. The same goes for the end of each store's log. If no such disk is here, this returns what
+    /// remains to be compared elsewhere.
     pub fn verify(
         &self,
         disks: &[(ReplicaId, Arc<dyn Disk>)],
         buckets: &[Arc<dyn Bucket>],
-    ) -> Result<ReplicaSet, RecoveryError> {
+    ) -> Result<Pending, RecoveryError> {
         let archives = self.open_archives(buckets)?;
         for archive in &archives {
             if let Some(by) = MetadataError::allow_lost(archive.superseded_by())?.flatten() {
@@ -53,19 +64,28 @@ impl Plan {
         let must_show = |&replica: &ReplicaId| {
             self.commit_of(replica) == report.committed || report.holders.contains(replica)
         };
-        match local.find(must_show) {
-            Some(furthest) if !unplaced.is_empty() => {
-                Err(RecoveryError::Unchecked(furthest, unplaced))
-            }
-            _ => {
-                for in_store in archives.chunk_by(|a, b| a.bucket().name() == b.bucket().name()) {
-                    self.expect_same_branch(in_store, &disks, &archives)?;
-                }
-                for bucket in buckets {
-                    self.compare_with_other_incarnations(bucket, &disks, &archives)?;
-                }
-                Ok(unplaced)
-            }
+        let holder = local.find(must_show);
+        if let Some(furthest) = holder.filter(|_| !unplaced.is_empty()) {
+            return Err(RecoveryError::Unchecked(furthest, unplaced));
+        }
+
+        // The operator may override a refusal with `--no-archive`, so none may hide another.
+        let mut refusals = Vec::new();
+        for in_store in archives.chunk_by(|a, b| a.bucket().name() == b.bucket().name()) {
+            refusals.extend(self.compare_branches(in_store, &disks, &archives)?);
+        }
+        for bucket in buckets {
+            refusals.extend(self.compare_with_other_incarnations(bucket, &disks, &archives)?);
+        }
+        let mut refusals = without_repeats(refusals);
+        let is_pending = holder.is_none() && matches!(refusals[..], [RecoveryError::Uncompared(_)]);
+        match refusals.len() {
+            count if count == 0 || is_pending => Ok(Pending {
+                disks: unplaced,
+                archive: is_pending,
+            }),
+            1 => Err(refusals.remove(0)),
+            _ => Err(RecoveryError::Several(refusals)),
         }
     }
 
@@ -174,61 +194,80 @@ impl Plan {
         Ok(())
     }
 
-    /// The hash of the kept log's first `blocks` blocks, if the surveys or one of `disks` show it.
-    /// The disks read what they lack from `archives`.
-    fn kept_hash(
+    /// Whether the kept log passes through `head`, if the surveys or one of `disks` show it. The disks
+    /// read what they lack from `archives`.
+    fn is_kept(
         &self,
-        blocks: u64,
+        head: Head,
         disks: &[(ReplicaId, Arc<dyn Disk>)],
         archives: &[Archive],
-    ) -> Result<Option<Hash>, RecoveryError> {
-        if let Some(&hash) = self.prefixes.get(&blocks) {
-            return Ok(Some(hash));
+    ) -> Result<Option<bool>, RecoveryError> {
+        if let Some(&hash) = self.prefixes.get(&head.blocks) {
+            return Ok(Some(hash == head.hash));
         }
-        let Some(index) = blocks.checked_sub(1) else {
-            return Ok(None);
+        let Some(index) = head.blocks.checked_sub(1) else {
+            return Ok(Some(true));
         };
+        if head.blocks > self.report().kept.blocks {
+            return Ok(Some(false));
+        }
+        let mut has_header = false;
         for (replica, disk) in disks {
             let own = &self.steps[replica].evidence.metadata;
             let local = own.store(disk, &self.report().cluster)?;
             let store = local.read_through(Arc::new(Reader::new(archives.to_vec())), CACHE_BLOCKS);
             if let Some(block) = own.committed_block(&store, index) {
-                return Ok(Some(block.hash));
+                return Ok(Some(block.hash == head.hash));
             }
+            has_header |= has_header_with(own, &local, head);
         }
-        Ok(None)
+        Ok(has_header.then_some(true))
     }
 
-    /// Fails if a store's log ends within the committed one, but on another branch. That happens if
+    /// The refusal for a store whose log ends at `end`, if nothing here has the kept log's hash there.
+    fn uncompared(
+        &self,
+        store: &str,
+        end: u64,
+        disks: &[(ReplicaId, Arc<dyn Disk>)],
+    ) -> RecoveryError {
+        // A disk prunes only what it has archived, so it wrote to some other store.
+        let has_pruned = |replica| self.steps[replica].evidence.metadata.floor.blocks >= end;
+        match disks.iter().any(|(replica, _)| has_pruned(replica)) {
+            true => RecoveryError::PrunedPast(store.into()),
+            false => RecoveryError::Uncompared(store.into()),
+        }
+    }
+
+    /// Gives a refusal unless a store's log is shown to end on the kept branch. It is on another if
     /// the disks are old copies that have since taken payments of their own. `in_store` are the
     /// incarnations in that store that the disks may have belonged to, and `archives` those in all.
-    fn expect_same_branch(
+    fn compare_branches(
         &self,
         in_store: &[Archive],
         disks: &[(ReplicaId, Arc<dyn Disk>)],
         archives: &[Archive],
-    ) -> Result<(), RecoveryError> {
-        let name = || in_store[0].bucket().name().into();
+    ) -> Result<Option<RecoveryError>, RecoveryError> {
+        let name = in_store[0].bucket().name();
+        let mut refusal = RecoveryError::OtherBranch(name.into());
         for archive in in_store {
             let (_, theirs) = last_blocks(archive)?;
-            let Some(end) = theirs.first().map(|it| it.head().blocks) else {
-                return Ok(());
-            };
-            // A disk prunes only what it has archived, so it wrote to some other store.
-            let has_pruned = |replica| self.steps[replica].evidence.metadata.floor.blocks >= end;
-            match self.kept_hash(end, disks, archives)? {
-                Some(ours) if theirs.iter().all(|it| it.head().hash != ours) => {}
-                None if disks.iter().any(|(replica, _)| has_pruned(replica)) => {
-                    return Err(RecoveryError::PrunedPast(name()));
+            if theirs.is_empty() {
+                return Ok(None);
+            }
+            for head in theirs.iter().map(LogBlock::head) {
+                match self.is_kept(head, disks, archives)? {
+                    Some(true) => return Ok(None),
+                    Some(false) => {}
+                    None => refusal = self.uncompared(name, head.blocks, disks),
                 }
-                _ => return Ok(()),
             }
         }
-        Err(RecoveryError::OtherBranch(name()))
+        Ok(Some(refusal))
     }
 
-    /// Fails if another incarnation in a store has entries that the kept log lacks. These disks then
-    /// missed a recovery, which marks neither them nor the store.
+    /// Gives a refusal for each other incarnation in a store that has entries which the kept log
+    /// lacks. These disks then missed a recovery, which marks neither them nor the store.
     ///
     /// One of an earlier generation was abandoned for this one, unless it has gone on since.
     fn compare_with_other_incarnations(
@@ -236,9 +275,10 @@ impl Plan {
         bucket: &Arc<dyn Bucket>,
         disks: &[(ReplicaId, Arc<dyn Disk>)],
         archives: &[Archive],
-    ) -> Result<(), RecoveryError> {
+    ) -> Result<Vec<RecoveryError>, RecoveryError> {
         let report = self.report();
         let kept = report.kept;
+        let mut refusals = Vec::new();
         for (other, is_superseded) in self.foundings_in(bucket)? {
             // The cluster may be running already, if this plan is being applied to its last disk.
             let is_own = other == report.founding || Some(other) == report.previous;
@@ -248,34 +288,37 @@ impl Plan {
             let (end, last) = last_blocks(&self.archive_of(bucket, other))?;
             // One more block, if it cannot be read, may have held only a `Restored` entry.
             let mut has_more = end > kept.blocks + 1;
+            let mut uncompared = None;
             for block in &last {
+                let mut head = block.head();
+                let mut generation = Founding::generation_of(block.stamp().view);
                 // A `Restored` entry was acknowledged to nobody, so only the log before it counts.
-                let (blocks, hash, generation) = match begins_incarnation(block) {
-                    true => (block.index(), block.block().parent(), 0),
-                    false => {
-                        let generation = Founding::generation_of(block.stamp().view);
-                        (block.head().blocks, block.head().hash, generation)
-                    }
-                };
-                has_more |= blocks > kept.blocks || block.head().time > kept.time;
+                if begins_incarnation(block) {
+                    head.blocks = block.index();
+                    head.hash = block.block().parent();
+                    generation = 0;
+                }
+                has_more |= head.blocks > kept.blocks || head.time > kept.time;
                 // Clocks may be wrong, so an earlier time does not show that it was abandoned.
                 if other.generation() >= report.previous_generation {
-                    has_more |= match self.kept_hash(blocks, disks, archives)? {
-                        Some(ours) => ours != hash,
-                        // Disks without a superblock may belong to any of their generation.
-                        None if report.previous.is_none() => {
-                            generation > report.previous_generation
-                        }
-                        None => generation >= report.previous_generation.max(1),
+                    // Disks without a superblock may belong to any of their generation.
+                    let is_foreign = match report.previous {
+                        None => generation > report.previous_generation,
+                        Some(_) => generation >= report.previous_generation.max(1),
                     };
+                    match self.is_kept(head, disks, archives)? {
+                        Some(is_kept) => has_more |= !is_kept,
+                        None if is_foreign => has_more = true,
+                        None => {
+                            uncompared = Some(self.uncompared(bucket.name(), head.blocks, disks));
+                        }
+                    }
                 }
             }
-            if has_more {
-                let name = bucket.name().into();
-                return Err(RecoveryError::WentOn(name, other.incarnation));
-            }
+            let went_on = || RecoveryError::WentOn(bucket.name().into(), other.incarnation);
+            refusals.extend(has_more.then(went_on).or(uncompared));
         }
-        Ok(())
+        Ok(refusals)
     }
 
     /// This ledger's incarnations in a store, each with whether a restore has replaced it.
@@ -311,6 +354,21 @@ impl Plan {
         let geometry = self.report().cluster.geometry;
         Archive::new(bucket.clone(), of.ledger, of.incarnation, geometry).tolerating_lost_identity()
     }
+}
+
+/// Leaves out the refusals that differ from an earlier one only in the store's name.
+fn without_repeats(refusals: Vec<RecoveryError>) -> Vec<RecoveryError> {
+    let cause = |refusal: &RecoveryError| match refusal {
+        RecoveryError::WentOn(_, incarnation) => (discriminant(refusal), *incarnation),
+        _ => (discriminant(refusal), 0),
+    };
+    let mut distinct = Vec::new();
+    for refusal in refusals {
+        if distinct.iter().all(|it| cause(it) != cause(&refusal)) {
+            distinct.push(refusal);
+        }
+    }
+    distinct
 }
 
 /// Whether a block begins with a `Restored` entry.

@@ -36,6 +36,7 @@ use mendlog_archive::Outage;
 use mendlog_base::{Position, ReplicaId, ReplicaSet};
 
 pub use apply::Applied;
+pub use compare::Pending;
 pub use plan::{Plan, Token};
 pub use report::{DiskReport, Dropped, Report, SuperblockStatus, Verdict};
 pub use survey::{Assignment, Survey};
@@ -104,6 +105,14 @@ pub enum RecoveryError {
     /// The store with this name ends in history whose hashes the disks and the stores all lack.
     #[error("{0} ends in history that these disks have pruned, so it may hold another log")]
     PrunedPast(String),
+    /// The store with this name ends at a place where the disks here cannot show the kept log's hash.
+    #[error(
+        "{0} may hold another log: no disk here has an intact hash for the place where it ends"
+    )]
+    Uncompared(String),
+    /// The archive gives more than one reason to refuse the plan.
+    #[error("{}", .0.iter().map(Self::to_string).collect::<Vec<_>>().join("; and "))]
+    Several(Vec<RecoveryError>),
     /// In the store with this name, another incarnation has entries that the kept log lacks.
     #[error("{0} holds entries that these disks lack, from the ledger's incarnation {1}")]
     WentOn(String, u64),

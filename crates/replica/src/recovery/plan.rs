@@ -13,7 +13,7 @@ use std::ops::Range;
 
 use mendlog_base::{Hash, Head, ReplicaId, ReplicaSet, View};
 use mendlog_ledger::IncarnationFlags;
-use mendlog_store::LogBlock;
+use mendlog_store::{Block, LogBlock};
 use mendlog_vsr::Quorums;
 
 use super::chain::{BlockTree, tip};
@@ -620,8 +620,14 @@ impl Step {
         hidden.retain(|link| is_kept(link) != Some(true));
         let dropped = intact.iter().chain(&hidden);
         let indexes = intact.iter().map(Link::index);
-        let is_unexplained =
-            |block: &&DamagedBlock| block.index >= committed.blocks.max(head.blocks);
+        // A damaged block that shares its place with a kept one need not be a copy of it.
+        let is_displaced = |block: &DamagedBlock| {
+            let mut links = disk.links.iter();
+            links.any(|it| it.index() == block.index && is_prefix(prefixes, it.head))
+        };
+        let is_unexplained = |block: &&DamagedBlock| {
+            block.index >= committed.blocks && (block.index >= head.blocks || is_displaced(block))
+        };
         Self {
             evidence: disk.clone(),
             head,
@@ -657,6 +663,16 @@ impl Step {
             .chain(&self.hidden)
             .map(|link| link.head)
             .chain([recorded, metadata.commit()]);
+        // An interrupted run may have torn a place in the kept log. So what is there counts as
+        // dropped only if its header names a block that the disk does not have intact.
+        let names_another = |block: &DamagedBlock| {
+            Block::claimed(&block.bytes).is_some_and(|header| {
+                let mut known = links.iter().chain(&self.evidence.hidden);
+                header.ledger == metadata.ledger && known.all(|it| it.head.hash != header.hash)
+            })
+        };
+        let damaged =
+            (self.damaged.iter()).filter(|it| it.index >= self.head.blocks || names_another(it));
         DiskReport {
             replica,
             superblock: if is_ours {
@@ -672,9 +688,8 @@ impl Step {
                 positions: first.zip(last).map(|(first, last)| first..=last),
                 intact_blocks: intact.count() as u64,
                 unsure_blocks: self.unsure_blocks,
-                damaged_blocks: self.damaged.len() as u64,
-                unreadable_blocks: self.damaged.iter().filter(|block| block.unreadable).count()
-                    as u64,
+                damaged_blocks: damaged.clone().count() as u64,
+                unreadable_blocks: damaged.filter(|block| block.unreadable).count() as u64,
                 recorded_end: (recorded.blocks > committed.blocks
                     && !is_prefix(prefixes, recorded))
                 .then_some(recorded.position),

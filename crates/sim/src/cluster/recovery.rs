@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_ledger::{Control, Operation};
 use mendlog_replica::recovery::{
@@ -47,7 +48,7 @@ impl Cluster {
             .collect();
         let sources = self.restore_sources(&images);
         let disks: Vec<_> = members.into_iter().zip(sources.disks).collect();
-        plan.verify(&disks, &sources.buckets)
+        Ok(plan.verify(&disks, &sources.buckets)?.disks)
     }
 
     /// Applies a plan to one disk. Before any replica starts, call
@@ -144,8 +145,7 @@ impl World {
         {
             let mut gone = self.losses(block, members);
             let is_overflowed = |loss: &Loss, replica| {
-                let overflow = &self.drive(replica).medium.overflow;
-                let copy = overflow.get(&(block.index() % OVERFLOW_BLOCKS));
+                let copy = self.damaged_overflow_copy(replica, block);
                 let right = &block.block().bytes()[loss.span.clone()];
                 copy.is_some_and(|it| it.get(loss.span.clone()) == Some(right))
             };
@@ -191,6 +191,14 @@ impl World {
         if report.recovered_before {
             self.coverage.reach(Mark::RecoveredAgain);
         }
+    }
+
+    /// The overflow area's damaged copy of a block, from which a replica would splice. An intact
+    /// copy does not count, since the plan must put it in the log.
+    fn damaged_overflow_copy(&self, replica: ReplicaId, block: &LogBlock) -> Option<Bytes> {
+        let overflow = &self.drive(replica).medium.overflow;
+        let copy = overflow.get(&(block.index() % OVERFLOW_BLOCKS))?;
+        Block::verify(copy.clone()).is_err().then(|| copy.clone())
     }
 
     /// Whether an interrupted repair has left an intact copy of a block in a repair file.

@@ -959,6 +959,30 @@ fn an_overflow_area_from_before_a_recovery_does_not_hide_what_that_recovery_kept
 }
 
 #[test]
+fn a_damaged_block_is_reported_and_copied_if_the_overflow_areas_is_kept_in_its_place() {
+    let mut cluster = Cluster::led_by(C, Setup::of(3));
+    let first = cluster.write_uncommitted(C, [], transfer(1, 2, 7)).position;
+    let ((file, index), _) = cluster.world.find_entry(ReplicaId(C), first).unwrap();
+    let read = |cluster: &Cluster| cluster.disk_image(C).medium.read(file, index, 1).unwrap();
+    let abandoned = read(&cluster);
+    assert_eq!(cluster.crash([C]).heal().commit_all(pair()).first, first);
+    cluster.start([C]).assert_converges();
+    cluster.lose_superblocks([A, B, C]).wipe([A, B]);
+    let damaged = read(cluster.damage([C], first));
+    cluster.tamper([C], |drive| {
+        drive.medium.overflow.insert(index, abandoned.clone());
+    });
+
+    let report = cluster.recover([A, B, C]);
+    assert_eq!(report.kept.position, first);
+    assert_eq!(report.disks[usize::from(C)].dropped.damaged_blocks, 1);
+    let medium = cluster.disk_image(C).medium;
+    let backup = FileName::Recovery(report.founding.incarnation);
+    let mut places = medium.written(backup).into_iter();
+    assert!(places.any(|at| medium.read(backup, at, 1).unwrap() == damaged));
+}
+
+#[test]
 fn a_stale_overflow_area_does_not_hide_a_damaged_block_that_a_recovery_can_splice() {
     let (mut cluster, _) = recover_beside_an_unused_overflow_area();
     cluster.recover([A, B, C]);

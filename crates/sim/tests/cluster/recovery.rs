@@ -18,7 +18,7 @@ use mendlog_sim::{
     replicas, seconds, simulate_disaster, transfer,
 };
 use mendlog_state::{Found, Query};
-use mendlog_store::{BLOCK_SIZE, FileName};
+use mendlog_store::{BLOCK_SIZE, FileName, TableKind};
 
 use crate::fixtures::*;
 use crate::pruning::{archived, prune};
@@ -1349,4 +1349,119 @@ fn a_salvage_is_refused_if_the_longest_log_has_pruned_most_of_the_others_commit_
             RecoveryError::Unchecked(..)
         ))
     ));
+}
+
+/// Returns a cluster whose stores have a payment, and whose disks are from a copy that has committed
+/// 40 others instead.
+fn mount_a_copy_that_went_further() -> Cluster {
+    let mut cluster = six_archived();
+    cluster.commit(transfer(1, 2, 100));
+    cluster.assert_archived().crash(ALL);
+    let mut copy = six_archived();
+    copy.bucket(0).service().outage = Some(OutageCause::Full);
+    copy.commit(transfer(2, 1, 7));
+    copy.commit_blocks(39).run_for(seconds(1)).crash(ALL);
+    cluster.mount_foreign(ALL, &ALL.map(|replica| copy.disk_image(replica)));
+    cluster
+}
+
+/// Deletes the files that have the hashes of the disks' history.
+fn lose_hashes(cluster: &mut Cluster) {
+    cluster.tamper(ALL, |drive| {
+        for file in drive.medium.list() {
+            if matches!(file, FileName::Table(it) if it.kind == TableKind::Manifest) {
+                drive.medium.lose_file(file);
+            }
+        }
+    });
+}
+
+#[test]
+fn a_recovery_does_not_take_a_damaged_hash_for_agreement_with_the_archive() {
+    let mut cluster = mount_a_copy_that_went_further();
+    lose_hashes(&mut cluster);
+
+    let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
+    assert!(
+        matches!(verified, Err(RecoveryError::Uncompared(_))),
+        "{verified:?}"
+    );
+}
+
+#[test]
+fn surveys_alone_leave_the_comparison_with_the_archive_to_a_holders_machine() {
+    let cluster = mount_a_copy_that_went_further();
+    let plan = cluster.plan_recovery(ALL).unwrap();
+    let sources = cluster.restore_sources([&cluster.disk_image(A)]);
+
+    assert!(plan.verify(&[], &sources.buckets).unwrap().archive);
+    let verified = plan.verify(
+        &[(ReplicaId(A), sources.disks[0].clone())],
+        &sources.buckets,
+    );
+    assert!(
+        matches!(verified, Err(RecoveryError::OtherBranch(_))),
+        "{verified:?}"
+    );
+}
+
+#[test]
+fn a_recovery_is_not_refused_for_damaged_hashes_if_a_header_shows_the_archives_last_block() {
+    let mut cluster = six_archived();
+    cluster.commit(transfer(1, 2, 100));
+    cluster.assert_archived();
+    (0..2).for_each(|nth| cluster.bucket(nth).service().outage = Some(OutageCause::Full));
+    cluster.commit_blocks(39).run_for(seconds(1)).crash(ALL);
+    lose_hashes(&mut cluster);
+
+    let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
+    assert!(verified.is_ok(), "{verified:?}");
+}
+
+#[test]
+fn a_refusal_for_an_abandoned_recovery_does_not_hide_one_that_was_missed() {
+    let mut cluster = six_archived();
+    cluster.assert_archived().run_for(seconds(1)).crash(ALL);
+    let old = ALL.map(|replica| cluster.disk_image(replica));
+    let mut incarnations = Vec::new();
+    for wiped in [A, B] {
+        cluster.wipe([wiped]);
+        incarnations.push(cluster.recover(ALL).founding.incarnation);
+        cluster.start(ALL).commit(transfer(1, 2, 100));
+        cluster.run_for(seconds(3)).crash(ALL);
+    }
+    cluster.mount_foreign(ALL, &old);
+
+    let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
+    let said = verified.unwrap_err().to_string();
+    for incarnation in incarnations {
+        assert!(said.contains(&incarnation.to_string()), "{said}");
+    }
+}
+
+#[test]
+fn a_recovery_is_not_refused_for_what_a_restore_to_a_point_gave_up() {
+    for recoveries in 0..3 {
+        let mut cluster = six_archived();
+        let kept = cluster.commit(transfer(1, 2, 100)).position;
+        cluster.commit_blocks(10).assert_archived();
+        for _ in 0..recoveries {
+            cluster.crash(ALL).recover(ALL);
+            cluster.start(ALL).commit_blocks(3).assert_archived();
+        }
+        cluster.destroy_all_disks();
+        let settings = restore::Settings {
+            target: restore::Target::Position(kept),
+            ..restore::Settings::default()
+        };
+        let plan = cluster.restore(&settings, &[]);
+        cluster
+            .start(ALL)
+            .open(&plan)
+            .run_for(seconds(3))
+            .crash(ALL);
+
+        let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
+        assert!(verified.is_ok(), "{recoveries}: {verified:?}");
+    }
 }

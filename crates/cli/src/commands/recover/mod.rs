@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use mendlog_base::{Hash, ReplicaId};
-use mendlog_replica::recovery::{Assignment, Plan, RecoveryError, Survey, Verdict};
+use mendlog_replica::recovery::{Assignment, Pending, Plan, RecoveryError, Survey, Verdict};
 use mendlog_replica::{Cluster, OpenError};
 use mendlog_server::{DirectoryError, FileDisk};
 use mendlog_store::Disk;
@@ -130,11 +130,11 @@ pub fn run(args: Args) -> Result {
     }
     let unchecked = args.unchecked.iter().copied().map(ReplicaId).collect();
     let plan = Plan::with_unchecked(&surveys, unchecked).map_err(explain)?;
-    let caveats = verify(&args, &plan, &directories)?;
+    let (pending, caveats) = verify(&args, &plan, &directories)?;
     let sources: BTreeMap<_, _> = sources.into_iter().collect();
     args.format
-        .print_one(&report::to_json(&plan, &sources), || {
-            report::describe(&plan, &sources)
+        .print_one(&report::to_json(&plan, &pending, &sources), || {
+            report::describe(&plan, &pending, &sources)
         })?;
     caveats.iter().for_each(|caveat| eprintln!("\n{caveat}"));
 
@@ -144,8 +144,9 @@ pub fn run(args: Args) -> Result {
     apply(&plan, &directories, args.format)
 }
 
-/// Checks the plan against the archive and the local disks. Returns what could not be checked here.
-fn verify(args: &Args, plan: &Plan, directories: &[Directory]) -> Result<Vec<String>> {
+/// Checks the plan against the archive and the local disks. Returns what could not be checked here,
+/// and the warnings for the operator.
+fn verify(args: &Args, plan: &Plan, directories: &[Directory]) -> Result<(Pending, Vec<String>)> {
     let mut disks = Vec::new();
     for Directory { path, survey, .. } in directories {
         let disk = FileDisk::open_stopped(path).map_err(|error| unusable(path, error))?;
@@ -181,7 +182,8 @@ fn verify(args: &Args, plan: &Plan, directories: &[Directory]) -> Result<Vec<Str
         }
     }
     caveats.dedup();
-    let unplaced = plan.verify(&disks, &buckets).map_err(explain)?;
+    let pending = plan.verify(&disks, &buckets).map_err(explain)?;
+    let unplaced = pending.disks;
     let can_be_applied = plan.report().disks_needed == 0;
     if !is_given && !args.no_archive && !is_proven && can_be_applied {
         expect_no_holder(directories)?;
@@ -198,7 +200,7 @@ fn verify(args: &Args, plan: &Plan, directories: &[Directory]) -> Result<Vec<Str
                 .into(),
         );
     }
-    Ok(caveats)
+    Ok((pending, caveats))
 }
 
 /// Every store that any of the directories names. One that lags may not know of the newest.
@@ -499,8 +501,15 @@ fn explain_at(path: &Path, error: RecoveryError) -> Error {
 }
 
 fn explain(error: RecoveryError) -> Error {
-    let failure = Error::new(&error);
+    advise(Error::new(&error), error)
+}
+
+fn advise(failure: Error, error: RecoveryError) -> Error {
     match error {
+        RecoveryError::Several(refusals) => refusals.into_iter().fold(failure.help("--no-archive overrides all of these at once"), advise),
+        RecoveryError::Uncompared(_) => failure
+            .help("run this on the other machines that hold the log, where a disk may have that hash")
+            .help("only if one does, or the disks are surely not from a copy of the cluster, leave that store out; if it is the only one, give --no-archive"),
         RecoveryError::Open(OpenError::Mismatch { .. }) => failure.help("check --replica, --cluster and --replicas"),
         RecoveryError::Open(OpenError::Superseded(by)) => failure.help(mendlog_replica::StopReason::Superseded(by).advice()),
         RecoveryError::Open(_) => failure.help(
@@ -534,10 +543,10 @@ fn explain(error: RecoveryError) -> Error {
             .help("if this plan has been applied to some disks, do not start their replicas"),
         RecoveryError::OtherBranch(_) => failure
             .help("if these disks are old or from a copy, keep them, and run `mendlog restore --archive URL` on empty ones")
-            .help("only if it was a copy of the cluster that wrote to that store, leave the store out, or give --no-archive"),
+            .help("only if it was a copy of the cluster that wrote to that store, leave it out; if it is the only one, give --no-archive"),
         RecoveryError::PrunedPast(_) => failure
             .help("give --archive the store that these disks wrote to, as well")
-            .help("only if they are not from a copy of the cluster, leave this store out, or give --no-archive"),
+            .help("only if they are not from a copy of the cluster, leave that store out; if it is the only one, give --no-archive"),
         RecoveryError::WentOn(..) => failure
             .help("these disks missed a recovery: give the disks that took part, or run `mendlog restore --archive URL`")
             .help("only if that incarnation's entries are to be given up, give --no-archive"),

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use mendlog_base::{Head, ReplicaId, ReplicaSet};
 use mendlog_replica::recovery::{
-    Applied, DiskReport, Dropped, Plan, Report, SuperblockStatus, Verdict,
+    Applied, DiskReport, Dropped, Pending, Plan, Report, SuperblockStatus, Verdict,
 };
 use mendlog_store::{Address, FileName};
 use serde_json::{Value, json};
@@ -20,7 +20,7 @@ const MISSING_LISTED: usize = 10;
 
 /// The plan as text: the disks, the log that is kept, whether that is proven complete, and what is
 /// dropped.
-pub fn describe(plan: &Plan, sources: &Sources) -> String {
+pub fn describe(plan: &Plan, pending: &Pending, sources: &Sources) -> String {
     let report = plan.report();
     let row = |disk: &DiskReport| {
         [
@@ -58,9 +58,16 @@ pub fn describe(plan: &Plan, sources: &Sources) -> String {
             place(report.kept),
             replicas(report.holders)
         ),
-        verdict(report),
+        verdict(report, pending),
         dropped(report),
     ];
+    if pending.archive {
+        sections.push(
+            "NOT COMPARED YET: the archive may hold other entries than the kept log, which these surveys cannot show.\n  \
+             That is checked on the machines that KEPT names. Begin with one of those, and give it the same stores."
+                .into(),
+        );
+    }
     sections.extend(missing(report));
     if report.leaves_closed {
         sections.push(
@@ -92,13 +99,14 @@ pub fn describe(plan: &Plan, sources: &Sources) -> String {
     sections.join("\n\n")
 }
 
-fn verdict(report: &Report) -> String {
+fn verdict(report: &Report, pending: &Pending) -> String {
     let count = report.witnesses.len();
     let needed = report.witnesses_needed;
     let witnesses = "A witness is a disk whose superblock rules out that its replica acknowledged an entry that is not kept.";
     let mut lines = match report.verdict {
         Verdict::Proven { old_disks_tolerated } => vec![
             match old_disks_tolerated {
+                _ if pending.archive => "PROVEN, IF THE ARCHIVE AGREES: every acknowledged entry is then in the kept log.".into(),
                 0 => "PROVEN, IF NO DISK IS OLD: every acknowledged entry is in the kept log.".into(),
                 _ => "PROVEN: every acknowledged entry is in the kept log.".into(),
             },
@@ -265,7 +273,7 @@ fn missing(report: &Report) -> Option<String> {
 }
 
 /// The plan as JSON.
-pub fn to_json(plan: &Plan, sources: &Sources) -> Value {
+pub fn to_json(plan: &Plan, pending: &Pending, sources: &Sources) -> Value {
     let report = plan.report();
     let numbers = |set: ReplicaSet| set.iter().map(|replica| replica.0).collect::<Vec<_>>();
     let head = |head: Head| json!({"position": head.position.0, "time": time(head.time.0), "hash": head.hash.to_string()});
@@ -315,6 +323,7 @@ pub fn to_json(plan: &Plan, sources: &Sources) -> Value {
         "old_disks_tolerated": old_disks_tolerated,
         "witnesses": numbers(report.witnesses),
         "unchecked": numbers(report.unchecked),
+        "not_compared_yet": {"replicas": numbers(pending.disks), "archive": pending.archive},
         "witnesses_needed": report.witnesses_needed,
         "disks": report.disks.iter().map(disk).collect::<Vec<_>>(),
         "left_out": numbers(report.left_out),

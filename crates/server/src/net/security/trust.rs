@@ -137,6 +137,14 @@ pub(super) fn issuer_keys(ca: &[u8], chain: &[u8]) -> Vec<u8> {
     if issuers.iter().any(is_named) {
         issuers.retain(is_named);
     }
+    // A certificate need not name its CA's key.
+    let has_signed = |ca: &X509Certificate| {
+        let key = Some(ca.public_key());
+        chain.iter().any(|it| it.verify_signature(key).is_ok())
+    };
+    if issuers.len() > 1 && issuers.iter().any(has_signed) {
+        issuers.retain(has_signed);
+    }
     let keys: BTreeSet<_> = issuers.iter().map(|it| it.public_key().raw).collect();
     keys.into_iter().flatten().copied().collect()
 }
