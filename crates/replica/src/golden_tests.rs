@@ -793,6 +793,7 @@ fn bodies() -> Vec<Body> {
             commit: head(1),
         },
         Body::CommitRecorded { blocks: 1 },
+        Body::ServingSince { view: VIEW },
     ];
     bodies.extend(protocol_messages().into_iter().map(Body::Protocol));
     bodies

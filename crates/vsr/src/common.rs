@@ -31,8 +31,8 @@ pub enum Effect {
         /// Whether this replica had already installed the view, before a restart. If it had not,
         /// the caller must also truncate any local blocks beyond `start`.
         installed: bool,
-        /// Whether this process led the view change, or was one of its voters.
-        took_part: bool,
+        /// The processes that took part in the view change.
+        voters: Vec<BootId>,
     },
     /// The current view's log is committed up to this head.
     Commit(Head),
@@ -183,12 +183,12 @@ impl Common {
     }
 
     /// Asks the caller to make the log match a view's.
-    pub fn request_install(&mut self, view: View, start: Head, took_part: bool) {
+    pub fn request_install(&mut self, view: View, start: Head, voters: &[BootId]) {
         self.effects.push(Effect::InstallView {
             view,
             start,
             installed: self.hard_state.log_view == view,
-            took_part,
+            voters: voters.to_vec(),
         });
     }
 

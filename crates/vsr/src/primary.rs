@@ -96,7 +96,7 @@ impl Primary {
             counted,
             cold_start,
         } = election;
-        common.request_install(view, start, true);
+        common.request_install(view, start, &counted);
         common.effects.extend([
             Effect::Commit(commit),
             Effect::Leading {

@@ -158,6 +158,10 @@ pub(crate) enum Body {
     RecordCommit { view: View, commit: Head } = 30,
     /// To the primary: how many blocks the sender's superblock says are committed.
     CommitRecorded { blocks: u64 } = 31,
+
+    /// The first view in which the sender's process served. If it voted in a later one, that was no
+    /// cold start.
+    ServingSince { view: View } = 35,
 }
 
 impl Body {
@@ -178,7 +182,7 @@ impl Body {
             | Self::BatchSlots { .. }
             | Self::Announce(_)
             | Self::CommitHash(_) => WireVersion::FIRST,
-            Self::KnownTime { .. } => WireVersion::SAFEGUARDS,
+            Self::KnownTime { .. } | Self::ServingSince { .. } => WireVersion::SAFEGUARDS,
             Self::FirstLook(_) | Self::WindowDivision { .. } => WireVersion::SAFEGUARDS,
             Self::RecordCommit { .. } | Self::CommitRecorded { .. } => WireVersion::SAFEGUARDS,
             Self::TreeRoot(_) => WireVersion::RECEIPTS,
@@ -393,6 +397,7 @@ impl Message {
             Body::CommitRecorded { .. } => "commit-recorded",
             Body::Environment(_) => "environment",
             Body::FirstLook(_) => "first-look",
+            Body::ServingSince { .. } => "serving-since",
             Body::TreeRoot(_) => "tree-root",
             Body::Archived { .. } => "archived",
             Body::KnownTime { .. } => "known-time",

@@ -191,6 +191,9 @@ impl Replica {
                 self.fitness.on_view_active();
             }
         }
+        if self.warm_view.serving_since.is_none() && self.role() != Role::Recovering {
+            self.warm_view.serving_since = self.active;
+        }
         let cx = &self.cx;
         let full = self.health.is_full(cx);
         self.alarms = Alarms {

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use mendlog_base::ReplicaId;
+use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_ledger::Request;
 use mendlog_store::{Address, NoteKind};
 use mendlog_vsr::{BootId, RoleInfo};
@@ -74,6 +74,10 @@ impl Replica {
             if let Body::Environment(claim) = &message.body {
                 self.environments
                     .on_claim(&mut self.cx, from, message.boot, **claim);
+            }
+            if let Body::ServingSince { view } = message.body {
+                self.warm_view.hear(from, message.boot, view);
+                self.review_warm_view();
             }
             self.deliver(from, message.body);
         }
@@ -286,7 +290,11 @@ impl Replica {
             }
             Body::Gossip(gossip) => {
                 self.clocks.on_clock_sample(cx, from, gossip.clock_sample);
+                let is_alarmed = gossip.alarms.archive_lost;
                 self.peers.on_gossip(cx, from, *gossip);
+                if is_alarmed {
+                    self.tell_serving_since(ReplicaSet::NONE.with(from));
+                }
             }
             Body::Clock {
                 sample,
@@ -392,6 +400,7 @@ impl Replica {
             Body::Announce(_)
             | Body::CommitHash(_)
             | Body::EarlierHash(_)
+            | Body::ServingSince { .. }
             | Body::RecordCommit { .. }
             | Body::CommitRecorded { .. }
             | Body::Environment(_) => {}

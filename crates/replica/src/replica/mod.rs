@@ -14,6 +14,7 @@ mod trouble;
 #[cfg(test)]
 mod unknown_entry_tests;
 mod unreadable;
+mod warm_view;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use mendlog_vsr::{self as vsr, BootId, LogState, Node, Quorums, Reason, RoleInfo
 use divergence::{Agreement, Check, Divergence, OwnLog};
 use environment::Environments;
 use unreadable::Unreadable;
+use warm_view::WarmView;
 
 use crate::apply::{Applier, Need, ReloadAction, ReloadActions};
 use crate::archive::{Archiver, ColdStart, Pruner, ReplicaContext, removable};
@@ -106,6 +108,7 @@ pub struct Replica {
     archiver: Archiver,
     /// The log from which the cluster started, if the whole cluster started with this process.
     cold_start: Option<ColdStart>,
+    warm_view: WarmView,
     pruner: Pruner,
     notary: Notary,
     budget: Budget,
@@ -332,6 +335,7 @@ impl Replica {
             repairer,
             scrubber,
             cold_start: None,
+            warm_view: WarmView::default(),
             pruner: Pruner::new(archiver.keep()),
             archiver,
             notary,
@@ -820,8 +824,8 @@ impl Replica {
                     view,
                     start,
                     installed,
-                    took_part,
-                } => self.begin_install(view, start, installed, took_part),
+                    voters,
+                } => self.begin_install(view, start, installed, voters),
                 vsr::Effect::Commit(head) => self.log.on_commit(cx, head),
                 vsr::Effect::Leading {
                     view,
@@ -860,8 +864,9 @@ impl Replica {
 
     /// Starts installing a view (rule 9). A backup copies the view's log from its peers. The
     /// primary copies it from the batches that it fetched as a candidate.
-    fn begin_install(&mut self, view: View, start: Head, installed: bool, took_part: bool) {
+    fn begin_install(&mut self, view: View, start: Head, installed: bool, voters: Vec<BootId>) {
         let primary = self.cx.quorums.owner(view);
+        let took_part = primary == self.cx.me || voters.contains(&self.cx.boot);
         self.abandon_overflow();
         self.overflow.begin_view(view, start);
         if self.cx.counters.views == 0 || self.cold_start.is_some() && !self.node.is_caught_up() {
@@ -875,6 +880,12 @@ impl Replica {
                 || self.peers.gossip(&self.cx).any(|it| it.0 == primary);
             let is_cold = !is_rejoining && is_view_new && self.is_nobody_serving(primary);
             self.cold_start = is_cold.then_some(cold_start);
+            self.warm_view.doubted = is_cold.then_some((view, voters));
+            self.review_warm_view();
+        } else if took_part {
+            let peers = self.peers.gossip(&self.cx);
+            let starting = peers.filter(|it| it.1.role == Role::Recovering);
+            self.tell_serving_since(starting.map(|it| it.0).collect());
         }
         let cx = &mut self.cx;
         self.applier.drop_uncommitted(self.log.commit());
@@ -898,6 +909,23 @@ impl Replica {
             }
         } else {
             cx.event(Event::Following { view, primary });
+        }
+    }
+
+    /// Forgets the cold start if it has turned out to be a view change in a running cluster.
+    fn review_warm_view(&mut self) {
+        self.cold_start.take_if(|_| self.warm_view.is_proven());
+    }
+
+    /// Tells peers that may have seen a cold start how long this process has been serving, unless it
+    /// suspects old disks itself.
+    fn tell_serving_since(&mut self, peers: ReplicaSet) {
+        if let Some(view) = self.warm_view.serving_since
+            && self.archiver.is_configured()
+            && !self.alarms.archive_lost
+            && !self.doubts_start()
+        {
+            self.cx.broadcast(peers, Body::ServingSince { view });
         }
     }
 

@@ -432,13 +432,70 @@ fn after_a_vote_without_gossip() -> (Cluster, u8) {
 }
 
 #[test]
-#[should_panic(expected = "a running cluster was halted")]
-fn known_bug_b73_two_voters_that_miss_all_other_gossip_do_not_halt_a_running_cluster() {
+fn two_voters_that_miss_all_other_gossip_do_not_halt_a_running_cluster() {
     let (mut cluster, survivor) = after_a_vote_without_gossip();
 
     let paid = pay(&mut cluster, survivor);
 
     assert_eq!(paid, Ok(()), "a running cluster was halted");
+}
+
+#[test]
+fn voters_that_hear_of_the_running_cluster_late_end_their_halt() {
+    for reboots_primary in [false, true] {
+        let copy = rolled_back().bucket(0).objects.clone();
+        let mut cluster = stopped();
+        let primary = cluster.start([A, B, C, D]).run_for(seconds(5)).primary();
+        cluster.crash([primary]).run_for(seconds(2));
+        let objects = copy.with_objects(|it| it.clone());
+        (cluster.bucket(0).objects).with_objects(|it| it.extend(objects));
+        cluster.lose(Messages::of("gossip").from([A, B, C, D]).to([E, F]));
+        cluster.lose(Messages::of("serving-since"));
+        cluster.start([E, F]).run_for(seconds(1)).heal();
+        cluster.lose(Messages::of("serving-since"));
+        assert_eq!(
+            pay(cluster.run_for(seconds(100)), E),
+            Err(Rejection::DataLoss)
+        );
+        if reboots_primary {
+            let next = cluster.primary();
+            cluster.reboot([next]).run_for(seconds(5));
+        }
+
+        cluster.heal().run_for(seconds(2));
+
+        assert_eq!(pay(&mut cluster, E), Ok(()));
+    }
+}
+
+#[test]
+fn a_replica_that_was_serving_but_did_not_vote_does_not_lift_the_halt_of_old_disks() {
+    let others = [A, B, C, D, E];
+    let mut cluster = stopped();
+    cluster.start(ALL).run_for(seconds(5));
+    // It never learns that the store goes on.
+    cluster.bucket(0).service().hangs_for = replicas([F]);
+    cluster.lose(Messages::all().from([F]));
+    cluster.lose(Messages::all().to([F])).crash(others);
+    let objects = rolled_back().bucket(0).objects.clone();
+    (cluster.bucket(0).objects).with_objects(|it| it.extend(objects.with_objects(|it| it.clone())));
+    cluster.start(others).run_for(seconds(10));
+
+    cluster.heal().run_for(seconds(10));
+
+    assert_eq!(time_until_served(&mut cluster, &others, seconds(1)), None);
+}
+
+#[test]
+fn old_disks_stay_halted_if_only_a_few_of_the_voters_reach_the_store() {
+    let mut cluster = rolled_back();
+    cluster.bucket(0).service().hangs_for = replicas([A, B, C, D]);
+    let primary = cluster.start(ALL).run_for(seconds(10)).primary();
+    assert_eq!(time_until_served(&mut cluster, &ALL, seconds(1)), None);
+
+    cluster.reboot([primary]).run_for(seconds(10));
+
+    assert_eq!(time_until_served(&mut cluster, &ALL, seconds(1)), None);
 }
 
 #[test]
