@@ -14,3 +14,5 @@ A damaged copy in the longer log is spliced. If it cannot be, that is a hole or 
 `an_epoch_marker_shows_that_two_stores_differ_if_the_shorter_log_is_lost`, `a_damaged_header_in_the_longer_log_does_not_hide_that_two_stores_differ`
 
 **Cost.** A stray key at the very end of a lagging store's log gives a warning of two logs.
+
+**Review.** Its planted bug is caught. A copy that later reached the real store was still seen. The plans that were refused for want of an identity are [B83](B83.md).

@@ -13,3 +13,5 @@ a copy that had been recovered hid the real cluster's shorter log in the other s
 **Test.** `a_restore_that_never_saw_a_store_has_not_given_up_the_payments_in_it`, `a_recovered_copy_in_one_store_does_not_hide_the_real_payments_in_the_other`
 
 **Cost.** After a restore from the store that lagged, the next one from both warns of what the first lost.
+
+**Review.** Each half of the fix is needed by a test. The warning outlasted the second store's return. One lost origin brought the loss back: [B84](B84.md).

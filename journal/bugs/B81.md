@@ -11,3 +11,5 @@
 **Test.** `a_recovered_copy_in_one_store_does_not_hide_the_real_payments_in_the_other`
 
 **Cost.** If there is such an incarnation, the log after the newest checkpoint is read once more.
+
+**Review.** Its test fails without it. It shared [B84](B84.md) with the restore.

@@ -12,3 +12,5 @@ which pruned disks may have no room.
 **Test.** `a_store_that_hides_objects_for_a_while_does_not_cause_a_replay_of_the_whole_log`, `lost_manifests_are_recomputed_from_the_start_if_every_marker_is_lost_for_good`
 
 **Cost.** If those objects really are lost, the replay begins half a minute later.
+
+**Review.** Read, and its tests run. Nothing was found.

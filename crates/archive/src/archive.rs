@@ -454,10 +454,11 @@ impl Archive {
         }
     }
 
-    /// Whether the bucket lists any incarnation of this ledger.
+    /// Whether the bucket lists any incarnation of this ledger, or holds its objects.
     fn lists_ledger(&self) -> Result<bool, Outage> {
         let listed = crate::incarnations(self.bucket())?;
-        Ok(listed.iter().any(|it| it.ledger == self.prefix.ledger))
+        Ok(listed.iter().any(|it| it.ledger == self.prefix.ledger)
+            || Identity::ledger_of_objects(self.bucket())? == Some(self.prefix.ledger))
     }
 
     /// Refreshes the cached list of this ledger's other incarnations.

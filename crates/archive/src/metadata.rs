@@ -16,6 +16,8 @@ use crate::{Bucket, BucketError, Outage, OutageCause, PutMode};
 const MAGIC: &[u8] = b"mendlog";
 /// How many reads must agree before a metadata object is taken to be absent or damaged.
 const READS_TO_CONFIRM: usize = 4;
+/// How many keys are listed to find one that names a ledger, in case stray ones come first.
+const KEYS_TO_IDENTIFY: usize = 100;
 
 /// A random number that identifies a bucket, stored in its identity object. Replicas use the ID to
 /// refer to the same bucket even if they reach it by different URLs. A bucket that is emptied gets
@@ -67,6 +69,14 @@ impl Identity {
             }
         }
         Ok(None)
+    }
+
+    /// The ledger that the bucket's first blocks or epoch markers belong to, by their keys.
+    pub fn ledger_of_objects(bucket: &dyn Bucket) -> Result<Option<LedgerId>, Outage> {
+        let keys = bucket.list("", "", KEYS_TO_IDENTIFY);
+        let keys = keys.map_err(BucketError::into_outage)?;
+        let first = keys.iter().find_map(|key| Prefix::of_object(key));
+        Ok(first.map(|it| it.ledger))
     }
 
     /// Returns the bucket's identity, after writing `self` as the identity if the bucket has no

@@ -235,13 +235,15 @@ pub fn explain(error: RestoreError) -> Error {
             .help("once it works, run this again; if one of two stores is gone for good, leave it out")
             .exit(Exit::NoAnswer),
         RestoreError::EmptyArchive => failure.help("check the URL and its prefix against the replicas' --archive"),
+        RestoreError::LostIdentity => failure.help("give the other store, or write that object again with `mendlog archive identify`"),
         RestoreError::MixedLedgers => failure.help("`mendlog archive verify` and `mendlog verify` show which each holds"),
         RestoreError::Ambiguous(_) | RestoreError::UnknownIncarnation(_) => {
             failure.help("name the one that you want; `mendlog archive verify --incarnation N` shows what it holds")
         }
         RestoreError::MissingOrigin(_) => failure.help(
             "give the other store, or put back the objects under incarnations/; --from-incarnation restores an earlier one, and gives up that log",
-        ).help("if the store has an object named NAME/origin, it is a copy of incarnations/NAME"),
+        ).help("if the store has an object named NAME/origin, it is a copy of incarnations/NAME")
+        .help("if it has NAME/log but no such copy, put an empty object at incarnations/NAME"),
         RestoreError::StaleDisks(..) => failure.help(
             "leave out --salvage, or name the disks' own incarnation with --from-incarnation, which gives up the later ones",
         ),

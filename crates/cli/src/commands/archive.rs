@@ -1,14 +1,15 @@
 //! `mendlog archive verify`: reads the archive back and verifies it, and can replay its log.
 //! `mendlog archive repair`: recomputes an epoch's tables that no store has intact.
 //! `mendlog archive accept-loss`: lets writes resume although archived entries are lost.
+//! `mendlog archive identify`: writes a store's identity object again, if every copy is lost.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use mendlog_archive::Bucket;
-use mendlog_base::{Head, Position};
+use mendlog_archive::{Bucket, BucketId, Identity};
+use mendlog_base::{Head, Position, ReplicaId};
 use mendlog_client::Control;
-use mendlog_replica::restore::{ArchiveCheck, Checked, Replay};
+use mendlog_replica::restore::{ArchiveCheck, Checked, Replay, RestoreError};
 use mendlog_server::FileDisk;
 use serde_json::json;
 
@@ -33,6 +34,61 @@ enum Action {
     Verify(Verify),
     Repair(Repair),
     AcceptLoss(AcceptLoss),
+    Identify(Identify),
+}
+
+/// Write the object that describes a store's cluster again, if every copy of it is lost
+///
+/// Use it when `mendlog restore` or `mendlog archive verify` says so. It needs a key that can write,
+/// and leaves an intact object alone.
+#[derive(clap::Args)]
+struct Identify {
+    #[command(flatten)]
+    archive: ArchiveFlags,
+    /// The name of the cluster that wrote the archive
+    #[arg(long, value_name = "NAME", env = "MENDLOG_CLUSTER", value_parser = data::cluster_name)]
+    cluster: String,
+    /// How many replicas it had
+    #[arg(long, value_name = "N", env = "MENDLOG_REPLICAS")]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=i64::from(ReplicaId::LIMIT)))]
+    replicas: u8,
+    /// The sizes of files and epochs that it was formatted with
+    #[arg(long, value_name = "SIZE", env = "MENDLOG_GEOMETRY")]
+    geometry: data::GeometryName,
+    #[command(flatten)]
+    format: Format,
+}
+
+impl Identify {
+    fn run(&self) -> Result {
+        let buckets = self.archive.open_with_retries()?;
+        if buckets.is_empty() {
+            return Err(Error::new("--archive is needed").exit(Exit::Usage));
+        }
+        for bucket in &buckets {
+            let name = bucket.name();
+            let found = (self.identify(&**bucket)).map_err(|it| explain(it).during(name))?;
+            let (cluster, ledger) = (found.cluster, found.ledger.to_string());
+            let json = json!({"store": name, "ledger": ledger, "cluster": cluster});
+            self.format.print_one(&json, || {
+                format!("{name} holds ledger {ledger} of cluster {cluster}.")
+            })?;
+        }
+        Ok(())
+    }
+
+    fn identify(&self, bucket: &dyn Bucket) -> Result<Identity, RestoreError> {
+        let identity = Identity {
+            ledger: Identity::ledger_of_objects(bucket)?.ok_or(RestoreError::EmptyArchive)?,
+            bucket: BucketId(rand::random()),
+            cluster: self.cluster.clone(),
+            replicas: self.replicas,
+            geometry: self.geometry.sizes(),
+        };
+        // An intact copy is worth more than the operator's word.
+        let identity = Identity::read_any_copy(bucket)?.unwrap_or(identity);
+        Ok(identity.claim(bucket)?)
+    }
 }
 
 /// Recompute an epoch's indexes from its log, and upload what the stores lack of them
@@ -147,6 +203,7 @@ pub async fn run(args: Args) -> Result {
         Action::Verify(args) => verify(args).await,
         Action::Repair(args) => repair(args).await,
         Action::AcceptLoss(args) => args.run().await,
+        Action::Identify(args) => tokio::task::spawn_blocking(move || args.run()).await?,
     }
 }
 

@@ -261,3 +261,26 @@ async fn a_directory_that_has_run_since_its_restore_does_not_bring_back_that_pla
     cluster.stop([0]);
     cluster.run(&restore).assert_fails(1, "overwrites nothing");
 }
+
+#[tokio::test]
+async fn a_store_that_has_lost_every_copy_of_its_identity_can_be_given_another() {
+    let archive = tempfile::tempdir().unwrap();
+    let flag = format!("--archive=file://{}", archive.path().display());
+    let mut cluster = running(std::slice::from_ref(&flag)).await;
+    pay(&cluster, 20).await;
+    let restore = format!("restore {flag} --to-position 20 --data new");
+    eventually(async || match cluster.run(&restore) {
+        ran if ran.stdout.contains("as you asked") => Ok(()),
+        ran => Err(format!("{ran:?}")),
+    })
+    .await;
+    cluster.kill([0]);
+    std::fs::write(archive.path().join("mendlog-identity"), "").unwrap();
+    std::fs::remove_dir_all(archive.path().join("incarnations")).unwrap();
+    (cluster.run(&restore)).assert_fails(1, "mendlog archive identify");
+
+    let identify = format!("archive identify {flag} --cluster old --replicas 1 --geometry tiny");
+    cluster.run(&identify).assert_ok();
+
+    assert!(cluster.run(&restore).stdout.contains("as you asked"));
+}

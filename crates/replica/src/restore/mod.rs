@@ -126,6 +126,9 @@ pub enum RestoreError {
     /// No bucket has an identity object, so the archive holds no ledger.
     #[error("the archive holds no ledger")]
     EmptyArchive,
+    /// A bucket has a ledger's blocks, but no bucket has an intact copy of its identity object.
+    #[error("the archive holds a ledger, but every object that describes its cluster is lost")]
+    LostIdentity,
     /// The buckets, or the buckets and the disks, belong to different ledgers.
     #[error("the stores and disks that were given do not all hold the same ledger")]
     MixedLedgers,

@@ -62,7 +62,10 @@ impl Sources {
         let mut buckets = Vec::new();
         for bucket in &self.buckets {
             let has_identity = !matches!(Identity::read(&**bucket), Err(MetadataError::Absent));
-            if has_identity || !incarnations(&**bucket)?.is_empty() {
+            if has_identity
+                || !incarnations(&**bucket)?.is_empty()
+                || Identity::ledger_of_objects(&**bucket)?.is_some()
+            {
                 buckets.push(bucket.clone());
             }
         }
@@ -114,10 +117,14 @@ impl Contents {
                 }
             }
         }
-        let identity = identities
-            .first()
-            .cloned()
-            .ok_or(RestoreError::EmptyArchive)?;
+        let Some(identity) = identities.first().cloned() else {
+            for bucket in buckets {
+                if Identity::ledger_of_objects(&**bucket)?.is_some() {
+                    return Err(RestoreError::LostIdentity);
+                }
+            }
+            return Err(RestoreError::EmptyArchive);
+        };
         let mut ledgers = identities
             .iter()
             .map(|it| it.ledger)
@@ -141,6 +148,7 @@ impl Contents {
         while let Some(hidden) = unlisted_successor(buckets, &identity, &incarnations)? {
             incarnations.push(hidden);
         }
+        add_unlisted_rivals(buckets, &identity, &mut incarnations)?;
         incarnations.sort_by_key(|it| it.incarnation);
         forget_unfinished_restore(buckets, &identity, &mut incarnations)?;
         Ok(Self {
@@ -175,7 +183,6 @@ impl Contents {
                 let listed = self.superseded_in.get(&(nth, founding.incarnation));
                 match listed {
                     Some(true) if is_superseded => rival.replaced_in.push(bucket.clone()),
-                    None if is_superseded => {}
                     _ => rival.standing_in.push(bucket.clone()),
                 }
             }
@@ -265,6 +272,43 @@ fn unlisted_successor(
         }
     }
     Ok(None)
+}
+
+/// Adds each incarnation whose origin is lost, but whose cluster has written a log, unless it is of
+/// a later generation than all the `known` ones. Its log may be the real one.
+fn add_unlisted_rivals(
+    buckets: &[Arc<dyn Bucket>],
+    identity: &Identity,
+    known: &mut Vec<Incarnation>,
+) -> Result<(), Outage> {
+    let ledger = identity.ledger;
+    let founding = |incarnation| Founding {
+        ledger,
+        incarnation,
+    };
+    let all = known.iter().map(|it| founding(it.incarnation));
+    let real = all.filter(|it| !it.is_rehearsal());
+    let newest = real.map(|it| it.generation()).max();
+    for bucket in buckets {
+        let mut next = Some(0);
+        while let Some(incarnation) = next {
+            let archive = Archive::new(bucket.clone(), ledger, incarnation, identity.geometry);
+            let found = founding(incarnation);
+            if known.iter().all(|it| it.incarnation != incarnation)
+                && !found.is_rehearsal()
+                && Some(found.generation()) <= newest
+                && archive.has_log_after(found.first_view())?
+            {
+                known.push(Incarnation {
+                    ledger,
+                    incarnation,
+                    is_superseded: false,
+                });
+            }
+            next = archive.next_incarnation()?;
+        }
+    }
+    Ok(())
 }
 
 /// Clears `is_superseded` where it was set by a restore that never wrote its origin, and that no

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use mendlog_archive::{Bucket, BucketError, OutageCause, PutMode};
+use mendlog_archive::{Bucket, BucketError, Identity, OutageCause, PutMode};
 use mendlog_base::{Position, ReplicaId, Timestamp};
 use mendlog_ledger::Operation;
 use mendlog_replica::restore::{
@@ -1423,4 +1423,142 @@ fn a_damaged_header_in_the_longer_log_does_not_hide_that_two_stores_differ() {
     }
 
     assert_two_logs_are_seen(&first_store_of(&copy, &real));
+}
+
+/// A cluster that was restored from the first store alone and has taken a payment, and the cluster
+/// that it replaced, whose last payments are only in the second.
+fn restored_without_the_second_store() -> [Cluster; 2] {
+    let [real, mut other] = parted_between_two_stores(5);
+    other.destroy_all_disks();
+    let mut first = other.restore_sources([]);
+    first.buckets.truncate(1);
+    let plan = Plan::new(&first, &Settings::default(), &Sequential).unwrap();
+    (other.carry_out_restore(&plan, &first, ALL, History::Recent)).unwrap();
+    other.accept_restore(&plan, replicas(ALL), &[]);
+    pay(other.start(ALL).open(&plan), 1);
+    other.run_for(seconds(10));
+    [real, other]
+}
+
+#[test]
+fn a_store_that_has_lost_its_small_objects_still_shows_the_payments_that_a_restore_never_saw() {
+    let [real, other] = restored_without_the_second_store();
+    for pattern in ["incarnations/", "mendlog-identity"] {
+        real.bucket(1).remove(pattern);
+
+        let warned = warnings(&first_store_of(&other, &real)).unwrap();
+
+        assert_eq!(warned, [Warning::OtherLog(0)], "{pattern}");
+    }
+}
+
+#[test]
+fn a_lost_origin_does_not_hide_the_real_payments_behind_a_recovered_copy() {
+    for is_real_recovered in [false, true] {
+        let [mut real, mut copy] = [(); 2].map(|()| with_bucket());
+        for cluster in [&mut real, &mut copy] {
+            cluster.assert_archived().crash(ALL);
+        }
+        if is_real_recovered {
+            real.recover(ALL);
+            copy.recover(ALL);
+            copy.start(ALL).assert_serves().crash(ALL);
+        }
+        copy.recover(ALL);
+        copy.start(ALL).assert_serves().assert_archived();
+        let last = pay(real.start(ALL).run_for(seconds(200)), 5)[4];
+        real.assert_archived().destroy_all_disks();
+        let store = real.bucket(0);
+        let origin = store.keys("incarnations/").into_iter();
+        let origin = origin.filter(|it| it.matches('-').count() == 1).max();
+        let origin = origin.unwrap();
+        let incarnation = u64::from_str_radix(origin.rsplit('-').next().unwrap(), 16).unwrap();
+        let uploads = copy.bucket(0).objects.with_objects(|it| it.clone());
+        store.objects.with_objects(|it| it.extend(uploads));
+        store.remove(&origin);
+
+        let sources = real.restore_sources([]);
+        let warned = warnings(&sources).unwrap();
+        assert_eq!(warned, [Warning::OtherLog(incarnation)]);
+
+        // The way out that the warning gives.
+        let settings = Settings {
+            from: Some(incarnation),
+            ..Settings::default()
+        };
+        let plan = Plan::new(&sources, &settings, &Sequential).unwrap();
+        assert!(plan.kept.position >= last.position);
+    }
+}
+
+#[test]
+fn a_store_that_has_lost_its_small_objects_is_not_taken_for_an_empty_one() {
+    for (nth, lagging) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+        let mut cluster = Cluster::led_by(A, archived(6, seconds(0)));
+        cluster.assert_archived().bucket(lagging).service().outage = Some(OutageCause::Unreachable);
+        let last = pay(&mut cluster, 20)[19];
+        cluster.run_for(seconds(10)).destroy_all_disks();
+        cluster.bucket(lagging).heal();
+        cluster.bucket(nth).remove("incarnations/");
+        cluster.bucket(nth).remove("mendlog-identity");
+
+        assert_eq!(warnings(&cluster.restore_sources([])).unwrap(), []);
+        let plan = cluster.restore(&Settings::default(), &[]);
+        cluster.start(ALL).open(&plan).assert_holds(last);
+    }
+}
+
+#[test]
+fn payments_can_be_restored_from_stores_that_have_lost_every_copy_of_their_identity() {
+    for is_removed in [false, true] {
+        let mut cluster = Cluster::led_by(A, archived(6, seconds(0)));
+        let last = pay(&mut cluster, 40)[39];
+        cluster.assert_archived().destroy_all_disks();
+        let sources = cluster.restore_sources([]);
+        let identity = Identity::read(&*sources.buckets[0]).unwrap();
+        for store in [0, 1].map(|nth| cluster.bucket(nth)) {
+            for pattern in ["mendlog-identity", "incarnations/"] {
+                store.corrupt(pattern);
+                if is_removed {
+                    store.remove(pattern);
+                }
+            }
+        }
+        let error = warnings(&sources).unwrap_err();
+        assert_eq!(
+            error.to_string().split(',').next(),
+            Some("the archive holds a ledger")
+        );
+
+        // What `mendlog archive identify` does.
+        let ledger = Identity::ledger_of_objects(&*sources.buckets[0]).unwrap();
+        assert_eq!(ledger, Some(identity.ledger));
+        identity.claim(&*sources.buckets[0]).unwrap();
+
+        assert_eq!(warnings(&sources).unwrap(), []);
+        let plan = cluster.restore(&Settings::default(), &[]);
+        cluster.start(ALL).open(&plan).assert_holds(last);
+    }
+}
+
+#[test]
+fn an_empty_object_stands_in_for_a_lost_origin_that_has_no_copy() {
+    let mut cluster = with_bucket();
+    cluster.assert_archived().crash(ALL).recover(ALL);
+    let last = pay(cluster.start(ALL).assert_serves(), 3)[2];
+    cluster.assert_archived().destroy_all_disks();
+    let store = cluster.bucket(0);
+    let origins = store.keys("incarnations/").into_iter();
+    let origin = origins.filter(|it| it.matches('-').count() == 1).max();
+    let origin = origin.unwrap();
+    store.remove(&origin);
+    let sources = cluster.restore_sources([]);
+    let refused = warnings(&sources);
+    assert!(matches!(refused, Err(RestoreError::MissingOrigin(_))));
+
+    (store.objects).with_objects(|it| it.insert(origin, Bytes::new()));
+
+    assert_eq!(warnings(&sources).unwrap(), []);
+    let plan = cluster.restore(&Settings::default(), &[]);
+    cluster.start(ALL).open(&plan).assert_holds(last);
 }
