@@ -14,4 +14,4 @@ a copy that had been recovered hid the real cluster's shorter log in the other s
 
 **Cost.** After a restore from the store that lagged, the next one from both warns of what the first lost.
 
-**Review.** Each half of the fix is needed by a test. The warning outlasted the second store's return. One lost origin brought the loss back: [B84](B84.md).
+**Review.** A test fails without the comparison of the other incarnation's stores. A store that lacks both the superseded mark and the end of that log gives a needless warning. The warning outlasted the second store's return. One lost origin brought the loss back: [B84](B84.md).
