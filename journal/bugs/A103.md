@@ -7,10 +7,10 @@ superblock recorded that commit. Two of them started, with one that had been dow
 
 **Cause.** [A53](A53.md)'s first fix kept a tail only if three replicas held it. Four that start need include only one holder.
 
-**Fix.** The first commit after a pause is now on four superblocks before it is acknowledged ([A53](A53.md)), so no shorter log is chosen. For a copy that is
-too young for that, a candidate also tries every longer log if fewer than three reports have the best one's view, and takes one that follows the best by hash.
+**Fix.** Every commit is now on four superblocks before it is acknowledged ([A53](A53.md)), so no shorter log is chosen. For what an earlier
+release has acknowledged, a candidate also tries every longer log if fewer than three reports have the best one's view, and takes one that follows the best by hash.
 It does not if three have that view, since the tail could as well be a copy's. A tail that cannot be fetched holds nothing up, because an honest cluster
-has such tails. One that would bring back a dropped raise is left out. What these exceptions leave takes a copy from the last second, which is A53.
+has such tails. One that would bring back a dropped raise is left out. What these exceptions leave takes an earlier release: see [A163](A163.md).
 
 **Test.** `rule_17_a_copy_with_nothing_of_its_own_drops_no_payment_when_four_start`,
 `rule_17_one_holder_keeps_a_payment_although_its_commit_point_is_before_the_copys_head`,

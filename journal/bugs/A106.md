@@ -8,6 +8,7 @@ there showed the payment, and a later read at the primary did not.
 **Cause.** A replica applies up to its superblock's commit point when it starts. The primary's read index was its own commit point, which was held back.
 
 **Fix.** A read waits until the primary has committed what four had acked when the read arrived, as it already does for acks that distant backups count.
+Since [A161](A161.md), the backup does not show such a payment either.
 
 **Test.** `rule_12_a_read_misses_nothing_that_a_backup_has_shown_from_its_record`, `reads_go_on_if_a_commit_cannot_be_recorded_because_the_other_disks_are_full`
 

@@ -65,7 +65,9 @@ pub const MESSAGE_KINDS: [&str; 28] = [
 
 /// Runs the target on one input.
 pub fn run(input: &mut Input) {
-    let mut world = World::new(*input.of(&[3, 3, 6, 1]));
+    // Backups count acks only if commits are not recorded first, as in the previous release.
+    let &(replicas, records_commits) = input.of(&[(3, true), (3, false), (6, true), (1, true)]);
+    let mut world = World::new(replicas, records_commits);
     for _ in 0..STEPS {
         if input.is_empty() {
             break;
@@ -99,8 +101,9 @@ struct Machine {
 }
 
 impl World {
-    fn new(replicas: u8) -> Self {
+    fn new(replicas: u8, records_commits: bool) -> Self {
         let mut setup = Setup::of(replicas).tiny();
+        setup.tuning.records_commits = records_commits;
         setup.tuning.grace = millis(50);
         setup.tuning.relay_blocks = 1;
         let machine = |me| {

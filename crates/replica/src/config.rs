@@ -151,10 +151,10 @@ pub struct Tuning {
     /// How many blocks on each side of a peer's last known commit point keep their hashes when they
     /// are pruned, so that the peer can rejoin without the archive.
     pub parting_blocks: u64,
-    /// The primary commits a batch at once only if a majority's superblocks say that a block younger
-    /// than this is committed. Otherwise they must first say so of the batch itself. A copy of the
-    /// cluster that is older than this then cannot replace it (rule 17). `None` never waits.
-    pub recent_commit: Option<Duration>,
+    /// Whether a batch takes effect only once a majority's superblocks say that it is committed, so
+    /// that no copy of the cluster can replace it (rule 17). The server always sets this. Tests clear
+    /// it to commit as the previous release does.
+    pub records_commits: bool,
     /// The usual minimum size, in transfers, of the primary's replication window and of each
     /// replica's admission limit. So an idle cluster accepts at least this many transfers in the
     /// first round trip of a burst. The exception is the slow start that follows an overload,
@@ -213,7 +213,7 @@ impl Default for Tuning {
             relay_blocks: 16,
             window_blocks: 4096,
             parting_blocks: 4096,
-            recent_commit: Some(Duration::from_secs(1)),
+            records_commits: true,
             min_window_transfers: 16_000,
             max_queue_delay: Duration::from_millis(750),
             old_read_jobs: 64,

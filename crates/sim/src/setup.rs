@@ -55,8 +55,7 @@ pub struct Setup {
 
 impl Setup {
     /// The server's default settings, on fast hardware. The block cache is off, so that a read of a
-    /// damaged block always reaches the disk. And no commit waits to be recorded, as none does in a
-    /// busy cluster, so that a test can cut the power while only the client knows of a commit.
+    /// damaged block always reaches the disk.
     pub fn of(replicas: u8) -> Self {
         Self {
             seed: 0,
@@ -65,7 +64,6 @@ impl Setup {
             geometry: Geometry::default(),
             tuning: Tuning {
                 cache_blocks: 0,
-                recent_commit: None,
                 ..Tuning::default()
             },
             buckets: 0,
@@ -81,9 +79,11 @@ impl Setup {
         }
     }
 
-    /// Has the first commit of a view, and the first after a pause, recorded as the server does.
-    pub fn recording_commits(mut self) -> Self {
-        self.tuning.recent_commit = Tuning::default().recent_commit;
+    /// Has batches take effect as soon as they have their acks, as they do under a primary of the
+    /// previous release. Only then do distant backups count acks, or does a client know of a commit
+    /// that no superblock has recorded.
+    pub fn without_commit_records(mut self) -> Self {
+        self.tuning.records_commits = false;
         self
     }
 
@@ -143,12 +143,8 @@ impl Setup {
             relay_blocks: [1, 2, 16][(seed % 3) as usize],
             window_blocks: rng.of(&[4, 16, 4096]),
             parting_blocks: Tuning::default().parting_blocks,
-            // Derived from the seed too. `None` acts as a cluster that is always busy.
-            recent_commit: match seed / 7 % 4 {
-                0 => None,
-                1 => Some(heartbeat * 4),
-                _ => Tuning::default().recent_commit,
-            },
+            // Derived from the seed too. The previous release's primaries do not wait for records.
+            records_commits: !(seed / 7).is_multiple_of(4),
             min_window_transfers: rng.of(&[2, 64, 16_000]),
             max_queue_delay: Tuning::default().max_queue_delay,
             // Few enough that random runs fill them.

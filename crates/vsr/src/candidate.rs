@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
 use crate::common::{Common, RetryTimer};
-use crate::config::{FETCH_STEPS, SKIPPED_VIEWS};
+use crate::config::{FAILURES_BEFORE_LONG_FETCH, FETCH_STEPS, MAX_VOUCHED_BLOCKS, SKIPPED_VIEWS};
 use crate::election_timer::is_too_far_behind;
 use crate::{BootId, Effect, LogState, Message, Reason, Report, TrustLevel};
 
@@ -165,7 +165,13 @@ impl Candidate {
         if let Some(report) = common.report(log_state) {
             self.on_do_view_change(common, common.me, report);
         }
-        if is_too_far_behind(common, log_state, self.commit()) {
+        // A commit point may be in no replica's log, but only in overflow areas. Every candidate is
+        // then behind it, and one of them must fetch those blocks.
+        let mut commit = self.commit();
+        if common.failed_view_changes >= FAILURES_BEFORE_LONG_FETCH {
+            commit.blocks = commit.blocks.saturating_sub(MAX_VOUCHED_BLOCKS);
+        }
+        if is_too_far_behind(common, log_state, commit) {
             return ViewChangeResult::Failed(Reason::TooFarBehind);
         }
         match (self.stage, self.choose(common)) {

@@ -171,13 +171,14 @@ impl Common {
             let is_longer = remnant.head.blocks > committed.blocks;
             head = if is_longer { remnant.head } else { committed };
         }
+        let commit = log_state.commit.max(self.hard_state.vouched_commit());
         let report = Report {
             boot: self.boot,
             trust_level,
             log_view,
             head,
             // A full disk may have refused blocks that the other replicas have committed.
-            commit: log_state.commit.min(head),
+            commit: commit.min(head),
         };
         (log_state.quiet && log_state.durable.hard_state == self.hard_state).then_some(report)
     }
@@ -203,7 +204,11 @@ impl Common {
             self.hard_state.log_view = view;
             self.hard_state.vouched = None;
         } else if log_state.overflowed == Some(view) && self.hard_state.log_view < view {
-            self.hard_state.vouched = Some(Vouched { view, head: start });
+            self.hard_state.vouched = Some(Vouched {
+                view,
+                head: start,
+                commit: self.hard_state.vouched_commit(),
+            });
         }
     }
 

@@ -26,6 +26,12 @@ pub(crate) const FETCH_STEPS: u32 = 16;
 /// to as many again at random, in case it has also forgotten such a skip.
 pub(crate) const SKIPPED_VIEWS: u64 = 10_000;
 
+/// The most blocks that a replica which vouches for a view stores outside its log.
+pub(crate) const MAX_VOUCHED_BLOCKS: u64 = 8192;
+
+/// After this many failed view changes, a candidate fetches that many more blocks than usual.
+pub(crate) const FAILURES_BEFORE_LONG_FETCH: u32 = 4;
+
 /// How many multiples of [`Timing::timeout`] a replica that is unfit to lead waits before it
 /// campaigns, so that a fitter replica can win first.
 const UNFIT_DELAY_TIMEOUTS: u32 = 6;

@@ -31,6 +31,11 @@ impl HardState {
     pub fn vouched_log(&self) -> Option<Vouched> {
         self.vouched.filter(|it| it.view > self.log_view)
     }
+
+    /// How much of that log is known to be committed.
+    pub fn vouched_commit(&self) -> Head {
+        self.vouched_log().map_or(Head::GENESIS, |it| it.commit)
+    }
 }
 
 /// A view's starting log that a replica with a full disk has acked, although its own log is
@@ -42,6 +47,10 @@ pub struct Vouched {
     pub view: View,
     /// The log that the view started from.
     pub head: Head,
+    /// How much of that log the replica has been told is committed (rule 17). The caller stores it
+    /// apart from the other fields.
+    #[borsh(skip)]
+    pub commit: Head,
 }
 
 /// A log whose last block an empty replica has found on its disk. The replica does not take it for
@@ -75,7 +84,7 @@ impl Durable {
     /// The log view and head that this replica answers for: its own, or those it has vouched for.
     pub fn reported(&self) -> (View, Head) {
         match self.hard_state.vouched_log() {
-            Some(Vouched { view, head }) => (view, head),
+            Some(Vouched { view, head, .. }) => (view, head),
             None => (self.hard_state.log_view, self.head),
         }
     }

@@ -195,6 +195,15 @@ impl Node {
         primary.ack_of(replica)
     }
 
+    /// Notes that `view` has committed its starting log, if this replica has vouched for that log.
+    /// Its own log is too short to record the commit point.
+    pub fn commit_vouched_log(&mut self, view: View) {
+        let vouched = self.common.hard_state.vouched.as_mut();
+        if let Some(vouched) = vouched.filter(|it| it.view == view) {
+            vouched.commit = vouched.head;
+        }
+    }
+
     /// On a primary, keeps the commit point from passing `limit`, and the backups from counting
     /// acks. A view begins with no limit. Returns whether the limit has changed.
     pub fn set_commit_limit(&mut self, limit: Option<Head>) -> bool {
@@ -215,6 +224,12 @@ impl Node {
     /// On a primary, whether the backups are so far away that they count acks themselves. Such
     /// backups learn of a commit before the primary could tell them.
     pub fn backups_count(&self) -> bool {
+        self.are_backups_far()
+            && matches!(&self.role, Role::Primary(primary) if primary.commit_limit.is_none())
+    }
+
+    /// On a primary, whether a majority is slow to answer, as it is from another site.
+    pub fn are_backups_far(&self) -> bool {
         matches!(&self.role, Role::Primary(primary) if primary.quorum_rtt.is_far(&self.common))
     }
 

@@ -29,7 +29,7 @@ pub(crate) struct Primary {
     /// The log that the view started from.
     pub start: Head,
     pub commit: Head,
-    /// If set, the commit point does not pass this head, whatever has been acked (rule 17).
+    /// If set, acks count only up to this head, for a commit and to establish the view (rule 17).
     pub commit_limit: Option<Head>,
     /// The boot IDs of the replicas that took part in the view change. Each of these processes has
     /// caught up, and so counts in quorums, as soon as it installs the view (rule 10).
@@ -305,9 +305,9 @@ impl Primary {
         self.ack_tracker.of(replica)
     }
 
-    /// What a majority has acked, if that is beyond both the commit point and its limit.
+    /// What a majority has acked, if that is beyond the commit point's limit.
     pub fn held_commit(&self, common: &Common) -> Option<Head> {
-        let allowed = self.commit_limit?.max(self.commit);
+        let allowed = self.commit_limit?;
         let acked = self.ack_tracker.majority_ack(common)?;
         (acked.blocks > allowed.blocks && acked.blocks >= self.start.blocks).then_some(acked)
     }
@@ -323,7 +323,7 @@ impl Primary {
         };
         self.acked_blocks = self.acked_blocks.max(head.blocks);
         if let Some(limit) = self.commit_limit {
-            head = head.min(limit.max(self.commit));
+            head = head.min(limit);
         }
         if head.blocks >= self.start.blocks
             && (!self.established || head.blocks > self.commit.blocks)

@@ -1,60 +1,94 @@
 //! Holds a commit back until the disks could tell it from a copy of the cluster (rule 17).
 //!
 //! A copy that runs at the cluster's own addresses is found out only by commit points: the real
-//! disks must say that they have committed something that the copy lacks. A superblock normally says
-//! so a little after the client has been answered. If the power failed in between, and nothing else
-//! had been committed since the copy was made, a later view on one of the copy's disks would
-//! rightly outrank the payment.
+//! disks must say that they have committed something that the copy lacks. If the power failed before
+//! they did, a later view on one of the copy's disks would rightly outrank the payment.
 //!
-//! So the primary commits at once only while a majority's superblocks have a commit point that
-//! covers a block which it sealed lately, and which no older copy can have. Otherwise it first asks
-//! them to record the new commit point. That is one more round trip and one more flush for the first
-//! batch of a view, and for the first after a pause. A busy cluster never waits.
+//! A copy can be made at any moment. So when a batch has its four acks, the primary asks the
+//! replicas to record that commit point in their superblocks, and commits once a majority has. That
+//! is one more round trip and one more flush for every batch.
 //!
 //! A point that is being recorded has its four acks, and so is truly committed. It is not applied
-//! until the primary says so, since a retry, a read or a feed would show it too.
+//! until the primary says so, since a retry, a read or a feed would show it too. But a replica that
+//! restarts applies what its own superblock has recorded, and a new view applies what any one has.
+//! A replica shows nobody such a state until a read index covers it.
 
 use std::collections::VecDeque;
 
-use mendlog_base::{Head, Instant, ReplicaId, View};
-use mendlog_vsr::{BootId, Node, RoleInfo};
+use mendlog_base::{Head, Instant, Level, ReplicaId, View};
+use mendlog_vsr::{BootId, Node, ReadId, RoleInfo};
 
 use super::Log;
+use crate::Message;
 use crate::context::Context;
 use crate::message::Body;
 use crate::note::Note;
 use crate::superblock::State;
 
+/// A report follows each gossip. A peer that gossips this often without one is an earlier build.
+const SILENT_GOSSIPS: u8 = 8;
+
 /// This replica's part in recording commit points, as the primary or as a backup.
 #[derive(Default)]
 pub(crate) struct CommitRecorder {
-    /// The view to which the next five fields belong.
+    /// The view to which the next four fields belong.
     view: Option<View>,
     /// The last commit point that the primary has asked to be recorded.
     asked: Head,
-    /// On the primary: the last such point that a majority has recorded.
+    /// On the primary: the points that it has asked for, and that no majority has recorded yet.
+    awaited: VecDeque<Head>,
+    /// On the primary: the last point that a majority has recorded.
     allowed: Head,
-    /// When the primary next repeats that request, or a backup next reports.
+    /// When the primary next repeats its request.
     send_at: Instant,
-    /// On the primary: when each recent batch was sealed, and the log's length with it.
-    recent: VecDeque<(Instant, u64)>,
-    /// On the primary: the log's length without the recent batches.
-    old_blocks: u64,
     /// The furthest point that was asked for, and that this replica's log was seen to have.
     proven: Head,
-    /// On a backup: how many blocks it last reported as recorded.
-    reported: u64,
-    /// What each peer's current process last reported. An earlier release reports nothing.
-    peers: [Option<(BootId, u64)>; ReplicaId::LIMIT as usize],
+    /// On a backup: how many blocks it last reported as recorded in this view.
+    reported: Option<u64>,
+    peers: [Option<Peer>; ReplicaId::LIMIT as usize],
+    /// The commit point that this process started with, in blocks.
+    found: u64,
+    /// Up to this many blocks, the log may be committed although no majority has recorded that.
+    doubted: u64,
+    /// How many blocks a majority is known to have recorded.
+    confirmed: u64,
+    /// The read whose index is to show that a majority has recorded the doubted blocks.
+    read: Option<ReadId>,
+}
+
+/// What a peer's current process has said.
+#[derive(Clone, Copy)]
+struct Peer {
+    boot: BootId,
+    /// How many blocks it has reported as recorded, if it has ever reported.
+    recorded: Option<u64>,
+    /// How often it has gossiped, or the most if it runs an earlier release.
+    gossips: u8,
 }
 
 impl CommitRecorder {
-    /// Forgets a peer's report if the peer has restarted since.
-    pub fn hear(&mut self, from: ReplicaId, boot: BootId, body: &Body) {
+    pub fn new(log: &Log) -> Self {
+        Self {
+            found: log.commit().blocks,
+            doubted: log.commit().blocks,
+            ..Self::default()
+        }
+    }
+
+    /// Notes a peer's report, and forgets it if the peer has restarted since.
+    pub fn hear(&mut self, from: ReplicaId, message: &Message) {
         let peer = &mut self.peers[from.index()];
-        peer.take_if(|it| it.0 != boot);
-        if let Body::CommitRecorded { blocks } = *body {
-            *peer = Some((boot, peer.map_or(blocks, |it| it.1.max(blocks))));
+        peer.take_if(|it| it.boot != message.boot);
+        let is_earlier = message.levels.offered < Level::SAFEGUARDS;
+        let peer = peer.get_or_insert(Peer {
+            boot: message.boot,
+            recorded: None,
+            gossips: if is_earlier { u8::MAX } else { 0 },
+        });
+        match message.body {
+            Body::CommitRecorded { blocks } => peer.recorded = peer.recorded.max(Some(blocks)),
+            Body::Gossip(_) => peer.gossips = peer.gossips.saturating_add(1),
+            _ => {}
         }
     }
 
@@ -65,11 +99,18 @@ impl CommitRecorder {
         }
     }
 
-    /// Records that the primary has sealed a batch that ends at `head`.
-    pub fn on_sealed(&mut self, cx: &Context, head: Head) {
-        if self.view.is_some() {
-            self.recent.push_back((cx.now, head.blocks));
+    /// Notes that a view begins with the log that ends at `start`.
+    pub fn on_view(&mut self, log: &Log, start: Head) {
+        if log.commit().blocks > self.doubted {
+            self.confirmed = log.commit().blocks;
         }
+        self.doubted = self.found.max(start.blocks);
+    }
+
+    /// Whether a majority has recorded all that this replica has committed, so that it may be shown.
+    pub fn is_confirmed(&self, cx: &Context, log: &Log) -> bool {
+        let commit = log.commit().blocks;
+        commit <= self.confirmed || commit > self.doubted || !is_on(cx)
     }
 
     /// The commit point for the superblock.
@@ -81,98 +122,123 @@ impl CommitRecorder {
 
     /// Whether the primary is waiting for a superblock that goes from one state to the other.
     pub fn is_awaited(&self, durable: &State, wanted: &State) -> bool {
-        let asked = self.asked.blocks;
-        durable.hints.commit.blocks < asked && asked <= wanted.hints.commit.blocks
+        durable.hints.commit.blocks < self.asked.blocks.min(wanted.hints.commit.blocks)
     }
 
-    /// Sends whatever is due, and tells a primary how far it may commit. Returns whether that has
-    /// changed.
+    /// Tells every peer what the superblock has recorded. Call it with each gossip.
+    pub fn announce(cx: &mut Context, durable: &State) {
+        if is_on(cx) {
+            let blocks = recorded(durable);
+            cx.broadcast(cx.peers(), Body::CommitRecorded { blocks });
+        }
+    }
+
+    /// Sends whatever is due, and tells a primary how far it may commit. Returns whether the
+    /// protocol must be polled again.
     pub fn poll(&mut self, cx: &mut Context, node: &mut Node, log: &Log, durable: &State) -> bool {
-        let Some(age) = cx.tuning.recent_commit.filter(|_| Note::are_kept(cx)) else {
+        if !is_on(cx) {
             return false;
-        };
-        // A disk with no room for the view's log cannot record it, and must not hold up reads.
-        let vouched = durable.critical.hard_state.vouched_log();
-        let own = vouched.map_or(durable.hints.commit, |it| it.head).blocks;
-        let mut has_changed = false;
+        }
+        let has_changed;
         match node.role_info() {
-            RoleInfo::Primary { view, start, .. } => {
-                self.enter(view, start);
-                while let Some((_, blocks)) = self.recent.pop_front_if(|it| cx.now - it.0 >= age) {
-                    self.old_blocks = blocks;
-                }
-                let limit = self.limit(cx, node, own);
-                has_changed = node.set_commit_limit(limit);
+            RoleInfo::Primary { view, .. } => {
+                self.enter(view);
+                self.ask(cx, node, view, recorded(durable));
+                has_changed = node.set_commit_limit(Some(self.allowed));
+                self.confirmed = self.confirmed.max(self.allowed.blocks);
             }
             RoleInfo::Backup { view, primary, .. } => {
-                self.enter(view, Head::GENESIS);
-                let is_awaited = self.reported < self.asked.blocks && self.asked.blocks <= own;
-                if is_awaited || cx.now >= self.send_at {
-                    self.send_at = cx.now + cx.tuning.gossip_period();
-                    self.reported = own;
-                    cx.send(primary, Body::CommitRecorded { blocks: own });
+                self.enter(view);
+                let blocks = recorded(durable);
+                let wanted = blocks.min(self.asked.blocks);
+                if self.reported.is_none_or(|it| it < wanted) {
+                    self.reported = Some(blocks);
+                    cx.send(primary, Body::CommitRecorded { blocks });
                 }
+                has_changed = self.confirm(cx, node, log);
             }
             RoleInfo::None | RoleInfo::Candidate => return false,
         }
+        // No point before the view's start is ever asked for.
+        if let Some(view) = self.view.filter(|_| self.asked.blocks > 0) {
+            node.commit_vouched_log(view);
+        }
+        // The log's commit point takes over from a vouched one before the replica installs a view.
         let matched = log.matched().filter(|_| log.is_anchored());
-        if matched.is_some_and(|it| it.head.blocks >= self.asked.blocks)
-            && log.tail().has(self.asked)
-        {
-            self.proven = self.proven.max(self.asked);
+        for point in [node.hard_state().vouched_commit(), self.asked] {
+            if matched.is_some_and(|it| it.head.blocks >= point.blocks) && log.tail().has(point) {
+                self.proven = self.proven.max(point);
+            }
         }
         has_changed
     }
 
-    fn enter(&mut self, view: View, start: Head) {
+    fn enter(&mut self, view: View) {
         if self.view.replace(view) != Some(view) {
             self.asked = Head::GENESIS;
+            self.awaited.clear();
             self.allowed = Head::GENESIS;
-            self.send_at = Instant(0);
-            self.recent.clear();
-            self.old_blocks = start.blocks;
+            self.reported = None;
         }
     }
 
-    /// How far the primary may commit, or `None` if as far as its acks go.
-    fn limit(&mut self, cx: &mut Context, node: &Node, own: u64) -> Option<Head> {
-        let recorded = self.recorded_by_majority(cx, node, own);
-        if recorded > self.old_blocks {
-            return None;
+    /// On a backup, asks for read indexes until one covers its commit point. Returns whether it has
+    /// begun a read.
+    fn confirm(&mut self, cx: &Context, node: &mut Node, log: &Log) -> bool {
+        if let Some(index) = self.read.and_then(|it| node.read_index(it)) {
+            self.confirmed = self.confirmed.max(index.blocks);
+            self.read = None;
         }
-        if recorded >= self.asked.blocks {
-            self.allowed = self.asked;
-            if let Some(held) = node
-                .held_commit()
-                .filter(|it| it.blocks > self.asked.blocks)
-            {
-                self.asked = held;
-                self.send_at = cx.now;
-            }
+        let is_due = self.read.is_none() && !self.is_confirmed(cx, log);
+        if is_due {
+            self.read = Some(node.begin_read());
         }
-        if recorded >= self.asked.blocks {
-            self.allowed = self.asked;
-        } else if let Some(view) = self.view
-            && cx.due(self.send_at)
+        is_due
+    }
+
+    /// On the primary, asks for what a majority has acked to be recorded, and finds how much has been.
+    fn ask(&mut self, cx: &mut Context, node: &Node, view: View, own: u64) {
+        if let Some(held) = node.held_commit()
+            && held.blocks > self.asked.blocks
         {
+            self.asked = held;
+            self.awaited.push_back(held);
+            self.send_at = cx.now;
+        }
+        let recorded = self.recorded_by_majority(cx, node, own);
+        while let Some(point) = self.awaited.pop_front_if(|it| it.blocks <= recorded) {
+            self.allowed = point;
+        }
+        if !self.awaited.is_empty() && cx.due(self.send_at) {
             self.send_at = cx.now + cx.tuning.heartbeat;
             let commit = self.asked;
             cx.broadcast(cx.peers(), Body::RecordCommit { view, commit });
         }
-        Some(self.allowed)
     }
 
     /// How many blocks a majority of the view's replicas have recorded as committed. A peer that
-    /// reports nothing is taken to have recorded all that it has acked.
+    /// runs an earlier release is taken to have recorded all that it has acked.
     fn recorded_by_majority(&self, cx: &Context, node: &Node, own: u64) -> u64 {
         let mut recorded = [0; ReplicaId::LIMIT as usize];
-        for peer in cx.peers().iter() {
-            if let Some(ack) = node.ack_of(peer) {
-                recorded[peer.index()] = self.peers[peer.index()].map_or(ack.blocks, |it| it.1);
+        for id in cx.peers().iter() {
+            if let Some((ack, peer)) = node.ack_of(id).zip(self.peers[id.index()]) {
+                let assumed = (peer.gossips >= SILENT_GOSSIPS).then_some(ack.blocks);
+                recorded[id.index()] = peer.recorded.or(assumed).unwrap_or(0);
             }
         }
         recorded[cx.me.index()] = own;
         recorded.sort_unstable();
         recorded[recorded.len() - cx.quorums.majority()]
     }
+}
+
+/// How many blocks a superblock says are committed, in the log or in one that it vouches for.
+fn recorded(durable: &State) -> u64 {
+    let vouched = durable.critical.hard_state.vouched_commit();
+    durable.hints.commit.max(vouched).blocks
+}
+
+/// Whether commits wait to be recorded. A lone replica has no peers to be mixed with a copy's.
+fn is_on(cx: &Context) -> bool {
+    cx.tuning.records_commits && Note::are_kept(cx)
 }

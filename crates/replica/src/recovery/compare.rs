@@ -119,7 +119,14 @@ impl Plan {
         let local = own.store(&disk, &self.report().cluster)?;
         let store = local.read_through(Arc::new(Reader::new(archives.to_vec())), CACHE_BLOCKS);
         let mut found = ReplicaSet::NONE;
-        for &other in self.steps.keys() {
+        for (&other, step) in &self.steps {
+            let vouched = step.evidence.metadata.vouched_commit;
+            if let Some(index) = vouched.blocks.checked_sub(1)
+                && let Some(ours) = own.committed_block(&store, index)
+                && ours.hash != vouched.hash
+            {
+                return Err(RecoveryError::Conflict(other, replica, vouched.position));
+            }
             let commit = self.commit_of(other);
             let Some(index) = commit.blocks.checked_sub(1) else {
                 continue;

@@ -146,8 +146,14 @@ impl Plan {
         let mut kept = best_extension(&tree, &tails, best.head, best.head.blocks + 1)
             .map_or(best.head, |longer| longer.head);
 
+        // Nothing proves a log that lacks what a full disk has recorded as committed.
+        let lacks_vouched = evidence
+            .iter()
+            .map(|disk| disk.metadata.vouched_commit)
+            .any(|it| it.blocks > committed.blocks && !is_prefix(&tree.prefixes(kept), it));
         let witnesses: ReplicaSet = ours
             .iter()
+            .filter(|_| !lacks_vouched)
             .filter(|(_, disk)| is_covered(disk, best, committed))
             .filter(|(_, disk)| !(is_tail(disk.metadata.state.head) && holds_more(disk, kept)))
             .map(|(&id, _)| id)
@@ -464,7 +470,11 @@ fn check_commits(
             .get(&commit.blocks)
             .is_some_and(|&hash| hash != commit.hash)
     };
+    let vouched = disks
+        .iter()
+        .map(|(&replica, disk)| (replica, disk.metadata.vouched_commit));
     match commits()
+        .chain(vouched.filter(|(_, it)| it.blocks <= committed.blocks))
         .find(|(_, commit)| differs(commit))
         .zip(commits().find(|&(_, it)| it == committed))
     {

@@ -121,6 +121,8 @@ pub(super) struct Metadata {
     /// The value that identifies the directory ([`Assignment::label`]) if the disk has no
     /// superblock, and otherwise 0.
     pub label: u64,
+    /// The commit point of a log that the replica has vouched for, which may be beyond its own log.
+    pub vouched_commit: Head,
 }
 
 /// An intact log block, without its entries.
@@ -310,6 +312,7 @@ impl Metadata {
             floor: PruneFloor::default(),
             marked_generation: 0,
             is_marked_rehearsal: false,
+            vouched_commit: Head::GENESIS,
             logged_view: View(0),
             label: assignment
                 .filter(|_| !has_superblock)
@@ -354,6 +357,7 @@ impl Metadata {
             hard_state.lost_state = true;
             hard_state.max_acked_blocks = None;
         }
+        metadata.vouched_commit = hard_state.vouched_commit();
         hard_state.vouched = None;
         if metadata.state.critical.hard_state.lost_state || metadata.founding().is_none() {
             let known = metadata.commit();

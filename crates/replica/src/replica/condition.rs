@@ -13,6 +13,7 @@ use crate::apply::{ReloadAction, ReloadActions, Situation};
 use crate::archive::Conditions;
 use crate::cluster::acks::Written;
 use crate::cluster::fitness::Condition;
+use crate::log::CommitRecorder;
 use crate::message::{Alarms, Body, Gossip};
 use crate::request::WindowRoom;
 use crate::{Event, FlowStatus, MemoryStatus, PruneReason, Rejection, Role, Status};
@@ -338,6 +339,7 @@ impl Replica {
             level: self.cx.levels.in_force(),
         };
         self.peers.send_gossip(&mut self.cx, gossip);
+        CommitRecorder::announce(&mut self.cx, self.superblock_writer.state());
         let is_serving = |role| matches!(role, Role::Primary | Role::Backup);
         let is_steady = is_serving(gossip.role)
             && (self.peers.gossip(&self.cx)).all(|(_, it)| is_serving(it.role));

@@ -70,7 +70,7 @@ impl Replica {
         self.tick(now);
         if self.cx.peers().contains(from) && self.accepts(from, &message) {
             self.peers.hear(&self.cx, from, message.levels.offered);
-            self.commit_recorder.hear(from, message.boot, &message.body);
+            self.commit_recorder.hear(from, &message);
             if let Body::Environment(claim) = &message.body {
                 self.environments
                     .on_claim(&mut self.cx, from, message.boot, **claim);

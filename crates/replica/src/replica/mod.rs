@@ -323,7 +323,7 @@ impl Replica {
                 cx.now,
             ),
             superblock_writer,
-            commit_recorder: CommitRecorder::default(),
+            commit_recorder: CommitRecorder::new(&log),
             applier: Applier::new(&state.critical, &log, cx.hash_seed.0),
             log,
             relay_picker: RelayPicker::default(),
@@ -405,6 +405,12 @@ impl Replica {
     /// The end of the longest prefix of the log that this replica holds and knows to be committed.
     pub fn committed(&self) -> Head {
         self.log.commit()
+    }
+
+    /// For tests: has this process commit from now on as the previous release does (rule 17).
+    pub fn stop_recording_commits(&mut self) {
+        self.cx.tuning.records_commits = false;
+        self.node.set_commit_limit(None);
     }
 
     /// The end of the log that this replica has durably vouched for, if its disk had no room for it.
@@ -869,6 +875,7 @@ impl Replica {
         let took_part = primary == self.cx.me || voters.contains(&self.cx.boot);
         self.abandon_overflow();
         self.overflow.begin_view(view, start);
+        self.commit_recorder.on_view(&self.log, start);
         if self.cx.counters.views == 0 || self.cold_start.is_some() && !self.node.is_caught_up() {
             let cold_start = self.archiver.cold_start(start, self.committed_before(view));
             // A view that this replica installed before its restart has been running since.
@@ -975,7 +982,7 @@ impl Replica {
         let applied = self
             .applier
             .applied()
-            .filter(|_| self.node.is_caught_up() && self.log.is_anchored())
+            .filter(|_| self.may_show_state() && self.log.is_anchored())
             .filter(|_| !self.doubts_start() && self.archiver.said_replaced_by(&self.cx).is_none())
             .filter(|_| !self.may_be_on_old_disks());
         self.tail_reader.poll(
@@ -1002,6 +1009,7 @@ impl Replica {
             let capacity = Capacity {
                 scan_jobs: self.budget.scan_jobs(),
                 archive: self.archiver.reads().cloned(),
+                is_held: !self.commit_recorder.is_confirmed(&self.cx, &self.log),
             };
             self.queries.poll(
                 &mut self.cx,
@@ -1014,6 +1022,11 @@ impl Replica {
             self.budget.observe_scans(self.queries.running_scans());
         }
         self.deliver_loopback();
+    }
+
+    /// Whether callers may be answered from this replica's state machine (rules 1 and 17).
+    fn may_show_state(&self) -> bool {
+        self.node.is_caught_up() && self.commit_recorder.is_confirmed(&self.cx, &self.log)
     }
 
     fn has_unlogged_recovery(&self) -> bool {
@@ -1153,7 +1166,6 @@ impl Replica {
                 },
             )
         {
-            self.commit_recorder.on_sealed(cx, batch.head());
             // Send the batch to the backups before writing it locally, since the backups can start
             // their flushes only after a network hop.
             let backups_with = Audience {
@@ -1161,9 +1173,9 @@ impl Replica {
                     .node
                     .backups_with(batch.start().saturating_sub(cx.tuning.max_lag_blocks())),
                 caught_up: self.node.backups_with(commit.blocks),
-                is_far: self.node.backups_count(),
+                is_far: self.node.are_backups_far(),
             };
-            if backups_with.is_far {
+            if self.node.backups_count() {
                 sequencer.tell_frontends(cx);
             }
             self.relay_picker
@@ -1183,7 +1195,7 @@ impl Replica {
         }
         // Sign only while this replica may answer reads. Until then its disk may be a fork of the
         // ledger that no peer has yet contradicted (rule 17).
-        let is_trusted = self.node.is_caught_up() && self.log.is_anchored();
+        let is_trusted = self.may_show_state() && self.log.is_anchored();
         let state_machine = self.applier.checkpoints.state_machine();
         if let Some((state_machine, applied)) = state_machine.zip(self.applier.applied())
             && is_trusted

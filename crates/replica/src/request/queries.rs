@@ -48,6 +48,8 @@ pub(crate) struct Capacity {
     /// A store that reads through to the archive. `None` if there is no archive, or none of its
     /// buckets is answering.
     pub archive: Option<Store>,
+    /// Whether no look-up may start, because the state may not be shown yet (rule 17).
+    pub is_held: bool,
 }
 
 /// Which queue a read of the local disk waits in.
@@ -323,7 +325,9 @@ impl QueryScheduler {
             for waiting in queue.waiting.shed(now, cx.tuning.max_queue_delay) {
                 waiting.lookup.refuse(cx, too_late, frontend);
             }
-            while let Some((size, mut lookups)) = queue.next_job(now, jobs, job_items) {
+            while !capacity.is_held
+                && let Some((size, mut lookups)) = queue.next_job(now, jobs, job_items)
+            {
                 let cancelled: Vec<_> = lookups
                     .extract_if(.., |it| it.lookup.is_cancelled(frontend))
                     .collect();

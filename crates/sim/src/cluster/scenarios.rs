@@ -74,9 +74,11 @@ impl Cluster {
 
     /// Commits a transfer, and cuts the primary's power before any backup learns of the commit.
     /// Heartbeats, which would carry that news, are dropped meanwhile. The client has its
-    /// acknowledgment, but the backups do not know that the transfer is committed.
+    /// acknowledgment, but the backups do not know that the transfer is committed. For that, the
+    /// primary commits it as the previous release does, without having it recorded.
     #[track_caller]
     pub fn commit_and_crash(&mut self, primary: u8, transfer: Transfer) -> Paid {
+        self.world.stop_recording_commits(ReplicaId(primary));
         let request = self.request(transfer);
         let response = self
             .lose(Messages::of("heartbeat"))

@@ -29,7 +29,7 @@ pub fn simulate_fork(seed: u64, replicas: u8, trace: Trace) -> Coverage {
             seed,
             buckets: 2,
             keep: Duration::ZERO,
-            ..Setup::of(replicas).tiny().recording_commits()
+            ..Setup::of(replicas).tiny()
         };
     }
     let mut copy = Cluster::with(setup.clone());
@@ -39,7 +39,7 @@ pub fn simulate_fork(seed: u64, replicas: u8, trace: Trace) -> Coverage {
     };
     let mut cluster = Cluster::with(traced.clone());
     // Some seeds first run another story, on clusters of its own and without drawing from `rng`.
-    if seed % 7 == 3 && cluster.world.setup.tuning.recent_commit.is_some() {
+    if seed % 7 == 3 && cluster.world.setup.tuning.records_commits {
         let (mut copy, mut cluster) = (Cluster::with(setup), Cluster::with(traced));
         cut_power_after_first_payment(&mut copy, &mut cluster, &mut rng.clone());
     }
@@ -125,7 +125,7 @@ fn cut_power_after_first_payment(copy: &mut Cluster, cluster: &mut Cluster, rng:
     if rng.one_in(2) {
         cluster.reboot(all.clone());
     } else {
-        cluster.run_for(seconds(1));
+        cluster.run_for(rng.of(&[Duration::ZERO, millis(200), seconds(1)]));
     }
     let paid = cluster.commit(transfer(1, 2, 100));
     cluster.crash(all.clone());

@@ -75,10 +75,15 @@ impl Run {
 ///
 /// If a guarantee is violated, or a replica panics.
 pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
+    simulate_with(seed, replicas, trace, |setup| setup)
+}
+
+/// Like [`simulate`], but with a change to the configuration that the seed has drawn.
+pub fn simulate_with(seed: u64, replicas: u8, trace: Trace, change: fn(Setup) -> Setup) -> Run {
     let mut rng = Rng::new(!seed);
     let mut setup = Setup {
         trace,
-        ..Setup::draw(seed, replicas, &mut rng)
+        ..change(Setup::draw(seed, replicas, &mut rng))
     };
     let mut bucket_faults = BucketFaults::new(seed);
     bucket_faults.configure(&mut setup);

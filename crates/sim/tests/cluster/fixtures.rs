@@ -20,6 +20,12 @@ pub fn six() -> Cluster {
     Cluster::led_by(A, Setup::of(6))
 }
 
+/// Starts six replicas that commit as they do under a primary of the previous release, so that a
+/// client can know of a commit that no superblock has recorded.
+pub fn six_without_commit_records() -> Cluster {
+    Cluster::led_by(A, Setup::of(6).without_commit_records())
+}
+
 /// Starts six replicas that take a checkpoint every few payments.
 pub fn six_tiny() -> Cluster {
     Cluster::led_by(A, Setup::of(6).tiny())

@@ -695,10 +695,10 @@ fn leave_a_batch_behind_an_abandoned_payment() -> Cluster {
     cluster.run_for(millis(20)).nominate(A).run_until_leading(A);
     let old = cluster.run_for(seconds(1)).disk_image(A);
     submit_a_large_batch(cluster.stop([B]).leave_room([C], 0));
-    cluster.run_for(seconds(2)).heal();
+    cluster.run_for(seconds(2)).heal().nominate(A);
     assert_eq!(cluster.balance(2), 1000);
     assert!(!cluster.disk_image(C).medium.overflow.is_empty());
-    make_room(cluster.crash([A, C]), [C]).roll_back(A, &old);
+    make_room(cluster.crash([A, C]).heal(), [C]).roll_back(A, &old);
     cluster
 }
 
@@ -930,14 +930,14 @@ fn recover_beside_an_unused_overflow_area() -> (Cluster, Paid) {
     cluster.run_for(millis(20)).nominate(A).run_until_leading(A);
     cluster.run_for(seconds(1));
     submit_a_large_batch(cluster.stop([B]).leave_room([C], 0));
-    cluster.run_for(seconds(2)).heal();
+    cluster.run_for(seconds(2)).heal().nominate(A);
     // The power fails when C has the batch in its overflow area, and has not yet vouched for it.
     let has_overflowed = (0..100_000).any(|_| {
         cluster.run_for(Duration::from_micros(50));
         !cluster.disk_image(C).medium.overflow.is_empty()
     });
     assert!(has_overflowed);
-    make_room(cluster.crash([A, C]), [C]).wipe([A, B]);
+    make_room(cluster.crash([A, C]).heal(), [C]).wipe([A, B]);
     cluster.recover([A, B, C]);
     assert_eq!(cluster.start([A, B, C]).balance(2), 7);
     let x = cluster.commit(transfer(1, 2, 100));

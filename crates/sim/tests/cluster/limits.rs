@@ -180,8 +180,14 @@ fn limits_and_counts_of_holds_come_back_from_a_checkpoint_and_reach_an_empty_dis
 
 #[test]
 fn a_backlog_of_expiries_delays_neither_another_banks_expiry_nor_its_payments() {
+    expire_beside_a_backlog(six_without_commit_records(), millis(40));
+    // A recorded commit takes two round trips.
+    expire_beside_a_backlog(six(), millis(20));
+}
+
+fn expire_beside_a_backlog(cluster: Cluster, delay: Duration) {
     const FLOOD: usize = 40_000;
-    let mut cluster = with_two_banks(six());
+    let mut cluster = with_two_banks(cluster);
     // Place a flood of holds from two senders: bank 1 and the operator. The operator's holds are on
     // an account of bank 2, the honest bank whose own hold must still expire on time.
     for _ in 0..FLOOD / 20_000 {
@@ -194,7 +200,7 @@ fn a_backlog_of_expiries_delays_neither_another_banks_expiry_nor_its_payments() 
 
     // With this delay a commit takes 80 ms. The floods then take over 1.5 s to expire, and are
     // still expiring when the honest hold is due.
-    cluster.run_for(millis(1900)).delay(ALL, ALL, millis(40));
+    cluster.run_for(millis(1900)).delay(ALL, ALL, delay);
     for _ in 0..8 {
         let began = cluster.world.now();
         assert!(pay(&mut cluster, 2, 1, 1).is_ok());

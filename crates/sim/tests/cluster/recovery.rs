@@ -221,7 +221,7 @@ fn a_damaged_tail_that_four_held_is_said_to_be_at_risk_and_its_bytes_are_saved()
 
 #[test]
 fn a_tail_that_is_damaged_everywhere_in_different_entries_is_spliced_and_kept() {
-    let mut cluster = six();
+    let mut cluster = six_without_commit_records();
     let transfers = [1, 2].map(|amount| Operation::Transfer(transfer(1, 2, amount)));
     let first = cluster
         .lose(Messages::of("heartbeat"))
@@ -249,7 +249,7 @@ fn a_tail_that_is_damaged_everywhere_in_different_entries_is_spliced_and_kept() 
 #[test]
 fn consecutive_blocks_of_the_tail_with_no_header_left_are_spliced_and_kept() {
     for intact_blocks in [0, 1] {
-        let mut cluster = six();
+        let mut cluster = six_without_commit_records();
         let transfers = (1..=600).map(|amount| Operation::Transfer(transfer(1, 2, amount)));
         cluster.run_for(seconds(1)).lose(Messages::of("heartbeat"));
         let start = cluster.world.truth.committed().len() as u64;
@@ -1003,7 +1003,7 @@ fn a_recovery_is_refused_if_the_longest_log_has_pruned_the_others_commit_points(
 
 #[test]
 fn a_recovery_is_refused_on_the_machine_of_any_holder_that_has_pruned_the_others_commit_points() {
-    let mut copy = six_archived();
+    let mut copy = Cluster::led_by(A, archived(6, Duration::ZERO).without_commit_records());
     copy.commit(transfer(2, 1, 7));
     prune(&mut copy, ALL, Position(32)).run_for(seconds(10));
     // E gets one more entry, but stops before its disk says that the entry is committed.
@@ -1145,7 +1145,7 @@ fn a_recovery_that_gives_up_entries_refuses_cursors_from_beyond_the_kept_log() {
 /// A stopped cluster of which only B and C have their disks. Each has damaged another entry of the
 /// last block, whose last position is returned, and neither knows it to be committed.
 fn with_a_tail_that_takes_two_disks() -> (Cluster, Position) {
-    let mut cluster = six();
+    let mut cluster = six_without_commit_records();
     let transfers = [1, 2].map(|amount| Operation::Transfer(transfer(1, 2, amount)));
     cluster.run_for(seconds(1)).lose(Messages::of("heartbeat"));
     let first = cluster.commit_all(transfers).first;

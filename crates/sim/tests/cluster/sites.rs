@@ -1,5 +1,6 @@
 //! The cross-site commit path: three sites, far enough apart that backups count acks and answer
-//! writes from their own state.
+//! writes from their own state. They do so only under a primary of the previous release, which does
+//! not wait for commits to be recorded (rule 17).
 
 use mendlog_ledger::{AccountId, Caller, Operation, Request, Transfer, TransferId};
 use mendlog_replica::{Call, Lane, Rejection, Reply};
@@ -11,7 +12,10 @@ use crate::fixtures::*;
 /// Starts six replicas in three sites (A and B, C and D, E and F), with a round trip of 10 ms
 /// between any two sites.
 fn three_sites() -> Cluster {
-    let mut cluster = six();
+    spread(six_without_commit_records())
+}
+
+fn spread(mut cluster: Cluster) -> Cluster {
     for site in [[A, B], [C, D], [E, F]] {
         let others = cluster.all_but(site);
         cluster.delay(site, others, millis(5));
@@ -41,8 +45,23 @@ fn a_payment_through_any_site_takes_one_round_trip_and_not_two() {
 }
 
 #[test]
+fn recording_a_payment_takes_one_more_round_trip_even_while_others_are_being_recorded() {
+    let mut cluster = spread(six());
+    for (frontend, limit) in [(A, 32), (C, 42)] {
+        let mut tokens = Vec::new();
+        for elapsed in 0..100 {
+            tokens.push(cluster.submit(frontend, transfer(1, 2, 1)));
+            assert!(elapsed < limit || cluster.is_answered(tokens[elapsed - limit]));
+            cluster.run_for(millis(1));
+        }
+    }
+    assert_eq!(early_answers(&cluster), 0);
+    cluster.assert_converges().assert_guarantees_hold();
+}
+
+#[test]
 fn a_medium_batch_skips_the_relay_between_sites_and_a_full_request_does_not() {
-    let mut cluster = three_sites();
+    let mut cluster = spread(six());
     let mut is_relayed = |transfers| {
         let relayed = |cluster: &Cluster| {
             let pushed = |backup| cluster.status(backup).counters.pushed_blocks;
@@ -58,7 +77,7 @@ fn a_medium_batch_skips_the_relay_between_sites_and_a_full_request_does_not() {
 
 #[test]
 fn replicas_that_are_close_leave_the_counting_to_the_primary() {
-    let mut cluster = six();
+    let mut cluster = six_without_commit_records();
     cluster
         .run_for(seconds(2))
         .tap(Messages::of("ack"))

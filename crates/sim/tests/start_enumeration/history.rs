@@ -97,8 +97,7 @@ pub struct History {
 }
 
 /// Starts six replicas, led by replica 0, whose disks keep a journal of their writes.
-pub fn journaled_cluster() -> Cluster {
-    let mut setup = Setup::of(6);
+pub fn journaled_cluster(mut setup: Setup) -> Cluster {
     setup.geometry.log_file_blocks = FILE_BLOCKS as u32;
     let mut cluster = Cluster::formatted(setup);
     cluster.tamper(0..6, |drive| drive.journal = Some(vec![Vec::new()]));
@@ -116,7 +115,7 @@ pub fn payments(count: usize) -> impl Iterator<Item = Operation> {
 impl History {
     /// Takes a backup through batches, two view changes and a restart.
     pub fn record() -> Self {
-        let mut cluster = journaled_cluster();
+        let mut cluster = journaled_cluster(Setup::of(6));
         let founded = Self::of(&cluster, ME).steps - 1;
 
         // A batch of one block, one of two, and a superblock that has only a new commit point.

@@ -25,7 +25,7 @@ const MIN_PAGE: usize = 256;
 /// The size of the first page of a bank's feed, in entries. Each entry may cost several disk reads,
 /// so on a slow disk a larger page could miss the call's deadline. The consumer would then reopen
 /// the feed again and again without making progress.
-const FIRST_BANK_PAGE: usize = 32;
+const FIRST_BANK_PAGE: usize = 24;
 
 /// A consumer's position in a feed, and the limits on how far to read.
 ///

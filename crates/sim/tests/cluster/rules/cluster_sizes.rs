@@ -278,7 +278,10 @@ fn an_empty_replica_that_has_skipped_past_its_old_log_does_not_hold_up_a_cold_st
     }
     let x = cluster.commit(transfer(1, 2, 100));
     // The view starts after the last checkpoint, so replica 2 skips to that without installing it.
-    let status = cluster.commit_blocks(1).run_for(seconds(1)).status(0);
+    let mut status = cluster.commit_blocks(1).run_for(seconds(1)).status(0);
+    if status.checkpoint == status.commit {
+        status = cluster.commit_blocks(1).run_for(seconds(1)).status(0);
+    }
     assert!(status.checkpoint < status.commit);
     cluster.reboot([0]).heal().lose_superblocks([2]);
     cluster.lose(Messages::of("pulled").to([2])).start([2]);

@@ -319,17 +319,17 @@ fn rule_17_a_copy_at_the_same_addresses_with_nothing_of_its_own_drops_no_payment
 }
 
 #[test]
-#[should_panic(expected = "broke the guarantee Durable")]
-fn known_bug_a53_a_copy_made_just_before_the_power_cut_drops_no_payment() {
-    let six = || Cluster::led_by(A, Setup::of(6).recording_commits());
+fn rule_17_a_copy_made_just_before_the_power_cut_drops_no_payment() {
     let mut copy = six();
     change_views(&mut copy, 3).commit(transfer(2, 1, 7));
     let staging = images(copy.assert_converges().run_for(millis(200)).crash(ALL));
     let mut cluster = six();
-    cluster.settle().commit(transfer(1, 2, 100));
+    let x = cluster.settle().commit(transfer(1, 2, 100));
 
-    cluster.crash(ALL).roll_back(E, &staging[usize::from(E)]);
+    cluster.crash(ALL).mount_foreign([E], &staging);
     cluster.start(ALL).run_for(seconds(10));
+    cluster.crash([E]).run_for(seconds(1));
+    cluster.wipe([E]).start([E]).assert_holds(x);
 }
 
 #[test]
@@ -440,7 +440,7 @@ fn rule_17_a_dropped_tail_that_is_damaged_on_its_three_holders_needs_a_recovery(
 /// Cuts the power before any disk says that a payment is committed, and replaces B's disk with that
 /// of a copy at the same addresses, which has a later view and no payment.
 fn with_a_payment_that_a_copy_lacks() -> (Cluster, Paid) {
-    let (mut copy, mut cluster) = (six(), six());
+    let [mut copy, mut cluster] = [(); 2].map(|()| six_without_commit_records());
     change_views(&mut copy, 3).crash(ALL);
     let x = cluster.settle().stop([B]).commit(transfer(1, 2, 100));
     cluster.crash(ALL).roll_back(B, &copy.disk_image(B));
@@ -489,7 +489,7 @@ fn a_recovery_keeps_a_payment_on_two_disks_that_a_copys_later_view_lacks() {
 
 #[test]
 fn rule_17_a_copy_with_nothing_of_its_own_drops_no_payment_when_four_start() {
-    let (mut copy, mut cluster) = (six(), six());
+    let [mut copy, mut cluster] = [(); 2].map(|()| six_without_commit_records());
     change_views(&mut copy, 3).crash(ALL);
     let x = cluster.settle().stop([B, F]).commit(transfer(1, 2, 100));
     cluster.crash(ALL).roll_back(B, &copy.disk_image(B));

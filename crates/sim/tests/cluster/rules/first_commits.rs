@@ -5,16 +5,18 @@
 
 use std::time::Duration;
 
-use mendlog_ledger::{Control, Operation};
-use mendlog_replica::recovery::RecoveryError;
-use mendlog_replica::{Call, Rejection, Release};
+use mendlog_base::ReplicaId;
+use mendlog_ledger::{AccountId, Caller, Control, Operation};
+use mendlog_replica::recovery::{Plan, RecoveryError};
+use mendlog_replica::{Call, Rejection, Release, Role};
 use mendlog_sim::{Cluster, Image, Messages, Paid, Setup, millis, replicas, seconds, transfer};
+use mendlog_state::Query;
 
 use super::divergence::change_views;
 use crate::fixtures::*;
 
 fn recording(replicas: u8) -> Cluster {
-    Cluster::led_by(A, Setup::of(replicas).recording_commits())
+    Cluster::led_by(A, Setup::of(replicas))
 }
 
 /// Runs a copy of a cluster, which changes views and takes a payment. Returns its disks.
@@ -136,14 +138,148 @@ fn rule_17_no_replica_applies_a_first_commit_until_four_have_recorded_it() {
 }
 
 #[test]
-fn a_cluster_that_commits_twice_a_second_does_not_wait_for_its_records() {
-    let mut cluster = recording(6);
+fn rule_17_a_busy_cluster_waits_for_its_records_too() {
+    let mut cluster = six();
     cluster.commit(transfer(1, 2, 1));
+    cluster.run_for(millis(200)).commit(transfer(1, 2, 1));
     cluster.lose(Messages::of("record-commit"));
-    for _ in 0..10 {
-        let token = cluster.run_for(millis(490)).submit(A, transfer(1, 2, 1));
-        assert!(cluster.run_for(millis(10)).is_answered(token));
+    let token = cluster.submit(A, transfer(1, 2, 1));
+    cluster.assert_unanswered(token, millis(300));
+}
+
+#[test]
+fn rule_17_a_peer_whose_first_reports_are_lost_is_not_taken_to_have_recorded_a_commit() {
+    let mut cluster = six();
+    for kind in ["record-commit", "commit-recorded"] {
+        cluster.lose(Messages::of(kind));
     }
+    cluster.reboot([B, C, D]).assert_converges();
+
+    let token = cluster.submit(A, transfer(1, 2, 1));
+    cluster.assert_unanswered(token, millis(100));
+    assert!(cluster.heal().response(token).is_ok());
+}
+
+/// Leaves a payment with its acks, and with a commit point that only A and B have recorded.
+fn with_a_payment_that_two_have_recorded() -> (Cluster, Call) {
+    let mut cluster = six();
+    cluster.run_for(seconds(1));
+    cluster.lose(Messages::of("record-commit").to([C, D, E, F]));
+    let write = Call::Write(cluster.request(transfer(1, 2, 100)));
+    let token = cluster.call(A, write.clone());
+    cluster.assert_unanswered(token, millis(10));
+    (cluster, write)
+}
+
+/// Sends a retry and a read to a replica that has applied the payment. Neither may show it.
+#[track_caller]
+fn assert_is_not_shown(cluster: &mut Cluster, replica: u8, write: &Call, time: Duration) {
+    let read = Call::Read(Caller::Operator, Query::Accounts(vec![AccountId(2)]));
+    let tokens = [write.clone(), read].map(|call| cluster.call(replica, call));
+    cluster.run_for(time);
+    assert!(!tokens.iter().any(|&it| cluster.is_answered(it)));
+    cluster.heal();
+    assert!(tokens.iter().all(|&it| cluster.response(it).is_ok()));
+}
+
+#[test]
+fn rule_17_a_replica_that_restarts_does_not_show_what_too_few_have_recorded() {
+    let (mut cluster, write) = with_a_payment_that_two_have_recorded();
+    cluster.reboot([B]).run_until("B has rejoined", |it| {
+        it.status(B).role == Role::Backup && it.status(B).applied > it.status(A).applied
+    });
+    assert_is_not_shown(&mut cluster, B, &write, millis(30));
+}
+
+#[test]
+fn rule_17_a_new_view_does_not_show_what_too_few_have_recorded() {
+    for replica in [B, C] {
+        let (mut cluster, write) = with_a_payment_that_two_have_recorded();
+        let before = cluster.status(C).applied;
+        cluster.crash([A, B]).start([B]).nominate(B);
+        cluster.lose(Messages::of("commit-recorded"));
+        cluster.run_until("the new view has applied the payment", |it| {
+            it.status(C).role == Role::Backup && it.status(C).applied > before
+        });
+        assert_is_not_shown(&mut cluster, replica, &write, millis(30));
+    }
+}
+
+/// Has a payment acknowledged that only A and B have in their logs, and for which D, E and F have vouched.
+fn with_a_payment_that_full_disks_vouch_for() -> (Cluster, Paid) {
+    let mut cluster = six();
+    cluster
+        .run_for(seconds(1))
+        .stop([C])
+        .leave_room([D, E, F], 0);
+    let request = cluster.request(transfer(1, 2, 100));
+    assert!(cluster.ask(A, Call::Write(request.clone())).is_err());
+    cluster.reboot([A]).run_for(seconds(2));
+    assert!(cluster.ask(A, Call::Write(request.clone())).is_ok());
+    let x = Paid::of(&request, cluster.world.truth.commit_position());
+    (cluster, x)
+}
+
+/// Cuts the power, makes room, and gives B the disk of a copy that has taken some payments.
+fn mount_a_copy(cluster: &mut Cluster, payments: usize) -> &mut Cluster {
+    let mut copy = six();
+    for _ in 1..payments {
+        copy.commit(transfer(2, 1, 7));
+    }
+    change_views(&mut copy, 20);
+    cluster.crash(ALL).heal().leave_room([D, E, F], 1 << 40);
+    cluster.mount_foreign([B], &staging(copy))
+}
+
+#[test]
+fn rule_17_a_copys_payment_does_not_replace_one_that_full_disks_have_vouched_for() {
+    for (candidate, vouches_again) in [(B, false), (D, false), (D, true)] {
+        let (mut cluster, x) = with_a_payment_that_full_disks_vouch_for();
+        if vouches_again {
+            cluster.lose(Messages::of("record-commit"));
+            cluster.reboot([A]).run_for(seconds(2));
+        }
+
+        mount_a_copy(&mut cluster, 1)
+            .nominate(candidate)
+            .start([B, D, E, F]);
+        cluster
+            .run_for(seconds(5))
+            .crash([B])
+            .heal()
+            .run_for(seconds(1));
+        cluster.wipe([B]).start(ALL).assert_holds(x);
+    }
+}
+
+#[test]
+fn a_recovery_refuses_a_copy_whose_payment_would_replace_one_that_full_disks_have_vouched_for() {
+    for payments in [1, 5] {
+        let (mut cluster, _) = with_a_payment_that_full_disks_vouch_for();
+        mount_a_copy(&mut cluster, payments).wipe([A]);
+
+        let disk = cluster.restore_sources([&cluster.disk_image(B)]).disks[0].clone();
+        let verify = |plan: Plan| plan.verify(&[(ReplicaId(B), disk)], &[]);
+        let verified = cluster.plan_recovery(ALL).and_then(verify);
+        assert!(matches!(verified, Err(RecoveryError::Conflict(..))));
+    }
+}
+
+#[test]
+#[should_panic(expected = "but an earlier one committed")]
+fn known_bug_a163_a_copy_replaces_no_payment_that_the_previous_release_acknowledged() {
+    let start = || {
+        let mut cluster = before_the_raise(Setup::of(6));
+        cluster
+            .stop(ALL)
+            .install(ALL, Release::ALL[Release::ALL.len() - 2]);
+        cluster.nominate(A).start(ALL).run_until_leading(A).heal();
+        cluster
+    };
+    let mut cluster = start();
+    let x = cluster.run_for(seconds(1)).commit(transfer(1, 2, 100));
+    cluster.crash(ALL).install(ALL, Release::NEWEST);
+    assert_survives(&mut cluster, x, &staging(start()), &ALL);
 }
 
 #[test]
@@ -162,23 +298,17 @@ fn a_first_commit_does_not_wait_for_peers_that_cannot_record_it() {
     assert!(cluster.run_for(millis(20)).is_answered(token));
 }
 
-/// With no age at all, every commit is recorded first, which is what closing A53 would take.
 #[test]
 fn rule_17_no_copy_replaces_a_payment_if_every_commit_is_recorded_first() {
-    let start = || {
-        let mut setup = Setup::of(6);
-        setup.tuning.recent_commit = Some(Duration::ZERO);
-        Cluster::led_by(A, setup)
-    };
-    let mut cluster = start();
+    let mut cluster = six();
     let x = cluster.commit(transfer(1, 2, 100));
-    assert_survives(&mut cluster, x, &staging(start()), &ALL);
+    assert_survives(&mut cluster, x, &staging(six()), &ALL);
 }
 
 #[test]
 fn rule_17_one_holder_keeps_a_payment_although_its_commit_point_is_before_the_copys_head() {
     let start = || {
-        let mut cluster = six();
+        let mut cluster = six_without_commit_records();
         cluster.settle().stop([E, F]);
         cluster.hold(Messages::of("prepare-ok"));
         cluster.submit(A, transfer(3, 4, 1));
@@ -280,7 +410,7 @@ fn rule_18_a_dropped_raise_does_not_come_back_to_stop_a_replica_that_has_gone_ba
 /// Stops an idle cluster in which only A has logged a raise. A later view, which A and B have missed,
 /// has dropped it and refused its retry. The operator has then taken E and F back a release.
 fn with_a_refused_raise() -> Cluster {
-    let mut cluster = before_the_raise(Setup::of(6).recording_commits());
+    let mut cluster = before_the_raise(Setup::of(6));
     let raise = Control::RaiseLevel(Release::NEWEST.level);
     let raise = Call::Write(cluster.request_all([Operation::Control(raise)]));
     cluster.commit(transfer(1, 2, 1));

@@ -1,0 +1,14 @@
+# A163: a copy's payment replaces one that an earlier release has acknowledged
+
+**Status:** open, tried and failed
+
+**How it showed.** It is [A53](A53.md), in a cluster of which some replicas run an earlier release.
+
+**Cause.** A primary of that release answers as soon as it has four acks. Its backups cannot be asked to record a commit point without applying and showing it.
+
+**Fix.** None is possible. A53's page proves that no rule for choosing a log helps, so the disks must differ before the answer. An earlier release does not make them differ, and
+it must be able to lead, and to form a majority with this one, for an upgrade with no stop. Once every replica runs this release, the protection holds at any level.
+
+**Test.** `known_bug_a163_a_copy_replaces_no_payment_that_the_previous_release_acknowledged`
+
+**Cost.** None.
