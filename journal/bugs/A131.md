@@ -12,3 +12,6 @@ replicas lost the payments with no error. `recover` and `restore --salvage` left
 **Test.** `a_flipped_bit_in_a_header_does_not_hide_an_overflow_area_from_a_view_change`, `a_flipped_bit_in_a_header_does_not_hide_an_overflow_area_from_the_offline_tools`
 
 **Cost.** 512 hashes for each damaged block of the area, whenever it is read.
+
+**Review.** 26 faults in a middle and in the last block, with and without the superblock. Every single flip in a header was mended. It found [A134](A134.md),
+[A135](A135.md) and [A136](A136.md). With the superblock intact, running replicas waited or kept the batch, and never dropped it.

@@ -12,3 +12,5 @@ block in that place. No view formed, and `recover` and `restore --salvage` left 
 **Test.** `an_abandoned_block_does_not_hide_a_damaged_one_of_the_overflow_area_from_a_view_change`, and the same `_from_a_recovery` and `_from_a_salvage`
 
 **Cost.** A response with damaged copies can reach 4 MiB instead of 2. A survey of a disk that is no witness reads the area once more.
+
+**Review.** Read, and its tests run. Nothing was found.

@@ -13,3 +13,5 @@ The disk is still no witness. If the superblock is lost as well, nothing names t
 **Test.** `the_offline_tools_keep_vouched_blocks_whose_headers_are_destroyed`
 
 **Cost.** A survey of a vouching disk reads the area once more.
+
+**Review.** A zeroed header, and two flipped bits in one, in a middle and in the last block. Both tools kept the batch, but see [A134](A134.md).

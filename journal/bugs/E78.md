@@ -11,3 +11,6 @@
 **Test.** `reads_go_on_beside_two_full_disks_if_the_primary_dies_as_it_acknowledges_the_raise`
 
 **Cost.** Below level 3, a full replica fetches a view's uncommitted blocks once, to look for the raise.
+
+**Review.** The full disks lost power at each of their first 40 calls, and all six were rolled back and forward. No payment was lost, and every disk with an
+overflowed block required level 3. The binary of 2245b39e refused to start on the vouching disks.

@@ -144,13 +144,16 @@ impl Block {
         EndMark::parse(&block).map_or(Ok(block), |_| Err(Flaw::Absent))
     }
 
-    /// The log block that these bytes would be but for one flipped bit in the header, if any.
+    /// The log block that these bytes would be but for their padding and one flipped bit in the
+    /// header, if any.
     pub(crate) fn with_header_mended(bytes: &[u8]) -> Option<Self> {
         // Spare the search on zeros and on noise.
         Header::claimed(bytes).filter(|it| it.version == FORMAT_VERSION && it.kind == 0)?;
         (0..HEADER_SIZE * 8).find_map(|bit| {
             let mut bytes = bytes.to_vec();
             bytes[bit / 8] ^= 1 << (bit % 8);
+            let used = usize::from(Header::claimed(&bytes)?.used);
+            bytes.get_mut(HEADER_SIZE + used..)?.fill(0);
             Self::verify(bytes.into()).ok()
         })
     }

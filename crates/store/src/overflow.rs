@@ -86,7 +86,7 @@ fn is_blank(bytes: &[u8]) -> bool {
 }
 
 /// The block in these bytes. It is rebuilt if only its padding or a part of its header is damaged,
-/// or any one bit of its header.
+/// or any one bit of its header, with or without the padding.
 fn verify_or_rebuild(bytes: Bytes) -> Option<Block> {
     let whole = Block::verify(bytes.clone()).ok().or_else(|| {
         let header = Block::claimed(&bytes)

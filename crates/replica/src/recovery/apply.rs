@@ -13,17 +13,20 @@
 //! any block that the entry has replaced, and so leads to the same plan again. Only blocks from the
 //! overflow area can change the plan's token, by lengthening the disk's log.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
 use mendlog_base::{Hash, Head};
 use mendlog_store::superblock::{self, Change, DirectoryId, Writer};
-use mendlog_store::{Address, BLOCK_SIZE, BlockRef, Disk, FileName, LogBlock, Store};
+use mendlog_store::{
+    Address, BLOCK_SIZE, BlockRef, Disk, FileName, LogBlock, OVERFLOW_BLOCKS, Store,
+    overflowed_blocks,
+};
 use mendlog_vsr::HardState;
 
 use super::plan::Step;
-use super::survey::{Backup, Link};
+use super::survey::{Backup, DamagedBlock, Link};
 use super::{Assignment, Plan, RecoveryError, Survey};
 use crate::founding::{Founding, Membership};
 use crate::levels::RecordedLevels;
@@ -214,10 +217,14 @@ impl Plan {
                 block.map_err(|_| vanished(link.index()))?.bytes().clone(),
             )?;
         }
-        // A place can have two damaged blocks. The second is the overflow area's.
+        let intact = step.intact.iter().map(Link::index);
+        let last = intact.fold(self.report().kept.blocks, u64::max);
+        // A place can have two damaged blocks. The second is the overflow area's. That area's blocks
+        // also name their own places, and a damaged index could be beyond any file's size.
+        let is_far = |it: &DamagedBlock| it.index > last + OVERFLOW_BLOCKS && !it.bytes.is_empty();
         let mut places = BTreeSet::new();
         let (firsts, seconds): (Vec<_>, Vec<_>) =
-            step.damaged.iter().partition(|it| places.insert(it.index));
+            (step.damaged.iter()).partition(|it| !is_far(it) && places.insert(it.index));
         for block in firsts.iter().filter(|block| !block.unreadable) {
             copy(
                 block.index,
@@ -227,9 +234,7 @@ impl Plan {
             )?;
         }
         // Hidden blocks go after the places of all other copies, and of the block under the entry.
-        let intact = step.intact.iter().map(Link::index);
-        let indexes = intact.chain(step.damaged.iter().map(|it| it.index));
-        let start = 2 + indexes.fold(self.report().kept.blocks, u64::max) - first_copy;
+        let start = 2 + places.into_iter().fold(last, u64::max) - first_copy;
         for (at, link) in (start..).zip(&step.hidden) {
             let block = hidden.iter().find(|it| it.head() == link.head);
             let bytes = block.ok_or_else(|| vanished(link.index()))?.block().bytes();
@@ -238,7 +243,7 @@ impl Plan {
                 store.disk().write(file, at, std::slice::from_ref(bytes))?;
             }
         }
-        // A damaged block whose place another has taken goes last.
+        // A damaged block whose place is far away, or taken by another, goes last.
         let is_covered = |index| step.evidence.links.iter().any(|it| it.index() == index);
         let covered = firsts.into_iter().filter(|it| is_covered(it.index));
         for (at, block) in (start + step.hidden.len() as u64..).zip(covered.chain(seconds)) {
@@ -310,9 +315,12 @@ impl Plan {
 
 /// Writes to the log the kept blocks that the survey found in the overflow area.
 fn take_in_overflow(log: &Store, step: &Step) -> io::Result<()> {
+    // Read the whole area, as the survey did, since a misdirected block is not in its own place.
+    let area = overflowed_blocks(log.disk()).map(|block| (block.name(), block));
+    let mut area: BTreeMap<_, _> = area.collect();
     let links = step.evidence.links.iter();
     let mut overflowed = links.filter_map(|link| {
-        let block = log.read_overflow(last_block(link.head))?;
+        let block = area.remove(&last_block(link.head))?;
         LogBlock::parse(block).filter(|_| !step.intact.contains(link))
     });
     overflowed.try_for_each(|it| append(log, &it))

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use mendlog_archive::{
     Archive, Bucket, Identity, Incarnation, MetadataError, Miss, Outage, Reader, incarnations,
@@ -14,7 +14,7 @@ use mendlog_base::{Hash, Head};
 use mendlog_state::{Checkpoint, Epoch, Manifest};
 use mendlog_store::{
     Address, Block, BlockRef, BlockSource, ChainSplicer, Damage, Disk, Flaw, Geometry, LedgerId,
-    MemoryDisk, RepairOverlay, Store,
+    MemoryDisk, RepairOverlay, Store, overflowed_blocks,
 };
 use parking_lot::Mutex;
 
@@ -414,6 +414,8 @@ struct Fetcher {
     last_outage: Mutex<Option<Outage>>,
     /// Blocks that were spliced along with a later one. Each would otherwise read its whole row.
     spliced: Mutex<BTreeMap<BlockRef, Block>>,
+    /// The blocks of the disks' overflow areas, once a block has been found nowhere else.
+    overflowed: OnceLock<BTreeMap<BlockRef, Block>>,
 }
 
 impl Source {
@@ -451,6 +453,7 @@ impl Source {
             reader,
             last_outage: Mutex::default(),
             spliced: Mutex::default(),
+            overflowed: OnceLock::new(),
         });
         let nothing = Store::new(Arc::new(MemoryDisk::default()), ledger, geometry, 0);
         Ok(Self {
@@ -761,6 +764,15 @@ impl Fetcher {
         }
     }
 
+    /// Looks for a block in every place of the overflow areas, and not only in its own.
+    fn misdirected(&self, name: BlockRef) -> Option<Block> {
+        let all = self.overflowed.get_or_init(|| {
+            let blocks = (self.disks.iter()).flat_map(|it| overflowed_blocks(it.disk()));
+            blocks.map(|block| (block.name(), block)).collect()
+        });
+        all.get(&name).cloned()
+    }
+
     fn read_archives(&self, names: &[BlockRef]) -> Fetched {
         let flaw = |miss| match miss {
             Miss::Missing => Flaw::Absent,
@@ -802,7 +814,7 @@ impl BlockSource for Fetcher {
         for (result, &name) in results.iter_mut().zip(names).rev() {
             let last_resort = || {
                 let overflowed = self.disks.iter().find_map(|it| it.read_overflow(name));
-                overflowed.or_else(|| self.splice(name))
+                (overflowed.or_else(|| self.splice(name))).or_else(|| self.misdirected(name))
             };
             if let Some(block) = result.is_err().then(last_resort).flatten() {
                 *result = Ok(block);

@@ -295,8 +295,12 @@ impl World {
 
     /// The blocks of the report's ledger in a disk's overflow area that are intact or can be rebuilt.
     fn blocks_in_overflow(&self, report: &Report, replica: ReplicaId) -> Vec<LogBlock> {
-        let disk = SimulatedDisk::new(self.drive(replica).medium.clone(), Rng::new(0));
-        overflowed_blocks(&disk)
+        let medium = &self.drive(replica).medium;
+        let disk = SimulatedDisk::new(medium.clone(), Rng::new(0));
+        // The intact ones are found here, so that the product cannot hide them from the checks.
+        let copies = medium.overflow.values().cloned();
+        (copies.filter_map(|bytes| Block::verify(bytes).ok()))
+            .chain(overflowed_blocks(&disk))
             .filter_map(LogBlock::parse)
             .filter(|it| it.block().ledger() == report.founding.ledger)
             .collect()

@@ -733,6 +733,67 @@ fn a_flipped_bit_in_a_header_does_not_hide_an_overflow_area_from_the_offline_too
     }
 }
 
+/// A byte of a block's index. A flipped bit there adds 2^40.
+const FAR_INDEX: usize = 61;
+
+#[test]
+fn a_recovery_copies_an_overflowed_block_with_a_huge_index_into_a_small_file() {
+    // The second flipped bit is in the hash, or in the only copy of the first entry.
+    for (offset, balance) in [(0, 1000), (80, 0)] {
+        let mut cluster = leave_a_batch_only_in_an_overflow_area();
+        damage_overflow(make_room(&mut cluster, [C]), &[C], FAR_INDEX);
+        damage_overflow(&mut cluster, &[C], offset);
+
+        let report = cluster.wipe([A, B]).recover([A, B, C]);
+        let backup = FileName::Recovery(report.founding.incarnation);
+        let medium = cluster.disk_image(C).medium;
+        let places = medium.written(backup);
+        assert!(places.iter().all(|&at| at < 100), "{places:?}");
+        for block in medium.overflow.values() {
+            let is_copy = |&at: &u64| medium.read(backup, at, 1).unwrap() == block;
+            assert!(places.iter().any(is_copy));
+        }
+        assert_eq!(cluster.start([A, B, C]).balance(2), balance);
+    }
+}
+
+#[test]
+fn the_offline_tools_keep_a_block_that_was_misdirected_within_an_overflow_area() {
+    let start = || {
+        let mut cluster = leave_a_batch_behind_an_abandoned_payment();
+        cluster.tamper([C], |drive| {
+            let (at, block) = drive.medium.overflow.pop_last().unwrap();
+            drive.medium.overflow.insert(at + 100, block);
+        });
+        cluster
+    };
+    let mut cluster = start();
+    cluster.wipe([A, B]).recover([A, B, C]);
+    assert_eq!(cluster.start([A, B, C]).balance(2), 1000);
+
+    let mut cluster = start();
+    let salvaged = [cluster.disk_image(C)];
+    let plan = (cluster.wipe([A, B, C])).restore(&Settings::default(), &salvaged);
+    assert_eq!(cluster.start([A, B, C]).open(&plan).balance(2), 1000);
+}
+
+#[test]
+fn damaged_padding_and_any_flipped_byte_of_a_header_do_not_hide_an_overflow_area() {
+    for offset in 0..64 {
+        let mut cluster = leave_a_batch_only_in_an_overflow_area();
+        cluster.tamper([C], |drive| {
+            let last = drive.medium.overflow.values_mut().last().unwrap();
+            let mut damaged = last.to_vec();
+            damaged[offset] ^= 1;
+            damaged[BLOCK_SIZE - 1] ^= 1;
+            *last = damaged.into();
+        });
+        make_room(&mut cluster, [C]).lose_superblocks([C]);
+
+        assert_eq!(cluster.start([A, B, C]).balance(2), 1000, "byte {offset}");
+    }
+}
+
 #[test]
 fn the_offline_tools_keep_vouched_blocks_whose_headers_are_destroyed() {
     let start = || {
