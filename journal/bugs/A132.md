@@ -13,4 +13,4 @@ block in that place. No view formed, and `recover` and `restore --salvage` left 
 
 **Cost.** A response with damaged copies can reach 4 MiB instead of 2. A survey of a disk that is no witness reads the area once more.
 
-**Review.** Read, and its tests run. Nothing was found.
+**Review.** The fix held. Its tests had ceased to need it, since a power cut could replace the abandoned block. They now put that block back.

@@ -414,6 +414,27 @@ fn reads_go_on_beside_two_full_disks_if_the_primary_dies_as_it_acknowledges_the_
 }
 
 #[test]
+fn a_raise_enters_an_overflow_area_only_after_the_superblock_requires_its_level() {
+    let mut cluster = before_the_raise(with_a_small_window());
+    cluster.leave_room([E, F], 0).run_for(seconds(2));
+    let raise = Operation::Control(Control::RaiseLevel(Level::SAFEGUARDS));
+    let request = cluster.commit_blocks(100).settle().request_all([raise]);
+    cluster.stall([A], Lane::Log).call(A, Call::Write(request));
+    cluster.run_for(millis(20)).crash([A]);
+
+    // E joins the next view before it sees the raise, and then cannot write its superblock.
+    cluster.stop([F]).lose(Messages::of("blocks").to([E]));
+    cluster.lose(Messages::of("pulled").to([E]));
+    cluster.run_for(millis(1500)).stall([E], Lane::Superblock);
+    cluster.heal().run_for(seconds(2));
+    assert!(cluster.disk_image(E).medium.overflow.is_empty());
+
+    cluster.unstall([E], Lane::Superblock).run_for(seconds(5));
+    assert!(!cluster.disk_image(E).medium.overflow.is_empty());
+    assert_reads_go_on(&mut cluster, &[B, C, D]);
+}
+
+#[test]
 fn reads_go_on_when_two_disks_fill_during_a_state_transfer_and_restart() {
     let mut cluster = six_tiny();
     cluster.settle().stop([E, F]).commit_blocks(40);
@@ -832,6 +853,7 @@ fn damage_a_block_behind_an_abandoned_payment() -> Cluster {
     cluster.run_for(millis(20)).nominate(A).run_until_leading(A);
     let payments = (0..1000).map(|_| Operation::Transfer(transfer(1, 2, 1)));
     let request = cluster.run_for(seconds(1)).request_all(payments);
+    let old = cluster.disk_image(C).medium;
     cluster.stop([B]).leave_room([C], 0);
     cluster.call(A, Call::Write(request.clone()));
     let first = cluster.run_for(seconds(2)).heal().write(&request).first;
@@ -839,6 +861,8 @@ fn damage_a_block_behind_an_abandoned_payment() -> Cluster {
     make_room(cluster.crash([A, C]), [C]).damage([A], first);
     let (place, second) = cluster.world.find_entry(ReplicaId(A), first + 1).unwrap();
     cluster.tamper([C], |drive| {
+        // A refused write may have replaced the abandoned payment, as the power cut chose.
+        (drive.medium).roll_back(&old, |file| matches!(file, FileName::LogFile(_)));
         let bytes = drive.medium.overflow.get_mut(&place.1).unwrap();
         let mut damaged = bytes.to_vec();
         damaged[second.end - 1] ^= 1;
@@ -865,6 +889,14 @@ fn an_abandoned_block_does_not_hide_a_damaged_one_of_the_overflow_area_from_a_re
     cluster.lose_superblocks([A]).wipe([B]).recover([A, B, C]);
     assert_eq!(cluster.start([A, B, C]).balance(2), 1000);
     cluster.assert_repairs();
+}
+
+#[test]
+fn a_recovery_with_no_superblock_splices_an_overflowed_block_behind_an_abandoned_one() {
+    let mut cluster = damage_a_block_behind_an_abandoned_payment();
+
+    (cluster.lose_superblocks([A, C]).wipe([B])).recover([A, B, C]);
+    assert_eq!(cluster.start([A, B, C]).balance(2), 1000);
 }
 
 #[test]
