@@ -28,3 +28,4 @@ before it. The lost gossip would have told it as much, so this does not weaken B
 nothing tells that from a cold start, and the halt lasts until the alarmed replicas restart. Replicas of the previous release do not send it.
 
 **Review.** The voters' halt showed at once in the simulator, and has since been fixed as above. The first fix did not weaken B72: old disks halted in 150 starts of 150, with gossip lost on random links.
+`ServingSince` did not lift the halt when a second view followed the cold start: `old_disks_stay_halted_if_the_first_voters_reach_the_store_after_a_second_view`.

@@ -14,3 +14,5 @@ A restore does not guess the geometry. The error for a lost origin now gives a w
 `a_store_that_has_lost_every_copy_of_its_identity_can_be_given_another`, `an_empty_object_stands_in_for_a_lost_origin_that_has_no_copy`
 
 **Cost.** One more command.
+
+**Review.** A wrong geometry made a restore short with no warning: [B85](B85.md).

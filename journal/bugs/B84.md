@@ -12,3 +12,5 @@ the copy's log and had no warning, even from a single store. B80 also came back 
 **Test.** `a_lost_origin_does_not_hide_the_real_payments_behind_a_recovered_copy`, `a_store_that_has_lost_its_small_objects_still_shows_the_payments_that_a_restore_never_saw`
 
 **Cost.** One more listing for each incarnation and store. If a store has lost the record of a restore to an earlier point, a later plan may warn of what that one gave up.
+
+**Review.** Empty and half-written log objects under stray incarnations changed no plan. A whole copied one made the restore ask for `--from-incarnation`, which then worked.

@@ -657,16 +657,19 @@ impl Archive {
         from: u64,
     ) -> impl Iterator<Item = Result<Object, Outage>> {
         let after = prefix.directory(self.geometry, Address::Log(from));
-        // Ignore a key that is not in the directory of its blocks, where no reader would look.
         let geometry = self.geometry;
-        let is_in_place = move |object: &Object| {
-            let directory = |index| prefix.directory(geometry, Address::Log(index));
-            let mut ends = [object.blocks.start, object.blocks.end - 1].into_iter();
-            ends.all(|index| object.key.starts_with(&directory(index)))
-        };
-        let parse = move |key| Object::parse(key).filter(is_in_place);
+        let parse = move |key| prefix.log_object(geometry, key);
         list_keys(self.bucket(), prefix.log(), after)
             .filter_map(move |key| key.map(parse).transpose())
+    }
+
+    /// How many of this incarnation's first `limit` log keys are where this geometry puts them.
+    pub fn log_keys_in_place(&self, limit: usize) -> Result<usize, Outage> {
+        let mut count = 0;
+        for key in list_keys(self.bucket(), self.prefix.log(), String::new()).take(limit) {
+            count += usize::from(self.prefix.log_object(self.geometry, key?).is_some());
+        }
+        Ok(count)
     }
 
     /// Writes an epoch marker. The caller must have uploaded the checkpoint and all the history

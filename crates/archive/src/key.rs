@@ -56,7 +56,8 @@ pub(crate) struct Prefix {
 }
 
 impl Prefix {
-    fn name(self) -> String {
+    /// The text with which each of this incarnation's own keys begins.
+    pub fn name(self) -> String {
         format!("{}-{:016x}", self.ledger, self.incarnation)
     }
 
@@ -129,6 +130,16 @@ impl Prefix {
     /// The key prefix of this incarnation's log objects.
     pub fn log(self) -> String {
         format!("{}/log/", self.name())
+    }
+
+    /// Parses the key of one of this incarnation's log objects. Returns `None` if the key is not in
+    /// the directory of its blocks, since no reader would look there.
+    pub fn log_object(self, geometry: Geometry, key: String) -> Option<Object> {
+        Object::parse(key).filter(|object| {
+            let directory = |index| self.directory(geometry, Address::Log(index));
+            let mut ends = [object.blocks.start, object.blocks.end - 1].into_iter();
+            ends.all(|index| object.key.starts_with(&directory(index)))
+        })
     }
 
     /// The directory of the objects that may hold a block.

@@ -75,8 +75,9 @@ impl Identity {
     pub fn ledger_of_objects(bucket: &dyn Bucket) -> Result<Option<LedgerId>, Outage> {
         let keys = bucket.list("", "", KEYS_TO_IDENTIFY);
         let keys = keys.map_err(BucketError::into_outage)?;
-        let first = keys.iter().find_map(|key| Prefix::of_object(key));
-        Ok(first.map(|it| it.ledger))
+        // A stray directory such as `01-02` also parses as two numbers.
+        let parse = |key: &String| Prefix::of_object(key).filter(|it| key.starts_with(&it.name()));
+        Ok(keys.iter().find_map(parse).map(|it| it.ledger))
     }
 
     /// Returns the bucket's identity, after writing `self` as the identity if the bucket has no

@@ -9,8 +9,9 @@ use std::sync::Arc;
 use mendlog_archive::{Bucket, BucketId, Identity};
 use mendlog_base::{Head, Position, ReplicaId};
 use mendlog_client::Control;
-use mendlog_replica::restore::{ArchiveCheck, Checked, Replay, RestoreError};
+use mendlog_replica::restore::{ArchiveCheck, Checked, Replay, RestoreError, Sources};
 use mendlog_server::FileDisk;
+use mendlog_store::Geometry;
 use serde_json::json;
 
 use crate::archive::{ArchiveFlags, Progress, explain};
@@ -65,9 +66,14 @@ impl Identify {
         if buckets.is_empty() {
             return Err(Error::new("--archive is needed").exit(Exit::Usage));
         }
+        let identity = self.identity(&buckets)?;
         for bucket in &buckets {
             let name = bucket.name();
-            let found = (self.identify(&**bucket)).map_err(|it| explain(it).during(name))?;
+            let own = Identity {
+                bucket: BucketId(rand::random()),
+                ..identity.clone()
+            };
+            let found = (own.claim(&**bucket)).map_err(|it| explain(it.into()).during(name))?;
             let (cluster, ledger) = (found.cluster, found.ledger.to_string());
             let json = json!({"store": name, "ledger": ledger, "cluster": cluster});
             self.format.print_one(&json, || {
@@ -77,17 +83,43 @@ impl Identify {
         Ok(())
     }
 
-    fn identify(&self, bucket: &dyn Bucket) -> Result<Identity, RestoreError> {
-        let identity = Identity {
-            ledger: Identity::ledger_of_objects(bucket)?.ok_or(RestoreError::EmptyArchive)?,
-            bucket: BucketId(rand::random()),
+    /// The identity that the stores are to have, apart from each one's own ID.
+    fn identity(&self, buckets: &[Arc<dyn Bucket>]) -> Result<Identity> {
+        let (mut ledgers, mut intact) = (Vec::new(), None);
+        for bucket in buckets {
+            let failed = |it: RestoreError| explain(it).during(bucket.name());
+            let found = Identity::ledger_of_objects(&**bucket).map_err(|it| failed(it.into()))?;
+            ledgers.push(found.ok_or_else(|| failed(RestoreError::EmptyArchive))?);
+            let copy = Identity::read_any_copy(&**bucket).map_err(|it| failed(it.into()))?;
+            ledgers.extend(copy.as_ref().map(|it| it.ledger));
+            intact = intact.or(copy);
+        }
+        let ledger = ledgers[0];
+        if ledgers.iter().any(|&it| it != ledger) {
+            return Err(explain(RestoreError::MixedLedgers));
+        }
+        // An intact copy in any store is worth more than the operator's word.
+        if let Some(intact) = intact {
+            return Ok(intact);
+        }
+        let geometry = self.geometry.sizes();
+        let sources = Sources {
+            buckets: buckets.to_vec(),
+            ..Sources::default()
+        };
+        let named = [Geometry::STANDARD, Geometry::SMALL, Geometry::TINY];
+        let better = sources.better_geometry(ledger, geometry, &named);
+        if better.map_err(explain)?.is_some() {
+            let problem = "the archive was written with another geometry, so nothing was changed";
+            return Err(Error::new(problem).help("give the --geometry that `mendlog format` had"));
+        }
+        Ok(Identity {
+            ledger,
+            bucket: BucketId(0),
             cluster: self.cluster.clone(),
             replicas: self.replicas,
-            geometry: self.geometry.sizes(),
-        };
-        // An intact copy is worth more than the operator's word.
-        let identity = Identity::read_any_copy(bucket)?.unwrap_or(identity);
-        Ok(identity.claim(bucket)?)
+            geometry,
+        })
     }
 }
 

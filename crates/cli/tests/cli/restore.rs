@@ -284,3 +284,43 @@ async fn a_store_that_has_lost_every_copy_of_its_identity_can_be_given_another()
 
     assert!(cluster.run(&restore).stdout.contains("as you asked"));
 }
+
+#[tokio::test]
+async fn a_store_is_not_given_an_identity_with_a_geometry_that_would_hide_its_log() {
+    let archive = tempfile::tempdir().unwrap();
+    let flag = format!("--archive=file://{}", archive.path().display());
+    let mut cluster = running(std::slice::from_ref(&flag)).await;
+    // The first part, of 256 blocks, is in the same place with every geometry.
+    let has_second_part = || {
+        let mut entries = archive.path().read_dir().unwrap();
+        entries.any(|it| it.unwrap().path().join("log/0000000000/001").exists())
+    };
+    let mut paid = 0;
+    while !has_second_part() {
+        assert!(paid < 2_000_000, "the log is not being archived");
+        pay(&cluster, 2_000).await;
+        paid += 2_000;
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+    let restore = format!("restore {flag} --to-position {paid} --data new");
+    eventually(async || match cluster.run(&restore) {
+        ran if ran.stdout.contains("as you asked") => Ok(()),
+        ran => Err(format!("{ran:?}")),
+    })
+    .await;
+    cluster.kill([0]);
+    let identity = archive.path().join("mendlog-identity");
+    std::fs::remove_file(&identity).unwrap();
+    std::fs::remove_dir_all(archive.path().join("incarnations")).unwrap();
+    std::fs::create_dir(archive.path().join("01-02")).unwrap();
+    std::fs::write(archive.path().join("01-02/stray"), "").unwrap();
+    let identify = format!("archive identify {flag} --cluster old --replicas 1 --geometry");
+
+    for wrong in ["standard", "small"] {
+        (cluster.run(&format!("{identify} {wrong}"))).assert_fails(1, "another geometry");
+        assert!(!identity.exists());
+    }
+
+    cluster.run(&format!("{identify} tiny")).assert_ok();
+    assert!(cluster.run(&restore).stdout.contains("as you asked"));
+}

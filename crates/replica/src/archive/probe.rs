@@ -90,6 +90,11 @@ impl ProbeRequest {
             }
         };
         match self.identify(archive).map_err(failure(false))? {
+            // A restore would trust that geometry, and miss most of what is uploaded.
+            Some(found) if found.geometry != self.identity.geometry => {
+                let detail = "its mendlog-identity gives another geometry; delete that object";
+                Err(failure(false)(Outage::new(OutageCause::Foreign, detail)))
+            }
             Some(found) => self.survey(store, archive, found).map_err(failure(true)),
             None => Ok(Probed::Unclaimed),
         }

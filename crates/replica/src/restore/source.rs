@@ -41,6 +41,9 @@ const SPLICE_PIECE: u64 = 1024;
 /// The most blocks that are kept from such splicing. That is a piece for each part in flight.
 const MAX_SPLICED_BLOCKS: usize = 2 * PARTS_AT_ONCE * SPLICE_PIECE as usize;
 
+/// How many of an incarnation's log keys are compared with a geometry. They span several parts.
+const KEYS_TO_FIT: usize = 10_000;
+
 /// What the operator has given a restore to read from.
 #[derive(Clone, Default)]
 pub struct Sources {
@@ -73,6 +76,43 @@ impl Sources {
             buckets,
             ..self.clone()
         })
+    }
+
+    /// One of `others` that fits the ledger's objects better than `given`, if any does. With the
+    /// wrong geometry, a restore looks for the log in the wrong places, and takes it to end early.
+    pub fn better_geometry(
+        &self,
+        ledger: LedgerId,
+        given: Geometry,
+        others: &[Geometry],
+    ) -> Result<Option<Geometry>, RestoreError> {
+        let mut best = (self.fit(ledger, given)?, None);
+        if let ((true, _), _) = best {
+            return Ok(None);
+        }
+        for &other in others.iter().filter(|&&it| it != given) {
+            let fit = self.fit(ledger, other)?;
+            if fit > best.0 {
+                best = (fit, Some(other));
+            }
+        }
+        Ok(best.1)
+    }
+
+    /// Whether a base checkpoint can be read with this geometry, and how many log keys it explains.
+    fn fit(&self, ledger: LedgerId, geometry: Geometry) -> Result<(bool, usize), RestoreError> {
+        let (mut has_epoch, mut keys) = (false, 0);
+        for bucket in &self.buckets {
+            let mut next = Some(0);
+            while let Some(incarnation) = next {
+                let archive = Archive::new(bucket.clone(), ledger, incarnation, geometry);
+                let source = Source::new(self, ledger, geometry, &[incarnation])?;
+                has_epoch = has_epoch || !source.epochs()?.readable.is_empty();
+                keys += archive.log_keys_in_place(KEYS_TO_FIT)?;
+                next = archive.next_incarnation()?;
+            }
+        }
+        Ok((has_epoch, keys))
     }
 }
 

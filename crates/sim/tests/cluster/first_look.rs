@@ -523,3 +523,18 @@ fn old_disks_stay_halted_if_the_primary_of_the_cold_start_fails() {
         assert_eq!(time_until_served(&mut cluster, started, seconds(3)), None);
     }
 }
+
+#[test]
+fn old_disks_stay_halted_if_the_first_voters_reach_the_store_after_a_second_view() {
+    let mut cluster = rolled_back();
+    cluster.bucket(0).service().hangs_for = replicas([A, B, C, D]);
+    let primary = cluster.start([A, B, C, D]).run_for(seconds(10)).primary();
+    cluster.crash([primary]).run_for(seconds(2));
+    cluster.lose(Messages::of("gossip").from([A, B, C, D]).to([E, F]));
+    cluster.start([E, F]).run_for(seconds(1)).heal();
+
+    cluster.bucket(0).heal();
+    cluster.start([primary]).run_for(seconds(60));
+
+    assert_eq!(time_until_served(&mut cluster, &ALL, seconds(1)), None);
+}

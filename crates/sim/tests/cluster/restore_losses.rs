@@ -1562,3 +1562,21 @@ fn an_empty_object_stands_in_for_a_lost_origin_that_has_no_copy() {
     let plan = cluster.restore(&Settings::default(), &[]);
     cluster.start(ALL).open(&plan).assert_holds(last);
 }
+
+#[test]
+fn a_cluster_uploads_nothing_under_an_identity_with_another_geometry() {
+    let mut cluster = with_bucket();
+    let store = cluster.assert_archived().restore_sources([]).buckets[0].clone();
+    let mut identity = Identity::read(&*store).unwrap();
+    identity.geometry.log_file_blocks = 7;
+    cluster.crash(ALL).bucket(0).remove("mendlog-identity");
+    identity.claim(&*store).unwrap();
+    let before = cluster.bucket(0).keys("/log/");
+    assert!(!before.is_empty());
+
+    pay(cluster.start(ALL).assert_serves(), 3);
+
+    assert_eq!(cluster.run_for(seconds(10)).bucket(0).keys("/log/"), before);
+    cluster.bucket(0).remove("mendlog-identity");
+    cluster.run_for(seconds(60)).assert_archived();
+}
