@@ -22,7 +22,7 @@ serve Y in the second. So the disks must differ before X is acknowledged, and si
 10 ms apart, a payment takes 25 to 30 ms through the primary and 35 to 40 ms through another site, in place of 13 to 17.
 Real processes still carried 150,000 transfers a second. In runs of 15 s on a very busy machine, the p50 and p99 of mixed sizes in three sites went from 43 and 87 ms to 61 and 120 ms,
 and those of single transfers in one site from 14 and 57 ms to 16 and 83 ms. That is one run of each, so measure again on an idle machine. A tenth more bytes are written.
-`make flow-control` missed its limits in 4 of the 52 runs made. Three of those four pass without the wait.
+`make flow-control` misses its limits on slow disks ([A170](A170.md)), and one bank's best rate between sites has fallen ([A171](A171.md)).
 Availability: a cold start of four that include a copy's disk waits for that replica to be stopped, as it did from 100 ms after the commit.
 Protocol: two kinds of message, one of which goes with all gossip.
 A cold start can bring back an entry that was never acknowledged. If three disks hold it and it is damaged on all three, no view forms until `recover` is run:

@@ -46,7 +46,7 @@ pub use random::{
     simulate_fork, simulate_with,
 };
 pub use rng::Rng;
-pub use setup::Setup;
+pub use setup::{Setup, with_commit_records};
 pub use trace::Trace;
 pub use world::*;
 

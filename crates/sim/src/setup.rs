@@ -1,6 +1,7 @@
 //! The configuration of one simulated [`World`](crate::World). Scripted tests start from
 //! [`Setup::of`], and random runs draw one with [`Setup::draw`].
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use mendlog_base::{ReplicaId, ReplicaSet};
@@ -53,6 +54,19 @@ pub struct Setup {
     pub trace: Trace,
 }
 
+thread_local! {
+    /// Whether this thread is in [`with_commit_records`].
+    pub(crate) static ALWAYS_RECORDS: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs tests again as this release commits, although they ask for the previous release's way with
+/// [`Setup::without_commit_records`] or [`Cluster::commit_and_crash`](crate::Cluster).
+pub fn with_commit_records(tests: &[fn()]) {
+    ALWAYS_RECORDS.set(true);
+    tests.iter().for_each(|test| test());
+    ALWAYS_RECORDS.set(false);
+}
+
 impl Setup {
     /// The server's default settings, on fast hardware. The block cache is off, so that a read of a
     /// damaged block always reaches the disk.
@@ -83,7 +97,7 @@ impl Setup {
     /// previous release. Only then do distant backups count acks, or does a client know of a commit
     /// that no superblock has recorded.
     pub fn without_commit_records(mut self) -> Self {
-        self.tuning.records_commits = false;
+        self.tuning.records_commits = ALWAYS_RECORDS.get();
         self
     }
 

@@ -78,7 +78,9 @@ impl Cluster {
     /// primary commits it as the previous release does, without having it recorded.
     #[track_caller]
     pub fn commit_and_crash(&mut self, primary: u8, transfer: Transfer) -> Paid {
-        self.world.stop_recording_commits(ReplicaId(primary));
+        if !crate::setup::ALWAYS_RECORDS.get() {
+            self.world.stop_recording_commits(ReplicaId(primary));
+        }
         let request = self.request(transfer);
         let response = self
             .lose(Messages::of("heartbeat"))

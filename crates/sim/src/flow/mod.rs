@@ -88,6 +88,11 @@ impl Scenario {
         }
     }
 
+    /// Measures the peak throughput, in transfers a second.
+    pub fn peak(&self) -> f64 {
+        Run::begin(self).peak
+    }
+
     /// Runs the scenario against one requirement, and returns one line of measurements.
     ///
     /// # Panics

@@ -350,3 +350,12 @@ const KINDS: [TableKind; 4] = [
     TableKind::Run,
     TableKind::SegmentIndex,
 ];
+
+#[test]
+fn the_same_holds_if_every_commit_is_recorded() {
+    mendlog_sim::with_commit_records(&[
+        case_3_a_disk_whose_newest_writes_look_unwritten_is_old_and_not_short,
+        case_8_a_crash_in_the_middle_of_a_repair_never_turns_damage_into_a_gap,
+        case_9_damage_in_the_moment_of_a_view_change_is_repaired,
+    ]);
+}

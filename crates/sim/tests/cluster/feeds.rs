@@ -187,6 +187,21 @@ fn first_page(cluster: &mut Cluster, replica: u8, feed: Caller) -> Vec<Position>
 
 #[test]
 fn a_subscriber_gets_through_history_on_disks_too_slow_for_a_full_page() {
+    follow_on_slow_disks(50, None);
+}
+
+#[test]
+#[should_panic(expected = "a subscriber never reached position")]
+fn known_bug_a160_a_subscriber_gets_through_history_on_disks_too_slow_for_a_first_page() {
+    follow_on_slow_disks(100, None);
+}
+
+#[test]
+fn a_subscriber_with_a_small_limit_gets_through_history_on_disks_too_slow_for_a_first_page() {
+    follow_on_slow_disks(100, Some(8));
+}
+
+fn follow_on_slow_disks(slowness: u32, limit: Option<usize>) {
     let mut setup = Setup::of(6);
     setup.tuning.call_timeout = seconds(1);
     let mut cluster = with_three_banks(setup);
@@ -200,13 +215,13 @@ fn a_subscriber_gets_through_history_on_disks_too_slow_for_a_full_page() {
         .world
         .machines
         .iter_mut()
-        .for_each(|machine| machine.slowness = 50);
+        .for_each(|machine| machine.slowness = slowness);
 
     cluster.keep_in_tails(2).follow(SubscriberSpec {
         feed: bank(2),
         replica: F,
         pause: millis(50),
-        limit: None,
+        limit,
     });
 
     cluster

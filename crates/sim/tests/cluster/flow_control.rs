@@ -32,6 +32,25 @@ fn the_backlog_of_an_outage_drains_at_nearly_the_peak_throughput() {
     Scenario::draw(SCENARIO).check(Requirement::Drain);
 }
 
+#[test]
+#[should_panic(expected = "the pipeline is not full")]
+fn known_bug_a171_one_bank_keeps_the_pipeline_full_between_distant_sites() {
+    let mut scenario = Scenario::draw(18);
+    let recorded = scenario.peak();
+    scenario.setup = scenario.setup.without_commit_records();
+    let unrecorded = scenario.peak();
+    assert!(
+        recorded >= 0.85 * unrecorded,
+        "the pipeline is not full: {recorded} of {unrecorded}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "and should be at most")]
+fn known_bug_a170_half_the_peak_is_served_promptly_in_small_requests_on_slow_disks() {
+    Scenario::draw(48).check(Requirement::Rate);
+}
+
 /// Sends `replica` a request of `transfers` transfers from `bank`, and does not wait for the
 /// answer.
 fn send(cluster: &mut Cluster, replica: u8, bank: u32, transfers: usize) -> CallToken {

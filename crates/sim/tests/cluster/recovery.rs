@@ -1465,3 +1465,11 @@ fn a_recovery_is_not_refused_for_what_a_restore_to_a_point_gave_up() {
         assert!(verified.is_ok(), "{recoveries}: {verified:?}");
     }
 }
+
+#[test]
+fn the_same_holds_if_every_commit_is_recorded() {
+    mendlog_sim::with_commit_records(&[
+        three_replicas_lose_their_superblocks_and_the_other_three_prove_that_nothing_is_lost,
+        an_abandoned_plans_entry_outranks_no_log_even_if_its_disk_has_lost_its_superblock,
+    ]);
+}

@@ -283,3 +283,13 @@ fn a_frontend_does_not_answer_from_another_views_batch_of_the_same_length() {
     assert!(cluster.heal().response(write).is_ok());
     assert_eq!(cluster.assert_guarantees_hold().balance(2), 7);
 }
+
+#[test]
+fn the_same_holds_if_every_commit_is_recorded() {
+    mendlog_sim::with_commit_records(&[
+        a_backup_commits_nothing_that_the_primary_has_not_acked_to_it,
+        a_backup_commits_no_further_than_the_primary_has_acked_to_it,
+        reads_go_on_when_full_disks_block_a_batch_whose_ack_the_primary_has_shared,
+        a_number_that_two_frontends_use_at_once_for_other_contents_is_refused_to_one,
+    ]);
+}

@@ -179,3 +179,10 @@ fn a_damaged_superblock_counts_as_damage_until_it_has_been_rewritten() {
         [0, 1, 1]
     );
 }
+
+#[test]
+fn the_same_holds_if_every_commit_is_recorded() {
+    mendlog_sim::with_commit_records(&[
+        a_disk_that_has_lost_its_newest_superblock_and_its_log_is_not_taken_for_one_with_a_shorter_log,
+    ]);
+}

@@ -289,3 +289,10 @@ fn case_15_the_power_may_fail_again_during_a_cold_start_and_a_different_four_ret
         cluster.start([C, D]).assert_repairs();
     }
 }
+
+#[test]
+fn the_same_holds_if_every_commit_is_recorded() {
+    mendlog_sim::with_commit_records(&[
+        a_candidate_asks_the_only_holder_of_a_block_even_if_told_that_it_has_disconnected,
+    ]);
+}

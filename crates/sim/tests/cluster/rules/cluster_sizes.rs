@@ -292,3 +292,18 @@ fn an_empty_replica_that_has_skipped_past_its_old_log_does_not_hold_up_a_cold_st
     cluster.settle().nominate(0).reboot([0, 1]);
     cluster.assert_served_by([0, 1]).heal().assert_holds(x);
 }
+
+#[test]
+fn the_same_holds_if_every_commit_is_recorded() {
+    mendlog_sim::with_commit_records(&[
+        an_empty_disk_does_not_make_up_a_majority,
+        an_old_disk_in_a_cold_start_of_all_loses_nothing,
+        a_majority_that_shares_only_an_old_disk_with_the_holders_waits,
+        a_holder_that_reports_but_supplies_no_blocks_is_waited_for_beside_an_old_disk,
+        a_payment_is_kept_if_one_holder_is_old_and_the_others_have_lost_their_superblocks,
+        a_holder_that_has_lost_its_superblock_still_reports_its_log_after_a_restart,
+        a_holder_that_has_lost_its_superblock_waits_for_a_log_that_it_cannot_read_at_first,
+        a_holder_that_has_lost_its_superblock_keeps_a_payment_whose_block_is_damaged_elsewhere,
+        a_deposed_primarys_tail_does_not_come_back_when_it_loses_its_superblock,
+    ]);
+}

@@ -154,3 +154,10 @@ fn rule_15_a_primary_with_nothing_to_do_is_left_in_peace() {
     cluster.run_for(seconds(5)).assert_serves();
     assert_eq!(cluster.status(A).view, view);
 }
+
+#[test]
+fn the_same_holds_if_every_commit_is_recorded() {
+    mendlog_sim::with_commit_records(&[
+        rule_12_a_new_primary_answers_no_read_before_its_starting_log_is_committed,
+    ]);
+}

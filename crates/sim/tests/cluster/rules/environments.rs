@@ -92,6 +92,23 @@ fn rule_17_a_copy_that_has_lost_its_superblock_does_not_replace_a_payment() {
 }
 
 #[test]
+fn rule_17_a_copy_that_has_lost_its_superblock_does_not_replace_a_recorded_payment() {
+    for (replicas, candidate) in [(3, A), (3, B), (5, A), (5, B)] {
+        let start = || Cluster::led_by(A, Setup::of(replicas));
+        let mut cluster = start();
+        let all = cluster.all();
+        let x = cluster.commit(transfer(1, 2, 100));
+        cluster.crash(all.clone());
+        cluster.mount_foreign([B], &staging(start(), SECOND));
+        cluster.lose_superblocks([B]).nominate(candidate);
+        cluster.start(all).run_for(seconds(10)).heal();
+
+        cluster.wipe([B]).start([B]).assert_converges();
+        cluster.assert_holds(x);
+    }
+}
+
+#[test]
 fn rule_17_two_disks_of_a_copy_do_not_vouch_for_each_other() {
     let staging = staging(six(), SECOND);
     let mut cluster = six();
@@ -475,6 +492,30 @@ fn a_copys_later_view_does_not_prove_that_a_damaged_payment_was_never_acknowledg
 }
 
 #[test]
+fn a_copys_later_view_does_not_drop_a_damaged_payment_whose_commit_is_recorded() {
+    mendlog_sim::with_commit_records(&[|| {
+        let (mut cluster, x) = with_a_payment_that_a_copy_lacks();
+        cluster.damage([A, C, D, E, F], x.position);
+
+        let plan = cluster.plan_recovery(ALL).unwrap();
+        assert_eq!(plan.report().kept.position, x.position);
+    }]);
+}
+
+#[test]
+fn rule_17_four_that_include_a_copy_wait_for_a_fourth_real_disk_and_keep_a_recorded_payment() {
+    let (mut copy, mut cluster) = (six(), six());
+    change_views(&mut copy, 3).crash(ALL);
+    let x = cluster.settle().stop([B, F]).commit(transfer(1, 2, 100));
+    cluster.crash(ALL).roll_back(B, &copy.disk_image(B));
+
+    cluster.start([A, B, C, F]).run_for(seconds(10));
+    let trouble = cluster.status(A).trouble;
+    assert!(trouble.contains("replica 1 has the latest"), "{trouble}");
+    cluster.crash([B]).start([D]).assert_holds(x);
+}
+
+#[test]
 fn a_recovery_keeps_a_payment_on_two_disks_that_a_copys_later_view_lacks() {
     let (mut cluster, x) = with_a_payment_that_a_copy_lacks();
 
@@ -529,4 +570,14 @@ fn rule_17_a_replica_rebuilt_at_new_addresses_knows_the_old_ones_as_soon_as_it_c
 
         cluster.start([A, B]).assert_serves();
     }
+}
+
+#[test]
+fn the_same_holds_if_every_commit_is_recorded() {
+    mendlog_sim::with_commit_records(&[
+        rule_17_a_tail_that_three_replicas_hold_never_replaces_a_later_payment,
+        a_recovery_keeps_a_payment_that_only_a_copys_later_view_lacks,
+        a_salvage_keeps_a_payment_that_only_a_copys_later_view_lacks,
+        a_recovery_keeps_a_payment_on_two_disks_that_a_copys_later_view_lacks,
+    ]);
 }

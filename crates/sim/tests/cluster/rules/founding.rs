@@ -419,3 +419,10 @@ fn rule_16_a_disk_that_is_rolled_back_to_its_formatting_counts_as_empty() {
             .contains(&(ReplicaId(A), Event::FormattedTooLate))
     );
 }
+
+#[test]
+fn the_same_holds_if_every_commit_is_recorded() {
+    mendlog_sim::with_commit_records(&[
+        rule_16_a_formatted_replica_is_no_evidence_that_nothing_was_committed,
+    ]);
+}

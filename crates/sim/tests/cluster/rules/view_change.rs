@@ -558,3 +558,23 @@ fn assert_no_view_is_led_twice(cluster: &Cluster) {
         }
     }
 }
+
+#[test]
+fn the_same_holds_if_every_commit_is_recorded() {
+    mendlog_sim::with_commit_records(&[
+        rule_2_two_wiped_holders_and_two_non_holders_do_not_lose_an_entry,
+        rule_2_two_wiped_holders_that_have_joined_three_non_holders_do_not_lose_an_entry,
+        rule_3_an_old_holder_two_non_holders_and_an_empty_promiser_are_not_trusted,
+        rule_3_suspects_give_a_better_witness_time_to_speak,
+        rule_3_two_caught_up_replicas_are_not_enough_to_cut_the_grace_short,
+        rule_6_three_promises_start_no_view,
+        rule_7_delayed_promises_from_replicas_that_have_rolled_back_elect_nobody,
+        rule_8_a_report_is_set_aside_only_while_the_rest_are_a_trusted_set,
+        rule_8_a_later_view_outranks_a_longer_log,
+        rule_9_a_half_copied_log_does_not_outrank_a_whole_one,
+        rule_9_a_log_that_was_copied_in_part_does_not_outrank_a_whole_one,
+        rule_9_a_log_with_the_first_of_two_missing_batches_does_not_outrank_a_whole_one,
+        rule_9_hearing_the_start_of_a_view_again_erases_nothing,
+        rule_9_what_lies_beyond_the_starting_log_is_dropped,
+    ]);
+}

@@ -1,0 +1,18 @@
+# A171: one bank no longer fills the pipeline between distant sites
+
+**Status:** open, tried and failed
+
+**How it showed.** In the review of [A53](A53.md)'s fix. The peak that `make flow-control` measures is one bank's best rate. It fell from 750,000 to 440,000 a second in seed 25,
+from 360,000 to 260,000 in seed 16, and from 180,000 to 120,000 in seed 18. Several banks together still got 750,000 in seed 25.
+No run reports this, because the loads and limits are derived from that peak. So the fall also makes those runs easier.
+
+**Cause.** A batch keeps its place in the replication window while its commit is recorded, although it then keeps no link or disk busy.
+In seeds 16 and 18 the window's minimum is what binds, so a round trip more in its spans changes nothing.
+
+**Fix.** None yet. Extending the window by the transfers between `Node::held_commit` and the commit point restored the rates, to 780,000, 360,000 and 170,000.
+But against the higher peaks more runs showed [A170](A170.md), 6 of the 45 made. That broke `twice_the_peak_throughput_is_shared_fairly_and_small_banks_are_not_refused`,
+which kept 89%. `a_bank_without_a_backlog_enters_a_window_that_small_requests_have_filled` failed too. Fix A170 first, and then extend the window for large requests only.
+
+**Test.** `known_bug_a171_one_bank_keeps_the_pipeline_full_between_distant_sites`
+
+**Cost.** None.
