@@ -2,22 +2,27 @@
 
 **Status:** open, tried and failed
 
-**How it showed.** `make flow-control` after [A53](A53.md)'s fix. Each of these runs meets its limit if commits are not recorded first.
+**How it showed.** After [A53](A53.md)'s fix, `make flow-control` misses in 11 of its 200 runs. No share was unfair, and every backlog drained in time.
+Nine of the runs pass if commits are not recorded first. Seed 30 misses because of this round's other changes too, and seed 35 already missed at 2245b39e.
 
 | Seed | Measure | Limit | Now | Without the wait | At 2245b39e |
 |---|---|---|---|---|---|
-| 9 | p99 at half the peak, in ms | 66 | 72 | 56 | 35 |
+| 6 | p99 at half the peak, in ms | 77 | 109 | 62 | 47 |
+| 9 | The same | 66 | 72 | 56 | 35 |
 | 15 | The same | 55 | 61 | 45 | 29 |
+| 30 | The same | 34 | 36 | 35, missed | 24 |
+| 35 | The same | 28 | 42 | 34, missed | 30, missed |
 | 44 | The same | 43 | 57 | 34 | 28 |
 | 48 | The same | 87 | 96 | 79 | 50 |
 | 15 | Share of the peak kept under overload | 90% | 87% | 102% | Just missed |
 | 19 | The same | 90% | 86% | 92% | 99% |
-| 44 | The same | 90% | 79% | 91% | Not measured |
+| 44 | The same | 90% | 79% | 91% | 95% |
+| 44 | Share of its rate that a flood keeps | 70% | Just missed | 77% | 79% |
 
 Each limit depends on the peak that its run measures, and the table has today's. Other fixes had already used most of the margin.
 
 **Cause.** Probably that the superblock and the log take turns on a disk. A record waits for the log write in progress, and the next log write waits for the record.
-All these scenarios have slow disks, and seed 44 has one site, so distance is not the cause.
+These scenarios' disks take 0.4 to 1.2 ms to write one block. Seeds 6, 35 and 44 have one site, so distance is not the cause.
 
 **Fix.** None yet. Widening the window's spans by a round trip and 10 ms changed nothing in seeds 9, 15 and 48, and [A171](A171.md)'s attempt did not help 9 or 48.
 Next, try letting a record wait for the superblock write that follows the next append, whenever one is queued.
