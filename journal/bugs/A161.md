@@ -15,3 +15,5 @@ earlier build only after eight gossips with no report.
 
 **Cost.** Availability: a replica whose view was never established answers no retry from its own state. Beside three earlier builds of level 3, a primary commits nothing until it has
 heard one of them for eight gossips.
+
+**Review.** The rule held on reading. It does not replace [A106](A106.md)'s wait, which a backup that goes back a release still needs, and which has its planted bug again.

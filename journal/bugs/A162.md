@@ -14,3 +14,5 @@ failed four times fetches as much as an overflow area holds. `recover` refuses a
 
 **Cost.** Format: 40 more bytes in a superblock that vouches, which takes level 3. They are left out if the cluster's name has over 44 bytes, the replica has lost an entry, and they do not fit.
 Surveys that an earlier build saved must be made again.
+
+**Review.** With a vouched commit, cold starts of four served it, with or without room, and recoveries kept it, even with both of its logs wiped. The new bytes are zeros on earlier disks, and earlier builds ignore them.

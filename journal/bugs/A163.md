@@ -12,3 +12,6 @@ it must be able to lead, and to form a majority with this one, for an upgrade wi
 **Test.** `known_bug_a163_a_copy_replaces_no_payment_that_the_previous_release_acknowledged`
 
 **Cost.** None.
+
+**Review.** The proof holds while an earlier release leads, or is needed for a majority. A primary of this release also counts such a replica's ack when four others could record.
+Waiting for those first would make the bug rarer, but could not close it, since two of them may be down.

@@ -32,3 +32,4 @@ A cold start can bring back an entry that was never acknowledged. If three disks
 
 **Review.** The record let a read go back in time ([A106](A106.md)), and was missing from a running replica's report ([A107](A107.md)).
 With the first fix, real processes kept serving through upgrades and rollbacks beside 2245b39e and a407ea2a, with two down and after a cold start.
+A second review hung disks between their acks and their records, slowed them, filled them, and timed fail-overs, all in the simulator. It found [A164](A164.md) and [A165](A165.md).

@@ -321,6 +321,10 @@ impl Primary {
         let Some(mut head) = self.ack_tracker.majority_ack(common) else {
             return;
         };
+        // Recording a commit is a step of its own, so on slow disks it gets its own time.
+        if self.acked_blocks <= self.commit.blocks && head.blocks > self.commit.blocks {
+            self.progressed_at = common.now;
+        }
         self.acked_blocks = self.acked_blocks.max(head.blocks);
         if let Some(limit) = self.commit_limit {
             head = head.min(limit);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use mendlog_base::ReplicaId;
 use mendlog_ledger::{AccountId, Caller, Control, Operation};
 use mendlog_replica::recovery::{Plan, RecoveryError};
-use mendlog_replica::{Call, Rejection, Release, Role};
+use mendlog_replica::{Call, Lane, Rejection, Release, Role};
 use mendlog_sim::{Cluster, Image, Messages, Paid, Setup, millis, replicas, seconds, transfer};
 use mendlog_state::Query;
 
@@ -551,4 +551,79 @@ fn reads_go_on_if_a_commit_cannot_be_recorded_because_the_other_disks_are_full()
 
     cluster.crash([D]).heal().balance(2);
     assert!(cluster.status(E).durable < cluster.status(A).durable);
+}
+
+fn look_up_payee() -> Call {
+    Call::Read(Caller::Operator, Query::Accounts(vec![AccountId(2)]))
+}
+
+#[test]
+fn rule_12_a_read_misses_nothing_that_a_backup_has_shown_after_going_back_a_release() {
+    let mut cluster = before_the_raise(Setup::of(6));
+    cluster.run_for(seconds(1));
+    cluster.lose(Messages::of("record-commit").to([C, D, E, F]));
+    let payment = transfer(1, 2, 100);
+    let id = payment.id;
+    cluster.submit(A, payment);
+
+    // That release applies its superblock's commit point when it starts, and does not hold it back.
+    let older = Release::ALL[Release::ALL.len() - 2];
+    cluster.settle().crash([B]).install([B], older);
+    cluster.start([B]).run_until_caught_up(B).settle();
+    assert!(cluster.status(A).applied < cluster.status(B).applied);
+    let at_backup = cluster.look_up(B, id);
+    let at_primary = cluster.settle().look_up(A, id);
+    cluster.settle().heal();
+    assert!(cluster.response(at_backup).is_ok() && cluster.response(at_primary).is_ok());
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+#[should_panic(expected = "would answer")]
+fn known_bug_a164_reads_go_on_at_level_2_if_a_backup_dies_beside_two_full_disks() {
+    let mut cluster = before_the_raise(Setup::of(6));
+    cluster.leave_room([E, F], 0).commit_blocks(40);
+    cluster.run_for(seconds(2));
+    cluster.lose(Messages::of("record-commit").to([D]));
+    let token = cluster.submit(A, transfer(1, 2, 100));
+    assert!(!cluster.settle().is_answered(token));
+
+    cluster.crash([D]).heal();
+    cluster.call_until_answered(replicas([A, B, C]), &look_up_payee());
+}
+
+#[test]
+fn rule_15_a_primary_has_as_long_to_record_a_commit_as_to_gather_its_acks() {
+    let mut cluster = six();
+    let view = cluster.run_for(seconds(1)).status(A).view;
+    cluster.hold(Messages::of("prepare").to([D, E, F]));
+    cluster.hold(Messages::of("pulled"));
+    cluster.hold(Messages::of("record-commit"));
+    let token = cluster.submit(A, transfer(1, 2, 100));
+
+    // Each step takes four of the six timeouts after which a primary resigns.
+    cluster.run_for(millis(520)).allow(Messages::of("pulled"));
+    cluster.release(Messages::of("prepare").to([D, E, F]));
+    cluster.assert_unanswered(token, millis(520)).heal();
+    assert!(cluster.response(token).is_ok());
+    assert_eq!(cluster.status(A).view, view);
+}
+
+#[test]
+fn a_replica_whose_disk_hangs_between_its_ack_and_its_record_says_so() {
+    for hung in [A, D] {
+        let mut cluster = six();
+        cluster.run_for(seconds(1)).stop([E, F]);
+        cluster.hold(Messages::of("prepare-ok"));
+        let token = cluster.submit(A, transfer(1, 2, 100));
+        cluster.settle().stall([hung], Lane::Superblock).heal();
+
+        let trouble = cluster
+            .assert_unanswered(token, seconds(3))
+            .status(hung)
+            .trouble;
+        assert!(trouble.contains("writes to its disk"), "{trouble}");
+        cluster.start([E]).assert_served_by([B, C, E]);
+        assert_eq!(cluster.balance(2), 101);
+    }
 }
