@@ -39,30 +39,61 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [A50](A50.md) | `recover` keeps the payment of a copy that extends an idle cluster's log | fixed |
 | [A51](A51.md) | Another cluster's disk is written to, if that cluster sends to its address | fixed |
 | [A52](A52.md) | A replica whose machine has just come up can miss the grace period through its peers' redial | fixed |
-| [A53](A53.md) | A copy at the same addresses drops a payment that no disk yet shows to be committed | **open, partly fixed** |
+| [A53](A53.md) | A copy at the same addresses drops a payment that no disk yet shows to be committed | fixed |
 | [A54](A54.md) | Replacing the CA counts as two changes of environment | fixed |
 | [A55](A55.md) | After one change of addresses, a replica that crashed before it wrote its note is taken for a copy | fixed |
 | [A56](A56.md) | After two changes of addresses, four replicas with their own disks may not start | **open, tried and failed** |
 | [A57](A57.md) | Earlier builds of wire version 11 keep closing their connections from a newer one | fixed |
 | [A58](A58.md) | One sector from another founding makes a real disk look like a copy's | fixed |
 | [A60](A60.md) | A recovery inherits the views of an abandoned plan, and the next one refuses sound disks | fixed |
-| [A61](A61.md) | A restore to a point vouches for entries that an earlier recovery could not | **open, partly fixed** |
+| [A61](A61.md) | A restore to a point vouches for entries that an earlier recovery could not | fixed |
 | [A62](A62.md) | A salvage of replaced disks says that nothing is lost, if its store missed the restore | fixed |
 | [A63](A63.md) | A disk with no superblock cannot be salvaged once a recovery has been abandoned on it | fixed |
 | [A64](A64.md) | Two restores from different stores make two clusters that never notice each other | fixed |
 | [A65](A65.md) | Two restores of the same log from different stores share an incarnation | fixed |
 | [A66](A66.md) | A cluster that an older release restored can be stopped by its own restore | fixed |
 | [A67](A67.md) | A recovery without a proof closes an open ledger that has been idle since an earlier recovery | fixed |
-| [A85](A85.md) | `recover` and a salvage drop a payment that only a copy's later view lacks, and claim a proof | **open, partly fixed** |
+| [A85](A85.md) | `recover` and a salvage drop a payment that only a copy's later view lacks, and claim a proof | fixed |
 | [A95](A95.md) | After one change of addresses, a rolled-back note makes a real disk look like a copy's | fixed |
 | [A96](A96.md) | `recover` and salvage kept an abandoned payment in place of a committed one in the overflow area | fixed |
 | [A97](A97.md) | `recover` refused a disk whose superblock remembers trouble with the archive | fixed |
 | [A98](A98.md) | A crash while the directory's mark changes lets stray sectors claim the directory | fixed |
-| [A100](A100.md) | `recover` overwrites an abandoned block with no report and no copy | **open, untouched** |
+| [A100](A100.md) | `recover` overwrites an abandoned block with no report and no copy | fixed |
 | [A101](A101.md) | An overflow area from before a recovery made a second recovery lose all that followed the first | fixed |
-| [A102](A102.md) | Running the level 2 release erases the superblock's record of a change of addresses | **open, untouched** |
-| [A103](A103.md) | A copy with no payment of its own drops a real one if fewer than three holders start | **open, untouched** |
-| [A104](A104.md) | With three replicas, an old disk beside an empty one can start a view a second time | **open, untouched** |
+| [A102](A102.md) | Running the level 2 release erases the superblock's record of a change of addresses | fixed |
+| [A103](A103.md) | A copy with no payment of its own drops a real one if fewer than three holders start | fixed |
+| [A104](A104.md) | With three replicas, an old disk beside an empty one can start a view a second time | fixed |
+| [A105](A105.md) | Keeping a lone tail commits a payment that only a copy took | fixed |
+| [A106](A106.md) | A read misses a payment that a restarted backup has already shown | fixed |
+| [A107](A107.md) | A replica that stayed up does not report the commit point that it has recorded | fixed |
+| [A108](A108.md) | A dropped tail on a silent replica holds up a view beside an empty disk | fixed |
+| [A109](A109.md) | A refused raise comes back, and stops the replicas that went back a release | fixed |
+| [A115](A115.md) | A second recovery vouches for entries that the first could not | fixed |
+| [A116](A116.md) | `recover` gives up all that an earlier recovery's cluster has archived, and can say PROVEN | fixed |
+| [A117](A117.md) | `recover` gives up archived payments if the disks have committed as many others | fixed |
+| [A118](A118.md) | A lost payment can be returned if a recovery kept another entry in its position | fixed |
+| [A119](A119.md) | Giving the CA a new key under the same name counts as two changes of environment | fixed |
+| [A120](A120.md) | `recover` still gives up what an earlier recovery's cluster has archived, if that log is not the longer | fixed |
+| [A121](A121.md) | `recover` gives up archived payments if a copy's disks have pruned their place | fixed |
+| [A122](A122.md) | A stale block in the overflow area hides a damaged one that `recover` could have spliced | fixed |
+| [A123](A123.md) | `recover` gives up archived payments, and says PROVEN, if it cannot read the disks' hash | fixed |
+| [A124](A124.md) | One of `recover`'s refusals hides another, and `--no-archive` then gives up both | fixed |
+| [A125](A125.md) | `recover` overwrites a damaged block with no report and no copy | fixed |
+| [A130](A130.md) | One flipped bit in an overflow area hid the payments in its block | fixed |
+| [A131](A131.md) | One flipped bit in a header still hid a block of an overflow area | fixed |
+| [A132](A132.md) | An abandoned block in the log hid a damaged one of the overflow area | fixed |
+| [A133](A133.md) | The offline tools left out vouched blocks whose headers were destroyed | fixed |
+| [A134](A134.md) | Two flipped bits in an overflow area made `recover` write at an offset of petabytes | fixed |
+| [A135](A135.md) | The offline tools lost a block that was misdirected within an overflow area | fixed |
+| [A136](A136.md) | Damage to both the header and the padding still hid a block of an overflow area | fixed |
+| [A145](A145.md) | A voter with a full disk can keep every view from forming | fixed |
+| [A146](A146.md) | An empty replica that has skipped to a checkpoint holds up a cold start | fixed |
+| [A147](A147.md) | One change of addresses holds up a cold start beside a rebuilt replica | fixed |
+| [A148](A148.md) | A voter with a full disk never counts once its log ends in pruned history | fixed |
+| [A160](A160.md) | A bank's feed never gets past a first page that takes longer than the deadline | fixed |
+| [A161](A161.md) | A payment is shown when fewer than four disks have recorded its commit | fixed |
+| [A162](A162.md) | A copy's payment replaces one that full disks have vouched for | fixed |
+| [A163](A163.md) | A copy's payment replaces one that an earlier release has acknowledged | **open, tried and failed** |
 
 | Bug | The archive and restoring | Status |
 |---|---|---|
@@ -111,13 +142,25 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [B63](B63.md) | A salvage of replaced disks says that nothing is lost | fixed |
 | [B64](B64.md) | Disks that missed a restore make a second cluster if they are salvaged without the archive | fixed |
 | [B65](B65.md) | An entry that is intact in a damaged archived block is called lost | fixed |
-| [B67](B67.md) | Intact entries are called lost after 4,000 blocks with no header | **open, untouched** |
-| [B68](B68.md) | A replay from position 1 needs room for the whole log | **open, untouched** |
+| [B67](B67.md) | Intact entries are called lost after 4,000 blocks with no header | fixed |
+| [B68](B68.md) | A replay from position 1 needs room for the whole log | fixed |
 | [B69](B69.md) | Payments wait for the archive if every replica has lost its checkpoints | **open, proved impossible** |
 | [B70](B70.md) | A scripted restore reads all history, unasked | fixed |
 | [B71](B71.md) | Old disks are never noticed if they start from a block that the real cluster dropped | fixed |
 | [B72](B72.md) | A replica that misses the cold start lets old disks take payments | fixed |
-| [B73](B73.md) | Two replicas that start together beside a forked store halt a running cluster | **open, partly fixed** |
+| [B73](B73.md) | Two replicas that start together beside a forked store halt a running cluster | fixed |
+| [B74](B74.md) | A restore from two stores that hold different logs takes the first, with no warning | fixed |
+| [B75](B75.md) | A restore drops whole epochs with no warning if their manifest is all that is left | fixed |
+| [B76](B76.md) | `archive verify` passes a store from which the ledger cannot be restored | fixed |
+| [B77](B77.md) | A salvage gives up intact entries after 24 blocks with no header | fixed |
+| [B78](B78.md) | A restore stops at a block that both stores have damaged, although its entries are intact | fixed |
+| [B79](B79.md) | One damaged object or one wrong read hides that two stores hold different logs | fixed |
+| [B80](B80.md) | A restore drops, with no warning, payments in a store that an earlier restore never saw | fixed |
+| [B81](B81.md) | `archive verify` passes two stores that two clusters are writing under different incarnations | fixed |
+| [B82](B82.md) | One wrong answer from a store makes a replica with no manifest replay the whole log | fixed |
+| [B83](B83.md) | Two small lost objects make a whole store of intact payments unrestorable | fixed |
+| [B84](B84.md) | One lost origin makes a restore drop another incarnation's payments with no warning | fixed |
+| [B90](B90.md) | A restore to a point keeps a copy's entry in the place of an acknowledged payment, with no warning | fixed |
 
 | Bug | Wrong answers | Status |
 |---|---|---|
@@ -125,7 +168,7 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [C2](C2.md) | Python's `close()` reports payments that moved money as never sent | fixed |
 | [C3](C3.md) | `import` pays one of two identical lines twice, and never runs some new lines | fixed |
 | [C4](C4.md) | `import` pays a line that was cut short, and an unclosed quote swallows lines | fixed |
-| [C5](C5.md) | After the ID window, `import`'s advice pays the whole file again | **open, partly fixed** |
+| [C5](C5.md) | After the ID window, `import`'s advice pays the whole file again | fixed |
 | [C6](C6.md) | A time with a fraction and an offset is read as UTC | fixed |
 | [C7](C7.md) | `post` settles an intermediary's outgoing hold instead of asking which | fixed |
 | [C8](C8.md) | `post`, `void` and `return` with `--id`, run again, say that there is nothing to act on | fixed |
@@ -142,6 +185,11 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [C19](C19.md) | A hold expires early after the primary is suspended | fixed |
 | [C20](C20.md) | Three clocks that were wrong for four seconds stopped the ledger's time for weeks | fixed |
 | [C30](C30.md) | Python says that nothing ran after a final error, although an earlier attempt may have | fixed |
+| [C31](C31.md) | Python reads a query's time in seconds as 1970, and finds nothing | fixed |
+| [C32](C32.md) | `lookup` with a range of time says that there is no such transfer | fixed |
+| [C33](C33.md) | One bank's expiring holds still stall every bank | fixed |
+| [C34](C34.md) | `return --position` ignores `--sender` | fixed |
+| [C35](C35.md) | Near a stall, one bank's expiries make another bank's late | fixed |
 
 | Bug | One bank against the others | Status |
 |---|---|---|
@@ -160,7 +208,7 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [D15](D15.md) | One broken link made a replica point to `recover` | fixed |
 | [D16](D16.md) | Holding back bulk requests cost throughput under overload | fixed |
 | [D17](D17.md) | A retry waited while all its old IDs were looked up again | fixed |
-| [D20](D20.md) | One bank's flood gets the busiest honest bank refused | **open, partly fixed** |
+| [D20](D20.md) | One bank's flood gets the busiest honest bank refused | fixed |
 | [D21](D21.md) | A primary with more memory let banks outgrow the other replicas' | fixed |
 | [D22](D22.md) | Floods from several banks still stalled every bank | fixed |
 | [D23](D23.md) | Five more attacks raise an honest bank's p99 above 50 ms | **open, partly fixed** |
@@ -220,6 +268,21 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [E62](E62.md) | A replica that waits for its peers reports a full disk | fixed |
 | [E63](E63.md) | The status names `recover` whenever there is no view | fixed |
 | [E64](E64.md) | A lost index that cannot be recomputed stops the archive's scrub, and hides lost entries | fixed |
+| [E65](E65.md) | After one read of the deny list hangs, no later list takes effect | fixed |
+| [E66](E66.md) | A deny list or a store's `ca=` file whose read hangs keeps a replica down | fixed |
+| [E67](E67.md) | `mendlog scrub` passes an empty replica that has no view to rebuild from | fixed |
+| [E68](E68.md) | Two machines whose monotonic and wall clocks both gain expire a hold early | fixed |
+| [E69](E69.md) | A store's credentials file whose read hangs stops its archiving until a restart | fixed |
+| [E70](E70.md) | A first start fails if the deny list takes five seconds to read | fixed |
+| [E71](E71.md) | A restart forgets the blocks that a scrub skipped | fixed |
+| [E72](E72.md) | A primary whose monotonic clock gains expires a hold early | fixed |
+| [E73](E73.md) | Three replicas cannot mend their superblocks if a fourth restarts | **open, proved impossible** |
+| [E74](E74.md) | A look-up of an old hold gets `UNAVAILABLE` although the archive answers | **open, untouched** |
+| [E75](E75.md) | With a `--reserve` below 32 MiB, reads stopped on full disks | **open, partly fixed** |
+| [E76](E76.md) | Full disks that missed the raise stopped reads at level 3 | fixed |
+| [E77](E77.md) | Disks that filled during a state transfer never counted after a restart | fixed |
+| [E78](E78.md) | Reads stopped beside two full disks if the primary died as it acknowledged the raise | fixed |
+| [E95](E95.md) | Three replicas give up their unreadable superblocks together | fixed |
 
 | Bug | Found by checking the promises | Status |
 |---|---|---|
@@ -230,3 +293,6 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [F5](F5.md) | A burst of old reads is told that the archive is out of reach | fixed |
 | [F6](F6.md) | Full batches take more memory than the budget allows | fixed |
 | [F7](F7.md) | A late retry is refused while writes are, if its client has been idle for an ID window | fixed |
+| [F8](F8.md) | Returning memory to the system silences the primary for as long as its backups wait | fixed |
+| [F9](F9.md) | The sizes of a transfer on disk leave out its date | fixed |
+| [F25](F25.md) | The process tests starve each other when the machine's host is busy | fixed |
