@@ -90,10 +90,14 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [A146](A146.md) | An empty replica that has skipped to a checkpoint holds up a cold start | fixed |
 | [A147](A147.md) | One change of addresses holds up a cold start beside a rebuilt replica | fixed |
 | [A148](A148.md) | A voter with a full disk never counts once its log ends in pruned history | fixed |
-| [A160](A160.md) | A bank's feed never gets past a first page that takes longer than the deadline | fixed |
+| [A160](A160.md) | A bank's feed never gets past a first page that takes longer than the deadline | **open, partly fixed** |
 | [A161](A161.md) | A payment is shown when fewer than four disks have recorded its commit | fixed |
 | [A162](A162.md) | A copy's payment replaces one that full disks have vouched for | fixed |
 | [A163](A163.md) | A copy's payment replaces one that an earlier release has acknowledged | **open, tried and failed** |
+| [A164](A164.md) | Below level 3, reads stop if a backup dies beside two full disks | **open, tried and failed** |
+| [A165](A165.md) | On slow disks, one primary after another resigns while its commit is being recorded | fixed |
+| [A170](A170.md) | On slow disks, recording every commit breaks flow control's limits | **open, tried and failed** |
+| [A171](A171.md) | One bank no longer fills the pipeline between distant sites | **open, tried and failed** |
 
 | Bug | The archive and restoring | Status |
 |---|---|---|
@@ -160,6 +164,7 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [B82](B82.md) | One wrong answer from a store makes a replica with no manifest replay the whole log | fixed |
 | [B83](B83.md) | Two small lost objects make a whole store of intact payments unrestorable | fixed |
 | [B84](B84.md) | One lost origin makes a restore drop another incarnation's payments with no warning | fixed |
+| [B85](B85.md) | `archive identify` with the wrong geometry makes a restore short, with no warning | fixed |
 | [B90](B90.md) | A restore to a point keeps a copy's entry in the place of an acknowledged payment, with no warning | fixed |
 
 | Bug | Wrong answers | Status |
