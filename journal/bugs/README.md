@@ -90,12 +90,14 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [A146](A146.md) | An empty replica that has skipped to a checkpoint holds up a cold start | fixed |
 | [A147](A147.md) | One change of addresses holds up a cold start beside a rebuilt replica | fixed |
 | [A148](A148.md) | A voter with a full disk never counts once its log ends in pruned history | fixed |
+| [A149](A149.md) | A rebuilt replica counts before it has heard of the old addresses | **open, untouched** |
 | [A160](A160.md) | A bank's feed never gets past a first page that takes longer than the deadline | **open, partly fixed** |
 | [A161](A161.md) | A payment is shown when fewer than four disks have recorded its commit | fixed |
 | [A162](A162.md) | A copy's payment replaces one that full disks have vouched for | fixed |
 | [A163](A163.md) | A copy's payment replaces one that an earlier release has acknowledged | **open, tried and failed** |
 | [A164](A164.md) | Below level 3, reads stop if a backup dies beside two full disks | **open, tried and failed** |
 | [A165](A165.md) | On slow disks, one primary after another resigns while its commit is being recorded | fixed |
+| [A166](A166.md) | A superblock can have no room for the commit point that it vouches for | **open, untouched** |
 | [A170](A170.md) | On slow disks, recording every commit breaks flow control's limits | **open, tried and failed** |
 | [A171](A171.md) | One bank no longer fills the pipeline between distant sites | **open, tried and failed** |
 

@@ -573,6 +573,24 @@ fn rule_17_a_replica_rebuilt_at_new_addresses_knows_the_old_ones_as_soon_as_it_c
 }
 
 #[test]
+#[should_panic(expected = "three replicas with their own disks have no primary")]
+fn known_bug_a149_a_rebuilt_replica_that_was_not_yet_told_the_old_addresses_holds_up_no_start() {
+    let mut cluster = Cluster::led_by(A, Setup::of(3));
+    cluster.run_for(seconds(2));
+    cluster.lose(Messages::of("environment").to([C]));
+    cluster.readdress([A, B, C], SECOND).wipe([C]).start([C]);
+    cluster.run_until_caught_up(C).settle().wipe([B]);
+    cluster.write_uncommitted(A, [], transfer(1, 2, 7));
+    cluster.crash([A]).heal();
+
+    let leader = cluster.start([A, B]).run_for(seconds(30)).leader();
+    assert!(
+        leader.is_some(),
+        "three replicas with their own disks have no primary"
+    );
+}
+
+#[test]
 fn the_same_holds_if_every_commit_is_recorded() {
     mendlog_sim::with_commit_records(&[
         rule_17_a_tail_that_three_replicas_hold_never_replaces_a_later_payment,
