@@ -302,4 +302,5 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [F7](F7.md) | A late retry is refused while writes are, if its client has been idle for an ID window | fixed |
 | [F8](F8.md) | Returning memory to the system silences the primary for as long as its backups wait | fixed |
 | [F9](F9.md) | The sizes of a transfer on disk leave out its date | fixed |
+| [F10](F10.md) | Every replica refuses a late retry if only the primary cannot use the archive | **open, untouched** |
 | [F25](F25.md) | The process tests starve each other when the machine's host is busy | fixed |

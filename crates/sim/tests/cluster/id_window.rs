@@ -298,6 +298,31 @@ fn forgotten_runs_and_compacted_client_tables_leave_the_disk() {
 }
 
 #[test]
+#[should_panic(expected = "refused although two replicas reach the archive")]
+fn known_bug_f10_a_late_retry_is_answered_if_only_the_primary_lacks_the_archive() {
+    let mut cluster = Cluster::led_by(A, with_window());
+    let request = cluster.request(transfer(1, 2, 1));
+    let id = RequestId {
+        client: mendlog_ledger::ClientId(77),
+        ..request.id()
+    };
+    let old = Request::new(id, &request.operations().collect::<Vec<_>>()).unwrap();
+    cluster.write(&old);
+    forget(&mut cluster);
+    forget(&mut cluster);
+    let retry = Call::Write(old);
+    assert!(cluster.ask(B, retry.clone()).is_ok());
+
+    let primary = cluster.primary();
+    cut_off_from_archive(&mut cluster, [primary]).run_for(seconds(30));
+    let is_answered = [A, B, C].map(|it| cluster.ask(it, retry.clone()).is_ok());
+    assert!(
+        is_answered.contains(&true),
+        "refused although two replicas reach the archive"
+    );
+}
+
+#[test]
 fn a_client_that_has_left_memory_gets_its_first_answer_while_writes_are_refused() {
     let mut cluster = Cluster::led_by(A, with_window());
     let [old, new] = [1, 2].map(|number| {
