@@ -12,7 +12,7 @@ failed four times fetches as much as an overflow area holds. `recover` refuses a
 **Test.** `rule_17_a_copys_payment_does_not_replace_one_that_full_disks_have_vouched_for`,
 `a_recovery_refuses_a_copy_whose_payment_would_replace_one_that_full_disks_have_vouched_for`, `an_abandoned_block_does_not_hide_the_overflow_area_from_a_view_change`
 
-**Cost.** Format: 40 more bytes in a superblock that vouches, which takes level 3. They are left out if the cluster's name has over 44 bytes, the replica has lost an entry, and they do not fit: that is [A166](A166.md).
+**Cost.** Format: 40 more bytes in a superblock that vouches, which takes level 3. At first they did not always fit: that was [A166](A166.md).
 Surveys that an earlier build saved must be made again.
 
 **Review.** With a vouched commit, cold starts of four served it, with or without room, and recoveries kept it, even with both of its logs wiped. The new bytes are zeros on earlier disks, and earlier builds ignore them.
