@@ -113,6 +113,13 @@ impl GroundTruth {
         self.committed.last().map_or(Position(0), LogBlock::last)
     }
 
+    /// The timestamp of the only block, committed or not, that ends at `position`.
+    pub fn time_of(&self, position: Position) -> mendlog_base::Timestamp {
+        let mut blocks = self.blocks.values().map(|it| &it.0);
+        let block = blocks.find(|it| it.last() == position);
+        block.expect("a block ends there").stamp().time
+    }
+
     /// The blocks of the log that ends at `head` which lie beyond the committed log, newest first.
     pub(crate) fn uncommitted_through(&self, head: Head) -> Vec<LogBlock> {
         let find = |hash| self.blocks.get(&hash).map(|it| it.0.clone());

@@ -95,6 +95,29 @@ impl Cluster {
         Paid::of(&request, self.world.truth.commit_position())
     }
 
+    /// Has every running replica flush and ack a transfer, and cuts the primary's power before it hears
+    /// of that. The disks are then as [`commit_and_crash`](Self::commit_and_crash) leaves them, although
+    /// this release has given the client no answer yet.
+    #[track_caller]
+    pub fn ack_and_crash(&mut self, primary: u8, transfer: Transfer) -> Paid {
+        let request = self.request(transfer);
+        let position = self.status(primary).durable + 1;
+        self.lose(Messages::of("prepare-ok"))
+            .call(primary, Call::Write(request.clone()));
+        self.run_until("all have flushed the transfer", |it| {
+            let mut running = it.running().iter();
+            running.all(|replica| it.status(replica.0).durable == position)
+        });
+        self.crash([primary]).clear_rules_for("prepare-ok");
+        Paid::of(&request, position)
+    }
+
+    /// Keeps these backups from hearing of commits, while the others record them.
+    pub fn hide_commits_from(&mut self, whom: impl IntoIterator<Item = u8> + Clone) -> &mut Self {
+        self.lose(Messages::of("heartbeat").to(whom.clone()))
+            .lose(Messages::of("record-commit").to(whom))
+    }
+
     /// Makes the primary write a transfer that reaches only these backups, which must be too few to
     /// commit it. Returns the transfer and its position in the primary's log. The network keeps
     /// dropping log blocks that are sent to the other backups until the test heals it.

@@ -1,6 +1,6 @@
 //! Names and starting points that many test files share.
 
-use mendlog_ledger::Operation;
+use mendlog_ledger::{Operation, Transfer};
 use mendlog_replica::Release;
 use mendlog_sim::{Cluster, Paid, Setup, account, seconds, transfer};
 use mendlog_store::{FileName, TableKind};
@@ -25,6 +25,10 @@ pub fn six() -> Cluster {
 pub fn six_without_commit_records() -> Cluster {
     Cluster::led_by(A, Setup::of(6).without_commit_records())
 }
+
+/// [`Cluster::commit_and_crash`] or [`Cluster::ack_and_crash`]. They leave the same disks, under the
+/// previous release's primary and under this one's.
+pub type PayAndCrash = fn(&mut Cluster, u8, Transfer) -> Paid;
 
 /// Starts six replicas that take a checkpoint every few payments.
 pub fn six_tiny() -> Cluster {

@@ -185,6 +185,13 @@ fn a_backlog_of_expiries_delays_neither_another_banks_expiry_nor_its_payments() 
     expire_beside_a_backlog(six(), millis(20));
 }
 
+/// Only the payments are too slow, which is checked last.
+#[test]
+#[should_panic(expected = "the slowest payment took")]
+fn known_bug_a180_a_payment_beside_a_backlog_of_expiries_takes_under_200_ms_between_far_sites() {
+    expire_beside_a_backlog(six(), millis(40));
+}
+
 fn expire_beside_a_backlog(cluster: Cluster, delay: Duration) {
     const FLOOD: usize = 40_000;
     let mut cluster = with_two_banks(cluster);
@@ -201,10 +208,11 @@ fn expire_beside_a_backlog(cluster: Cluster, delay: Duration) {
     // With this delay a commit takes 80 ms. The floods then take over 1.5 s to expire, and are
     // still expiring when the honest hold is due.
     cluster.run_for(millis(1900)).delay(ALL, ALL, delay);
+    let mut slowest = Duration::ZERO;
     for _ in 0..8 {
         let began = cluster.world.now();
         assert!(pay(&mut cluster, 2, 1, 1).is_ok());
-        assert!(cluster.world.now() - began < millis(200));
+        slowest = slowest.max(cluster.world.now() - began);
     }
     cluster.run_until("all have expired", |cluster| {
         cluster.status(A).open_holds == 0
@@ -233,6 +241,13 @@ fn expire_beside_a_backlog(cluster: Cluster, delay: Duration) {
         expired - deadline < millis(250),
         "it was {:?} late",
         expired - deadline
+    );
+    // A recorded commit adds three messages to a backup's payment. The backlog may add no more to
+    // that than it may to the others.
+    assert!(slowest < millis(200) + delay * 3, "a backlog delayed it");
+    assert!(
+        slowest < millis(200),
+        "the slowest payment took {slowest:?}"
     );
 }
 

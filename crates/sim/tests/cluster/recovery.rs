@@ -181,9 +181,14 @@ fn a_damaged_tail_that_three_never_held_is_proven_unacknowledged_and_dropped() {
 
 #[test]
 fn a_damaged_tail_that_four_held_is_said_to_be_at_risk_and_its_bytes_are_saved() {
+    recover_a_damaged_tail_that_four_held(Cluster::commit_and_crash);
+    recover_a_damaged_tail_that_four_held(Cluster::ack_and_crash);
+}
+
+fn recover_a_damaged_tail_that_four_held(pay: PayAndCrash) {
     let mut cluster = six();
     cluster.stop([E, F]);
-    let doomed = cluster.commit_and_crash(A, transfer(1, 2, 100));
+    let doomed = pay(&mut cluster, A, transfer(1, 2, 100));
     let (location, _) = cluster
         .world
         .find_entry(ReplicaId(B), doomed.position)
@@ -225,6 +230,7 @@ fn a_tail_that_is_damaged_everywhere_in_different_entries_is_spliced_and_kept() 
     let transfers = [1, 2].map(|amount| Operation::Transfer(transfer(1, 2, amount)));
     let first = cluster
         .lose(Messages::of("heartbeat"))
+        .hide_commits_from([B, C])
         .commit_all(transfers)
         .first;
     cluster
@@ -251,7 +257,10 @@ fn consecutive_blocks_of_the_tail_with_no_header_left_are_spliced_and_kept() {
     for intact_blocks in [0, 1] {
         let mut cluster = six_without_commit_records();
         let transfers = (1..=600).map(|amount| Operation::Transfer(transfer(1, 2, amount)));
-        cluster.run_for(seconds(1)).lose(Messages::of("heartbeat"));
+        cluster
+            .run_for(seconds(1))
+            .lose(Messages::of("heartbeat"))
+            .hide_commits_from([B, C]);
         let start = cluster.world.truth.committed().len() as u64;
         let last = cluster.commit_all(transfers).first + 599;
         let headerless = start + intact_blocks..cluster.world.truth.committed().len() as u64;
@@ -1007,7 +1016,13 @@ fn a_recovery_is_refused_on_the_machine_of_any_holder_that_has_pruned_the_others
     copy.commit(transfer(2, 1, 7));
     prune(&mut copy, ALL, Position(32)).run_for(seconds(10));
     // E gets one more entry, but stops before its disk says that the entry is committed.
-    let last = copy.crash([B, C]).commit(transfer(2, 1, 7)).position;
+    if copy.world.setup.tuning.records_commits {
+        copy.hide_commits_from([E]).crash([B]);
+    } else {
+        copy.crash([B, C]);
+    }
+    let last = copy.commit(transfer(2, 1, 7)).position;
+    copy.run_until("E has the entry", |it| it.status(E).durable == last);
     copy.crash([E]).run_for(seconds(1)).crash(ALL);
     let mut cluster = six_archived();
     cluster.commit(transfer(1, 2, 100));
@@ -1147,7 +1162,10 @@ fn a_recovery_that_gives_up_entries_refuses_cursors_from_beyond_the_kept_log() {
 fn with_a_tail_that_takes_two_disks() -> (Cluster, Position) {
     let mut cluster = six_without_commit_records();
     let transfers = [1, 2].map(|amount| Operation::Transfer(transfer(1, 2, amount)));
-    cluster.run_for(seconds(1)).lose(Messages::of("heartbeat"));
+    cluster
+        .run_for(seconds(1))
+        .lose(Messages::of("heartbeat"))
+        .hide_commits_from([B, C]);
     let first = cluster.commit_all(transfers).first;
     cluster.crash(ALL).heal().wipe([A, D, E, F]);
     cluster.damage([B], first).damage([C], first + 1);
@@ -1471,5 +1489,15 @@ fn the_same_holds_if_every_commit_is_recorded() {
     mendlog_sim::with_commit_records(&[
         three_replicas_lose_their_superblocks_and_the_other_three_prove_that_nothing_is_lost,
         an_abandoned_plans_entry_outranks_no_log_even_if_its_disk_has_lost_its_superblock,
+    ]);
+}
+
+#[test]
+fn the_same_holds_if_a_commit_is_recorded_only_on_disks_that_are_then_lost() {
+    mendlog_sim::with_commit_records(&[
+        a_tail_that_is_damaged_everywhere_in_different_entries_is_spliced_and_kept,
+        consecutive_blocks_of_the_tail_with_no_header_left_are_spliced_and_kept,
+        a_block_that_an_abandoned_plans_entry_replaced_is_put_back_for_a_better_plan,
+        a_recovery_is_refused_on_the_machine_of_any_holder_that_has_pruned_the_others_commit_points,
     ]);
 }

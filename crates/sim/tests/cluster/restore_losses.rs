@@ -614,6 +614,14 @@ fn a_restore_to_a_point_warns_if_the_salvaged_disks_have_another_log_than_the_st
 
 #[test]
 fn a_restore_to_a_point_warns_of_another_payment_that_no_salvaged_disk_knows_to_be_committed() {
+    restore_beside_another_tail(Cluster::commit_and_crash, &[1..2, 1..6]);
+    restore_beside_another_tail(Cluster::ack_and_crash, &[1..2, 1..6]);
+    // This release has answered the client, and the salvaged disks are those that did not hear of it.
+    let pay: PayAndCrash = |real, _, transfer| real.hide_commits_from([B, C]).commit(transfer);
+    restore_beside_another_tail(pay, &[1..2, 1..3]);
+}
+
+fn restore_beside_another_tail(pay_and_crash: PayAndCrash, salvages: &[std::ops::Range<usize>]) {
     let [mut real, mut copy] = [(); 2].map(|()| with_bucket());
     for cluster in [&mut real, &mut copy] {
         cluster.assert_archived();
@@ -621,15 +629,15 @@ fn a_restore_to_a_point_warns_of_another_payment_that_no_salvaged_disk_knows_to_
     let shared = real.world.truth.commit_position();
     pay(copy.run_for(seconds(60)), 9);
     real.bucket(0).service().outage = Some(OutageCause::Unreachable);
-    let paid = real.commit_and_crash(A, transfer(1, 2, 100));
-    let time = real.world.truth.committed().last().unwrap().stamp().time;
+    let paid = pay_and_crash(&mut real, A, transfer(1, 2, 100));
+    let time = real.world.truth.time_of(paid.position);
     let old = real.destroy_all_disks();
     let uploads = copy.assert_archived().bucket(0).objects.clone();
     let uploads = uploads.with_objects(|it| it.clone());
     real.bucket(0).heal();
     (real.bucket(0).objects).with_objects(|objects| objects.extend(uploads));
 
-    for disks in [&old[1..2], &old[1..]] {
+    for disks in salvages.iter().map(|it| &old[it.clone()]) {
         for target in [Target::Position(paid.position), Target::Time(time)] {
             let warnings = assess(&real, target, disks).1.warnings;
             assert_eq!(warnings, [Warning::OtherTail]);

@@ -1,7 +1,8 @@
 //! The cross-site commit path: three sites, far enough apart that backups count acks and answer
 //! writes from their own state. They do so only under a primary of the previous release, which does
-//! not wait for commits to be recorded (rule 17).
+//! not wait for commits to be recorded (rule 17). Each test runs under this release's primary too.
 
+use mendlog_base::ReplicaId;
 use mendlog_ledger::{AccountId, Caller, Operation, Request, Transfer, TransferId};
 use mendlog_replica::{Call, Lane, Rejection, Reply};
 use mendlog_sim::{Cluster, Messages, millis, seconds, transfer};
@@ -24,6 +25,10 @@ fn spread(mut cluster: Cluster) -> Cluster {
     cluster
 }
 
+fn records_commits(cluster: &Cluster) -> bool {
+    cluster.world.setup.tuning.records_commits
+}
+
 fn early_answers(cluster: &Cluster) -> u64 {
     ALL.iter()
         .map(|&replica| cluster.status(replica).counters.early_answers)
@@ -42,6 +47,14 @@ fn a_payment_through_any_site_takes_one_round_trip_and_not_two() {
         cluster.run_for(millis(20));
     }
     cluster.assert_converges().assert_guarantees_hold();
+}
+
+#[test]
+#[should_panic(expected = "through 0")]
+fn known_bug_a180_a_recorded_payment_through_any_site_takes_one_round_trip_and_not_two() {
+    mendlog_sim::with_commit_records(&[
+        a_payment_through_any_site_takes_one_round_trip_and_not_two,
+    ]);
 }
 
 #[test]
@@ -102,6 +115,28 @@ fn a_frontend_that_has_heard_three_acks_answers_nothing() {
 }
 
 #[test]
+fn a_frontend_answers_nothing_until_four_have_acked_and_four_have_recorded() {
+    let mut cluster = spread(six());
+    cluster.stall([B, E, F], Lane::Superblock);
+    let token = cluster.submit(C, transfer(1, 2, 1));
+    cluster.assert_unanswered(token, millis(100));
+
+    cluster.hold(Messages::of("record-commit").to([B]));
+    cluster.unstall([B], Lane::Superblock);
+    cluster.assert_unanswered(token, millis(60));
+    cluster.release(Messages::of("record-commit"));
+    cluster.response(token).unwrap();
+    assert_eq!(early_answers(&cluster), 0);
+}
+
+/// The frontend does answer nothing on three acks, but then it needs the primary's answer.
+#[test]
+#[should_panic(expected = "Unavailable(Deadline)")]
+fn known_bug_a180_a_frontend_answers_a_recorded_payment_from_its_own_state() {
+    mendlog_sim::with_commit_records(&[a_frontend_that_has_heard_three_acks_answers_nothing]);
+}
+
+#[test]
 fn a_backup_commits_nothing_that_the_primary_has_not_acked_to_it() {
     let mut cluster = three_sites();
     cluster
@@ -126,17 +161,28 @@ fn a_backup_commits_no_further_than_the_primary_has_acked_to_it() {
 #[test]
 fn rule_12_a_read_waits_for_what_a_backup_may_have_answered_before_the_primary_knew() {
     let mut cluster = three_sites();
-    // E and F answer heartbeats but never ack. The acks of C and D reach every replica except the
-    // primary.
+    // E and F answer heartbeats but never ack. What C and D say to commit the payment does not reach
+    // the primary: their acks, which reach every other replica, or else their records.
+    let is_recorded = records_commits(&cluster);
+    let kind = if is_recorded {
+        "commit-recorded"
+    } else {
+        "prepare-ok"
+    };
     cluster
         .stall([E, F], Lane::Superblock)
-        .hold(Messages::of("prepare-ok").from([C, D]));
+        .hold(Messages::of(kind).from([C, D]));
     let payment = Transfer {
         id: TransferId(7),
         ..transfer(1, 2, 1)
     };
     let write = cluster.submit(C, payment);
-    assert!(cluster.run_for(millis(20)).is_answered(write));
+    if is_recorded {
+        // C has recorded the commit by then, and would apply it if it restarted.
+        cluster.assert_unanswered(write, millis(30));
+    } else {
+        assert!(cluster.run_for(millis(20)).is_answered(write));
+    }
 
     let read = cluster.call(
         A,
@@ -144,7 +190,7 @@ fn rule_12_a_read_waits_for_what_a_backup_may_have_answered_before_the_primary_k
     );
     cluster
         .assert_unanswered(read, millis(40))
-        .clear_rules_for("prepare-ok");
+        .clear_rules_for(kind);
 
     let Ok(Reply::Read(answer)) = cluster.response(read) else {
         panic!("the read was refused")
@@ -174,6 +220,25 @@ fn reads_go_on_when_full_disks_block_a_batch_whose_ack_the_primary_has_shared() 
 #[test]
 fn an_uncommitted_batch_that_a_silent_replica_may_have_acked_is_settled_by_a_new_view() {
     let mut cluster = three_sites();
+    assert_eq!(read_beside_a_batch_that_full_disks_block(&mut cluster), 1);
+}
+
+/// The primary has asked nobody to record the batch, so nobody can have shown it.
+#[test]
+fn an_unrecorded_batch_that_a_silent_replica_may_have_acked_holds_up_no_read() {
+    let mut cluster = spread(six());
+    let view = cluster.status(A).view;
+    assert_eq!(read_beside_a_batch_that_full_disks_block(&mut cluster), 0);
+    assert_eq!(cluster.status(A).view, view);
+
+    // A new view still settles it, although the disks are full and F is silent.
+    cluster.reboot([A]).run_for(seconds(2));
+    assert_eq!(cluster.balance(2), 1);
+    cluster.assert_guarantees_hold();
+}
+
+/// Returns the payee's balance, as it is read once F has stopped.
+fn read_beside_a_batch_that_full_disks_block(cluster: &mut Cluster) -> i64 {
     let little = cluster.world.setup.tuning.reserve_bytes / 4;
     for kind in ["prepare", "pulled"] {
         cluster.lose(Messages::of(kind).to([D, E, F]));
@@ -183,14 +248,11 @@ fn an_uncommitted_batch_that_a_silent_replica_may_have_acked_is_settled_by_a_new
         .submit(A, transfer(1, 2, 1));
     assert_eq!(cluster.response(write), Err(Rejection::DisksFull));
 
-    assert_eq!(
-        cluster
-            .stop([F])
-            .clear_rules_for("prepare")
-            .clear_rules_for("pulled")
-            .balance(2),
-        1
-    );
+    cluster
+        .stop([F])
+        .clear_rules_for("prepare")
+        .clear_rules_for("pulled")
+        .balance(2)
 }
 
 #[test]
@@ -216,7 +278,23 @@ fn a_number_that_two_frontends_use_at_once_for_other_contents_is_refused_to_one(
 
 #[test]
 fn rule_12_a_backup_counts_no_ack_from_an_earlier_view() {
-    let mut cluster = three_sites();
+    count_no_ack_from_an_earlier_view(three_sites());
+    // Only the previous release's primary has acks sent to backups. The others run this one.
+    let mut cluster = six();
+    cluster.world.stop_recording_commits(ReplicaId(A));
+    count_no_ack_from_an_earlier_view(spread(cluster));
+}
+
+#[test]
+fn rule_12_no_ack_is_sent_to_a_distant_backup_if_commits_are_recorded() {
+    let mut cluster = spread(six());
+    cluster.tap(Messages::of("ack"));
+    cluster.commit(transfer(1, 2, 1));
+    cluster.write_uncommitted(A, [B], transfer(1, 2, 7));
+    assert_eq!(cluster.run_for(millis(20)).held(&Messages::all()), 0);
+}
+
+fn count_no_ack_from_an_earlier_view(mut cluster: Cluster) {
     // A and B ack two batches that no other replica gets. Their acks to F are held back.
     cluster.hold(Messages::of("ack").from([A, B]).to([F]));
     cluster.write_uncommitted(A, [B], transfer(1, 2, 7));
@@ -261,10 +339,15 @@ fn a_frontend_does_not_answer_from_another_views_batch_of_the_same_length() {
         .lose(Messages::of("pulled"))
         .tap(Messages::of("batch-slots").to([C]));
     let write = cluster.submit(C, transfer(1, 2, 7));
-    cluster
-        .run_until_held(Messages::of("batch-slots"))
-        .run_for(millis(30))
-        .crash([A]);
+    if records_commits(&cluster) {
+        // This release's primary does not tell C, but puts the write in a batch all the same.
+        cluster.run_until("A has the batch", |it| {
+            it.status(A).durable > it.status(B).durable
+        });
+    } else {
+        cluster.run_until_held(Messages::of("batch-slots"));
+    }
+    cluster.run_for(millis(30)).crash([A]);
 
     // The new primary B puts another payment at the position that A gave to C's write, and C
     // applies that payment. The write that C forwarded has not reached B yet.
@@ -291,5 +374,8 @@ fn the_same_holds_if_every_commit_is_recorded() {
         a_backup_commits_no_further_than_the_primary_has_acked_to_it,
         reads_go_on_when_full_disks_block_a_batch_whose_ack_the_primary_has_shared,
         a_number_that_two_frontends_use_at_once_for_other_contents_is_refused_to_one,
+        replicas_that_are_close_leave_the_counting_to_the_primary,
+        rule_12_a_read_waits_for_what_a_backup_may_have_answered_before_the_primary_knew,
+        a_frontend_does_not_answer_from_another_views_batch_of_the_same_length,
     ]);
 }

@@ -145,6 +145,14 @@ fn known_bug_a31_three_replicas_wait_if_one_disk_is_old_and_another_is_empty() {
 }
 
 #[test]
+#[should_panic(expected = "but an earlier one committed")]
+fn known_bug_a31_three_replicas_that_record_commits_wait_beside_an_old_and_an_empty_disk() {
+    mendlog_sim::with_commit_records(&[
+        known_bug_a31_three_replicas_wait_if_one_disk_is_old_and_another_is_empty,
+    ]);
+}
+
+#[test]
 fn a_holder_whose_last_block_is_lost_is_not_set_aside_beside_an_old_disk() {
     let (mut cluster, _) = bare_majority(3);
     let before = cluster.disk_image(1);

@@ -76,11 +76,16 @@ fn rule_17_a_copy_does_not_win_a_cold_start_of_three_or_five() {
 
 #[test]
 fn rule_17_a_copy_that_has_lost_its_superblock_does_not_replace_a_payment() {
+    wait_for_a_copy_that_has_lost_its_superblock(Cluster::commit_and_crash);
+    wait_for_a_copy_that_has_lost_its_superblock(Cluster::ack_and_crash);
+}
+
+fn wait_for_a_copy_that_has_lost_its_superblock(pay: PayAndCrash) {
     for (replicas, candidate) in [(3, A), (3, B), (5, A), (5, B)] {
         let start = || Cluster::led_by(A, Setup::of(replicas));
         let mut cluster = start();
         let all = cluster.all();
-        let x = cluster.commit_and_crash(A, transfer(1, 2, 100));
+        let x = pay(&mut cluster, A, transfer(1, 2, 100));
         cluster.crash(all.clone());
         cluster.mount_foreign([B], &staging(start(), SECOND));
         cluster.lose_superblocks([B]).nominate(candidate);
@@ -102,6 +107,8 @@ fn rule_17_a_copy_that_has_lost_its_superblock_does_not_replace_a_recorded_payme
         cluster.mount_foreign([B], &staging(start(), SECOND));
         cluster.lose_superblocks([B]).nominate(candidate);
         cluster.start(all).run_for(seconds(10)).heal();
+        cluster.assert_converges().assert_holds(x);
+        assert_eq!(cluster.balance(2), 100);
 
         cluster.wipe([B]).start([B]).assert_converges();
         cluster.assert_holds(x);
@@ -464,6 +471,16 @@ fn with_a_payment_that_a_copy_lacks() -> (Cluster, Paid) {
     (cluster, x)
 }
 
+/// The same disks, as this release leaves them just before it would have recorded the commit.
+fn with_an_acked_payment_that_a_copy_lacks(stopped: &[u8]) -> (Cluster, Paid) {
+    let (mut copy, mut cluster) = (six(), six());
+    change_views(&mut copy, 3).crash(ALL);
+    cluster.settle().stop(stopped.iter().copied());
+    let x = cluster.ack_and_crash(A, transfer(1, 2, 100));
+    cluster.crash(ALL).roll_back(B, &copy.disk_image(B));
+    (cluster, x)
+}
+
 #[test]
 fn a_recovery_keeps_a_payment_that_only_a_copys_later_view_lacks() {
     let (mut cluster, x) = with_a_payment_that_a_copy_lacks();
@@ -484,11 +501,15 @@ fn a_salvage_keeps_a_payment_that_only_a_copys_later_view_lacks() {
 
 #[test]
 fn a_copys_later_view_does_not_prove_that_a_damaged_payment_was_never_acknowledged() {
-    let (mut cluster, x) = with_a_payment_that_a_copy_lacks();
-    cluster.damage([A, C, D, E, F], x.position);
+    for (mut cluster, x) in [
+        with_a_payment_that_a_copy_lacks(),
+        with_an_acked_payment_that_a_copy_lacks(&[B]),
+    ] {
+        cluster.damage([A, C, D, E, F], x.position);
 
-    let plan = cluster.plan_recovery(ALL).unwrap();
-    assert_eq!(plan.report().verdict, Verdict::NotProven);
+        let plan = cluster.plan_recovery(ALL).unwrap();
+        assert_eq!(plan.report().verdict, Verdict::NotProven);
+    }
 }
 
 #[test]
@@ -535,6 +556,20 @@ fn rule_17_a_copy_with_nothing_of_its_own_drops_no_payment_when_four_start() {
     let x = cluster.settle().stop([B, F]).commit(transfer(1, 2, 100));
     cluster.crash(ALL).roll_back(B, &copy.disk_image(B));
     cluster.start([A, B, C, F]).assert_holds(x);
+}
+
+#[test]
+fn rule_17_a_copy_with_nothing_of_its_own_drops_no_acked_payment_when_four_start() {
+    let (mut cluster, x) = with_an_acked_payment_that_a_copy_lacks(&[B, F]);
+    cluster.start([A, B, C, F]).assert_holds(x);
+}
+
+#[test]
+#[should_panic(expected = "replica 1 has the latest view but lacks entries")]
+fn known_bug_a181_four_that_include_a_copy_with_nothing_of_its_own_serve_a_recorded_payment() {
+    mendlog_sim::with_commit_records(&[
+        rule_17_a_copy_with_nothing_of_its_own_drops_no_payment_when_four_start,
+    ]);
 }
 
 #[test]

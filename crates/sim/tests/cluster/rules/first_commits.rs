@@ -307,6 +307,44 @@ fn rule_17_no_copy_replaces_a_payment_if_every_commit_is_recorded_first() {
 
 #[test]
 fn rule_17_one_holder_keeps_a_payment_although_its_commit_point_is_before_the_copys_head() {
+    for candidate in [A, B, F] {
+        let (mut cluster, x) = start_one_holder_beside_a_copy(candidate, true);
+        cluster.assert_holds(x);
+    }
+}
+
+#[test]
+fn rule_17_one_holder_keeps_an_acked_payment_although_its_commit_point_is_before_the_copys_head() {
+    mendlog_sim::with_commit_records(&[|| {
+        for candidate in [A, B, F] {
+            let (mut cluster, x) = start_one_holder_beside_a_copy(candidate, false);
+            cluster.assert_holds(x);
+        }
+    }]);
+}
+
+#[test]
+fn rule_17_one_holder_keeps_a_recorded_payment_until_a_fourth_real_disk_starts() {
+    mendlog_sim::with_commit_records(&[|| {
+        for candidate in [A, B, F] {
+            let (mut cluster, x) = start_one_holder_beside_a_copy(candidate, true);
+            cluster.run_for(seconds(10)).crash([B]).heal();
+            cluster.start([C]).assert_holds(x);
+        }
+    }]);
+}
+
+#[test]
+#[should_panic(expected = "replica 1 has the latest view but lacks entries")]
+fn known_bug_a181_one_holder_serves_a_recorded_payment_beside_a_copy() {
+    mendlog_sim::with_commit_records(&[
+        rule_17_one_holder_keeps_a_payment_although_its_commit_point_is_before_the_copys_head,
+    ]);
+}
+
+/// A to D ack two payments, and a copy is made between them. The power fails once the second has
+/// its acks or, if `is_answered`, its answer. A, E and F then start with the copy's disk in B.
+fn start_one_holder_beside_a_copy(candidate: u8, is_answered: bool) -> (Cluster, Paid) {
     let start = || {
         let mut cluster = six_without_commit_records();
         cluster.settle().stop([E, F]);
@@ -315,23 +353,22 @@ fn rule_17_one_holder_keeps_a_payment_although_its_commit_point_is_before_the_co
         cluster.run_for(millis(10));
         cluster
     };
-    for candidate in [A, B, F] {
-        let mut copy = start();
-        copy.crash(ALL).heal().start(ALL).assert_converges();
-        change_views(&mut copy, 3).crash(ALL);
-        let mut cluster = start();
-        let request = cluster.request(transfer(1, 2, 100));
-        let token = cluster.call(A, Call::Write(request.clone()));
-        cluster.run_for(millis(60)).heal();
-        assert!(cluster.response(token).is_ok());
-        let x = Paid::of(&request, cluster.world.truth.commit_position());
-
-        cluster.crash(ALL).roll_back(B, &copy.disk_image(B));
-        let plan = cluster.plan_recovery([B, C, E, F]).unwrap();
-        assert!(plan.report().kept.position >= x.position);
-        cluster.nominate(candidate).start([A, B, E, F]);
-        cluster.assert_holds(x);
+    let mut copy = start();
+    copy.crash(ALL).heal().start(ALL).assert_converges();
+    change_views(&mut copy, 3).crash(ALL);
+    let mut cluster = start();
+    let request = cluster.request(transfer(1, 2, 100));
+    let token = cluster.call(A, Call::Write(request.clone()));
+    let x = Paid::of(&request, cluster.run_for(millis(60)).status(A).durable);
+    if is_answered {
+        assert!(cluster.heal().response(token).is_ok());
     }
+
+    cluster.crash(ALL).heal().roll_back(B, &copy.disk_image(B));
+    let plan = cluster.plan_recovery([B, C, E, F]).unwrap();
+    assert!(plan.report().kept.position >= x.position);
+    cluster.nominate(candidate).start([A, B, E, F]);
+    (cluster, x)
 }
 
 /// Leaves A alone with two blocks that were never committed, and the others in a later view. The

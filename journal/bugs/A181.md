@@ -1,0 +1,17 @@
+# A181: a cold start of four waits if one of them has an idle copy's disk
+
+**Status:** open, tried and failed
+
+**How it showed.** Two tests failed with [A53](A53.md)'s fix, and were then run only with its wait switched off. The power fails just after a payment. Three real disks start,
+with one from a copy that has changed views and taken no payment. They used to serve. Now they wait, and the status names the replica to stop. The payment is kept.
+
+**Cause.** The real disks now record the payment's commit before it is acknowledged, and the copy's later view contradicts that. The same start always waited once a superblock had the commit, about 100 ms later.
+
+**Fix.** None is possible. Let A and C have committed X, let B have a later view without X, and let F have neither. Either B is a copy's, or A and C are, and X was paid only in the copy.
+The disks are the same. To serve with X would bring in a copy's payment in the second case, and to serve without it would lose a payment in the first.
+Only leaving the commit unrecorded avoids the contradiction, and that is A53.
+
+**Test.** `known_bug_a181_four_that_include_a_copy_with_nothing_of_its_own_serve_a_recorded_payment` and `known_bug_a181_one_holder_serves_a_recorded_payment_beside_a_copy`.
+`rule_17_one_holder_keeps_a_recorded_payment_until_a_fourth_real_disk_starts` shows that nothing is lost.
+
+**Cost.** None.
