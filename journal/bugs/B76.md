@@ -13,4 +13,5 @@ replaced incarnation for the newest, and read none of the later log.
 
 **Cost.** None.
 
-**Review.** Read, and its test was run. A sibling with two stores is [B81](B81.md).
+**Review.** Each small object, log object and manifest of a restored ledger was lost or garbled in turn, and each call was answered wrongly in turn, with one store, with two, and
+after a recovery. The check never passed where a restore was refused. Siblings are [B81](B81.md), [B91](B91.md), [B92](B92.md) and [B94](B94.md).

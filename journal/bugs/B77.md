@@ -12,4 +12,5 @@
 
 **Cost.** Up to 128 MiB of memory while such a row is restored.
 
-**Review.** Only read, and its test was run.
+**Review.** It held for rows of 25, 1,023, 1,025 and 2,049 blocks, with each entry intact on only one disk of three: to the end and to a position, and one of them without
+an archive. The restored clusters served. With one of the disks left out, each plan warned or refused.

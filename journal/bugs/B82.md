@@ -13,4 +13,5 @@ which pruned disks may have no room.
 
 **Cost.** If those objects really are lost, the replay begins half a minute later.
 
-**Review.** Read, and its tests run. Nothing was found.
+**Review.** It held when the store hid its markers for 25 s, and when for 15 s it hid everything, the newer markers, its identity or its origins, or garbled its log. Garbled markers
+and hidden tables still caused the replay: [B97](B97.md).

@@ -14,4 +14,5 @@ are acknowledged before any superblock records that.
 
 **Cost.** `--yes` refuses a restore to a point whose only salvaged disks are a deposed primary's, if the point lies after the start of its abandoned tail.
 
-**Review.** Reading found no fault in it, and its test fails without it.
+**Review.** Its test fails without it. One salvaged disk was tried with each of the last payments damaged, and with each as the target. Damage just at the target hid the
+other log: [B93](B93.md).

@@ -237,6 +237,9 @@ pub fn explain(error: RestoreError) -> Error {
         RestoreError::EmptyArchive => failure.help("check the URL and its prefix against the replicas' --archive"),
         RestoreError::LostIdentity => failure.help("give the other store, or write that object again with `mendlog archive identify`"),
         RestoreError::MixedLedgers => failure.help("`mendlog archive verify` and `mendlog verify` show which each holds"),
+        RestoreError::MixedGeometries => failure.help(
+            "delete the mendlog-identity that `mendlog archive identify` wrote, and run that again with both stores",
+        ),
         RestoreError::Ambiguous(_) | RestoreError::UnknownIncarnation(_) => {
             failure.help("name the one that you want; `mendlog archive verify --incarnation N` shows what it holds")
         }

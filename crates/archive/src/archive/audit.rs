@@ -8,7 +8,7 @@
 use std::ops::Range;
 
 use mendlog_base::Hash;
-use mendlog_store::{Address, Block};
+use mendlog_store::{Address, Block, BlockRef};
 
 use super::{Archive, Listing};
 use crate::metadata::{self, MetadataError};
@@ -113,6 +113,33 @@ impl Archive {
         Ok(hashes)
     }
 
+    /// The index of an intact block among this incarnation's own objects that is in the place of one
+    /// of `run`, and differs from it. The blocks of `run` must be consecutive and in one part. An
+    /// object is not read if its key shows that it ends with one of them.
+    pub fn other_log_within(&self, run: &[BlockRef]) -> Result<Option<u64>, Outage> {
+        let Some(Address::Log(start)) = run.first().map(|it| it.address) else {
+            return Ok(None);
+        };
+        let end = start + run.len() as u64;
+        let name = |index: u64| run[(index - start) as usize];
+        let objects = self.objects(self.prefix, run[0].address, Listing::Cached)?;
+        for object in objects.iter() {
+            let to_read = match object.blocks.end {
+                own_end if own_end <= start || object.blocks.start >= end => continue,
+                own_end if own_end > end => end - 1..end,
+                own_end if name(own_end - 1).hash == object.root => continue,
+                _ => start..end,
+            };
+            for block in self.blocks_within(object, to_read)? {
+                let own = name(block.address().index());
+                if block.address() == own.address && block.hash() != own.hash {
+                    return Ok(Some(own.address.index()));
+                }
+            }
+        }
+        Ok(None)
+    }
+
     /// Records that two clusters have written different logs under this incarnation, and that the
     /// difference was found at or after block `from`.
     pub fn put_forked(&self, from: u64) -> Result<(), Outage> {
@@ -125,16 +152,19 @@ impl Archive {
     }
 
     /// Like [`forked_from`](Self::forked_from), but also for the ancestors while this incarnation
-    /// has no epoch marker of its own. The newest that it inherits may be from the other log.
+    /// has no epoch marker of its own. The newest that it inherits may be from the other log. A
+    /// damaged record still shows that there is a fork, and counts as one at block 0.
     pub fn forked_from_with_ancestors(&self) -> Result<Option<u64>, Outage> {
         let mut recorded: Vec<u64> = Vec::new();
-        let ancestry = self.ancestry()?;
+        let mut ancestry = self.ancestry()?;
         if ancestry.len() == 1 || !self.listed_epoch_markers(self.prefix, 0)?.is_empty() {
-            return self.forked_from();
+            ancestry.truncate(1);
         }
         for ancestor in ancestry {
-            let record = metadata::read::<u64>(self.bucket(), &ancestor.prefix.forked());
-            recorded.extend(MetadataError::allow_lost(record)?);
+            match metadata::read::<u64>(self.bucket(), &ancestor.prefix.forked()) {
+                Err(MetadataError::Damaged) => recorded.push(0),
+                record => recorded.extend(MetadataError::allow_lost(record)?),
+            }
         }
         Ok(recorded.into_iter().min())
     }

@@ -6,7 +6,7 @@
 
 use mendlog_archive::{Archive, MetadataError, Miss, Outage, OutageCause};
 use mendlog_base::Instant;
-use mendlog_state::Checkpoint;
+use mendlog_state::{Checkpoint, Manifest};
 use mendlog_store::{Address, BlockRef, Damage, Flaw, Store};
 
 use super::{ArchiveJob, JobResult};
@@ -89,8 +89,11 @@ fn find(
     markers.retain(|(it, _)| it.segments < search.limit);
     markers.sort_by_key(|(it, _)| it.segments);
     let mut own = last_block(search.descendant);
+    // If a marker or its manifest cannot be read, the bucket may be saying that wrongly.
+    let mut if_none = Ok(None);
     for (listed, archive) in markers.into_iter().rev() {
         let Some(marker) = MetadataError::allow_lost(archive.read_epoch_marker(&listed))? else {
+            if_none = Err(Miss::Missing);
             continue;
         };
         let theirs = last_block(marker.head);
@@ -101,14 +104,19 @@ fn find(
             }
             Err(_) => return Err(Miss::Missing),
         };
-        if own == theirs {
-            return Ok(Some(Checkpoint {
-                head: marker.head,
-                manifest: marker.manifest,
-            }));
+        if own != theirs {
+            continue;
+        }
+        let base = Checkpoint {
+            head: marker.head,
+            manifest: marker.manifest,
+        };
+        match Manifest::read_listing(store, base) {
+            Err(damage) if damage.flaw == Flaw::Absent => if_none = Err(Miss::Missing),
+            _ => return Ok(Some(base)),
         }
     }
-    Ok(None)
+    if_none
 }
 
 /// Follows the log back from the block `name`, and returns the name of its block at `index`. If that

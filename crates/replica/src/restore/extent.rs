@@ -51,6 +51,14 @@ impl Extent {
         self.indexes.end - self.indexes.start
     }
 
+    /// The segment whose log the extent is part of, unless it is part of a table.
+    pub fn segment(&self) -> Option<SegmentIndex> {
+        match self.owner {
+            Owner::Table(_) => None,
+            Owner::Log(segment) => Some(segment),
+        }
+    }
+
     /// The address of the extent's first block.
     pub fn start(&self) -> Address {
         match self.owner {

@@ -26,34 +26,43 @@ pub(super) fn upload_lacking(
     archives: &[Archive],
     has: Has,
 ) -> Result<(), RestoreError> {
-    let extents = held_extents(source, base)?;
-    map_in_waves(
-        host,
-        Stage::Publishing,
-        &extents,
-        Extent::blocks,
-        |extent| {
-            let Some(mut names) = unless_missing(extent.names(source))? else {
-                return Ok(());
-            };
-            let mut is_archived = vec![false; names.len()];
-            for parent in parents {
-                let found = is_archived.iter_mut().zip(has(parent, &names)?);
-                found.for_each(|(is_archived, is_here)| *is_archived |= is_here);
-            }
-            let mut is_archived = is_archived.into_iter();
-            names.retain(|_| is_archived.next() == Some(false));
-            let mut blocks = Vec::new();
-            for result in source.store().read_each(&names) {
-                blocks.extend(unless_missing(result.map_err(|it| source.explain(it)))?);
-            }
-            let follows = |a: &Block, b: &Block| a.address().index() + 1 == b.address().index();
-            for run in blocks.chunk_by(follows) {
-                archives.iter().try_for_each(|it| it.put_and_verify(run))?;
-            }
-            Ok(())
-        },
-    )?;
+    let upload = |mut names: Vec<BlockRef>| {
+        let mut is_archived = vec![false; names.len()];
+        for parent in parents {
+            let found = is_archived.iter_mut().zip(has(parent, &names)?);
+            found.for_each(|(is_archived, is_here)| *is_archived |= is_here);
+        }
+        let mut is_archived = is_archived.into_iter();
+        names.retain(|_| is_archived.next() == Some(false));
+        let mut blocks = Vec::new();
+        for result in source.store().read_each(&names) {
+            blocks.extend(unless_missing(result.map_err(|it| source.explain(it)))?);
+        }
+        let follows = |a: &Block, b: &Block| a.address().index() + 1 == b.address().index();
+        for run in blocks.chunk_by(follows) {
+            archives.iter().try_for_each(|it| it.put_and_verify(run))?;
+        }
+        Ok(())
+    };
+    // Returns the extent's segment if that has lost its index.
+    let upload_extent = |extent: &Extent| match unless_missing(extent.names(source))? {
+        Some(names) => upload(names).map(|()| None),
+        None => Ok(extent.segment().map(|it| (it.start.blocks, it.end))),
+    };
+    let Held {
+        extents,
+        mut unindexed,
+    } = held(source, base)?;
+    let stage = Stage::Publishing;
+    let segments = map_in_waves(host, stage, &extents, Extent::blocks, upload_extent)?;
+    unindexed.extend(segments.into_iter().flatten());
+    unindexed.dedup();
+    // A plan counts such blocks as kept if their parent hashes lead to them.
+    for (first, end) in unindexed {
+        follow_back(source, first, end, |blocks| {
+            upload(blocks.iter().map(Block::name).collect())
+        })?;
+    }
     Ok(())
 }
 
@@ -93,22 +102,71 @@ pub(super) fn count_lost(
     Ok(lost + counts.into_iter().sum::<u64>())
 }
 
+/// The index of a block at which the archive has another log than the one that leads to `base`, if
+/// it has within the last `reach` blocks. A replica records such a fork, but the record can be lost,
+/// and the previous release wrote none.
+pub(super) fn other_log_before(
+    source: &Source,
+    host: &dyn Host,
+    base: Checkpoint,
+    reach: u64,
+) -> Result<Option<u64>, RestoreError> {
+    let manifest = Manifest::read_listing(source.store(), base).map_err(|it| source.explain(it));
+    let Some(manifest) = unless_missing(manifest)? else {
+        return Ok(None);
+    };
+    let is_within = |end: Head| end.blocks > base.head.blocks.saturating_sub(reach);
+    let mut segments = Vec::new();
+    for epoch in manifest.epochs.iter().filter(|it| is_within(it.end)) {
+        let listed = epoch.segments(source.store());
+        segments
+            .extend(unless_missing(listed.map_err(|it| source.explain(it)))?.unwrap_or_default());
+    }
+    segments.extend(&manifest.segments);
+    segments.retain(|it| is_within(it.end));
+    let extents = Extent::of_log(source, &segments);
+    let compare = |extent: &Extent| {
+        let names = unless_missing(extent.names(source))?;
+        Ok(source.other_log_within(&names.unwrap_or_default())?)
+    };
+    let found = map_in_waves(host, Stage::Verifying, &extents, Extent::blocks, compare)?;
+    Ok(found.into_iter().flatten().min())
+}
+
 /// Follows the log back from `end` to block `first` by its parent hashes, and counts the blocks
 /// that cannot be reached. This is for history whose index is lost, which by itself loses no entry.
-fn count_unlinked(source: &Source, first: u64, mut end: Head) -> Result<u64, RestoreError> {
+fn count_unlinked(source: &Source, first: u64, end: Head) -> Result<u64, RestoreError> {
+    follow_back(source, first, end, |_| Ok(()))
+}
+
+/// Like [`count_unlinked`], and gives the blocks of each part that it reaches to `visit`.
+fn follow_back(
+    source: &Source,
+    first: u64,
+    mut end: Head,
+    visit: impl Fn(&[Block]) -> Result<(), RestoreError>,
+) -> Result<u64, RestoreError> {
     while end.blocks > first {
         let start = first.max((end.blocks - 1) / source.part_blocks() * source.part_blocks());
         let Some(blocks) = unless_missing(source.log_run(start, end))? else {
             break;
         };
+        visit(&blocks)?;
         end.blocks = start;
         end.hash = blocks[0].parent();
     }
     Ok(end.blocks - first)
 }
 
-/// The tables and log of each epoch before `base` of which some disk has a log file.
-fn held_extents(source: &Source, base: Checkpoint) -> Result<Vec<Extent>, RestoreError> {
+/// The tables and log of the epochs of which some disk has a log file.
+struct Held {
+    extents: Vec<Extent>,
+    /// The first block and the end of each epoch that has lost the list of its segments.
+    unindexed: Vec<(u64, Head)>,
+}
+
+/// What the disks may hold of the history before `base`.
+fn held(source: &Source, base: Checkpoint) -> Result<Held, RestoreError> {
     let file_blocks = u64::from(source.store().geometry().log_file_blocks);
     let mut first_held = u64::MAX;
     for disk in source.disks() {
@@ -122,16 +180,19 @@ fn held_extents(source: &Source, base: Checkpoint) -> Result<Vec<Extent>, Restor
     let manifest = Manifest::read_listing(source.store(), base).map_err(|it| source.explain(it))?;
     let mut tables: Vec<Table> = Vec::new();
     let mut segments: Vec<SegmentIndex> = manifest.segments.clone();
+    let mut unindexed = Vec::new();
     for epoch in manifest.epochs.iter().filter(|it| is_held(it.end)) {
         let listed = epoch.segments(source.store());
-        segments
-            .extend(unless_missing(listed.map_err(|it| source.explain(it)))?.unwrap_or_default());
+        match unless_missing(listed.map_err(|it| source.explain(it)))? {
+            Some(listed) => segments.extend(listed),
+            None => unindexed.push((epoch.start.blocks, epoch.end)),
+        }
         tables.extend([epoch.table].into_iter().chain(epoch.run));
     }
     tables.extend(segments.iter().map(|it| it.table));
     let mut extents = Extent::of_tables(source, tables);
     extents.extend(Extent::of_log(source, &segments));
-    Ok(extents)
+    Ok(Held { extents, unindexed })
 }
 
 /// Turns the error for a block that no source has into `None`.

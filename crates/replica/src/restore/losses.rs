@@ -79,6 +79,12 @@ pub enum Warning {
          --from-incarnation {0}"
     )]
     OtherLog(u64),
+    /// A later incarnation than the one that the operator named has a log, and has lost its origin.
+    #[error(
+        "incarnation {0} has archived entries that this plan does not keep, and has lost its origin \
+         object, so it is not told to stop; `mendlog archive verify` says how to put that back"
+    )]
+    LostOrigin(u64),
     /// The salvaged disks go on to this position, beyond a plan that was made earlier.
     #[error(
         "the salvaged disks have gone on to position {0} since this plan was made; to keep those \
@@ -197,7 +203,9 @@ impl Plan {
     /// The warnings that follow from the search for the log.
     fn doubts(&self, findings: &Findings) -> Vec<Warning> {
         let mut warnings = Vec::new();
-        warnings.extend(findings.has_two_logs.then_some(Warning::TwoLogs));
+        let has_two_logs = findings.has_two_logs || findings.has_older_fork;
+        warnings.extend(has_two_logs.then_some(Warning::TwoLogs));
+        warnings.extend(findings.lost_origin.map(Warning::LostOrigin));
         warnings.extend(findings.has_other_tail.then_some(Warning::OtherTail));
         match (findings.lost_history, self.base) {
             (Some(lost @ 1..), _) => warnings.push(Warning::LostHistory(lost)),

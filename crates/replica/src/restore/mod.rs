@@ -132,6 +132,9 @@ pub enum RestoreError {
     /// The buckets, or the buckets and the disks, belong to different ledgers.
     #[error("the stores and disks that were given do not all hold the same ledger")]
     MixedLedgers,
+    /// The buckets' identity objects disagree on the ledger's geometry.
+    #[error("the stores give different geometries for the ledger")]
+    MixedGeometries,
     /// Several incarnations are equally new, and the operator has not said which to restore.
     #[error("the archive has several newest incarnations: {0:?}")]
     Ambiguous(Vec<u64>),

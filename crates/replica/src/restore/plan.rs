@@ -116,9 +116,7 @@ impl Plan {
             incarnation,
         } = parent.founding;
         let geometry = parent.cluster.geometry;
-        if settings.from.is_none() {
-            expect_no_later_log(&sources.buckets, parent.founding, geometry)?;
-        }
+        let lost_origin = parent.later_log_without_origin(sources, settings.from)?;
         let mut source = Source::new(sources, ledger, geometry, &[incarnation])?;
         let target = settings.target;
 
@@ -132,7 +130,11 @@ impl Plan {
         };
         // The newest checkpoint may be a copy's. Begin before the fork, so that it is seen.
         let forks = [source.forked_from()?, search::stores_differ_at(&source)?];
-        let forked_from = forks.into_iter().flatten().min();
+        let mut forked_from = forks.into_iter().flatten().min();
+        if let (None, Some(newest)) = (forked_from, epochs.readable.last()) {
+            forked_from =
+                history::other_log_before(&source, host, newest.base, PLAN_HISTORY_BLOCKS)?;
+        }
         source.has_two_logs = forked_from.is_some();
         checkpoints.retain(|it| forked_from.is_none_or(|from| it.head.blocks <= from));
         // Both logs reach that far, but they may have forked earlier.
@@ -222,10 +224,13 @@ impl Plan {
         // Only this flag is stored with the plan, so it must not be set if there is any doubt.
         if let Some(salvage) = &mut salvage {
             salvage.is_complete &= others.is_empty() && stranded_blocks == 0;
+            salvage.is_complete &= lost_origin.is_none();
         }
         let history_limit = settings.history_limit.unwrap_or(PLAN_HISTORY_BLOCKS);
         let findings = Findings {
             has_other_tail,
+            lost_origin,
+            has_older_fork: false,
             reaches_target,
             is_end_proven,
             has_two_logs: forked_from.is_some() || !sources.branches.is_empty() || disks_differ,
@@ -350,6 +355,7 @@ impl Plan {
             && now.base == self.base
         {
             theirs.lost_history = theirs.lost_history.or(ours.lost_history);
+            theirs.has_older_fork = ours.has_older_fork;
         }
         Ok(Some(now))
     }
@@ -363,6 +369,8 @@ impl Plan {
             let ledger = self.founding.ledger;
             let source = Source::new(&sources, ledger, self.cluster.geometry, &[self.parent])?;
             findings.lost_history = Some(history::count_lost(&source, host, base)?);
+            let fork = history::other_log_before(&source, host, base, u64::MAX)?;
+            findings.has_older_fork = fork.is_some();
         }
         Ok(())
     }
@@ -508,6 +516,23 @@ impl Parent {
                 founding.incarnation,
                 previous.map(|it| it.incarnation),
             ))
+        }
+    }
+
+    /// Fails if the archive has the log of a later incarnation that has lost its origin. If the
+    /// operator has named the incarnation to restore, it returns that later one instead.
+    fn later_log_without_origin(
+        &self,
+        sources: &Sources,
+        wanted: Option<u64>,
+    ) -> Result<Option<u64>, RestoreError> {
+        let listed = self.others.iter().filter(|_| wanted.is_some());
+        let newest = listed.fold(self.founding, |newest, &it| {
+            std::cmp::max_by_key(it, newest, |it| it.generation())
+        });
+        match expect_no_later_log(&sources.buckets, newest, self.cluster.geometry) {
+            Err(RestoreError::MissingOrigin(later)) if wanted.is_some() => Ok(Some(later)),
+            result => result.map(|()| None),
         }
     }
 

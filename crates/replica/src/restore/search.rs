@@ -18,6 +18,9 @@ use super::source::{ATTEMPTS, Rival, Source, Sources};
 use super::{Host, RestoreError};
 use crate::Founding;
 
+/// How many blocks are tried, going back, for one that both the disks and the archive have intact.
+const COMPARE_REACH: u64 = 16;
+
 /// What to search, and how far.
 pub(super) struct Search<'a> {
     pub source: &'a Source,
@@ -52,6 +55,10 @@ pub(super) struct Findings {
     /// Whether the disks' log differs from the archive's within the target, but only in entries
     /// that no disk knows to be committed.
     pub has_other_tail: bool,
+    /// Whether reading all the history has shown a second log, further back than a plan looks.
+    pub has_older_fork: bool,
+    /// A later incarnation that has a log and no origin, and so cannot be compared.
+    pub lost_origin: Option<u64>,
     /// Whether the log was followed as far as the target.
     pub reaches_target: bool,
     /// Whether the disks prove that the incarnation acknowledged nothing beyond the log.
@@ -173,8 +180,10 @@ impl Found {
 pub struct OtherLog {
     /// The other incarnation's number.
     pub incarnation: u64,
-    /// The end of its log, unless the last block is damaged.
+    /// Its last intact block, unless all those near the end of its log are damaged.
     pub end: Option<Head>,
+    /// Whether a replica has recorded that two clusters wrote different logs under it.
+    pub has_two_logs: bool,
 }
 
 /// Where a log that was followed past a target is cut.
@@ -228,7 +237,11 @@ pub(super) fn other_logs(
         }
         if let Some(cut) = cut.filter(|it| it.end.blocks < end) {
             // The logs may part just at the cut, and theirs may still be within the target there.
-            let next = blocks_at(&theirs, cut.end.blocks)?;
+            let mut next = blocks_at(&theirs, cut.end.blocks)?;
+            if next.is_empty() {
+                // That block is lost, and may have been as early as the one before it.
+                next.push(cut.end);
+            }
             end = cut.end.blocks + u64::from(next.into_iter().any(|it| cut.wants(it)));
         }
         let Some(last) = end.checked_sub(1) else {
@@ -238,15 +251,38 @@ pub(super) fn other_logs(
         let our_hashes = hashes_at(source, chain, last)?;
         let given_up = blocks_at(&open(&rival.replaced_in)?, last)?;
         let is_known = |it: &Head| our_hashes.contains(&it.hash) || given_up.contains(it);
-        // The longest of its logs may be ours, while another store has a shorter one that is not.
-        if !their_blocks.iter().any(is_known) || stores_differ_at(&theirs)?.is_some() {
+        // The longest of its logs may be ours, while a store has a shorter one that is not.
+        let has_two_logs = theirs.forked_from()?.is_some();
+        if !their_blocks.iter().any(is_known)
+            || has_two_logs
+            || stores_differ_at(&theirs)?.is_some()
+        {
+            let end = match their_blocks.first() {
+                Some(&end) => Some(end),
+                None => last_intact(&theirs, last)?,
+            };
             found.push(OtherLog {
                 incarnation: other.incarnation,
-                end: their_blocks.first().copied(),
+                end,
+                has_two_logs,
             });
         }
     }
     Ok(found)
+}
+
+/// The head at the last intact block before `index`, in that block's part or the one before.
+fn last_intact(source: &Source, index: u64) -> Result<Option<Head>, RestoreError> {
+    let part = index / source.part_blocks();
+    let mut heads = Vec::new();
+    for archive in source.archives() {
+        for part in part.saturating_sub(1)..=part {
+            let blocks = archive.log_part(part)?.into_iter();
+            heads.extend(blocks.filter_map(LogBlock::parse).map(|it| it.head()));
+        }
+    }
+    heads.retain(|it| it.blocks <= index);
+    Ok(heads.into_iter().max_by_key(|it| it.blocks))
 }
 
 /// Whether the disks have committed another log than `chain` within the target. A search that
@@ -292,6 +328,22 @@ fn differs(
         // One disk may have a stale block, so the logs differ only if none has ours.
         if is_wanted && !ours.is_empty() && !theirs.iter().any(|it| ours.contains(&it.hash)) {
             return Ok(true);
+        }
+    }
+    let last_kept = end.min(cut.end.blocks).checked_sub(1);
+    if last_kept.is_none_or(|index| !copies_at(index).is_empty()) {
+        return Ok(false);
+    }
+    // The disks have lost or pruned that block, so only a later one can show that the logs agree.
+    let end = last.blocks.min(listed_end(source.archives())?);
+    for index in (end.saturating_sub(COMPARE_REACH)..end).rev() {
+        let theirs = copies_at(index);
+        if theirs.is_empty() {
+            continue;
+        }
+        let ours = blocks_at(source, index)?;
+        if !ours.is_empty() {
+            return Ok(!theirs.iter().any(|it| ours.contains(it)));
         }
     }
     Ok(false)

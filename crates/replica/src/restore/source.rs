@@ -172,6 +172,10 @@ impl Contents {
         if ledgers.any(|ledger| ledger != identity.ledger) {
             return Err(RestoreError::MixedLedgers);
         }
+        // With the wrong one, a restore would look for the log in the wrong places.
+        if identities.iter().any(|it| it.geometry != identity.geometry) {
+            return Err(RestoreError::MixedGeometries);
+        }
         let mut incarnations: Vec<_> = listed.into_values().collect();
         // A ledger's first incarnation has no parent, so it can be restored without its origin
         // object. `expect_no_later_log` detects a later incarnation that has lost its origin too.
@@ -524,6 +528,15 @@ impl Source {
             recorded.extend(archive.forked_from_with_ancestors()?);
         }
         Ok(recorded.into_iter().min())
+    }
+
+    /// See [`Archive::other_log_within`].
+    pub fn other_log_within(&self, run: &[BlockRef]) -> Result<Option<u64>, Outage> {
+        let mut found = Vec::new();
+        for archive in self.archives() {
+            found.extend(archive.other_log_within(run)?);
+        }
+        Ok(found.into_iter().min())
     }
 
     /// Whether some bucket has another log block in the place of the last block of `head`.

@@ -195,6 +195,9 @@ impl ArchiveCheck {
         let geometry = self.source.store().geometry();
         let added = |other| Plan::blocks_added_by(&self.sources, other, geometry);
         let mut logs = other_logs(&self.sources, &self.source, chain, None, rivals, added)?;
+        if logs.iter().any(|it| it.has_two_logs) {
+            return Err(RestoreError::TwoLogs(Vec::new()));
+        }
         logs.retain(|it| it.end.is_some_and(|theirs| theirs.time > chain.end().time));
         Ok(logs)
     }
@@ -279,6 +282,10 @@ impl ArchiveCheck {
         for result in self.source.store().check(&names) {
             let block = checked.note(result.map_err(|it| self.source.explain(it)))?;
             checked.intact_blocks += u64::from(block.is_some());
+        }
+        // A fork that has been recorded is reported last, after any damage.
+        if self.source.other_log_within(&names)?.is_some() && self.source.forked_from()?.is_none() {
+            return Err(RestoreError::TwoLogs(Vec::new()));
         }
         Ok(checked)
     }

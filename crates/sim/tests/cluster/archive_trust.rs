@@ -438,6 +438,25 @@ fn a_store_that_hides_objects_for_a_while_does_not_cause_a_replay_of_the_whole_l
 }
 
 #[test]
+fn markers_or_manifests_that_are_garbled_for_a_while_do_not_cause_a_replay_of_the_whole_log() {
+    for pattern in ["/epochs/", "/tables/"] {
+        let (mut cluster, paid) = pruned(1);
+        lose_manifests(pass_epochs(&mut cluster, 8));
+        let intact = cluster.bucket(0).remove(pattern);
+        let empty = intact.iter().map(|(key, _)| (key.clone(), Bytes::new()));
+        (cluster.bucket(0).objects).with_objects(|it| it.extend(empty));
+        cluster.start(ALL).run_for(seconds(15));
+        (cluster.bucket(0).objects).with_objects(|it| it.extend(intact));
+
+        cluster.run_for(seconds(30));
+
+        let is_from_start = |it: &Event| matches!(it, Event::Recomputing(Position(0)));
+        assert!(!cluster.has_event(is_from_start), "{pattern}");
+        cluster.assert_serves().assert_holds(paid);
+    }
+}
+
+#[test]
 fn lost_manifests_are_recomputed_from_the_start_if_every_marker_is_lost_for_good() {
     let (mut cluster, paid) = pruned(1);
     lose_manifests(&mut cluster).bucket(0).remove("/epochs/");

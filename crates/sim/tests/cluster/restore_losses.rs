@@ -17,7 +17,7 @@ use mendlog_sim::{
     Cluster, Corruption, CrashKind, Image, Paid, Setup, millis, replicas, seconds, transfer,
 };
 use mendlog_state::{Found, Query};
-use mendlog_store::{BLOCK_SIZE, Block, Disk, FileName, LogBlock, MemoryDisk};
+use mendlog_store::{BLOCK_SIZE, Block, Disk, FileName, LogBlock, MemoryDisk, TableKind};
 
 use crate::fixtures::*;
 use crate::pruning::{archived, pass_epochs, prune};
@@ -1587,4 +1587,221 @@ fn a_cluster_uploads_nothing_under_an_identity_with_another_geometry() {
     assert_eq!(cluster.run_for(seconds(10)).bucket(0).keys("/log/"), before);
     cluster.bucket(0).remove("mendlog-identity");
     cluster.run_for(seconds(60)).assert_archived();
+}
+
+/// Adds the objects of `from`'s first store to `to`'s.
+fn add_uploads(to: &Cluster, from: &Cluster) {
+    let uploads = from.bucket(0).objects.with_objects(|it| it.clone());
+    (to.bucket(0).objects).with_objects(|it| it.extend(uploads));
+}
+
+/// Whether `mendlog archive verify` would pass the first store.
+fn passes_a_check(cluster: &Cluster) -> bool {
+    let check = ArchiveCheck::open(&cluster.restore_sources([]).buckets[..1], None).unwrap();
+    let epochs = check.epochs().iter();
+    let epochs = epochs.map(|it| check.check_epoch(it, &Sequential));
+    let newest = check.check_newest(&Sequential).map(|it| it.0);
+    (epochs.chain([newest])).all(|it| it.is_ok_and(|it| it.is_intact()))
+}
+
+/// A cluster that has lost its disks, a copy that has written a longer log to its store, and the
+/// real cluster's last payment.
+fn with_two_logs_in_one_store() -> (Cluster, Cluster, Paid) {
+    let [mut real, mut copy] = [(); 2].map(|()| with_epochs(0));
+    for cluster in [&mut real, &mut copy] {
+        cluster.assert_archived();
+    }
+    pay(copy.run_for(seconds(60)), 50);
+    let last = pay(&mut real, 5)[4];
+    add_uploads(real.assert_archived(), copy.assert_archived());
+    real.run_for(seconds(70)).destroy_all_disks();
+    assert_eq!(real.bucket(0).keys("-forked").len(), 1);
+    (real, copy, last)
+}
+
+/// Asserts that a restore asks which log to keep, and that the earlier one ends with `last`.
+#[track_caller]
+fn assert_real_log_is_offered(mut sources: Sources, settings: &Settings, last: Paid) {
+    let branches = match Plan::new(&sources, settings, &Sequential) {
+        Err(RestoreError::TwoLogs(branches)) => branches,
+        other => panic!("a log was chosen: {:?}", other.unwrap().assess(&sources)),
+    };
+    sources.branches = vec![branches.iter().min_by_key(|it| it.time).unwrap().hash];
+    let plan = Plan::new(&sources, settings, &Sequential).unwrap();
+    assert_eq!(plan.kept.position, last.position);
+    let renewed = plan.renew(&sources, settings.from, &Sequential).unwrap();
+    assert_eq!(
+        renewed.unwrap().assess(&sources).unwrap(),
+        plan.assess(&sources).unwrap()
+    );
+}
+
+#[test]
+fn two_logs_in_one_store_are_found_without_a_record_of_the_fork() {
+    let (real, _, last) = with_two_logs_in_one_store();
+    for fault in ["damaged", "lost"] {
+        match fault {
+            "damaged" => _ = real.bucket(0).corrupt("-forked"),
+            _ => _ = real.bucket(0).remove("-forked"),
+        }
+
+        assert_real_log_is_offered(real.restore_sources([]), &Settings::default(), last);
+        assert!(!passes_a_check(&real), "{fault}");
+    }
+}
+
+#[test]
+fn a_copy_that_was_recovered_after_it_wrote_to_the_store_does_not_hide_the_real_log() {
+    let (real, mut copy, last) = with_two_logs_in_one_store();
+    recover_and_run(copy.stop(ALL), 40);
+    add_uploads(&real, &copy);
+
+    let sources = real.restore_sources([]);
+    assert_eq!(warnings(&sources).unwrap(), [Warning::OtherLog(0)]);
+    assert!(!passes_a_check(&real));
+
+    // The way out that the warning gives.
+    let settings = Settings {
+        from: Some(0),
+        ..Settings::default()
+    };
+    assert_real_log_is_offered(sources, &settings, last);
+}
+
+#[test]
+fn a_disk_that_is_damaged_just_at_the_target_still_shows_that_the_store_has_another_log() {
+    for nth in [0, 2] {
+        let [mut real, mut copy] = [(); 2].map(|()| with_bucket());
+        for cluster in [&mut real, &mut copy] {
+            cluster.assert_archived();
+        }
+        pay(copy.run_for(seconds(60)), 9);
+        let own = real.bucket(0).objects.with_objects(|it| it.clone());
+        let target = pay(&mut real, 5)[nth].position;
+        real.assert_archived().run_for(seconds(1)).crash(ALL);
+        let old = (real.damage_with([B], target, Corruption::Zero)).destroy_all_disks();
+        let warned = |real: &Cluster| {
+            assess(real, Target::Position(target), &old[1..2])
+                .1
+                .warnings
+        };
+        assert_eq!(warned(&real), []);
+
+        real.bucket(0).objects.with_objects(|it| *it = own);
+        add_uploads(&real, copy.assert_archived());
+
+        assert_eq!(warned(&real), [Warning::TwoLogs]);
+    }
+}
+
+/// A cluster that has lost its disks, and the keys of its last four payments. Its store also has
+/// one payment of an abandoned recovery, which was made `delay` seconds after the two parted.
+fn with_an_abandoned_recovery(delay: u64) -> (Cluster, Vec<String>) {
+    let [mut real, mut hasty] = [(); 2].map(|()| with_bucket());
+    for cluster in [&mut real, &mut hasty] {
+        cluster.assert_archived();
+    }
+    recover_and_run(hasty.run_for(seconds(delay)).stop(ALL), 1);
+    real.run_for(seconds(30));
+    let keys = (0..4).flat_map(|_| pay_into_own_object(&mut real));
+    let keys = keys.collect();
+    real.destroy_all_disks();
+    add_uploads(&real, &hasty);
+    (real, keys)
+}
+
+#[test]
+fn damage_just_at_the_target_does_not_hide_another_incarnations_earlier_entries() {
+    let (real, keys) = with_an_abandoned_recovery(120);
+    let time = real.world.truth.committed().last().unwrap().stamp().time;
+
+    real.bucket(0).remove(&keys[0]);
+
+    let (_, assessment) = assess(&real, Target::Time(time), &[]);
+    assert_eq!(assessment.warnings, [Warning::OtherLog(0)]);
+}
+
+#[test]
+fn damage_at_the_end_of_another_incarnations_log_does_not_make_a_check_pass() {
+    let (real, mut keys) = with_an_abandoned_recovery(0);
+    assert!(!passes_a_check(&real));
+
+    let last = keys.pop().unwrap();
+    (real.bucket(0).objects).with_objects(|it| it.insert(last, Bytes::new()));
+
+    assert!(!passes_a_check(&real));
+}
+
+#[test]
+fn a_restore_from_a_named_incarnation_warns_of_a_later_one_that_has_lost_its_origin() {
+    let mut cluster = with_bucket();
+    cluster.assert_archived().destroy_all_disks();
+    let restored = cluster.restore(&Settings::default(), &[]);
+    pay(cluster.start(ALL).open(&restored), 3);
+    cluster.assert_archived().destroy_all_disks();
+    let Founding {
+        ledger,
+        incarnation,
+    } = restored.founding;
+    let origin = format!("incarnations/{ledger}-{incarnation:016x}");
+    (cluster.bucket(0).objects).with_objects(|it| it.remove(&origin).unwrap());
+
+    let settings = Settings {
+        from: Some(0),
+        ..Settings::default()
+    };
+    let sources = cluster.restore_sources([]);
+    let plan = Plan::new(&sources, &settings, &Sequential).unwrap();
+
+    let warned = plan.assess(&sources).unwrap().warnings;
+    assert_eq!(warned, [Warning::LostOrigin(incarnation)]);
+}
+
+#[test]
+fn a_restore_does_not_choose_between_two_stores_geometries() {
+    let mut cluster = Cluster::led_by(A, archived(6, seconds(0)));
+    pay(&mut cluster, 9);
+    cluster.assert_archived().destroy_all_disks();
+    let sources = cluster.restore_sources([]);
+    let mut identity = Identity::read(&*sources.buckets[0]).unwrap();
+    identity.geometry.log_file_blocks *= 4;
+    cluster.bucket(0).remove("mendlog-identity");
+    identity.claim(&*sources.buckets[0]).unwrap();
+
+    let refused = warnings(&sources).unwrap_err();
+    assert!(refused.to_string().contains("different geometries"));
+
+    // The way out that the error gives.
+    cluster.bucket(0).remove("mendlog-identity");
+    assert_eq!(warnings(&sources).unwrap(), []);
+}
+
+#[test]
+fn a_salvage_puts_back_history_that_has_lost_its_index_too() {
+    for index in ["/segment-00000002-", "/epoch-00000000-"] {
+        let mut cluster = with_epochs(1_000_000);
+        pass_epochs(&mut cluster, 4).assert_archived().crash(ALL);
+        // The runbook lets an operator copy only the superblock, the manifests and the log.
+        for file in cluster.files(A) {
+            if matches!(file, FileName::Table(it) if it.kind != TableKind::Manifest) {
+                cluster.tamper([A], |drive| drive.medium.lose_file(file));
+            }
+        }
+        let old = cluster.destroy_all_disks();
+        for pattern in [index, "/log/0000000000/001/"] {
+            assert!(!cluster.bucket(0).remove(pattern).is_empty());
+        }
+        let lost = |cluster: &Cluster, salvaged| {
+            let warnings = assess(cluster, Target::End, salvaged).1.warnings;
+            (warnings.iter()).any(|it| matches!(it, Warning::LostHistory(_)))
+        };
+        assert!(lost(&cluster, &[]) && !lost(&cluster, &old[..1]));
+
+        let (plan, _) = assess(&cluster, Target::End, &old[..1]);
+        let sources = cluster.restore_sources(&old[..1]);
+        plan.publish(&sources, &Sequential).unwrap();
+        plan.secure_history(&sources, &Sequential).unwrap();
+
+        assert!(!lost(&cluster, &[]), "{index}");
+    }
 }

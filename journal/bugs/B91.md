@@ -1,0 +1,16 @@
+# B91: one lost object makes a restore keep a copy's log, with no warning
+
+**Status:** fixed
+
+**How it showed.** Found in review, by losing or damaging each object of a store in turn. The store held the real log and a copy's longer one. Without an intact
+`-forked` object, a restore kept the copy's, and `archive verify` passed. The previous release writes no such object.
+
+**Cause.** A plan began at the newest checkpoint, which was the copy's. Only that record told it to look further back, and a damaged one counted as none.
+
+**Fix.** A damaged record counts as a fork at block 0. Without a record, a plan compares the keys of the last 4 GiB of log before the newest checkpoint with that
+checkpoint's hashes, and reads any object that does not match. `--read-history` and `archive verify` compare all of the history.
+
+**Test.** `two_logs_in_one_store_are_found_without_a_record_of_the_fork`
+
+**Cost.** Up to about a thousand more listings of each store for a plan. With a damaged record, a restore replays the whole log. A fork that is older than 4 GiB and
+has no record is covered only by the warning of unread history.
