@@ -16,7 +16,7 @@ gRPC-Web) are therefore bounded by that and by the limit on headers, and are cha
 **Test.** `errors_that_are_never_read_do_not_fill_the_memory`,
 `an_errors_headers_are_short_and_are_charged_until_they_are_dropped`, `an_answer_with_no_body_is_charged`, and the rows
 `unread_errors_of_*` of `make attacks`.
-In those rows memory stays under 300 MiB and no honest call fails, but two of the three miss the limit on p99: see [D23](D23.md).
+In those rows memory stays under 300 MiB and no honest call fails, but two of the three missed the limit on p99 until the fix of [D23](D23.md).
 
 **Cost.** None.
 

@@ -12,7 +12,7 @@ those reads, and the rate limit counted each as one transfer.
 charges them to a rate of 5,000 a second for each bank. A request with 256 or more has its IDs looked up before it is
 queued, one request at a time, and applying reuses the results. Charging every `DUPLICATE_ID` afterwards was rejected:
 it comes too late for the requests in flight, and would stop a bank that resends its recent payments after a crash.
-`make attacks` has the row `duplicate_flood`, in which the honest bank's median wait is 10 ms. It misses the limit on p99: see [D23](D23.md).
+`make attacks` has the row `duplicate_flood`, in which the honest bank's median wait is 10 ms. It missed the limit on p99 until the fix of [D23](D23.md).
 
 **Test.** `old_ids_are_charged_to_their_bank_which_can_still_send_new_ones`,
 `a_payment_does_not_wait_while_another_banks_old_ids_are_looked_up`

@@ -11,7 +11,7 @@ found invalid or unknown, cost the bank nothing.
 **Fix.** Every call that the metrics count as the caller's mistake is charged in the same way, and more if its headers are large.
 
 **Test.** `a_bank_whose_calls_keep_failing_is_read_more_slowly`, `a_refused_call_is_charged_once_and_by_the_size_of_its_headers`.
-In a debug build the row now takes a third of the processor time. It still misses the limit on p99: see [D23](D23.md).
+In a debug build the row now takes a third of the processor time. It missed the limit on p99 until the fix of [D23](D23.md).
 
 **Cost.** A bank with over 2,000 invalid calls a second at one replica is read more slowly there.
 

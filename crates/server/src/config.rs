@@ -487,6 +487,10 @@ pub const DESCRIPTORS_PER_DATA_FILE: u64 = 16;
 /// peers take about a hundred.
 pub const MIN_OPEN_FILES: u64 = 256;
 
+/// How many descriptors a replica makes room for when it starts. This is more than its connections,
+/// handshake queues and files can use together, and costs the kernel 256 KiB.
+pub const DESCRIPTOR_TABLE_SIZE: u64 = 2 * MAX_CONNECTIONS;
+
 /// A disk with fewer free inodes than this counts as full. The rest are for the writes that are
 /// under way, and for repairs.
 pub const INODE_RESERVE: u64 = 1024;

@@ -17,7 +17,9 @@ use tokio::net::TcpListener;
 use tokio::runtime;
 
 use crate::ReceiptKeyFile;
-use crate::config::{HANDOVER_TIMEOUT, MIN_OPEN_FILES, SHUTDOWN_LINGER, STOP_CHECK_PERIOD};
+use crate::config::{
+    DESCRIPTOR_TABLE_SIZE, HANDOVER_TIMEOUT, MIN_OPEN_FILES, SHUTDOWN_LINGER, STOP_CHECK_PERIOD,
+};
 use crate::directory_watch::DirectoryWatch;
 use crate::disk::{AtPath, Writer, spawn_space_keeper};
 use crate::inbox::{Handle, Input};
@@ -121,6 +123,7 @@ impl Server {
         if open_files < MIN_OPEN_FILES {
             return Err(StartError::TooFewFiles(open_files));
         }
+        grow_descriptor_table(open_files);
         let runtimes = Runtimes {
             live: spawn_runtime_that_blocks("live".into(), ThreadPriority::Commit)?,
             bulk: spawn_runtime_that_blocks("bulk".into(), ThreadPriority::Background)?,
@@ -322,6 +325,15 @@ async fn bind(
             })
     };
     runtime.spawn(listen).await.map_err(io::Error::from)?
+}
+
+/// Makes the kernel's table of descriptors as large as the replica can need, by opening the highest
+/// for a moment. Linux doubles a full table, and every thread that needs a descriptor meanwhile
+/// waits for tens of milliseconds. A flood of sockets would cause several such waits in a row.
+fn grow_descriptor_table(open_files: u64) {
+    let highest = open_files.min(DESCRIPTOR_TABLE_SIZE) - 1;
+    // If this fails, the table only grows later.
+    rustix::io::fcntl_dupfd_cloexec(io::stderr(), highest as i32).ok();
 }
 
 /// Tries to raise the soft limit on open files to the hard limit, and returns the limit that is

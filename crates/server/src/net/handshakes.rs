@@ -326,6 +326,9 @@ impl HandshakePermit {
                 // thread's time budget. Each lock is FIFO, and only its holder queues for the next,
                 // so the schedule is round-robin at every level.
                 let _group = group.lock().await;
+                if self.key.stage == Stage::Queued {
+                    self.become_newest()?;
+                }
                 let _lane = self.shared.lanes[usize::from(self.key.is_known)]
                     .lock()
                     .await;
@@ -351,6 +354,19 @@ impl HandshakePermit {
             }
             futures::pending!();
         }
+    }
+
+    /// Makes this connection the last of its group to be evicted. The one whose turn has come is
+    /// the oldest, so a flood from its address would otherwise evict each before it was polled.
+    /// `None` if the connection has been evicted.
+    fn become_newest(&mut self) -> Option<()> {
+        let pending = &mut *self.shared.pending.lock();
+        let members = &mut pending.groups.get_mut(&self.key)?.members;
+        let evicted = members.remove(&self.id)?;
+        pending.next_id += 1;
+        self.id = pending.next_id;
+        members.insert(self.id, evicted);
+        Some(())
     }
 
     /// Moves this connection to the group for `stage`, and returns that group's lock. `None` if the
@@ -549,5 +565,29 @@ mod tests {
         handshakes.join_all().await;
 
         assert!(order.lock()[..3].contains(&HONEST));
+    }
+
+    /// Many banks behind one proxy look like this when they all reconnect.
+    #[tokio::test]
+    async fn handshakes_finish_while_their_own_source_keeps_the_queue_full() {
+        const CAPACITY: usize = 16;
+        let mut queue = queue(CAPACITY).await;
+        let finished = Arc::new(Mutex::new(Vec::new()));
+        for number in 0..100 * CAPACITY {
+            let mut permit = queue.permit(FLOOD.into()).await;
+            let (evicted, finished) = (permit.evicted.clone(), finished.clone());
+            tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    () = evicted.notified() => {}
+                    _ = permit.take_turns(async { finished.lock().push(number) }) => {}
+                }
+            });
+        }
+
+        assert!(!queue.shared.metrics.refusals().is_empty());
+        let finished = finished.lock();
+        let late = finished.iter().filter(|&&it| it >= 50 * CAPACITY).count();
+        assert!(late >= 50, "only {late} handshakes finished");
     }
 }

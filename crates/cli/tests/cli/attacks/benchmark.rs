@@ -314,18 +314,6 @@ async fn all_attacks() {
     assert_eq!(failures, 0, "some rows failed");
 }
 
-// This depends on the machine's speed, so CI does not run it. No deterministic test shows the bug
-// yet, because its cause is not known.
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "a benchmark: run it with `make attacks`"]
-#[should_panic(expected = "the row failed")]
-async fn known_bug_d23_silent_sockets_do_not_delay_an_honest_bank() {
-    let name = "silent_sockets";
-    let row = row_of(ALL.iter().find(|it| it.name == name).unwrap(), 8, 10).await;
-    assert!(row.passed, "the row failed: {}", row.text);
-}
-
 /// Honest banks must not hit the limits, even if all of them connect to one replica at the same
 /// moment.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

@@ -403,6 +403,24 @@ async fn hellos_cost_no_time_on_the_threads_that_serve_banks_and_peers() {
     );
 }
 
+/// While the kernel grows that table, the replica cannot open a file, and payments wait.
+#[tokio::test]
+async fn silent_sockets_do_not_make_the_table_of_descriptors_grow() {
+    let cluster = cluster_of(1, 2).await;
+    let table_size = || {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.pid(0))).unwrap();
+        let size = status.lines().find_map(|line| line.strip_prefix("FDSize:"));
+        size.unwrap().trim().to_owned()
+    };
+    let before = table_size();
+    let attack = &catalog::silent_sockets::ATTACK;
+    let _attack = Running::start(attack, &cluster, 0, 2..=2);
+
+    eventually(async || evidence(&get(&cluster.http_address(0), "/metrics").await?, attack, 2))
+        .await;
+    assert_eq!(table_size(), before);
+}
+
 #[tokio::test]
 async fn a_peer_joins_while_strangers_flood_its_port() {
     let mut cluster = Cluster::secure(3).await;

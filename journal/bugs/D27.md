@@ -1,0 +1,16 @@
+# D27: no handshake from an address finishes while that address keeps the queue full
+
+**Status:** fixed
+
+**How it showed.** The row `idle_connections` of `make attacks` failed once on an idle machine, because the metrics showed no refusal for one hostile bank.
+Eight more runs on a busy machine passed, so this is the likely cause of that failure, and not a proved one. A test shows the bug itself every time.
+Honest banks behind one proxy could meet it too, if over 2,048 of their connections came at once.
+
+**Cause.** A full queue evicts the oldest connection of its largest group, and that was also the connection whose turn had come. If connections arrived
+fast enough, each was evicted just before its handshake would have begun.
+
+**Fix.** A connection counts as the newest of its group once its turn has come.
+
+**Test.** `handshakes_finish_while_their_own_source_keeps_the_queue_full`. Without the fix, none finishes.
+
+**Cost.** None.
