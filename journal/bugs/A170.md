@@ -21,11 +21,16 @@ Nine of the runs pass if commits are not recorded first. Seed 30 misses because 
 
 Each limit depends on the peak that its run measures, and the table has today's. Other fixes had already used most of the margin.
 
-**Cause.** Probably that the superblock and the log take turns on a disk. A record waits for the log write in progress, and the next log write waits for the record.
+**Cause.** The superblock and the log take turns on a disk, and a commit now needs a second turn. A record waits for the log write in progress, and the next log write waits for the record.
 These scenarios' disks take 0.4 to 1.2 ms to write one block. Seeds 6, 35 and 44 have one site, so distance is not the cause.
 
-**Fix.** None yet. Widening the window's spans by a round trip and 10 ms changed nothing in seeds 9, 15 and 48, and [A171](A171.md)'s attempt did not help 9 or 48.
-Next, try letting a record wait for the superblock write that follows the next append, whenever one is queued.
+**Fix.** None. Widening the window's spans by a round trip and 10 ms changed nothing in seeds 9, 15 and 48, and [A171](A171.md)'s attempt did not help 9 or 48.
+
+Letting a record wait for the superblock write that follows a queued append made 6 of these 11 runs pass, but it is no fix. It lowers one bank's peak, in seed 15 from 110,000 to 90,000,
+and the loads and limits follow that peak. With the peak restored by A171's attempt, seeds 6, 9, 15, 44 and 48 missed their p99 again, at 93, 72, 61, 51 and 110 ms.
+Only the throughput under overload really gained: seed 44 kept just under 90%, and seed 15 kept 104%.
+
+What is left is to make the record cost no turn of its own, for example by carrying it in the next append. That changes the format, and what a start may trust.
 
 **Test.** `known_bug_a170_half_the_peak_is_served_promptly_in_small_requests_on_slow_disks`
 

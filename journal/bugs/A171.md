@@ -9,9 +9,19 @@ No run reports this, because the loads and limits are derived from that peak. So
 **Cause.** A batch keeps its place in the replication window while its commit is recorded, although it then keeps no link or disk busy.
 In seeds 16 and 18 the window's minimum is what binds, so a round trip more in its spans changes nothing.
 
-**Fix.** None yet. Extending the window by the transfers between `Node::held_commit` and the commit point restored the rates, to 780,000, 360,000 and 170,000.
+**Fix.** None. Extending the window by the transfers between `Node::held_commit` and the commit point restored the rates, to 780,000, 360,000 and 170,000.
 But against the higher peaks more runs showed [A170](A170.md), 6 of the 45 made. That broke `twice_the_peak_throughput_is_shared_fairly_and_small_banks_are_not_refused`,
-which kept 89%. `a_bank_without_a_backlog_enters_a_window_that_small_requests_have_filled` failed too. Fix A170 first, and then extend the window for large requests only.
+which kept 89%. `a_bank_without_a_backlog_enters_a_window_that_small_requests_have_filled` failed too.
+
+Three more variants were each tried on 4 to 12 runs. All restored seed 18's peak, and each missed a limit that is met today:
+
+| Variant | Missed |
+|---|---|
+| Extend the window only while no small request is in flight | Seed 18 kept 73% of that peak under overload |
+| The same, and let a record wait for a queued append, as in A170 | Seed 18 kept 78% under overload, and its flood kept 63% |
+| Always extend the window, and let a record wait | In seed 19's overload, the small banks' p99 was 273 ms against a limit of 252 |
+
+A larger window is a longer queue in front of slow disks. So A170 must be fixed first.
 
 **Test.** `known_bug_a171_one_bank_keeps_the_pipeline_full_between_distant_sites`
 
