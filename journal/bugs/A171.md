@@ -13,7 +13,7 @@ In seeds 16 and 18 the window's minimum is what binds, so a round trip more in i
 But against the higher peaks more runs showed [A170](A170.md), 6 of the 45 made. That broke `twice_the_peak_throughput_is_shared_fairly_and_small_banks_are_not_refused`,
 which kept 89%. `a_bank_without_a_backlog_enters_a_window_that_small_requests_have_filled` failed too.
 
-Three more variants were each tried on 4 to 12 runs. All restored seed 18's peak, and each missed a limit that is met today:
+Three more variants were each tried on 4 to 12 runs. All restored seed 18's peak, and each added a kind of miss that its seed does not report today:
 
 | Variant | Missed |
 |---|---|
