@@ -15,3 +15,4 @@ payment that this leaves out is the first of its view, and so was on four superb
 **Cost.** A candidate that tries a tail reads one more block. Beside an earlier release, which records nothing, a view's first payment is again open to A103.
 
 **Review.** It held, and its test fails without it. It had made the test of a dropped raise pass without its rule ([A109](A109.md)).
+It also held for every four or more replicas that start, with each as the candidate, and for a recovery from each such set.

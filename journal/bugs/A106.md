@@ -15,3 +15,5 @@ Since [A161](A161.md), the backup does not show such a payment either, unless it
 
 **Cost.** A read that arrives while a commit is being recorded waits for that. If one of the four stops just then and the other two disks are full, it waits for a view change, as in [E5](E5.md).
 Below level 3 that is [A164](A164.md).
+
+**Review.** Reads kept their order in 120 random runs that withheld records, restarted replicas and took some back a release.

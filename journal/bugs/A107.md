@@ -13,4 +13,5 @@ that had been down and one on a copy's disk, and the copy's payment replaced the
 
 **Cost.** None.
 
-**Review.** Reading found no fault in it, and its test fails without it.
+**Review.** Its test fails without it.
+It held in 150 random runs that lost records, restarted replicas, and then mounted a copy's disk, at times beside a backup that stayed up.

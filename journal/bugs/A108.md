@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Review.** Reading found no fault in it, and its test fails without it.
+**Review.** Its test fails without it.
+With three and five replicas, a silent holder beside an empty disk and an old one lost no payment. Beside a copy's disk, no view formed.

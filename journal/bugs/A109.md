@@ -14,3 +14,5 @@ A raise that was acknowledged is kept by its record, like a view's first payment
 Since A105, `rule_18_a_dropped_raise_does_not_come_back_to_stop_a_replica_that_has_gone_back` had passed without its rule. It now makes a payment before the raise.
 
 **Cost.** A tail with a raise has only the record of [A53](A53.md) to protect it from a copy's later view.
+
+**Review.** It held for every four or more replicas that start, with each as the candidate, and with a lost superblock. In `recover` it left [A189](A189.md).

@@ -14,3 +14,6 @@ No view can start without such a machine. Any other says `PROVEN, IF THE ARCHIVE
 `a_recovery_is_not_refused_for_damaged_hashes_if_a_header_shows_the_archives_last_block`, `a_report_from_surveys_alone_says_that_the_archive_is_still_to_be_compared`
 
 **Cost.** A holder that has lost both that hash and those two headers needs `--no-archive`. None of 1,500 simulated disasters did.
+
+**Review.** An excused disk's hash still counted as agreement ([A187](A187.md)), and a recovered copy was not compared by hash ([A185](A185.md)).
+The random disasters now accept this refusal only if no checked disk has the archive's last block intact and committed.

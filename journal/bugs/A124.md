@@ -12,3 +12,5 @@
 **Test.** `a_refusal_for_an_abandoned_recovery_does_not_hide_one_that_was_missed`
 
 **Cost.** None.
+
+**Review.** The plan's own incarnation gave no refusal at all: [A186](A186.md). A random disaster has no copy and no missed recovery, so two reasons still fail it.

@@ -12,3 +12,6 @@ had an abandoned block in that place. The plan kept that block, without a proof,
 **Test.** `a_damaged_block_is_reported_and_copied_if_the_overflow_areas_is_kept_in_its_place`
 
 **Cost.** None.
+
+**Review.** With a power cut at each write, twice over, the damaged bytes were always in a `recovery-` file. Once the block has been overwritten,
+a later run has another token and does not list it again, so the copy is in the earlier run's file.

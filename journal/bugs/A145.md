@@ -15,4 +15,5 @@ as one that could not be compared, in every later attempt too.
 
 **Cost.** None.
 
-**Review.** Reading found no fault in it, and its test fails without it.
+**Review.** Its test fails without it.
+A view formed in each of 40 random runs that varied how far the full disk lagged, how long the fetch took, and whether it restarted.

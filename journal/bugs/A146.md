@@ -14,4 +14,5 @@ report hid commits that the replica knew of.
 
 **Cost.** None.
 
-**Review.** Reading found no fault in it, and its test fails without it.
+**Review.** Its test fails without it.
+The others served in each of 40 random runs with three and five replicas, with restarts of the empty one, and with the archive down.

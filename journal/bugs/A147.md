@@ -15,4 +15,5 @@ restarts within that round trip is still doubted, and the status says what to do
 
 **Cost.** A few small messages when a replica is rebuilt at other addresses.
 
-**Review.** Reading found no fault in it, and its test fails without it.
+**Review.** Its test fails without it.
+In 40 random runs with three, five and six replicas, a copy from other addresses never won beside a replica that had just been rebuilt.

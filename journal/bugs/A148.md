@@ -12,3 +12,5 @@ its log. Two of those then stopped and three restarted. No view formed, so reads
 **Test.** `a_full_disk_whose_log_ends_in_pruned_history_counts_in_a_view_change`
 
 **Cost.** One more read of the archive in such a view change.
+
+**Review.** In 60 random runs, with the archive up or down, a real full disk always counted and a forked one never did.

@@ -16,4 +16,5 @@ earlier build only after eight gossips with no report.
 **Cost.** Availability: a replica whose view was never established answers no retry from its own state. Beside three earlier builds of level 3, a primary commits nothing until it has
 heard one of them for eight gossips.
 
-**Review.** The rule held on reading. It does not replace [A106](A106.md)'s wait, which a backup that goes back a release still needs, and which has its planted bug again.
+**Review.** It does not replace [A106](A106.md)'s wait, which a backup that goes back a release still needs, and which has its planted bug again.
+In 150 random runs that lost records and restarted replicas, 74 showed the payment. A copy's disk replaced it in none, and `recover` refused that disk.

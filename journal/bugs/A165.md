@@ -11,3 +11,6 @@
 **Test.** `rule_15_a_primary_has_as_long_to_record_a_commit_as_to_gather_its_acks`
 
 **Cost.** A primary whose records fail resigns later, by the time that the acks took.
+
+**Review.** Under steady load, a primary whose records never came resigned after 0.8 s. Disks that were 200 times slower failed no payment.
+At 400 times most payments failed, with or without the records.

@@ -96,6 +96,9 @@ pub(super) fn replacement<E>(
     superseded_by: impl Fn(u64) -> Result<Option<u64>, E>,
     has_started: impl Fn(u64) -> bool,
 ) -> Result<Option<u64>, E> {
+    // An incarnation in this cluster's own log is no rival. An earlier build may have recorded the
+    // start of a recovery, as if it were a restore.
+    let has_started = |it| Some(it) != passed_over && has_started(it);
     let judge = |lineage, ancestor| {
         replacement_of_lineage(
             listed,
@@ -103,7 +106,7 @@ pub(super) fn replacement<E>(
             lineage,
             ancestor,
             &superseded_by,
-            &has_started,
+            has_started,
         )
     };
     let found = judge(lineage, unlogged_ancestor)?;

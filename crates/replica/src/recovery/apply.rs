@@ -291,10 +291,17 @@ impl Plan {
         // an entry that only another disk has, or may lack such an entry that this disk had
         // applied. The replica learns the level again when it loads its state.
         let founding_level = report.founding.ledger.founding_level();
-        let disks = self.steps.values().map(|step| &step.evidence.metadata);
-        let required = disks.map(|disk| disk.state.critical.levels.required);
+        // A raise that the plan drops must not keep an older release off the other disks.
+        let required = self.steps.values().map(|step| {
+            let levels = step.evidence.metadata.state.critical.levels;
+            match step.intact.iter().any(|link| link.is_raise) {
+                true => levels.in_force,
+                false => levels.required,
+            }
+        });
+        let own = founding_level.max(state.critical.levels.required);
         state.critical.levels = RecordedLevels {
-            required: required.fold(founding_level, Ord::max),
+            required: required.fold(own, Ord::max),
             in_force: founding_level,
         };
         state.critical.truncations = state.critical.truncations.wrapping_add(1);

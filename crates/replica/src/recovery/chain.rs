@@ -83,6 +83,17 @@ impl BlockTree {
         self.links.get(&tip(head)).map(|link| link.view)
     }
 
+    /// The logs in the tree that have a raise of the level after their first `blocks` blocks.
+    pub fn raised_after(&self, blocks: u64) -> BTreeSet<Tip> {
+        let mut raised = BTreeSet::new();
+        for (&child, link) in &self.links {
+            if link.is_raise && link.index() >= blocks || raised.contains(&parent(link)) {
+                raised.insert(child);
+            }
+        }
+        raised
+    }
+
     /// These logs, and all of their prefixes that the tree shows.
     pub fn ancestors(&self, tips: impl Iterator<Item = Tip>) -> BTreeSet<Tip> {
         let mut found = BTreeSet::new();

@@ -13,6 +13,7 @@ use mendlog_store::{Address, Block, Disk, LogBlock, Store};
 use super::survey::{CACHE_BLOCKS, Metadata};
 use super::{Plan, RecoveryError};
 use crate::Founding;
+use crate::superblock::{Superblock, read_own_superblock};
 
 /// How many times a store is listed, since a single listing may be stale.
 const LISTINGS: usize = 3;
@@ -71,6 +72,13 @@ impl Plan {
 
         // The operator may override a refusal with `--no-archive`, so none may hide another.
         let mut refusals = Vec::new();
+        if !self.has_run_on(&disks)? {
+            for bucket in buckets {
+                refusals.extend(self.compare_with_own_incarnation(bucket)?);
+            }
+        }
+        // An unchecked disk may hold another log, so its hashes say nothing about the kept one.
+        disks.retain(|&(it, _)| !(self.unplaced.contains(it) && report.unchecked.contains(it)));
         for in_store in archives.chunk_by(|a, b| a.bucket().name() == b.bucket().name()) {
             refusals.extend(self.compare_branches(in_store, &disks, &archives)?);
         }
@@ -273,10 +281,36 @@ impl Plan {
         Ok(Some(refusal))
     }
 
+    /// Whether one of these disks has installed a view of the cluster that this plan starts.
+    fn has_run_on(&self, disks: &[(ReplicaId, Arc<dyn Disk>)]) -> Result<bool, RecoveryError> {
+        let report = self.report();
+        for (replica, disk) in disks {
+            let reading = read_own_superblock(&**disk, Some((&report.cluster, *replica)))?;
+            if let Ok((Superblock { state, .. }, _)) = Superblock::decode(&reading)
+                && state.critical.membership.founding() == Some(report.founding)
+                && state.critical.hard_state.log_view > report.founding.first_view()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Gives a refusal if the cluster that this plan starts has already archived entries of its own.
+    /// Snapshots of a plan's disks lead to the same plan again, and so to the same incarnation.
+    fn compare_with_own_incarnation(
+        &self,
+        bucket: &Arc<dyn Bucket>,
+    ) -> Result<Option<RecoveryError>, Outage> {
+        let (end, _) = last_blocks(&self.archive_of(bucket, self.report().founding))?;
+        Ok((end > self.head().blocks).then(|| RecoveryError::AlreadyRun(bucket.name().into())))
+    }
+
     /// Gives a refusal for each other incarnation in a store that has entries which the kept log
     /// lacks. These disks then missed a recovery, which marks neither them nor the store.
     ///
-    /// One of an earlier generation was abandoned for this one, unless it has gone on since.
+    /// One of an earlier generation was abandoned for this one, unless it has gone on since, or this
+    /// one has never used the store. The disks may then be from a copy that was itself recovered.
     fn compare_with_other_incarnations(
         &self,
         bucket: &Arc<dyn Bucket>,
@@ -286,8 +320,13 @@ impl Plan {
         let report = self.report();
         let kept = report.kept;
         let mut refusals = Vec::new();
-        for (other, is_superseded) in self.foundings_in(bucket)? {
-            // The cluster may be running already, if this plan is being applied to its last disk.
+        let foundings = self.foundings_in(bucket)?;
+        let has_used_store = foundings.iter().any(|&(it, _)| match report.previous {
+            Some(previous) => it == previous,
+            None => it.generation() == report.previous_generation,
+        });
+        for (other, is_superseded) in foundings {
+            // These two have their own comparisons.
             let is_own = other == report.founding || Some(other) == report.previous;
             if is_own || is_superseded || other.is_rehearsal() != report.founding.is_rehearsal() {
                 continue;
@@ -307,7 +346,7 @@ impl Plan {
                 }
                 has_more |= head.blocks > kept.blocks || head.time > kept.time;
                 // Clocks may be wrong, so an earlier time does not show that it was abandoned.
-                if other.generation() >= report.previous_generation {
+                if other.generation() >= report.previous_generation || !has_used_store {
                     // Disks without a superblock may belong to any of their generation.
                     let is_foreign = match report.previous {
                         None => generation > report.previous_generation,

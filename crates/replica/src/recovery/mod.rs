@@ -116,6 +116,9 @@ pub enum RecoveryError {
     /// In the store with this name, another incarnation has entries that the kept log lacks.
     #[error("{0} holds entries that these disks lack, from the ledger's incarnation {1}")]
     WentOn(String, u64),
+    /// In the store with this name, the incarnation that this very plan starts has gone on.
+    #[error("{0} holds entries that these disks lack, from a cluster that this plan has started")]
+    AlreadyRun(String),
     /// The store with this name is empty, or holds another ledger.
     #[error("{0} does not hold this ledger")]
     OtherArchive(String),

@@ -116,11 +116,16 @@ impl Plan {
             .fold(Head::GENESIS, Head::max);
         let tree = BlockTree::new(ledger, committed, &evidence);
         let candidates = candidates(&evidence, &tree);
-        let best =
-            best_extension(&tree, &candidates, committed, committed.blocks).unwrap_or(Candidate {
-                view: View(0),
-                head: committed,
-            });
+        // A full disk may know of a commit beyond its own log. No other branch may outrank that.
+        let complete = tree.extensions(committed);
+        let vouched = evidence.iter().map(|disk| disk.metadata.vouched_commit);
+        let base = vouched
+            .filter(|&it| complete.contains(&tip(it)))
+            .fold(committed, Head::max);
+        let best = best_extension(&tree, &candidates, base, base.blocks).unwrap_or(Candidate {
+            view: View(0),
+            head: base,
+        });
 
         // As in a view change, a later view does not drop what a witness set holds beyond it, or what
         // any disk does if too few have that view, since it may be a copy's (rule 17). Those disks
@@ -137,7 +142,9 @@ impl Plan {
         let few_have_view =
             in_view.count() < quorums.witnesses() && !may_drop_raise(&evidence, best);
         let last_view = entry::last_view(&evidence, best.head);
+        let raised = tree.raised_after(best.head.blocks);
         let is_tail = |head| {
+            let few_have_view = few_have_view && !raised.contains(&tip(head));
             let views = last_view.zip(tree.view_of(head));
             many_hold_more || few_have_view && views.is_none_or(|it| it.0 == it.1)
         };

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use mendlog_base::{Hash, Head, Level, Position, ReplicaId, View};
-use mendlog_state::{Checkpoint, Manifest};
+use mendlog_state::{Checkpoint, Manifest, raised_level};
 use mendlog_store::superblock::Reading;
 use mendlog_store::{
     Address, BLOCK_SIZE, Block, BlockRef, Disk, FORMAT_VERSION, FileName, Flaw, Geometry, LedgerId,
@@ -136,6 +136,8 @@ pub(super) struct Link {
     /// [`Evidence::discount_own_entries`].
     pub view: View,
     pub ends_batch: bool,
+    /// Whether its entry raises the ledger's level.
+    pub is_raise: bool,
 }
 
 /// A block of a log file that is neither intact nor all zeros.
@@ -789,6 +791,7 @@ impl Link {
             first: block.stamp().first,
             view: block.stamp().view,
             ends_batch: block.ends_batch(),
+            is_raise: raised_level(block).is_some(),
         }
     }
 

@@ -351,6 +351,13 @@ fn verify(cluster: &mut Cluster, plan: Plan) -> Option<Plan> {
                 .reach(Mark::RecoveryRefusedForArchive);
             None
         }
+        // This is right only if no disk that was compared with the kept log can show the archive's
+        // last block. That block is kept all the same, so the operator goes on without the archive.
+        Err(RecoveryError::Uncompared(_))
+            if last_archived.is_some_and(|it| is_out_of_sight(world, plan.report(), it)) =>
+        {
+            Some(plan)
+        }
         // No disk in these runs is from a copy, so the operator vouches for them.
         Err(RecoveryError::Unchecked(_, unchecked)) => {
             let disks = plan.report().disks.iter();
@@ -361,6 +368,20 @@ fn verify(cluster: &mut Cluster, plan: Plan) -> Option<Plan> {
         }
         Err(error) => Guarantee::Live.broken(format_args!("the plan was refused: {error}")),
     }
+}
+
+/// Whether a block lies before the report's commit point, and is intact on none of the checked disks
+/// that know it to be committed.
+fn is_out_of_sight(world: &World, report: &Report, block: &LogBlock) -> bool {
+    let disks = report
+        .disks
+        .iter()
+        .filter(|it| it.committed >= block.last());
+    let disks: ReplicaSet = disks.map(|it| it.replica).collect();
+    block.last() < report.committed.position
+        && world
+            .intact(block, disks.minus(report.unchecked))
+            .is_empty()
 }
 
 /// Damages block number `index` of the victim's log, if the victim has written that block.

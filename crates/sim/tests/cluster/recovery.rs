@@ -6,16 +6,16 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use mendlog_archive::OutageCause;
+use mendlog_archive::{Archive, OutageCause, Roster};
 use mendlog_base::{Position, ReplicaId};
 use mendlog_ledger::Operation;
 use mendlog_replica::recovery::{
     Applied, Assignment, Plan, RecoveryError, SuperblockStatus, Survey, Verdict,
 };
-use mendlog_replica::{Event, OpenError, restore};
+use mendlog_replica::{Call, Event, OpenError, restore};
 use mendlog_sim::{
-    Cluster, Corruption, Coverage, CrashKind, Files, Mark, Messages, Outage, Setup, Trace, millis,
-    replicas, seconds, simulate_disaster, transfer,
+    Cluster, Corruption, Coverage, CrashKind, Files, Mark, Messages, Outage, Paid, Setup, Trace,
+    millis, replicas, seconds, simulate_disaster, transfer,
 };
 use mendlog_state::{Found, Query};
 use mendlog_store::{BLOCK_SIZE, FileName, TableKind};
@@ -1500,4 +1500,106 @@ fn the_same_holds_if_a_commit_is_recorded_only_on_disks_that_are_then_lost() {
         a_block_that_an_abandoned_plans_entry_replaced_is_put_back_for_a_better_plan,
         a_recovery_is_refused_on_the_machine_of_any_holder_that_has_pruned_the_others_commit_points,
     ]);
+}
+
+#[test]
+fn a_recovery_is_refused_if_its_disks_are_from_a_copy_that_was_itself_recovered() {
+    for (own_blocks, loses_superblocks) in [(2, false), (40, false), (2, true)] {
+        let mut cluster = six_archived();
+        cluster.commit(transfer(1, 2, 100));
+        cluster.assert_archived().crash(ALL);
+        let mut copy = six_archived();
+        (0..2).for_each(|nth| copy.bucket(nth).service().outage = Some(OutageCause::Full));
+        copy.run_for(seconds(60)).crash(ALL).wipe([B, C, D, E, F]);
+        copy.recover(ALL);
+        copy.start(ALL).commit_blocks(own_blocks).assert_converges();
+        copy.crash(ALL);
+        cluster.mount_foreign(ALL, &ALL.map(|replica| copy.disk_image(replica)));
+        if loses_superblocks {
+            cluster.lose_superblocks(ALL);
+        }
+
+        assert_refused_for_another_incarnation(&cluster);
+    }
+}
+
+#[test]
+fn a_plan_is_refused_for_snapshots_of_its_disks_once_its_cluster_has_archived_a_payment() {
+    let mut cluster = six_archived();
+    cluster.assert_archived().run_for(seconds(1)).crash(ALL);
+    cluster.format([A, B, C]);
+    let snapshots = ALL.map(|replica| cluster.disk_image(replica));
+    let first = cluster.recover(ALL);
+    cluster.start(ALL).commit(transfer(1, 2, 100));
+    cluster.assert_archived().crash(ALL);
+
+    let plan = cluster.mount_foreign(ALL, &snapshots).plan_recovery(ALL);
+    let plan = plan.unwrap();
+    assert_eq!(plan.report().founding, first.founding);
+    let verified = cluster.verify_recovery(&plan);
+    assert!(
+        matches!(verified, Err(RecoveryError::AlreadyRun(_))),
+        "{verified:?}"
+    );
+}
+
+#[test]
+fn an_unchecked_disk_does_not_show_that_the_kept_log_continues_the_archive() {
+    let mut copy = six_archived();
+    copy.commit(transfer(2, 1, 7));
+    prune(&mut copy, ALL, Position(32)).crash(ALL);
+    let mut cluster = six_archived();
+    cluster.commit(transfer(1, 2, 100));
+    cluster.assert_archived().run_for(seconds(1)).crash(ALL);
+    cluster.mount_foreign([F], &ALL.map(|replica| copy.disk_image(replica)));
+
+    let surveys = ALL.map(|replica| cluster.survey(replica).unwrap());
+    let plan = Plan::with_unchecked(&surveys, replicas([A, B, C, D, E])).unwrap();
+    let verified = cluster.verify_recovery(&plan);
+    assert!(
+        matches!(verified, Err(RecoveryError::PrunedPast(_))),
+        "{verified:?}"
+    );
+}
+
+#[test]
+fn an_abandoned_block_does_not_outrank_a_payment_that_full_disks_know_to_be_committed() {
+    let mut cluster = six();
+    let request = cluster.run_for(seconds(1)).request(transfer(1, 2, 100));
+    let write = Call::Write(request.clone());
+    cluster.partition([A, B]).call(A, write.clone());
+    cluster.settle().crash([A, B]).heal().nominate(C);
+    cluster.run_until_leading(C).heal().settle();
+    cluster.write_uncommitted(C, [], transfer(2, 1, 7));
+    // A cold start keeps the payment, and D and E can only vouch for it.
+    cluster.crash(ALL).heal().leave_room([D, E], 0).nominate(A);
+    cluster.start([A, B, D, E]).run_for(seconds(3));
+    assert!(cluster.ask(A, write).is_ok());
+    let paid = Paid::of(&request, cluster.world.truth.commit_position());
+
+    cluster.crash(ALL).heal().leave_room([D, E], 1 << 40);
+    cluster.wipe([A, B]).recover(ALL);
+    cluster.start(ALL).assert_holds(paid);
+}
+
+#[test]
+fn a_second_recovery_is_not_stopped_by_a_first_that_an_earlier_build_took_for_a_restore() {
+    for wiped in [&[][..], &[A, B, C, D]] {
+        let mut cluster = six_archived();
+        cluster.assert_archived().crash(ALL).wipe([A, B, C, D]);
+        let first = cluster.recover(ALL).founding;
+        let paid = cluster.start(ALL).commit(transfer(1, 2, 100));
+        cluster.assert_archived().assert_converges().crash(ALL);
+        let geometry = cluster.world.setup.geometry;
+        for bucket in [0, 1].map(|nth| cluster.bucket(nth).objects.clone()) {
+            let roster = Roster::read(&*bucket).unwrap();
+            let archive = Archive::new(bucket, first.ledger, first.incarnation, geometry);
+            roster.record_start(&archive).unwrap();
+        }
+
+        cluster.wipe(wiped.to_vec()).recover(ALL);
+        cluster.start(ALL).run_for(seconds(5));
+        assert_eq!(ALL.map(|it| cluster.status(it).stopped), [None; 6]);
+        cluster.assert_holds(paid).assert_archived();
+    }
 }

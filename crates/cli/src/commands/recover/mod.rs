@@ -550,6 +550,9 @@ fn advise(failure: Error, error: RecoveryError) -> Error {
         RecoveryError::WentOn(..) => failure
             .help("these disks missed a recovery: give the disks that took part, or run `mendlog restore --archive URL`")
             .help("only if that incarnation's entries are to be given up, give --no-archive"),
+        RecoveryError::AlreadyRun(_) => failure
+            .help("these disks are from before that cluster ran: give its own disks, or run `mendlog restore --archive URL`")
+            .help("only if that cluster still has its disks, and these have merely missed the plan, give --no-archive"),
         RecoveryError::OtherArchive(_) => failure.help("check the URL, and that the store is mounted").help(NO_ARCHIVE),
         RecoveryError::ArchiveUnavailable(_) => failure.help(NO_ARCHIVE).exit(Exit::NoAnswer),
         RecoveryError::LeftOut { .. } => {

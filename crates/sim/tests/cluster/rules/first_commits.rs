@@ -664,3 +664,19 @@ fn a_replica_whose_disk_hangs_between_its_ack_and_its_record_says_so() {
         assert_eq!(cluster.balance(2), 101);
     }
 }
+
+#[test]
+fn a_recovery_does_not_bring_back_a_refused_raise_from_a_disk_with_no_superblock() {
+    let mut cluster = with_a_refused_raise();
+    let plan = cluster.lose_superblocks([A]).plan_recovery([A, B, C, D]);
+    let plan = plan.unwrap();
+    assert_eq!(plan.report().kept, plan.report().committed);
+}
+
+#[test]
+fn replicas_that_went_back_start_after_a_recovery_that_drops_a_refused_raise() {
+    let mut cluster = with_a_refused_raise();
+    let report = cluster.recover(ALL);
+    assert_eq!(report.kept, report.committed);
+    cluster.start(ALL).assert_served_by([E, F]);
+}
