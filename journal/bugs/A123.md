@@ -13,7 +13,8 @@ No view can start without such a machine. Any other says `PROVEN, IF THE ARCHIVE
 **Test.** `a_recovery_does_not_take_a_damaged_hash_for_agreement_with_the_archive`, `surveys_alone_leave_the_comparison_with_the_archive_to_a_holders_machine`,
 `a_recovery_is_not_refused_for_damaged_hashes_if_a_header_shows_the_archives_last_block`, `a_report_from_surveys_alone_says_that_the_archive_is_still_to_be_compared`
 
-**Cost.** A holder that has lost both that hash and those two headers needs `--no-archive`. None of 1,500 simulated disasters did.
+**Cost.** A holder that has lost both that hash and those two headers needs `--no-archive`. That was so in 9 of 1,800 simulated disasters with an archive.
 
 **Review.** An excused disk's hash still counted as agreement ([A187](A187.md)), and a recovered copy was not compared by hash ([A185](A185.md)).
-The random disasters now accept this refusal only if no checked disk has the archive's last block intact and committed.
+The random disasters now accept this refusal only if no checked disk has the archive's last block intact and committed:
+`a_disaster_may_leave_no_disk_that_can_show_the_archives_last_block`

@@ -784,6 +784,11 @@ fn recovery_reports_are_true_whatever_the_disaster() {
     }
 }
 
+#[test]
+fn a_disaster_may_leave_no_disk_that_can_show_the_archives_last_block() {
+    disasters(21_000_569..21_000_570, 3);
+}
+
 fn six_archived() -> Cluster {
     Cluster::led_by(A, archived(6, Duration::ZERO))
 }
