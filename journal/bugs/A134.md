@@ -12,3 +12,5 @@ copy at block 2^40 of the backup file, which is beyond the largest file on ext4.
 **Test.** `a_recovery_copies_an_overflowed_block_with_a_huge_index_into_a_small_file`
 
 **Cost.** None.
+
+**Review.** An inverted byte in the low or the high end of the index, in the first or the last block, broke no recovery that had a superblock. Without one, it found [E106](E106.md).

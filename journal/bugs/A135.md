@@ -12,3 +12,5 @@ as kept, but the recovered cluster never served. `restore --salvage` left the ba
 **Test.** `the_offline_tools_keep_a_block_that_was_misdirected_within_an_overflow_area`
 
 **Cost.** Applying a plan reads the area once more. A salvage that lacks a block holds the areas in memory, up to 32 MiB for each disk.
+
+**Review.** Misdirected blocks were only read about. Making the area unreadable instead found [E107](E107.md).

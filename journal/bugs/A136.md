@@ -13,3 +13,5 @@ names the batch, as in the log ([A31](A31.md)).
 **Test.** `damaged_padding_and_any_flipped_byte_of_a_header_do_not_hide_an_overflow_area`
 
 **Cost.** None.
+
+**Review.** Eight kinds of damage to a header were tried in the log and in the area, on running replicas, `recover` and a salvage. With the superblock, nothing was lost. Without it, they found [E106](E106.md).

@@ -12,4 +12,4 @@
 
 **Cost.** A backtrace that takes over a second to print is cut short.
 
-**Review.** The change was read, and not attacked by running. Nothing was found.
+**Review.** Run with the signal ignored, with it blocked, and as process 1. The last two found [E108](E108.md).

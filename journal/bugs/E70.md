@@ -11,3 +11,5 @@
 **Test.** `a_first_start_waits_for_a_deny_list_that_is_slow_to_read`
 
 **Cost.** A first start beside a list that really hangs takes that long to say so.
+
+**Review.** A real replica let no bank in while it waited, obeyed `SIGTERM`, and gave up after 60 s. When the list came after 20 s, it started and refused the denied bank.

@@ -12,3 +12,5 @@ A time service that slews a clock moves the monotonic clock too, so this is one 
 **Test.** `a_primary_whose_monotonic_clock_gains_expires_no_hold_early`
 
 **Cost.** A hold expires up to one gossip period (100 ms) later.
+
+**Review.** 150 random histories, with four to six replicas up and gains and steps in both clocks of two machines, expired no hold early, and none over 3 s late.

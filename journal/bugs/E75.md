@@ -13,6 +13,10 @@ What is left is a file system of under 96 MiB with a reserve under 32 MiB. Alloc
 no epoch could end, so nothing was pruned and writes stopped for good. Refusing that setting would fail the same check. What to try next is a smaller area, with a replication
 window that shrinks to the smallest area in the cluster. That changes the area's format.
 
+A larger ballast was tried too, by hand, on real replicas with 80 MiB. With 17 MiB of it, which holds a whole window, reads went on where they had stopped. But any room that is held
+is missing when an epoch must end. With that much less, `room.py` took its million entries on disks of 80 MiB, and on disks of 64 MiB its writes stopped.
+That is worse than reads which wait for room, so it was not kept.
+
 **Test.** `the_overflow_area_is_allocated_whatever_the_reserve_and_even_out_of_it`. Still failing: `known_bug_e75_a_disk_of_80_mib_with_a_small_reserve_has_an_overflow_area`
 
 **Cost.** A small disk with a small reserve fills 32 MiB sooner.

@@ -11,3 +11,6 @@
 **Test.** `three_replicas_do_not_give_up_their_superblocks_together`
 
 **Cost.** If two replicas are down and a third has bad sectors in every slot, the outage can be ten seconds longer.
+
+**Review.** 54 runs varied the three replicas, the gaps between their starts and the time of the fourth's restart. 51 recovered. In the rest the three had started five seconds apart, highest first,
+so that their turns fell together, and the fourth restarted just then. That is [E73](E73.md).

@@ -108,6 +108,21 @@ mod tests {
     }
 
     #[test]
+    fn a_panic_ends_a_process_that_was_started_with_the_alarm_blocked() {
+        // A child inherits the mask of the thread that starts it.
+        let with_alarm_blocked = || {
+            // SAFETY: the set is valid when zeroed, and only this thread's mask changes.
+            unsafe {
+                let mut alarm: libc::sigset_t = std::mem::zeroed();
+                libc::sigaddset(&mut alarm, libc::SIGALRM);
+                libc::pthread_sigmask(libc::SIG_BLOCK, &alarm, std::ptr::null_mut());
+            }
+            a_panic_ends_the_process_although_nobody_reads_standard_error();
+        };
+        thread::spawn(with_alarm_blocked).join().unwrap();
+    }
+
+    #[test]
     fn the_flags_of_every_command_are_consistent() {
         crate::settings::complete(super::Cli::command()).debug_assert();
     }

@@ -21,13 +21,30 @@ pub fn ignore_file_size_limit() {
     unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
 }
 
-/// Has the kernel kill the process in a second, whatever its threads are then waiting for. Later
+/// Ends the process in a second, whatever its threads are then waiting for. Later
 /// calls do not put that off.
 pub fn end_process_soon() {
     static ALARM: std::sync::Once = std::sync::Once::new();
-    // SAFETY: neither call takes a pointer or installs a handler.
+    // SAFETY: both structures are valid when zeroed, and the handler makes only calls that are
+    // allowed in one.
     ALARM.call_once(|| unsafe {
-        libc::signal(libc::SIGALRM, libc::SIG_DFL);
+        let mut action: libc::sigaction = std::mem::zeroed();
+        action.sa_sigaction = on_alarm as extern "C" fn(libc::c_int) as libc::sighandler_t;
+        action.sa_flags = libc::SA_RESETHAND | libc::SA_NODEFER;
+        libc::sigaction(libc::SIGALRM, &action, std::ptr::null_mut());
+        // The process may have been started with the signal blocked.
+        let mut alarm: libc::sigset_t = std::mem::zeroed();
+        libc::sigaddset(&mut alarm, libc::SIGALRM);
+        libc::pthread_sigmask(libc::SIG_UNBLOCK, &alarm, std::ptr::null_mut());
         libc::alarm(1);
     });
+}
+
+/// Dies of the signal. The first process of a container cannot, and exits instead.
+extern "C" fn on_alarm(signal: libc::c_int) {
+    // SAFETY: both calls are allowed in a signal's handler.
+    unsafe {
+        libc::raise(signal);
+        libc::_exit(128 + signal);
+    }
 }

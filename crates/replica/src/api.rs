@@ -204,7 +204,7 @@ pub enum Unavailability {
     /// clients without it.
     #[error("this replica is cut off from the others")]
     CutOff,
-    /// This replica has not joined its cluster yet, or has stopped.
+    /// This replica has not joined its cluster yet, has stopped, or has no room to keep up.
     #[error("this replica is not taking part in the cluster, and its status says why")]
     Standby,
     /// This replica is loading or rebuilding its state machine.

@@ -56,6 +56,12 @@ pub trait Disk: Send + Sync {
         None
     }
 
+    /// Like [`read_overflow`](Self::read_overflow), but reports a failure. An index beyond the area
+    /// reads no sector, and so fails only if the area exists and cannot be opened.
+    fn try_read_overflow(&self, index: u64) -> io::Result<Option<Bytes>> {
+        Ok(self.read_overflow(index))
+    }
+
     /// Fails if the file exists and cannot be opened. The check reads no blocks, so a failure is
     /// never caused by a bad sector, and does not mean that the file's contents are damaged.
     fn check_access(&self, file: FileName) -> io::Result<()> {

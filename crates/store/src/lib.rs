@@ -42,7 +42,10 @@ pub use entry::{LogBlock, RawEntry, Stamp};
 pub use floor::PruneFloor;
 pub use geometry::{ClusterId, FORMAT_VERSION, Geometry, LedgerId};
 pub use memory::MemoryDisk;
-pub use overflow::{OVERFLOW_BLOCKS, damaged_overflow_blocks, overflowed_blocks};
+pub use overflow::{
+    OVERFLOW_BLOCKS, check_overflow_access, damaged_overflow_blocks, damaged_overflow_heads,
+    overflowed_blocks,
+};
 pub use overlay::RepairOverlay;
 pub use splice::{find_entry, splice};
 pub use store::{BlockSource, Interrupt, Store};

@@ -7,13 +7,17 @@
 use std::io;
 
 use bytes::Bytes;
+use mendlog_base::{Hash, Head, View};
 
 use crate::splice::bodies;
-use crate::{Address, Block, BlockRef, Disk, LedgerId, Store, splice};
+use crate::{Address, Block, BlockRef, Disk, LedgerId, LogBlock, Store, splice};
 
 /// The size of the overflow area in blocks. It is twice the most that can be uncommitted with the
 /// default replication window.
 pub const OVERFLOW_BLOCKS: u64 = 8192;
+
+/// For how many turns of the ring a damaged block's index is sought. That is 32 GiB of log.
+const SEARCHED_TURNS: usize = 1024;
 
 impl Store {
     /// Makes up to [`OVERFLOW_BLOCKS`] consecutive log blocks durable in the overflow area. A block
@@ -59,7 +63,9 @@ pub fn overflowed_blocks(disk: &dyn Disk) -> impl Iterator<Item = Block> {
 
 /// The blocks of a ledger in a disk's overflow area that are damaged beyond rebuilding, each at the
 /// address that its header claims. Other copies may have the entries that they lack. One whose
-/// header is damaged is taken for the last block before index `end` that has its place.
+/// header is damaged gets the index that its first entry's checksum shows, if that is near the
+/// claimed one or near `end`. Otherwise it is taken for the last block before `end` that has its
+/// place. If `end` is 0, only the header is used.
 pub fn damaged_overflow_blocks(
     disk: &dyn Disk,
     ledger: LedgerId,
@@ -74,14 +80,50 @@ pub fn damaged_overflow_blocks(
         let by_place = turns.map(|it| it * OVERFLOW_BLOCKS + at);
         // The first entry's checksum covers the block's index.
         let fits = |&index: &u64| !bodies(ledger, index, std::slice::from_ref(&bytes)).is_empty();
-        let index = (by_place.filter(fits)).or(header.map(|it| it.index));
-        let address = Address::Log(index.or(by_place)?);
-        let is_damaged = verify_or_rebuild(bytes.clone()).is_none();
-        is_damaged.then_some((address, bytes))
+        if verify_or_rebuild(bytes.clone()).is_some() {
+            return None;
+        }
+        // Without a superblock, `end` is only the end of the log, which may be far behind.
+        let claimed = Block::claimed(&bytes).map(|it| it.index % Block::INDEX_LIMIT);
+        let later = (end / OVERFLOW_BLOCKS..).take(SEARCHED_TURNS);
+        let others = claimed
+            .map(|it| it / OVERFLOW_BLOCKS)
+            .into_iter()
+            .chain(later);
+        let turns = turns.into_iter().chain(others.filter(|_| end > 0));
+        let found = turns.map(|it| it * OVERFLOW_BLOCKS + at).find(fits);
+        let index = found.or(header.map(|it| it.index)).or(by_place)?;
+        Some((Address::Log(index), bytes))
     })
 }
 
-fn is_blank(bytes: &[u8]) -> bool {
+/// The view and the head of each batch that ends in one of those damaged blocks, if only the
+/// block's header is damaged. The hash is the one that the header claims, and is not verified,
+/// since the parent's may be on no part of this disk.
+pub fn damaged_overflow_heads(
+    disk: &dyn Disk,
+    ledger: LedgerId,
+    end: u64,
+) -> impl Iterator<Item = (View, Head)> {
+    damaged_overflow_blocks(disk, ledger, end).filter_map(move |(address, bytes)| {
+        let hash = Block::claimed(&bytes)?.hash;
+        let body = bodies(ledger, address.index(), &[bytes]).pop()?;
+        let block = LogBlock::parse(Block::seal(ledger, address, Hash::ZERO, &body))?;
+        let head = Head {
+            hash,
+            ..block.head()
+        };
+        (block.ends_batch() && hash != Hash::ZERO).then_some((block.stamp().view, head))
+    })
+}
+
+/// Fails if a disk's overflow area exists and cannot be opened.
+pub fn check_overflow_access(disk: &dyn Disk) -> io::Result<()> {
+    let opened = disk.try_read_overflow(OVERFLOW_BLOCKS).map(drop);
+    opened.map_err(|it| io::Error::new(it.kind(), format!("cannot open the file overflow: {it}")))
+}
+
+pub(crate) fn is_blank(bytes: &[u8]) -> bool {
     bytes.iter().all(|&byte| byte == 0)
 }
 

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use mendlog_base::View;
 
 use crate::{
-    BLOCK_SIZE, Block, Disk, FileName, Flaw, Geometry, LedgerId, LogBlock, Store, overflow,
-    overflowed_blocks,
+    BLOCK_SIZE, Block, Disk, FileName, Flaw, Geometry, LedgerId, LogBlock, OVERFLOW_BLOCKS, Store,
+    overflow, overflowed_blocks,
 };
 
 /// A wrapper around a disk. Wherever a starting replica would restore a block from a repair file,
@@ -22,6 +22,8 @@ pub struct RepairOverlay {
     disk: Arc<dyn Disk>,
     /// The saved blocks, keyed by their file and their index within that file.
     blocks: BTreeMap<(FileName, u64), Bytes>,
+    /// The blocks of the overflow area that are not blank, if it has been read in advance.
+    area: Option<BTreeMap<u64, Bytes>>,
 }
 
 impl RepairOverlay {
@@ -37,6 +39,7 @@ impl RepairOverlay {
             .map(|block| (geometry.place(block.address()), block.bytes().clone()));
         Ok(Arc::new(Self {
             blocks: blocks.collect(),
+            area: None,
             disk,
         }))
     }
@@ -71,13 +74,49 @@ impl RepairOverlay {
         let blocks = (blocks.chain(damaged))
             .map(|(address, bytes)| (geometry.place(address), bytes))
             .collect();
-        Arc::new(Self { blocks, disk })
+        Arc::new(Self {
+            blocks,
+            area: None,
+            disk,
+        })
+    }
+
+    /// A view whose overflow area has been read once and for all, so that no failed read of it is
+    /// taken for a blank block. It fails if the area cannot be opened. If a sector of it cannot be
+    /// read, that error is returned beside the view.
+    pub fn with_overflow_in_memory(
+        disk: Arc<dyn Disk>,
+    ) -> io::Result<(Arc<dyn Disk>, Option<io::Error>)> {
+        let mut area = BTreeMap::new();
+        let mut bad_sector = None;
+        for index in 0..OVERFLOW_BLOCKS {
+            let mut read = disk.try_read_overflow(index);
+            if read.is_err() {
+                overflow::check_overflow_access(&*disk)?;
+                read = disk.try_read_overflow(index);
+            }
+            match read {
+                Ok(Some(bytes)) if !overflow::is_blank(&bytes) => _ = area.insert(index, bytes),
+                Ok(_) => {}
+                Err(error) => {
+                    let text = format!("cannot read block {index} of the file overflow: {error}");
+                    bad_sector = Some(io::Error::new(error.kind(), text));
+                }
+            }
+        }
+        let view = Self {
+            blocks: BTreeMap::new(),
+            area: Some(area),
+            disk,
+        };
+        Ok((Arc::new(view), bad_sector))
     }
 
     /// A view in which the block at `place` reads as `saved`, a copy of what was once there.
     pub fn with_block(disk: Arc<dyn Disk>, place: (FileName, u64), saved: Bytes) -> Arc<dyn Disk> {
         Arc::new(Self {
             blocks: BTreeMap::from([(place, saved)]),
+            area: None,
             disk,
         })
     }
@@ -135,6 +174,16 @@ impl Disk for RepairOverlay {
     }
 
     fn read_overflow(&self, index: u64) -> Option<Bytes> {
-        self.disk.read_overflow(index)
+        match &self.area {
+            Some(area) => area.get(&index).cloned(),
+            None => self.disk.read_overflow(index),
+        }
+    }
+
+    fn try_read_overflow(&self, index: u64) -> io::Result<Option<Bytes>> {
+        match &self.area {
+            Some(area) => Ok(area.get(&index).cloned()),
+            None => self.disk.try_read_overflow(index),
+        }
     }
 }

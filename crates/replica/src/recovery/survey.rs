@@ -171,7 +171,14 @@ impl Survey {
         assignment: Option<&Assignment>,
     ) -> Result<Self, RecoveryError> {
         let files = disk.list()?;
+        let (disk, bad_sector) = RepairOverlay::with_overflow_in_memory(disk)?;
         let (cluster, replica, metadata) = Metadata::read(&disk, &files, assignment)?;
+        // Nothing shows which block was there, so it cannot be reported as one that is dropped.
+        if let Some(error) = bad_sector.filter(|_| metadata.state.critical.hard_state.lost_state) {
+            let advice = "if the sector stays bad, replace the file with a copy made by \
+                          `dd bs=4096 conv=noerror,sync`, which may lack the last payments";
+            return Err(io::Error::new(error.kind(), format!("{error}; {advice}")).into());
+        }
         let scan = |disk: &Arc<dyn Disk>, metadata: Metadata| {
             let store = metadata.store(disk, &cluster)?;
             let mut evidence = Evidence::scan(&store, &store.disk().list()?, metadata)?;

@@ -528,15 +528,7 @@ impl Replica {
             return;
         };
         self.log.on_primary_head(&mut self.cx, target);
-        // Stop copying the log if the disk is nearly full, unless only a few blocks are needed to
-        // join the view. Joining the view lets reads continue.
-        let joining = (1..=self.cx.tuning.window_blocks).contains(&self.log.short_of_start());
-        // While full disks halt writes, the log grows only by the entry that lets history be pruned.
-        // Take that too, or it could not commit, and the disks would stay full.
-        let finishing = self.is_cluster_full()
-            && self.health.has_room_for_controls(&self.cx)
-            && target.blocks <= self.log.head().blocks + self.cx.tuning.window_blocks;
-        if self.health.must_not_grow(&self.cx) && !joining && !finishing {
+        if self.has_stopped_copying(target) {
             return;
         }
         let starved = self.puller.is_starved(&self.cx);
@@ -559,6 +551,32 @@ impl Replica {
             None => self
                 .puller
                 .poll(&mut self.cx, &mut self.log, &self.peers, view, target),
+        }
+    }
+
+    /// On a backup: whether the disk is too full to copy the primary's log, which ends at `target`.
+    fn has_stopped_copying(&self, target: Head) -> bool {
+        // Stop copying the log if the disk is nearly full, unless only a few blocks are needed to
+        // join the view. Joining the view lets reads continue.
+        let joining = (1..=self.cx.tuning.window_blocks).contains(&self.log.short_of_start());
+        // While full disks halt writes, the log grows only by the entry that lets history be pruned.
+        // Take that too, or it could not commit, and the disks would stay full.
+        let finishing = self.is_cluster_full()
+            && self.health.has_room_for_controls(&self.cx)
+            && target.blocks <= self.log.head().blocks + self.cx.tuning.window_blocks;
+        self.health.must_not_grow(&self.cx) && !joining && !finishing
+    }
+
+    /// Rejects the reads that this replica cannot answer until its disk has room.
+    fn reject_reads_without_room(&mut self) {
+        let RoleInfo::Backup { target, .. } = self.node.role_info() else {
+            return;
+        };
+        if self.has_stopped_copying(target) {
+            // A state transfer cannot finish either.
+            let has_checkpoint = self.applier.checkpoints.has_whole_checkpoint();
+            let reach = has_checkpoint.then(|| self.log.head());
+            self.frontend.reject_reads_beyond(&mut self.cx, reach);
         }
     }
 
@@ -1005,6 +1023,7 @@ impl Replica {
                 _ => self.queries.submit(&self.cx, read),
             }
         }
+        self.reject_reads_without_room();
         if let Some(state_machine) = self.applier.checkpoints.state_machine() {
             let capacity = Capacity {
                 scan_jobs: self.budget.scan_jobs(),

@@ -297,6 +297,16 @@ impl Frontend {
         }
     }
 
+    /// Rejects the reads whose read index is beyond `reach`, or all that have one if it is `None`.
+    /// Their callers can then try another replica, instead of waiting for the deadline.
+    pub fn reject_reads_beyond(&mut self, cx: &mut Context, reach: Option<Head>) {
+        let is_beyond = |point: Head| reach.is_none_or(|it| point.blocks > it.blocks);
+        while let Some((_, call, _)) = self.unapplied.pop_back_if(|it| is_beyond(it.0)) {
+            let rejection = Rejection::Unavailable(Unavailability::Standby);
+            self.answer(cx, call, Err(rejection));
+        }
+    }
+
     /// Refuses a write that needs more than the ledger's `level`, or else has it forwarded.
     fn check_level(&mut self, cx: &mut Context, call: CallId, request: Request, level: Level) {
         if request.level() > level {

@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use mendlog_store::{Disk, FileName};
+use mendlog_store::{Disk, FileName, check_overflow_access};
 use parking_lot::Mutex;
 
 /// A disk that remembers a failure to open one of its files.
@@ -64,6 +64,16 @@ impl Disk for WatchedDisk {
     }
 
     fn read_overflow(&self, index: u64) -> Option<Bytes> {
-        self.disk.read_overflow(index)
+        self.try_read_overflow(index).ok()?
+    }
+
+    fn try_read_overflow(&self, index: u64) -> io::Result<Option<Bytes>> {
+        self.disk.try_read_overflow(index).or_else(|_| {
+            if let Err(error) = check_overflow_access(&*self.disk) {
+                *self.failure.lock() = Some((error.kind(), error.to_string()));
+                return Err(error);
+            }
+            self.disk.try_read_overflow(index)
+        })
     }
 }

@@ -14,8 +14,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use mendlog_base::{Hash, Head};
 use mendlog_store::{
-    Address, BLOCK_SIZE, Block, Disk, FileName, Geometry, LedgerId, LogBlock, Store,
-    overflowed_blocks,
+    Address, BLOCK_SIZE, Block, Disk, FileName, Geometry, LedgerId, LogBlock, RepairOverlay, Store,
+    damaged_overflow_heads, overflowed_blocks,
 };
 use mendlog_vsr::Remnant;
 
@@ -28,15 +28,22 @@ pub(crate) struct Remnants(Vec<(LedgerId, Remnant)>);
 impl Remnants {
     /// Reads the log and the overflow area. See [`in_log`](Self::in_log) for the rest.
     pub fn read(
-        disk: &dyn Disk,
+        disk: &Arc<dyn Disk>,
         geometry: Geometry,
         leftovers: u64,
     ) -> io::Result<(Self, Option<String>)> {
-        let (mut remnants, failure) = Self::in_log(disk, geometry, leftovers)?;
-        for block in overflowed_blocks(disk).filter_map(LogBlock::parse) {
+        let (mut remnants, failure) = Self::in_log(&**disk, geometry, leftovers)?;
+        let (area, bad_sector) = RepairOverlay::with_overflow_in_memory(disk.clone())?;
+        for block in overflowed_blocks(&*area).filter_map(LogBlock::parse) {
             remnants.consider(&block);
         }
-        Ok((remnants, failure))
+        // If such a head's hash is wrong, no candidate can fetch it, and it is set aside (rule 8).
+        for (ledger, Remnant { head, .. }) in remnants.0.clone() {
+            for (log_view, head) in damaged_overflow_heads(&*area, ledger, head.blocks) {
+                remnants.offer(ledger, Remnant { log_view, head });
+            }
+        }
+        Ok((remnants, failure.or(bad_sector.map(|it| it.to_string()))))
     }
 
     /// Reads the log's files from the last, until it has seen more intact blocks than the
@@ -101,7 +108,13 @@ impl Remnants {
             log_view: block.stamp().view,
             head: block.head(),
         };
-        if block.ends_batch() && self.of(ledger).is_none_or(|it| it.rank() < found.rank()) {
+        if block.ends_batch() {
+            self.offer(ledger, found);
+        }
+    }
+
+    fn offer(&mut self, ledger: LedgerId, found: Remnant) {
+        if self.of(ledger).is_none_or(|it| it.rank() < found.rank()) {
             self.0.retain(|it| it.0 != ledger);
             self.0.push((ledger, found));
         }

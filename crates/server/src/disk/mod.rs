@@ -414,7 +414,11 @@ impl Disk for FileDisk {
     }
 
     fn read_overflow(&self, index: u64) -> Option<Bytes> {
-        overflow::read(&self.directory, index).ok()
+        self.try_read_overflow(index).ok()?
+    }
+
+    fn try_read_overflow(&self, index: u64) -> io::Result<Option<Bytes>> {
+        overflow::read(&self.directory, index)
     }
 }
 

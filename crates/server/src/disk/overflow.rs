@@ -3,7 +3,7 @@
 //! Its space is allocated while the disk has room, and is never given back, so no other program can
 //! take it. The allocation does not lengthen the file, which stays empty until the disk fills.
 
-use std::io;
+use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
@@ -49,10 +49,18 @@ pub fn write(directory: &Directory, blocks: &[(u64, Bytes)]) -> io::Result<()> {
     directory.flush()
 }
 
-/// Reads the block at this index.
-pub fn read(directory: &Directory, index: u64) -> io::Result<Bytes> {
-    let mut bytes = vec![0; BLOCK_SIZE];
-    let file = directory.open(FILE, OFlags::RDONLY)?;
-    file.read_exact_at(&mut bytes, index * BLOCK)?;
-    Ok(bytes.into())
+/// Reads the block at this index, unless the file is absent or ends before it. One that the file's
+/// end cuts short is padded with zeros, since its entries may all be there.
+pub fn read(directory: &Directory, index: u64) -> io::Result<Option<Bytes>> {
+    let mut file = match directory.open(FILE, OFlags::RDONLY) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        opened => opened?,
+    };
+    let mut bytes = Vec::with_capacity(BLOCK_SIZE);
+    file.seek(SeekFrom::Start(index * BLOCK))?;
+    if file.take(BLOCK).read_to_end(&mut bytes)? == 0 {
+        return Ok(None);
+    }
+    bytes.resize(BLOCK_SIZE, 0);
+    Ok(Some(bytes.into()))
 }

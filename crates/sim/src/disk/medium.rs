@@ -125,6 +125,8 @@ pub struct Medium {
     recyclable: BTreeMap<TableKind, (FileName, File)>,
     /// The overflow area. It is allocated in advance, so it takes none of the disk's free space.
     pub overflow: BTreeMap<u64, Bytes>,
+    /// The places in the overflow area whose reads fail. If they go beyond it, it cannot be opened.
+    pub unreadable_overflow: std::ops::Range<u64>,
     /// Whether a power cut may destroy the blocks that are being written. Otherwise it only keeps,
     /// drops or tears them.
     pub destroys_writes: bool,

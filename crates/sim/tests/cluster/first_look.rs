@@ -468,6 +468,44 @@ fn voters_that_hear_of_the_running_cluster_late_end_their_halt() {
     }
 }
 
+/// Starts like the last test, but every replica that was serving restarts before it is heard.
+fn after_the_serving_voters_restart_unheard() -> Cluster {
+    let copy = rolled_back().bucket(0).objects.clone();
+    let mut cluster = stopped();
+    let primary = cluster.start([A, B, C, D]).run_for(seconds(5)).primary();
+    cluster.crash([primary]).run_for(seconds(2));
+    let objects = copy.with_objects(|it| it.clone());
+    (cluster.bucket(0).objects).with_objects(|it| it.extend(objects));
+    cluster.lose(Messages::of("gossip").from([A, B, C, D]).to([E, F]));
+    cluster.lose(Messages::of("serving-since"));
+    cluster.start([E, F]).run_for(seconds(1)).heal();
+    cluster.lose(Messages::of("serving-since"));
+    for replica in cluster.all_but([primary, E, F]) {
+        cluster.reboot([replica]).run_until_caught_up(replica);
+    }
+    cluster.heal().run_for(seconds(100));
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "a running cluster was halted")]
+fn known_bug_b73_a_running_cluster_is_not_halted_if_its_serving_voters_restart_unheard() {
+    let paid = pay(&mut after_the_serving_voters_restart_unheard(), E);
+
+    assert_eq!(paid, Ok(()), "a running cluster was halted");
+}
+
+#[test]
+fn a_halt_that_outlasts_the_serving_voters_ends_when_the_alarmed_replicas_restart() {
+    let mut cluster = after_the_serving_voters_restart_unheard();
+
+    for replica in [E, F] {
+        cluster.reboot([replica]).run_for(seconds(5));
+    }
+
+    assert_eq!(pay(&mut cluster, E), Ok(()));
+}
+
 #[test]
 fn a_replica_that_was_serving_but_did_not_vote_does_not_lift_the_halt_of_old_disks() {
     let others = [A, B, C, D, E];

@@ -6,7 +6,7 @@ use mendlog_archive::OutageCause;
 use mendlog_base::{Level, ReplicaId};
 use mendlog_ledger::{AccountId, Caller, Control, Operation};
 use mendlog_replica::recovery::{Plan, RecoveryError, Verdict};
-use mendlog_replica::restore::Settings;
+use mendlog_replica::restore::{self, Sequential, Settings};
 use mendlog_replica::{Call, Event, Lane, RecordedLog, Rejection};
 use mendlog_sim::{
     Cluster, Corruption, Image, Messages, Paid, Rng, Setup, SimulatedDisk, account,
@@ -502,6 +502,25 @@ fn reads_go_on_when_two_full_disks_are_far_behind_but_not_behind_a_checkpoint() 
     assert_reads_go_on(&mut cluster, &[B, C, D]);
 }
 
+#[test]
+fn a_full_replica_that_has_fallen_behind_refuses_a_read_at_once() {
+    for (blocks, restarted) in [(3, None), (3, Some(E)), (100, None), (100, Some(A))] {
+        let mut cluster = Cluster::led_by(A, with_a_small_window());
+        let reserve = cluster.world.setup.tuning.reserve_bytes;
+        cluster.leave_room([E, F], reserve / 4).run_for(seconds(2));
+        assert_eq!(balance_at(&mut cluster, E), Some(0));
+        cluster.commit_blocks(blocks).settle().reboot(restarted);
+
+        let began = cluster.run_for(seconds(5)).world.now();
+        assert_eq!(balance_at(&mut cluster, E), None);
+        let waited = cluster.world.now() - began;
+        assert!(waited < millis(100), "a read waited for {waited:?}");
+
+        make_room(&mut cluster, [E]).run_for(seconds(2));
+        assert!(balance_at(&mut cluster, E).is_some());
+    }
+}
+
 /// Submits payments of 1,000 in all, which take several blocks.
 fn submit_a_large_batch(cluster: &mut Cluster) -> &mut Cluster {
     let request = cluster.request_all((0..1000).map(|_| Operation::Transfer(transfer(1, 2, 1))));
@@ -812,6 +831,106 @@ fn damaged_padding_and_any_flipped_byte_of_a_header_do_not_hide_an_overflow_area
         make_room(&mut cluster, [C]).lose_superblocks([C]);
 
         assert_eq!(cluster.start([A, B, C]).balance(2), 1000, "byte {offset}");
+    }
+}
+
+/// Commits one payment of 1,000 on A's log and the overflow area of C, whose log is far behind.
+/// Then the power fails, A's disk is made old, and C loses its superblock.
+fn leave_a_payment_far_ahead_of_a_log_without_a_superblock() -> Cluster {
+    let mut setup = Setup::of(3);
+    setup.tuning.window_blocks = 4;
+    let mut cluster = Cluster::led_by(A, setup);
+    cluster.settle().leave_room([C], 0).commit_blocks(20);
+    let old = cluster.settle().disk_image(A);
+    cluster.stop([B]).submit(A, transfer(1, 2, 1000));
+    cluster.run_for(millis(20)).partition([A]);
+    assert_eq!(cluster.run_for(seconds(2)).heal().balance(2), 1000);
+    cluster.crash([A, C]).roll_back(A, &old);
+    make_room(&mut cluster, [C]).lose_superblocks([C]);
+    cluster
+}
+
+/// Like that, with a batch of many blocks that follows C's log.
+fn leave_a_batch_in_an_overflow_area_without_a_superblock() -> Cluster {
+    let mut cluster = leave_a_batch_only_in_an_overflow_area();
+    make_room(&mut cluster, [C]).lose_superblocks([C]);
+    cluster
+}
+
+/// Inverts a byte of the last block in C's overflow area.
+fn invert_a_byte(mut cluster: Cluster, offset: usize) -> Cluster {
+    cluster.tamper([C], |drive| {
+        let last = drive.medium.overflow.values_mut().last().unwrap();
+        let mut damaged = last.to_vec();
+        damaged[offset] ^= 0xff;
+        *last = damaged.into();
+    });
+    cluster
+}
+
+#[test]
+fn a_damaged_parent_ledger_or_index_does_not_hide_the_last_block_of_an_overflow_area() {
+    for make in [
+        leave_a_payment_far_ahead_of_a_log_without_a_superblock,
+        leave_a_batch_in_an_overflow_area_without_a_superblock,
+    ] {
+        for offset in [16, 32, 56, 59] {
+            let start = || invert_a_byte(make(), offset);
+            assert_eq!(start().start([A, B, C]).balance(2), 1000, "byte {offset}");
+
+            let mut cluster = start();
+            cluster.lose_superblocks([A]).wipe([B]).recover([A, B, C]);
+            assert_eq!(cluster.start([A, B, C]).balance(2), 1000, "byte {offset}");
+
+            let mut cluster = start();
+            let salvaged = [A, C].map(|it| cluster.disk_image(it));
+            let plan = (cluster.wipe([A, B, C])).restore(&Settings::default(), &salvaged);
+            let balance = cluster.start([A, B, C]).open(&plan).balance(2);
+            assert_eq!(balance, 1000, "byte {offset}");
+        }
+    }
+}
+
+#[test]
+fn a_damaged_hash_in_an_overflow_area_does_not_hold_up_replicas_that_have_the_batch() {
+    for candidate in [A, B, C] {
+        let mut cluster = Cluster::led_by(A, Setup::of(3));
+        submit_a_large_batch(cluster.settle().stop([B]).leave_room([C], 0));
+        cluster.partition([A]).run_for(seconds(2)).heal();
+        assert_eq!(cluster.balance(2), 1000);
+        make_room(cluster.crash([A, C]), [C]).lose_superblocks([C]);
+
+        let mut cluster = invert_a_byte(cluster, 0);
+        cluster.nominate(candidate).start([A, B, C]);
+        assert_eq!(cluster.run_for(seconds(5)).heal().balance(2), 1000);
+    }
+}
+
+#[test]
+fn an_empty_replica_waits_for_an_overflow_area_that_it_cannot_read() {
+    for (places, wait) in [(0..u64::MAX, 15), (0..100, 5)] {
+        let mut cluster = leave_a_batch_in_an_overflow_area_without_a_superblock();
+        cluster.tamper([C], |it| it.medium.unreadable_overflow = places.clone());
+        cluster.start([A, B, C]).run_for(seconds(wait));
+        assert!(cluster.status(C).trouble.contains("overflow"));
+
+        cluster.tamper([C], |it| it.medium.unreadable_overflow = 0..0);
+        assert_eq!(cluster.balance(2), 1000);
+    }
+}
+
+#[test]
+fn the_offline_tools_do_not_take_an_unreadable_overflow_area_for_an_empty_one() {
+    for places in [0..u64::MAX, 0..200] {
+        let mut cluster = leave_a_payment_only_in_two_overflow_areas();
+        cluster.wipe([F]);
+        cluster.tamper([E], |it| it.medium.unreadable_overflow = places.clone());
+
+        let error = cluster.plan_recovery(ALL).expect_err("a plan was made");
+        assert!(error.to_string().contains("overflow"), "{error}");
+        let salvaged = [A, E].map(|replica| cluster.disk_image(replica));
+        let sources = cluster.restore_sources(&salvaged);
+        assert!(restore::Plan::new(&sources, &Settings::default(), &Sequential).is_err());
     }
 }
 
