@@ -16,7 +16,7 @@ use crate::job::Finished;
 use crate::log::pass_on;
 use crate::message::{Body, CallId, RequestBlocks};
 use crate::repair::StepId;
-use crate::request::WindowRoom;
+use crate::request::{NO_ARCHIVE, WindowRoom};
 use crate::{Call, CallToken, Done, Message, Now};
 
 impl Replica {
@@ -314,8 +314,16 @@ impl Replica {
             }
             Body::Forward { frontend, requests } => self.on_forward(from, frontend, requests),
             Body::Answer { frontend, answers } if frontend == cx.boot => {
+                let can_look_up = from != cx.me
+                    && self.node.is_caught_up()
+                    && self.applier.checkpoints.state_machine().is_some();
                 for (call, answer) in answers {
-                    self.frontend.on_answer(cx, from, call, answer);
+                    if !can_look_up || answer != Err(NO_ARCHIVE) {
+                        self.frontend.on_answer(cx, from, call, answer);
+                    } else if let Some(retry) = self.frontend.look_up_instead(cx, call, NO_ARCHIVE)
+                    {
+                        self.queries.submit(cx, retry);
+                    }
                 }
             }
             Body::BatchSlots {

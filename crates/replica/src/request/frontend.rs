@@ -183,6 +183,30 @@ impl Frontend {
         }
     }
 
+    /// Stops forwarding a write that the primary has refused for want of the archive, and returns a
+    /// look-up of it, since this replica's stores may answer although the primary's do not.
+    ///
+    /// This replica may be behind. So if it does not find the request, the caller gets the primary's
+    /// `refusal`, which leaves open whether the request has run. Returns `None` if the call has
+    /// ended or is already being looked up: a write that was sent twice is refused twice.
+    pub fn look_up_instead(
+        &mut self,
+        cx: &Context,
+        call: CallId,
+        refusal: Rejection,
+    ) -> Option<Lookup> {
+        let write = self.slot(call)?.as_mut()?.write.take()?;
+        if let Some((admitted, _)) = write.in_flight {
+            self.admission.finish(cx.now, &cx.tuning, admitted, false);
+        }
+        let origin = Origin {
+            replica: cx.me,
+            frontend: cx.boot,
+            call,
+        };
+        Some(Lookup::OverLimit(origin, write.request, refusal))
+    }
+
     /// Records where the primary has put some of this frontend's writes.
     pub fn on_batch_slots(&mut self, head: Head, slots: SlotList) {
         self.batch_slots.add(head, slots);

@@ -37,7 +37,7 @@ pub(crate) use batch_timer::DiskActivity;
 pub(crate) use division_note::DivisionNote;
 pub use fair_queue::PeakDelay;
 pub(crate) use frontend::Frontend;
-pub(crate) use queries::{Capacity, QueryScheduler};
+pub(crate) use queries::{Capacity, NO_ARCHIVE, QueryScheduler};
 pub(crate) use sequencer::{PrimaryState, Sequencer, unlogged_recovery};
 pub(crate) use tail::TailReader;
 pub(crate) use window_room::WindowRoom;
@@ -60,8 +60,9 @@ pub(crate) enum Lookup {
     Query(CallId, Caller, Query),
     /// The original answer to a write that has already run.
     Retry(Origin, Request),
-    /// A write that is over its bank's rate limit, or that the cluster cannot log now. It gets its
-    /// original answer if it has already run, and otherwise this rejection.
+    /// A write that is over its bank's rate limit, that the cluster cannot log now, or that the
+    /// primary could not look up. It gets its original answer if it has already run, and otherwise
+    /// this rejection.
     OverLimit(Origin, Request, Rejection),
 }
 

@@ -39,7 +39,7 @@ use crate::{Lane, Overload, QueueStatus, Rejection, Reply, Unavailability};
 /// The rejection for a look-up of pruned history that the archive cannot serve. If the look-up was
 /// for a retried write, this rejection means only that the original answer is unavailable. The
 /// write is not run again.
-const NO_ARCHIVE: Rejection = Rejection::Unavailable(Unavailability::Archive);
+pub(crate) const NO_ARCHIVE: Rejection = Rejection::Unavailable(Unavailability::Archive);
 
 /// The resources that look-ups may use at present.
 pub(crate) struct Capacity {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{Caller, IdWindow, Operation, Outcome, Request, RequestId, Transfer};
-use mendlog_replica::{Call, Event, Rejection, Reply};
+use mendlog_replica::{Call, Event, Rejection, Reply, Unavailability};
 use mendlog_sim::{Clock, Cluster, Setup, millis, replicas, seconds, transfer};
 use mendlog_state::{Found, Query};
 use mendlog_store::{FileName, TableKind};
@@ -298,8 +298,7 @@ fn forgotten_runs_and_compacted_client_tables_leave_the_disk() {
 }
 
 #[test]
-#[should_panic(expected = "refused although two replicas reach the archive")]
-fn known_bug_f10_a_late_retry_is_answered_if_only_the_primary_lacks_the_archive() {
+fn a_late_retry_is_answered_if_only_the_primary_lacks_the_archive() {
     let mut cluster = Cluster::led_by(A, with_window());
     let request = cluster.request(transfer(1, 2, 1));
     let id = RequestId {
@@ -320,6 +319,41 @@ fn known_bug_f10_a_late_retry_is_answered_if_only_the_primary_lacks_the_archive(
         is_answered.contains(&true),
         "refused although two replicas reach the archive"
     );
+}
+
+#[test]
+fn a_backup_that_looks_up_a_retry_for_the_primary_gives_the_first_answer_or_none() {
+    let mut cluster = Cluster::led_by(A, with_window());
+    let [old, other] = [1, 10].map(|amount| {
+        let request = cluster.request(transfer(1, 2, amount));
+        let id = RequestId {
+            client: mendlog_ledger::ClientId(77),
+            number: 1,
+            ..request.id()
+        };
+        Request::new(id, &request.operations().collect::<Vec<_>>()).unwrap()
+    });
+    let receipt = cluster.write(&old);
+    forget(&mut cluster);
+    forget(&mut cluster);
+    cut_off_from_archive(&mut cluster, [A, B]).run_for(seconds(30));
+    assert_eq!(cluster.primary(), A);
+
+    let no_archive = Err(Rejection::Unavailable(Unavailability::Archive));
+    let retry = Call::Write(old);
+    assert_eq!(cluster.ask(A, retry.clone()), no_archive);
+    assert_eq!(cluster.ask(B, retry.clone()), no_archive);
+    // The look-up lasts so long that the primary would have been asked again.
+    for bucket in &cluster.world.buckets {
+        bucket.service().latency = millis(100);
+    }
+    assert_eq!(cluster.ask(C, retry), Ok(Reply::Written(receipt)));
+    assert_eq!(
+        cluster.ask(C, Call::Write(other)),
+        Err(Rejection::NumberUsed)
+    );
+    assert_eq!(cluster.balance(2), 1);
+    cut_off_from_archive(&mut cluster, []).assert_guarantees_hold();
 }
 
 #[test]
