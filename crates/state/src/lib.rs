@@ -27,6 +27,7 @@ mod feed_pages;
 pub mod index;
 mod leaf;
 mod manifest;
+mod memo;
 mod open_segment;
 mod outcome;
 mod payload;

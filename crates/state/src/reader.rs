@@ -6,13 +6,14 @@ use std::ops::{ControlFlow, Range};
 
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{
-    BankId, Caller, CertificateSerial, ClientId, Cycle, Link, Operation, Outcome, RequestId,
+    BankId, Caller, CertificateSerial, ClientId, Cycle, Link, Operation, Outcome, RequestId, Side,
 };
 use mendlog_receipt::TreeHash;
-use mendlog_store::{BlockRef, Damage, Flaw, LogBlock, Store};
+use mendlog_store::{BlockRef, Damage, Flaw, LogBlock, Store, Table};
 
 use crate::catalog::Catalog;
 use crate::index::{self, AnyBankKey, Key};
+use crate::memo::{Facts, Memo};
 use crate::open_segment::OpenSegment;
 use crate::outcome::OutcomeRecord;
 use crate::payload::{Payload, payloads};
@@ -87,6 +88,7 @@ pub(crate) struct LogReader<'a> {
     /// The segment list of the pruned epoch that was read most recently. It is kept to avoid
     /// fetching the list from the archive again.
     last_epoch: RefCell<Vec<SegmentIndex>>,
+    memo: Option<&'a Memo>,
 }
 
 /// A range of more log blocks than this is read sequentially and bypasses every cache, so that it
@@ -122,7 +124,36 @@ impl<'a> LogReader<'a> {
             last_table: LastLeaf::default(),
             last_records: LastLeaf::default(),
             last_epoch: RefCell::default(),
+            memo: None,
         }
+    }
+
+    /// Makes the reader take what it can from `memo`, and add to it what it reads.
+    pub fn with_memo(self, memo: Option<&'a Memo>) -> Self {
+        Self { memo, ..self }
+    }
+
+    /// The memo for facts about the entry at `position`. There is none while the entry's segment is
+    /// open, since its annotations can still change.
+    fn memo_for(&self, position: Position) -> Option<&'a Memo> {
+        self.memo.filter(|_| self.open_segment(position).is_none())
+    }
+
+    /// Takes a fact about the entry at `position` from the memo, or else reads and remembers it.
+    fn memoized<K: Ord, V: Clone>(
+        &self,
+        position: Position,
+        facts: fn(&Memo) -> &Facts<K, V>,
+        key: K,
+        read: impl FnOnce() -> Result<V, Damage>,
+    ) -> Result<V, Damage> {
+        let Some(facts) = self.memo_for(position).map(facts) else {
+            return read();
+        };
+        if let Some(known) = facts.get(&key) {
+            return Ok(known);
+        }
+        read().inspect(|value| facts.insert(key, value.clone()))
     }
 
     /// Looks keys up in the ID window, and returns the log position of each. Positions after the
@@ -145,7 +176,7 @@ impl<'a> LogReader<'a> {
             open_segment.look_up(keys, &mut found);
         }
         for &run in part.unloaded.iter().rev() {
-            let older = index::look_up_unloaded(self.store, run, keys)?;
+            let older = self.look_up_unloaded(run, keys)?;
             for (found, older) in found.iter_mut().zip(older) {
                 *found = older.or(*found);
             }
@@ -155,6 +186,39 @@ impl<'a> LogReader<'a> {
             .into_iter()
             .map(|found| found.filter(|position| within.contains(position)))
             .collect())
+    }
+
+    /// Looks keys up in the index run of an epoch that has left the ID window.
+    fn look_up_unloaded(&self, run: Table, keys: &[Key]) -> Result<Vec<Option<Position>>, Damage> {
+        let Some(memo) = self.memo else {
+            return index::look_up_unloaded(self.store, run, keys);
+        };
+        let epoch = self.epoch_of_run(run);
+        let find = |&key: &Key| {
+            if !memo.has_searched(key, epoch) {
+                let found = index::look_up_unloaded(self.store, run, &[key])?[0];
+                memo.add_search(key, epoch, found);
+            }
+            Ok(memo.found(key, epoch))
+        };
+        keys.iter().map(find).collect()
+    }
+
+    /// Fetches, in parallel, the archived blocks that looking `key` up in each of `epochs` will need.
+    pub fn prefetch_look_ups(&self, epochs: &[u32], key: Key) {
+        if !self.store.is_read_through() {
+            return;
+        }
+        let runs: Vec<Table> = epochs
+            .iter()
+            .filter(|&&epoch| !self.memo.is_some_and(|memo| memo.has_searched(key, epoch)))
+            .flat_map(|&epoch| self.catalog.index_of(epoch..epoch + 1).unloaded)
+            .collect();
+        index::prefetch_unloaded(self.store, &runs, key);
+    }
+
+    fn epoch_of_run(&self, run: Table) -> u32 {
+        run.name.first / self.store.geometry().epoch_segments()
     }
 
     /// Returns the log positions of all keys in a range of epochs that match any of `wanted`, in no
@@ -179,16 +243,21 @@ impl<'a> LogReader<'a> {
     /// Returns the outcome records of the entries at these log positions, which need not be
     /// adjacent.
     pub fn scattered_records(&self, positions: &[Position]) -> Result<Vec<OutcomeRecord>, Damage> {
-        self.map_prefetched(positions, |position| self.record(position))
+        self.map_prefetched(
+            positions,
+            |memo| &memo.records,
+            |position| self.record(position),
+        )
     }
 
     /// Returns the outcome record of one entry, and prefetches what is needed to read the entry
     /// itself.
     pub fn record(&self, position: Position) -> Result<OutcomeRecord, Damage> {
-        match self.source(position)? {
+        let read = || match self.source(position)? {
             Source::Disk(segment) => segment.record(self.store, position, &self.last_records),
             Source::Memory(open_segment) => Ok(open_segment.records(position..position + 1)[0]),
-        }
+        };
+        self.memoized(position, |memo| &memo.records, position, read)
     }
 
     /// Returns the outcome records of a range of entries, which must all be in one segment.
@@ -259,18 +328,21 @@ impl<'a> LogReader<'a> {
     /// Returns an account's balance after one of its transfers, if the balance was recorded. It is
     /// recorded only for transfers that have a [skip key](crate::statement).
     pub fn balance_after(&self, link: Link) -> Result<Option<i64>, Damage> {
-        match self.source(link.position)? {
+        let read = || match self.source(link.position)? {
             Source::Disk(segment) => segment.annotations().balance(self.store, link),
             Source::Memory(open_segment) => Ok(open_segment.balance(link)),
-        }
+        };
+        let key = (link.position, link.side == Side::Debit);
+        self.memoized(link.position, |memo| &memo.balances, key, read)
     }
 
     /// Returns the position of the entry that closed a hold, if the two are in one segment.
     pub fn closed_in_segment(&self, hold: Position) -> Result<Option<Position>, Damage> {
-        match self.source(hold)? {
+        let read = || match self.source(hold)? {
             Source::Disk(segment) => segment.annotations().closed_by(self.store, hold),
             Source::Memory(open_segment) => Ok(open_segment.closed_by(hold)),
-        }
+        };
+        self.memoized(hold, |memo| &memo.closings, hold, read)
     }
 
     /// Returns the last position that was logged at or before `time`, or 0. Times never decrease
@@ -389,8 +461,31 @@ impl<'a> LogReader<'a> {
         wanted: &[(Position, Option<Outcome>)],
         caching: Caching,
     ) -> Result<Vec<Entry>, Damage> {
+        let Some(memo) = self.memo else {
+            return self.read_entries(wanted, caching);
+        };
+        let mut entries = Vec::with_capacity(wanted.len());
+        let mut unread = Vec::new();
+        for &(position, outcome) in wanted {
+            let known = memo.entries.get(&position);
+            match known.filter(|entry| entry.result.map(|(_, it)| it) == outcome) {
+                Some(entry) => entries.push(entry),
+                None => unread.push((position, outcome)),
+            }
+        }
+        entries.extend(self.read_entries(&unread, caching)?);
+        entries.sort_by_key(|entry| entry.position);
+        Ok(entries)
+    }
+
+    fn read_entries(
+        &self,
+        wanted: &[(Position, Option<Outcome>)],
+        caching: Caching,
+    ) -> Result<Vec<Entry>, Damage> {
         let positions: Vec<Position> = wanted.iter().map(|&(position, _)| position).collect();
-        let mut names = self.map_prefetched(&positions, |position| self.locate(position))?;
+        let locate = |position| self.locate(position);
+        let mut names = self.map_prefetched(&positions, |memo| &memo.blocks, locate)?;
         names.dedup();
         let mut entries = Vec::with_capacity(wanted.len());
         self.visit(
@@ -401,7 +496,11 @@ impl<'a> LogReader<'a> {
                 if let Some(&(position, outcome)) = wanted.get(entries.len())
                     && position == payload.position
                 {
-                    entries.push(Entry::new(&payload, outcome));
+                    let entry = Entry::new(&payload, outcome);
+                    if let Some(memo) = self.memo_for(position) {
+                        memo.entries.insert(position, entry.clone());
+                    }
+                    entries.push(entry);
                 }
             },
         )?;
@@ -437,16 +536,20 @@ impl<'a> LogReader<'a> {
 
     /// Calls `read` for each position. When history may come from the archive, this first fetches
     /// the leaves for a group of positions in parallel. Each call of `read` would otherwise wait
-    /// for its own round trips to the archive.
-    fn map_prefetched<T>(
+    /// for its own round trips to the archive. Nothing is fetched for a position whose result is
+    /// among the memo's `facts`.
+    fn map_prefetched<T: Clone>(
         &self,
         positions: &[Position],
+        facts: fn(&Memo) -> &Facts<Position, T>,
         read: impl Fn(Position) -> Result<T, Damage>,
     ) -> Result<Vec<T>, Damage> {
         let mut results = Vec::with_capacity(positions.len());
         for positions in positions.chunks(PREFETCH_POSITIONS) {
             if self.store.is_read_through() {
-                self.prefetch(positions)?;
+                let mut unread = positions.to_vec();
+                unread.retain(|it| self.memo.is_none_or(|memo| facts(memo).get(it).is_none()));
+                self.prefetch(&unread)?;
             }
             for &position in positions {
                 results.push(read(position)?);
@@ -458,6 +561,10 @@ impl<'a> LogReader<'a> {
     fn prefetch(&self, positions: &[Position]) -> Result<(), Damage> {
         let mut epochs: Vec<&Epoch> = positions
             .iter()
+            .filter(|&&position| {
+                self.memo
+                    .is_none_or(|memo| memo.segment(position).is_none())
+            })
             .filter_map(|&position| self.pruned_epoch(position))
             .collect();
         epochs.dedup();
@@ -503,10 +610,11 @@ impl<'a> LogReader<'a> {
     }
 
     fn locate(&self, position: Position) -> Result<BlockRef, Damage> {
-        match self.source(position)? {
+        let read = || match self.source(position)? {
             Source::Disk(segment) => segment.locate_with(self.store, position, &self.last_table),
             Source::Memory(open_segment) => Ok(open_segment.locate(position)),
-        }
+        };
+        self.memoized(position, |memo| &memo.blocks, position, read)
     }
 
     /// Finds the segment that holds a position. For a pruned segment, this reads its epoch's table.
@@ -519,16 +627,21 @@ impl<'a> LogReader<'a> {
                 .get(segments.partition_point(|segment| segment.end.position < position))?;
             (segment.start.position < position).then_some(*segment)
         };
-        let mut old = self.last_epoch.borrow_mut();
-        if let Some(segment) = find(&self.catalog.segments).or_else(|| find(&old)) {
+        let known = find(&self.catalog.segments).or_else(|| self.memo?.segment(position));
+        if let Some(segment) = known {
             return Ok(Source::Disk(segment));
         }
-        *old = self
-            .pruned_epoch(position)
-            .expect("every position is in some segment")
-            .segments(self.store)?;
-        Ok(Source::Disk(
-            find(&old).expect("an epoch's segments cover it"),
-        ))
+        let mut old = self.last_epoch.borrow_mut();
+        if find(&old).is_none() {
+            *old = self
+                .pruned_epoch(position)
+                .expect("every position is in some segment")
+                .segments(self.store)?;
+        }
+        let segment = find(&old).expect("an epoch's segments cover it");
+        if let Some(memo) = self.memo {
+            memo.add_segment(segment);
+        }
+        Ok(Source::Disk(segment))
     }
 }

@@ -10,7 +10,8 @@
 //! These *old* reads have their own jobs, lane and cache, so a slow archive delays nothing else.
 //! They write nothing to the disk. They [take turns](super::old_reads), and stop when their callers
 //! leave. Late retries have a queue and jobs of their own, and so do searches of a range of time. A
-//! search runs in steps, and [its progress](super::searches) outlasts its call.
+//! search runs in steps, and [its progress](super::searches) outlasts its call. So does that of a
+//! statement, or of a look-up of holds.
 //!
 //! Receipts and consistency proofs count as scans. One that needs a tree that a majority has not
 //! signed yet waits for the next signed tree, and then runs again.
@@ -68,7 +69,7 @@ pub(crate) struct LookupResult {
 
 enum JobKind {
     Local(Kind, Size),
-    /// A read of pruned history. If it is a search, this has the step that it made.
+    /// A read of pruned history. If it can be resumed, this has the step that it made.
     Old(Option<(Caller, Hash, SearchStep)>),
 }
 
@@ -86,7 +87,7 @@ struct Waiting {
     until: Instant,
     /// Whether the look-up has been found to need pruned history.
     is_old: bool,
-    /// If the look-up is a search that needs pruned history, its caller and its key.
+    /// If the look-up needs pruned history and can be resumed, its caller and its key.
     search: Option<(Caller, Hash)>,
 }
 
@@ -573,7 +574,7 @@ impl QueryScheduler {
         let turn = waiting.old_read_charge();
         let (queue, items) = match (waiting.is_old, lookup) {
             (false, _) => (&mut self.queue(lookup.kind()).waiting, items),
-            _ if waiting.search.is_some() => (&mut self.search_steps.waiting, turn),
+            _ if waiting.is_search() => (&mut self.search_steps.waiting, turn),
             (true, Lookup::Query(..)) => (&mut self.old.waiting, turn),
             (true, _) => (&mut self.late_retries.waiting, turn),
         };
@@ -589,6 +590,11 @@ impl QueryScheduler {
 }
 
 impl Waiting {
+    /// Whether the look-up is a search of a range of time.
+    fn is_search(&self) -> bool {
+        matches!(&self.lookup, Lookup::Query(_, _, query) if query.is_search())
+    }
+
     /// Whether the caller has left, or the deadline has passed.
     fn is_abandoned(&self, now: Instant, frontend: &Frontend) -> bool {
         now >= self.until || self.lookup.is_cancelled(frontend)
@@ -598,7 +604,7 @@ impl Waiting {
     /// turn at a time however large it is, and counts as [`Size::Large`].
     fn old_read_charge(&self) -> usize {
         match self.lookup.items() {
-            items if items <= MAX_SMALL_OLD_READ_ITEMS && self.search.is_none() => items,
+            items if items <= MAX_SMALL_OLD_READ_ITEMS && !self.is_search() => items,
             _ => SMALL_ITEMS + 1,
         }
     }
@@ -614,7 +620,7 @@ impl Waiting {
             },
             began: cx.now,
             until: self.until,
-            is_search: self.search.is_some(),
+            is_search: self.is_search(),
             size: Size::of(self.old_read_charge()),
             interrupt: Interrupt::default(),
         }

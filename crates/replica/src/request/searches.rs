@@ -2,7 +2,8 @@
 //!
 //! A search stops when its call ends. If the caller sends the same query again, the search goes on
 //! from here, so one that is too long for a single call still finishes. Forgetting a search is
-//! always safe: it then starts from the beginning.
+//! always safe: it then starts from the beginning. Statements and look-ups of holds count as
+//! searches here.
 
 use std::collections::BTreeMap;
 

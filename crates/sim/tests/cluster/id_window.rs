@@ -190,8 +190,7 @@ fn with_a_hold_that_was_open_for_many_archived_epochs() -> (Cluster, Call) {
 }
 
 #[test]
-#[should_panic(expected = "refused although the archive answers")]
-fn known_bug_e74_a_hold_that_was_open_for_many_archived_epochs_is_found_in_one_call() {
+fn a_hold_that_was_open_for_many_archived_epochs_is_found_in_one_call() {
     let (mut cluster, call) = with_a_hold_that_was_open_for_many_archived_epochs();
     let answer = cluster.ask(B, call);
     assert!(answer.is_ok(), "refused although the archive answers");

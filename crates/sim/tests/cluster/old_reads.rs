@@ -417,3 +417,32 @@ fn a_small_read_of_the_archive_does_not_wait_for_its_callers_long_ones() {
     let answer = cluster.ask(B, first_page());
     assert!(answer.is_ok(), "{answer:?}");
 }
+
+/// The statement needs more blocks than the cache of old reads holds, so each call evicts what the
+/// next one needs first.
+#[test]
+fn a_statement_that_outlasts_its_call_and_the_cache_is_finished_by_asking_again() {
+    let mut cluster = Cluster::led_by(A, archived(1, Duration::ZERO));
+    for _ in 0..2500 {
+        cluster.commit(transfer(1, 2, 1));
+    }
+    let end = cluster.status(A).commit;
+    prune(&mut cluster, [A], end).run_for(seconds(5));
+    set_latency(&mut cluster, millis(100));
+    let query = Query::Statement {
+        account: AccountId(2),
+        before: None,
+        limit: 10_000,
+    };
+    let call = Call::Read(Caller::Operator, query);
+
+    assert!(cluster.ask(A, call.clone()).is_err());
+    let answer = (0..40).find_map(|_| cluster.ask(A, call.clone()).ok());
+
+    let Some(Reply::Read(answer)) = answer else {
+        panic!("the statement never ends");
+    };
+    assert!(matches!(answer.found, Found::Statement(_, lines, _) if lines.len() == 2500));
+    set_latency(&mut cluster, millis(10));
+    cluster.assert_guarantees_hold();
+}

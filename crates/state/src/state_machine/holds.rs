@@ -19,6 +19,9 @@ use crate::index::Key;
 use crate::reader::LogReader;
 use crate::{Entry, Found, HoldStatus, StateMachine};
 
+/// How many epochs' archived index runs are searched together for a hold's closing entry.
+const PARALLEL_EPOCHS: usize = 16;
+
 impl StateMachine {
     /// Answers `caller`'s query about the holds at some positions.
     pub(crate) fn holds(
@@ -110,9 +113,9 @@ fn closing_entries(
     Ok(hold_closed_at.into_values().zip(entries).collect())
 }
 
-/// Searches the archived index runs, one epoch at a time, for the entry that closed a hold. Most
-/// holds close either soon after they are placed or at their deadline, so the epochs of those two
-/// times are searched first.
+/// Searches the archived index runs for the entry that closed a hold. Most holds close either soon
+/// after they are placed or at their deadline, so the epochs of those two times are searched first.
+/// The others are then searched in groups, which share their round trips.
 fn look_up_forgotten(reader: &LogReader, hold: &PlacedHold) -> Result<Option<Position>, Damage> {
     let epochs = &reader.catalog.epochs;
     let placed = epochs.partition_point(|epoch| epoch.end.position < hold.position) as u32;
@@ -121,10 +124,16 @@ fn look_up_forgotten(reader: &LogReader, hold: &PlacedHold) -> Result<Option<Pos
     let likely = [placed, due];
     let others = forgotten.clone().filter(|epoch| !likely.contains(epoch));
     let likely = likely.into_iter().filter(|epoch| forgotten.contains(epoch));
-    for epoch in likely.chain(others) {
-        let found = reader.look_up_in(epoch..epoch + 1, &[Key::closing(hold.position)])?[0];
-        if found.is_some() {
-            return Ok(found);
+    let likely: Vec<u32> = likely.collect();
+    let others: Vec<u32> = others.collect();
+    let key = Key::closing(hold.position);
+    for epochs in likely.chunks(1).chain(others.chunks(PARALLEL_EPOCHS)) {
+        reader.prefetch_look_ups(epochs, key);
+        for &epoch in epochs {
+            let found = reader.look_up_in(epoch..epoch + 1, &[key])?[0];
+            if found.is_some() {
+                return Ok(found);
+            }
         }
     }
     Ok(None)

@@ -50,6 +50,7 @@ use self::snapshot::{CheckpointMark, Scan};
 use crate::catalog::Catalog;
 use crate::client_table::ClientTables;
 use crate::index::Run;
+use crate::memo::Memo;
 use crate::open_segment::OpenSegment;
 use crate::reader::LogReader;
 use crate::work::{self, BoxedWork};
@@ -62,6 +63,8 @@ pub struct StateMachine(
     /// The store through which this handle's queries read history, or `None` to use
     /// [`Shared::store`]. See [`StateMachine::reading_through`].
     Option<Store>,
+    /// Where this handle's query remembers what it has read, if it can be resumed.
+    Option<Arc<Memo>>,
 );
 
 /// The data behind every clone of a [`StateMachine`].
@@ -329,14 +332,14 @@ impl StateMachine {
             store,
             seed,
         };
-        Self(Arc::new(shared), None)
+        Self(Arc::new(shared), None, None)
     }
 
     /// Returns a handle whose queries and [retry look-ups](Self::look_up_retry) read through
     /// `store`, so that they can reach archived history. Queries and retry look-ups may then wait
     /// for the network. Resolving and applying never use `store`.
     pub fn reading_through(&self, store: Store) -> Self {
-        Self(self.0.clone(), Some(store))
+        Self(self.0.clone(), Some(store), None)
     }
 
     /// Returns true if this request has certainly run. It does not block, so it may wrongly return
@@ -410,7 +413,8 @@ impl StateMachine {
         read: impl Fn(&LogReader) -> Result<T, Damage>,
     ) -> Result<T, Damage> {
         let store = self.1.as_ref().unwrap_or(&self.0.store);
-        self.with_catalog(|catalog| read(&LogReader::new(store, catalog, position)))
+        let memo = self.2.as_deref();
+        self.with_catalog(|catalog| read(&LogReader::new(store, catalog, position).with_memo(memo)))
     }
 
     /// Calls `read` with the current catalog. Compaction may delete a run while a slow reader is

@@ -6,6 +6,9 @@
 //! change, so its index is searched last and in one piece, and the answer has that step's position.
 //! The entries to which that index points may have been pruned. They never change either, so they
 //! are read in the order of the log, and a later step skips those that an earlier one has read.
+//!
+//! Statements and look-ups of holds can be resumed too. Each is one step, which starts from the
+//! beginning every time, and its progress is a [memo](crate::memo) of what it has read.
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
@@ -16,6 +19,7 @@ use mendlog_ledger::{Caller, MAX_ITEMS, TransferId};
 use mendlog_store::Damage;
 
 use super::lookup::{candidates_in, epochs_during, in_order_asked, is_during, searched_times};
+use crate::memo::Memo;
 use crate::{Answer, Entry, Found, Query, StateMachine};
 
 /// The most entries that a search may find. An ID can be used again in every window, and by every
@@ -44,6 +48,9 @@ pub struct SearchProgress {
     /// window moves, since it only loses old entries and gains later ones.
     window_read: Position,
     found: Arc<BTreeMap<Position, Entry>>,
+    memo: Option<Arc<Memo>>,
+    /// The memo's size when the last step was recorded. Running steps may have added to it since.
+    memo_bytes: usize,
 }
 
 /// The work that one step did, which counts even if the step then failed.
@@ -54,12 +61,20 @@ pub struct SearchStep {
     /// The search's `window_read` before and after the step.
     window_read: Range<Position>,
     found: Vec<Entry>,
+    memo: Option<Arc<Memo>>,
 }
 
 impl SearchProgress {
     /// Records a step. Two calls may run the same search at once, so steps may overlap. A step
     /// that began beyond this progress is ignored, since it would leave part of the history out.
     pub fn advance(&mut self, step: SearchStep) {
+        // Steps that began before any was recorded have separate memos. Keep the largest.
+        if let Some(memo) = step.memo
+            && memo.bytes() > self.memo_bytes
+        {
+            self.memo_bytes = memo.bytes();
+            self.memo = Some(memo);
+        }
         let has_probed = (step.from..step.to).contains(&self.next);
         let has_read = step.window_read.contains(&self.window_read);
         if has_probed {
@@ -75,18 +90,53 @@ impl SearchProgress {
         }
     }
 
-    /// An estimate of the memory that the entries found so far take. A tree's nodes may be half
-    /// empty.
+    /// An estimate of the memory that the progress takes. A tree's nodes may be half empty.
     pub fn bytes(&self) -> usize {
-        2 * self.found.len() * size_of::<Entry>()
+        2 * self.found.len() * size_of::<Entry>() + self.memo_bytes
     }
 }
 
 impl Query {
-    /// If this is a search of a range of time, returns a hash that identifies it.
+    /// Whether this is a search of a range of time, which runs in short steps.
+    pub fn is_search(&self) -> bool {
+        matches!(self, Self::TransfersDuring { .. })
+    }
+
+    /// If this query can be resumed by a later call, returns a hash that identifies it.
     pub fn search_key(&self) -> Option<Hash> {
-        let Self::TransfersDuring { sender, ids, times } = self else {
-            return None;
+        // A memo is true for any query, so its key need not tell all queries apart. But the first
+        // word keeps it from being a search's key, since no sender has that number.
+        let memo_key = |words: &[u64]| {
+            let words = [u64::MAX - 1].iter().chain(words);
+            let bytes: Vec<u8> = words.flat_map(|word| word.to_le_bytes()).collect();
+            Some(Hash::of(&bytes))
+        };
+        let (sender, ids, times) = match self {
+            Self::TransfersDuring { sender, ids, times } => (sender, ids, times),
+            Self::Holds(holds) => return memo_key(&Vec::from_iter(holds.iter().map(|it| it.0))),
+            Self::Statement {
+                account,
+                before,
+                limit,
+            } => {
+                return memo_key(&[account.0, before.unwrap_or_default().0, *limit as u64]);
+            }
+            Self::StatementDuring {
+                account,
+                before,
+                limit,
+                times,
+            } => {
+                let before = before.unwrap_or_default().0;
+                return memo_key(&[
+                    account.0,
+                    before,
+                    *limit as u64,
+                    times.start().0,
+                    times.end().0,
+                ]);
+            }
+            _ => return None,
         };
         let sender = sender.map_or(u64::MAX, Caller::number);
         let words = [sender, times.start().0, times.end().0];
@@ -116,20 +166,23 @@ impl StateMachine {
         query: &Query,
         progress: &SearchProgress,
     ) -> (SearchStep, Result<Option<Answer>, Damage>) {
+        let mut step = SearchStep {
+            from: progress.next,
+            to: progress.next,
+            window_read: progress.window_read..progress.window_read,
+            found: Vec::new(),
+            memo: None,
+        };
         let Query::TransfersDuring { sender, ids, times } = query else {
-            unreachable!("only searches have a key");
+            step.memo = Some(progress.memo.clone().unwrap_or_default());
+            let remembering = Self(self.0.clone(), self.1.clone(), step.memo.clone());
+            return (step, remembering.query(caller, query).map(Some));
         };
         let search = Search {
             caller,
             sender: *sender,
             ids,
             times,
-        };
-        let mut step = SearchStep {
-            from: progress.next,
-            to: progress.next,
-            window_read: progress.window_read..progress.window_read,
-            found: Vec::new(),
         };
         let answer = self.step(&search, progress, &mut step);
         (step, answer)

@@ -755,3 +755,140 @@ fn a_resumed_search_gives_the_answer_that_a_whole_one_would_give_now() {
         assert!(answers > 3, "seed {seed} shows too little");
     }
 }
+
+/// A source of every block, which stops answering after some number of them.
+struct RationedSource {
+    stores: [Store; 2],
+    blocks_left: AtomicIsize,
+}
+
+impl BlockSource for RationedSource {
+    fn fetch(&self, names: &[BlockRef]) -> Vec<Result<Block, Flaw>> {
+        let read = |&name: &BlockRef| {
+            if self.blocks_left.fetch_sub(1, Relaxed) <= 0 {
+                return Err(Flaw::Unreachable);
+            }
+            let [local, archive] = &self.stores;
+            let block = local.read(name).or_else(|_| archive.read(name));
+            block.map_err(|damage| damage.flaw)
+        };
+        names.iter().map(read).collect()
+    }
+}
+
+impl Archived {
+    /// Runs a query for one call, with no disk, an empty cache, and time for only so many `blocks`.
+    fn resume(
+        &self,
+        caller: Caller,
+        query: &Query,
+        progress: &mut SearchProgress,
+        blocks: isize,
+    ) -> Option<Answer> {
+        let source = Arc::new(RationedSource {
+            stores: [self.rig.store.clone(), self.archive.clone()],
+            blocks_left: blocks.into(),
+        });
+        let disk = Arc::new(MemoryDisk::default());
+        let empty = Store::new(disk, self.rig.store.ledger(), self.rig.store.geometry(), 0);
+        let store = empty.read_through(source, 600);
+        let reading = self.rig.state_machine.reading_through(store);
+        let (step, answer) = reading.continue_search(caller, query, progress);
+        progress.advance(step);
+        answer.ok().flatten()
+    }
+}
+
+#[test]
+fn a_statement_finishes_although_no_call_can_read_it_and_the_cache_keeps_nothing() {
+    let mut archived = Archived::new(GEOMETRY);
+    (1..=700).for_each(|id| archived.pay_with(id));
+    let end = archived.rig.head().position;
+    archived.forget();
+
+    for before in [None, Some(end), Some(end + 1)] {
+        let query = Query::Statement {
+            account: mendlog_ledger::AccountId(2),
+            before,
+            limit: 10_000,
+        };
+        let mut progress = SearchProgress::default();
+        let mut call = || archived.resume(Caller::Operator, &query, &mut progress, 300);
+        assert_eq!(call(), None, "the statement is too short to show anything");
+        let answer = (0..30).find_map(|_| call());
+
+        let whole = archived.reading_archive().query(Caller::Operator, &query);
+        assert_eq!(answer.expect("the statement never ends"), whole.unwrap());
+    }
+}
+
+/// Calls fail at random. Meanwhile holds are closed, segments end and the window moves.
+#[test]
+fn resumed_statements_and_look_ups_of_holds_give_the_answers_that_whole_ones_would_give_now() {
+    for seed in 0..4 {
+        let mut rng = Rng::with_seed(seed);
+        let mut archived = Archived::new(GEOMETRY);
+        let traffic = &mut Traffic::new(seed);
+        // One memo serves every query, so that each meets what the others have remembered.
+        let mut progress = SearchProgress::default();
+        let mut old_answers = 0;
+        for round in 1..=150 {
+            archived.rig.commit(&traffic.requests());
+            archived.rig.finish_maintenance();
+            if round % 40 == 0 {
+                archived.forget();
+            }
+            let end = archived.rig.head().position.0;
+            let statement = Query::Statement {
+                account: mendlog_ledger::AccountId(rng.u64(1..=12)),
+                before: rng.bool().then(|| Position(rng.u64(1..=end))),
+                limit: rng.usize(1..100),
+            };
+            for query in [statement, Query::Holds((1..=end).map(Position).collect())] {
+                let blocks = rng.isize(0..100);
+                let answer = archived.resume(Caller::Operator, &query, &mut progress, blocks);
+                if let Some(answer) = answer {
+                    let whole = archived.reading_archive().query(Caller::Operator, &query);
+                    assert_eq!(answer, whole.unwrap(), "seed {seed}");
+                    old_answers += usize::from(round > 80 && matches!(query, Query::Holds(_)));
+                }
+            }
+        }
+        assert!(old_answers > 3, "seed {seed}: the holds are never found");
+    }
+}
+
+#[test]
+fn a_resumed_look_up_of_a_hold_that_was_open_for_hundreds_of_epochs_finishes() {
+    let mut archived = Archived::new(GEOMETRY);
+    let of_kind = |id, kind| Transfer {
+        kind,
+        ..transfer(id, 1, 2)
+    };
+    let hold = TransferKind::Hold {
+        timeout_seconds: 86_400,
+    };
+    assert_eq!(
+        archived.outcome(1, 1, of_kind(5000, hold)),
+        Outcome::Accepted
+    );
+    let query = Query::Holds(vec![archived.rig.head().position]);
+    (1..=700).for_each(|id| archived.pay_with(id));
+    let void = TransferKind::Void {
+        hold: TransferId(5000),
+        reason: mendlog_ledger::Reason::NONE,
+    };
+    assert_eq!(
+        archived.outcome(1, 2, of_kind(5001, void)),
+        Outcome::Accepted
+    );
+    archived.forget();
+
+    let mut progress = SearchProgress::default();
+    let mut call = || archived.resume(Caller::Operator, &query, &mut progress, 50);
+    assert_eq!(call(), None, "the look-up is too short to show anything");
+    let answer = (0..30).find_map(|_| call());
+
+    let found = answer.expect("the look-up never ends").found;
+    assert!(matches!(found, Found::Holds(it) if it[0].closed_by.is_some()));
+}
