@@ -19,6 +19,7 @@ mod frontend;
 mod hold_gate;
 mod inflight_dedup;
 mod old_reads;
+mod page_limits;
 mod queries;
 mod rate_limits;
 mod screening;

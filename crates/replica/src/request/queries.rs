@@ -25,6 +25,7 @@ use mendlog_store::{Address, BlockRef, Damage, Flaw, Interrupt, Store};
 
 use super::fair_queue::{FairQueue, SMALL_ITEMS, Size, Tenant};
 use super::old_reads::{OldReadJob, OldReadQueue};
+use super::page_limits::PageLimits;
 use super::searches::SavedSearches;
 use super::{Answers, Frontend, Lookup};
 use crate::apply::CheckpointSet;
@@ -100,6 +101,7 @@ pub(crate) struct QueryScheduler {
     late_retries: OldReadQueue<Waiting>,
     search_steps: OldReadQueue<Waiting>,
     searches: SavedSearches,
+    page_limits: PageLimits,
     blocked: Vec<(BlockRef, Waiting)>,
     /// The look-ups that wait for a majority to sign a newer receipt tree, oldest first.
     unsigned: VecDeque<Waiting>,
@@ -222,7 +224,10 @@ impl Lookup {
 
 impl QueryScheduler {
     /// Queues a look-up, with a deadline of one call timeout from now.
-    pub fn submit(&mut self, cx: &Context, lookup: Lookup) {
+    pub fn submit(&mut self, cx: &Context, mut lookup: Lookup) {
+        if let Lookup::Query(_, feed, Query::Log { after, limit }) = &mut lookup {
+            *limit = self.page_limits.limit(*feed, *after, *limit);
+        }
         self.enqueue(
             cx.now,
             Waiting {
@@ -470,6 +475,7 @@ impl QueryScheduler {
         let mut missing = Vec::new();
         let mut answers = Answers::default();
         for (waiting, result) in finished.results {
+            self.time_page(cx, &waiting, result.as_ref().ok(), frontend);
             match (result, checkpoints) {
                 (_, None) => waiting.lookup.conclude(
                     cx,
@@ -540,6 +546,30 @@ impl QueryScheduler {
         }
         answers.send(cx);
         missing
+    }
+
+    /// If a job has read a page of a feed, or has tried to, adjusts the size of that feed's pages.
+    fn time_page(
+        &mut self,
+        cx: &Context,
+        waiting: &Waiting,
+        finding: Option<&Finding>,
+        frontend: &Frontend,
+    ) {
+        let Lookup::Query(_, feed, Query::Log { after, limit }) = waiting.lookup else {
+            return;
+        };
+        let timeout = cx.tuning.call_timeout;
+        let took = cx.now + timeout - waiting.until;
+        // A page of no entries is the server's check of this replica's health.
+        if limit > 0 && took >= timeout / 2 && waiting.is_abandoned(cx.now, frontend) {
+            self.page_limits.on_late(feed, after, limit);
+        } else if took < timeout / 3
+            && let Some(Finding::Answer(answer)) = finding
+            && let Found::Log { entries, .. } = &answer.found
+        {
+            self.page_limits.on_quick(feed, entries.len());
+        }
     }
 
     /// Holds a look-up until a majority has signed a tree that covers `position`.

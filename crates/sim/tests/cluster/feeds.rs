@@ -191,14 +191,52 @@ fn a_subscriber_gets_through_history_on_disks_too_slow_for_a_full_page() {
 }
 
 #[test]
-#[should_panic(expected = "a subscriber never reached position")]
-fn known_bug_a160_a_subscriber_gets_through_history_on_disks_too_slow_for_a_first_page() {
+fn a_subscriber_gets_through_history_on_disks_too_slow_for_a_first_page() {
     follow_on_slow_disks(100, None);
 }
 
 #[test]
 fn a_subscriber_with_a_small_limit_gets_through_history_on_disks_too_slow_for_a_first_page() {
     follow_on_slow_disks(100, Some(8));
+}
+
+#[test]
+fn a_first_page_is_halved_until_it_fits_and_pages_grow_again_when_the_disk_recovers() {
+    let mut setup = Setup::of(3);
+    setup.tuning.call_timeout = seconds(1);
+    let mut cluster = with_three_banks(setup);
+    for _ in 0..600 {
+        cluster.commit(transfer(1, 20, 1));
+        cluster.commit(transfer(1, 2, 1));
+    }
+    cluster.run_for(seconds(5));
+    let page = |cluster: &mut Cluster, after| {
+        let query = Query::Log { after, limit: 24 };
+        let reply = cluster.ask(C, Call::Read(bank(2), query));
+        cluster.run_for(seconds(5));
+        let Ok(Reply::Read(answer)) = reply else {
+            return None;
+        };
+        let Found::Log { entries, through } = answer.found else {
+            panic!("{answer:?}")
+        };
+        Some((entries.len(), through))
+    };
+
+    cluster.world.machines[usize::from(C)].slowness = 300;
+    let mut after = Position(100);
+    assert_eq!(page(&mut cluster, after), None);
+    let short = (0..5).find_map(|_| page(&mut cluster, after));
+    let (mut entries, through) = short.expect("the first page never fits");
+    assert!((1..24).contains(&entries), "{entries}");
+
+    cluster.world.machines[usize::from(C)].slowness = 1;
+    after = through;
+    for _ in 0..6 {
+        (entries, after) = page(&mut cluster, after).unwrap();
+    }
+    assert_eq!(entries, 24);
+    cluster.assert_guarantees_hold();
 }
 
 fn follow_on_slow_disks(slowness: u32, limit: Option<usize>) {
