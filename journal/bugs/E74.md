@@ -1,15 +1,19 @@
 # E74: a look-up of an old hold gets `UNAVAILABLE` although the archive answers
 
-**Status:** open, untouched
+**Status:** fixed
 
 **How it showed.** In the simulator, with 100 ms for each read of the archive. The first look-up of a hold that had been open for many archived epochs was refused, and a later one was answered.
-The README had this as a limit that breaks no promise, but P89 allows `UNAVAILABLE` only while no store answers. Long pages of old statements are said to do the same, which no test shows.
+The README had this as a limit that breaks no promise, but P89 allows `UNAVAILABLE` only while no store answers. Long pages of old statements do the same.
 
 **Cause.** The closing entry is searched for in one epoch after another, and the call ends after 4 s. The next call gets further, as far as the cache has kept what was read.
 
-**Fix.** None was tried. No answer is wrong. Searching the epochs in parallel would raise the limit, and an index of closing entries would remove it, at the cost of a format.
-A statement could return a shorter page when its time is nearly up.
+**Fix.** A hold's epochs are searched 16 at a time, which answers that look-up in one call. Any limit can be passed, so look-ups of holds and statements also resume, as searches have
+since [E2](E2.md). The replica keeps a memo of the facts that the query has read, none of which can change. The same query then runs again from its beginning and reads only the rest,
+whatever the cache has lost. A shorter page was the other option, but a client takes a short page of a statement for the last.
 
-**Test.** `known_bug_e74_a_hold_that_was_open_for_many_archived_epochs_is_found_in_one_call`
+**Test.** `a_hold_that_was_open_for_many_archived_epochs_is_found_in_one_call`, `a_resumed_look_up_of_a_hold_that_was_open_for_hundreds_of_epochs_finishes`,
+`a_statement_that_outlasts_its_call_and_the_cache_is_finished_by_asking_again`, `a_statement_finishes_although_no_call_can_read_it_and_the_cache_keeps_nothing`,
+`resumed_statements_and_look_ups_of_holds_give_the_answers_that_whole_ones_would_give_now`
 
-**Cost.** None.
+**Cost.** A hold's look-up may read 15 epochs that it did not need. Memos share the searches' 64 MiB, and their 64 places for each caller. As with a search, a call that runs out of time
+still gets `UNAVAILABLE`, and each replica keeps its own progress.

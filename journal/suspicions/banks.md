@@ -32,4 +32,4 @@ The reviews of the level 2 release left these unproved, or listed them as admitt
 | A copy of the disks signs receipts as the real ledger | Documented in [operations.md](../../docs/operations.md#receipt-keys). It has the keys of four replicas, as the promise requires, and only if `--receipt-key` is not used |
 | A key named `replica-0-of-1` signs alone | Fixed: [D6](../bugs/D6.md) |
 | `receipt verify` exits with 0 for a refused payment | Documented in [receipts.md](../../docs/receipts.md). It prints the outcome and "moved nothing". Demanding a payment needs a new option |
-| Wide searches outlast the deadline | Searches by time resume, since E2. Old holds and long pages of old statements end with an error, which is [E74](../bugs/E74.md), documented in [clients.md](../../docs/clients.md#enquiries). The next call gets further: `the_end_of_a_hold_that_was_open_for_many_archived_epochs_is_found_by_asking_again`. That is not shown for more history than the cache holds |
+| Wide searches outlast the deadline | Searches by time resume, since E2. Old holds and long pages of old statements resume since [E74](../bugs/E74.md), as documented in [clients.md](../../docs/clients.md#enquiries). The next call gets further: `the_end_of_a_hold_that_was_open_for_many_archived_epochs_is_found_by_asking_again`. That is not shown for more history than the cache holds |

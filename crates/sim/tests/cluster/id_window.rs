@@ -342,7 +342,6 @@ fn a_backup_that_looks_up_a_retry_for_the_primary_gives_the_first_answer_or_none
     let retry = Call::Write(old);
     assert_eq!(cluster.ask(A, retry.clone()), no_archive);
     assert_eq!(cluster.ask(B, retry.clone()), no_archive);
-    // The look-up lasts so long that the primary would have been asked again.
     for bucket in &cluster.world.buckets {
         bucket.service().latency = millis(100);
     }

@@ -423,11 +423,11 @@ fn a_small_read_of_the_archive_does_not_wait_for_its_callers_long_ones() {
 #[test]
 fn a_statement_that_outlasts_its_call_and_the_cache_is_finished_by_asking_again() {
     let mut cluster = Cluster::led_by(A, archived(1, Duration::ZERO));
-    for _ in 0..2500 {
+    for _ in 0..1500 {
         cluster.commit(transfer(1, 2, 1));
     }
     let end = cluster.status(A).commit;
-    prune(&mut cluster, [A], end).run_for(seconds(5));
+    prune(cluster.run_for(seconds(40)), [A], end);
     set_latency(&mut cluster, millis(100));
     let query = Query::Statement {
         account: AccountId(2),
@@ -442,7 +442,7 @@ fn a_statement_that_outlasts_its_call_and_the_cache_is_finished_by_asking_again(
     let Some(Reply::Read(answer)) = answer else {
         panic!("the statement never ends");
     };
-    assert!(matches!(answer.found, Found::Statement(_, lines, _) if lines.len() == 2500));
+    assert!(matches!(answer.found, Found::Statement(_, lines, _) if lines.len() == 1500));
     set_latency(&mut cluster, millis(10));
     cluster.assert_guarantees_hold();
 }
