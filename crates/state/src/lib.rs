@@ -21,6 +21,7 @@ mod catalog;
 mod checkpoint;
 mod client_table;
 mod cycles;
+mod entry;
 mod epoch;
 pub mod feed;
 mod feed_pages;
@@ -42,6 +43,7 @@ mod work;
 pub use archive_marks::ArchiveMarks;
 pub use checkpoint::Checkpoint;
 pub use cycles::CycleSpan;
+pub use entry::Entry;
 pub use epoch::Epoch;
 pub use leaf::LeafEncoder;
 pub use manifest::Manifest;
@@ -52,7 +54,6 @@ pub use payload::{
 pub use query::{
     Answer, BankLimits, Found, HoldStatus, LimitValue, NoProof, Query, ReceiptOf, Returnable,
 };
-pub use reader::Entry;
 pub use receipt_tree::{SignedHead, TreeHead};
 pub use segment_index::SegmentIndex;
 pub use state_machine::{
