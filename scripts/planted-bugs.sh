@@ -63,7 +63,7 @@ run_test() {
     (cd "$work/$1/source/crates/$crate" && CARGO_TARGET_DIR="$work/$1/target" CARGO_INCREMENTAL=1 \
         CARGO_PROFILE_DEV_DEBUG=false CARGO_PROFILE_DEV_CODEGEN_UNITS=256 RUST_BACKTRACE=0 \
         cargo test --locked "${target[@]}" -- "$2") >"$3" 2>&1 || true
-    sed -nE "s/^test (.*::)?$2 \.\.\. (ok|FAILED)$/\2/p" "$3"
+    sed -nE "s/^test (.*::)?$2( - should panic)? \.\.\. (ok|FAILED)$/\3/p" "$3"
 }
 
 # try_bug JOB PATCH RESULT_DIRECTORY

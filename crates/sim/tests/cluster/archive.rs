@@ -485,7 +485,8 @@ fn a_pass_that_runs_alone_fills_an_emptied_bucket_with_all_the_jobs_that_passes_
         !bucket.keys("/epochs/").is_empty()
     });
     let round_trips = (cluster.world.now() - began).div_duration_f64(latency);
-    assert!(round_trips < 500.0, "{round_trips} round trips");
+    // It takes about 220 with all the jobs, and about 390 with half of them.
+    assert!(round_trips < 300.0, "{round_trips} round trips");
 }
 
 #[test]
