@@ -179,6 +179,22 @@ fn a_damaged_tail_that_three_never_held_is_proven_unacknowledged_and_dropped() {
     assert_eq!(cluster.position_of(uncommitted.transfer.id), None);
 }
 
+/// The intact entry before the damaged one is not known to be committed, so nothing but the length
+/// of these disks' logs shows that they hold more than the kept log.
+#[test]
+fn a_disk_whose_uncommitted_tail_ends_in_damage_is_not_a_witness() {
+    let mut cluster = six();
+    cluster.write_uncommitted(A, [B, C], transfer(1, 2, 100));
+    let damaged = cluster.write_uncommitted(A, [B, C], transfer(1, 2, 200));
+    cluster.crash(ALL).damage([A, B, C], damaged.position);
+
+    let report = cluster.heal().recover(ALL);
+    assert_eq!(
+        (report.verdict, report.witnesses),
+        (PROVEN_BY_THREE, replicas([D, E, F]))
+    );
+}
+
 #[test]
 fn a_damaged_tail_that_four_held_is_said_to_be_at_risk_and_its_bytes_are_saved() {
     recover_a_damaged_tail_that_four_held(Cluster::commit_and_crash);
