@@ -334,6 +334,23 @@ fn a_restore_to_an_earlier_epoch_takes_nothing_from_the_abandoned_history() {
     assert!(back.kept.position >= paid[39].position && back.founding.generation() == 3);
 }
 
+/// A restored primary also waits for its first probe of the archive, but not if the probe fails.
+#[test]
+fn a_restored_primary_takes_no_write_before_it_has_applied_its_log_although_the_bucket_is_down() {
+    let mut cluster = with_bucket();
+    cluster.commit(transfer(1, 2, 5));
+    cluster.assert_archived().destroy_all_disks();
+    cluster.run_for(seconds(30));
+    let plan = cluster.restore(&Settings::default(), &[]);
+    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+
+    let request = Call::Write(cluster.request(transfer(1, 2, 1)));
+    cluster.start(ALL).stall(ALL, Lane::Resolve);
+    cluster.assert_refused(replicas(ALL), &request);
+    cluster.unstall(ALL, Lane::Resolve).run_for(seconds(3));
+    assert_eq!(cluster.read_log().len() as u64, plan.head().position.0);
+}
+
 #[test]
 fn a_restored_ledger_takes_no_write_and_expires_no_hold_until_it_is_opened() {
     let mut cluster = with_bucket();
@@ -459,10 +476,11 @@ fn a_stale_listing_does_not_hide_an_earlier_restore_from_the_next_plan() {
     assert_eq!(parents, [earlier.founding.incarnation]);
 }
 
-/// A bucket whose listings never show one incarnation, and whose `superseded` objects cannot be read.
-struct HidesIncarnation(Arc<dyn Bucket>, u64);
+/// A bucket whose listings never show the keys that contain any of some texts, and whose
+/// `superseded` objects cannot be read.
+struct HidesKeys(Arc<dyn Bucket>, Vec<String>);
 
-impl Bucket for HidesIncarnation {
+impl Bucket for HidesKeys {
     fn name(&self) -> &str {
         self.0.name()
     }
@@ -480,7 +498,7 @@ impl Bucket for HidesIncarnation {
 
     fn list(&self, prefix: &str, after: &str, limit: usize) -> Result<Vec<String>, BucketError> {
         let mut keys = self.0.list(prefix, after, limit)?;
-        keys.retain(|key| !key.contains(&format!("-{:016x}", self.1)));
+        keys.retain(|key| !self.1.iter().any(|text| key.contains(text)));
         Ok(keys)
     }
 }
@@ -491,14 +509,20 @@ fn a_superseded_object_that_cannot_be_read_is_not_taken_to_be_absent() {
     cluster.assert_archived().destroy_all_disks();
     let earlier = cluster.restore(&Settings::default(), &[]).founding;
 
-    let mut sources = cluster.restore_sources([]);
-    let bucket = HidesIncarnation(sources.buckets[0].clone(), earlier.incarnation);
-    sources.buckets = vec![Arc::new(bucket)];
-    let parent = Plan::new(&sources, &Settings::default(), &Sequential).map(|plan| plan.parent);
-    assert!(
-        matches!(parent, Err(RestoreError::Unavailable(_))),
-        "{parent:?}"
-    );
+    // If the object itself is not listed, the search for a successor is all that reads it.
+    let successor = format!("-{:016x}", earlier.incarnation);
+    for hidden in [
+        vec![successor.clone()],
+        vec![successor, "superseded".into()],
+    ] {
+        let mut sources = cluster.restore_sources([]);
+        sources.buckets = vec![Arc::new(HidesKeys(sources.buckets[0].clone(), hidden))];
+        let parent = Plan::new(&sources, &Settings::default(), &Sequential).map(|plan| plan.parent);
+        assert!(
+            matches!(parent, Err(RestoreError::Unavailable(_))),
+            "{parent:?}"
+        );
+    }
 }
 
 #[test]

@@ -161,7 +161,8 @@ fn a_superblock_that_is_unreadable_for_good_is_rewritten_once_the_peers_can_do_w
     }
     let before = contents(&cluster, F);
 
-    cluster.start([C, D, E, F]).run_for(seconds(20));
+    // This is longer than F's timeout, which includes a turn each for A and B.
+    cluster.start([C, D, E, F]).run_for(seconds(40));
     assert!(
         contents(&cluster, F) == before,
         "three suspects cannot do without it"
@@ -857,6 +858,37 @@ fn a_long_outage_of_the_log_after_a_power_cut_is_not_for_ever() {
         .outage([A, B, C], None)
         .assert_converges()
         .assert_holds(x);
+}
+
+/// The end marks can be read here, so each replica has a ceiling. No peer's log reaches it, so
+/// replicas that gave up their unreadable block would be unsure for good.
+#[test]
+fn replicas_wait_for_an_unreadable_last_block_that_no_peer_covers() {
+    let mut cluster = six();
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster.assert_converges().stall(ALL, Lane::Superblock);
+    cluster.lose(Messages::of("prepare").to([D, E, F]));
+    cluster.lose(Messages::of("pulled").to([D, E, F]));
+    cluster.submit(A, transfer(1, 2, 7));
+    cluster.settle().crash(ALL).unstall(ALL, Lane::Superblock);
+    for replica in [A, B, C] {
+        for copy in next_copies(&cluster, replica) {
+            cluster.damage_block([replica], copy, Corruption::Zero);
+        }
+        cluster.damage_with([replica], x.position + 1, Corruption::Unreadable);
+    }
+
+    cluster.heal().may_be_empty([A, B, C]).start(ALL);
+    cluster.run_for(seconds(40));
+    for replica in [A, B, C] {
+        let trouble = cluster.status(replica).trouble;
+        assert!(
+            trouble.contains("waiting to read its own disk"),
+            "{trouble}"
+        );
+    }
+    cluster.put_back([A, B, C], x.position + 1);
+    cluster.assert_converges().assert_holds(x);
 }
 
 #[test]

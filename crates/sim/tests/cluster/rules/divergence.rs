@@ -268,10 +268,14 @@ fn rule_17_acks_of_another_log_of_the_same_length_commit_nothing() {
     let acks = copy.settle().take_held(Messages::all());
 
     let y = cluster.pause([C, D, E, F]).submit(A, transfer(1, 2, 100));
+    let requests_to_record = Messages::of("record-commit");
     cluster
         .settle()
+        .tap(requests_to_record.clone())
         .deliver(acks)
         .assert_unanswered(y, millis(50));
+    // The answer also waits for the commit to be recorded, which hides a wrong count of acks.
+    assert_eq!(cluster.held(&requests_to_record), 0, "the acks counted");
 }
 
 /// Restarts one or two replicas on forked disks, with sizes, timeouts and restarts drawn from the
