@@ -9,7 +9,7 @@ an uncommitted entry, and the third lost its disk. No view formed, and the statu
 hearing it, and so denied the primary's old addresses.
 
 **Fix.** A replica answers at once when a peer shows that it does not know it, and again with each gossip until it does. A replica that
-restarts within that round trip is still doubted, and the status says what to do: that is [A149](A149.md).
+restarted within that round trip was still doubted: that was [A149](A149.md).
 
 **Test.** `rule_17_a_replica_rebuilt_at_new_addresses_knows_the_old_ones_as_soon_as_it_counts`
 

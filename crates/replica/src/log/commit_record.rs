@@ -92,6 +92,12 @@ impl CommitRecorder {
         }
     }
 
+    /// Whether a peer has shown that it runs an earlier release or build, which reports nothing.
+    pub fn is_earlier(&self, peer: ReplicaId) -> bool {
+        self.peers[peer.index()]
+            .is_some_and(|it| it.recorded.is_none() && it.gossips >= SILENT_GOSSIPS)
+    }
+
     /// Handles the request of this replica's primary.
     pub fn on_request(&mut self, view: View, commit: Head) {
         if self.view == Some(view) {

@@ -76,6 +76,17 @@ impl Environments {
         self.is_noted
     }
 
+    /// Whether each of these peers has said where it runs, and the note has that or could not be
+    /// written.
+    pub fn has_noted(&self, peers: ReplicaSet) -> bool {
+        let is_known = |peer: ReplicaId| {
+            self.peers[peer.index()].is_some_and(|Heard { claim, .. }| {
+                claim.has_moved() || claim.last.is_none() || claim.last == self.known[peer.index()]
+            })
+        };
+        peers.iter().all(is_known) && !self.note.is_pending()
+    }
+
     /// The disk's last change of environment, once its note has been flushed.
     pub fn last_move(&self) -> Option<Move> {
         self.last_move

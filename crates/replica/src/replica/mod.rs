@@ -36,6 +36,7 @@ use crate::archive::{Archiver, ColdStart, Pruner, ReplicaContext, removable};
 use crate::budget::Budget;
 use crate::cluster::acks::AckMonitor;
 use crate::cluster::clock::Clocks;
+use crate::cluster::failure_detector::is_recent;
 use crate::cluster::fitness::Fitness;
 use crate::cluster::founder::Founder;
 use crate::cluster::gossip::Peers;
@@ -806,7 +807,7 @@ impl Replica {
                 &self.cx,
                 self.node.hard_state().lost_state,
                 self.health.must_not_grow(&self.cx),
-            ),
+            ) && !self.awaits_environments(),
             unfit_to_lead: self.fitness.should_delay_campaign(
                 &self.cx,
                 &self.peers,
@@ -817,6 +818,25 @@ impl Replica {
             loading: self.alarms.loading,
             halted: self.halt.is_some(),
         }
+    }
+
+    /// Whether this replica is being rebuilt, and has yet to note where its peers run. It must not
+    /// count until then, since it would deny their addresses if they moved (rule 17).
+    fn awaits_environments(&self) -> bool {
+        let cx = &self.cx;
+        if !self.node.hard_state().lost_state || !Note::are_kept(cx) {
+            return false;
+        }
+        // A peer's first gossip may be on its way. But one that has stopped itself sends none.
+        let in_touch: ReplicaSet = if is_recent(cx, self.active_since) {
+            self.peers.detector.reachable(cx)
+        } else {
+            self.peers.gossip(cx).map(|it| it.0).collect()
+        };
+        let awaited = in_touch
+            .iter()
+            .filter(|&peer| peer != cx.me && !self.commit_recorder.is_earlier(peer));
+        !self.environments.has_noted(awaited.collect())
     }
 
     /// Whether some peer's latest gossip says that it has pruned an epoch that ends after this

@@ -608,21 +608,37 @@ fn rule_17_a_replica_rebuilt_at_new_addresses_knows_the_old_ones_as_soon_as_it_c
 }
 
 #[test]
-#[should_panic(expected = "three replicas with their own disks have no primary")]
-fn known_bug_a149_a_rebuilt_replica_that_was_not_yet_told_the_old_addresses_holds_up_no_start() {
-    let mut cluster = Cluster::led_by(A, Setup::of(3));
-    cluster.run_for(seconds(2));
-    cluster.lose(Messages::of("environment").to([C]));
-    cluster.readdress([A, B, C], SECOND).wipe([C]).start([C]);
-    cluster.run_until_caught_up(C).settle().wipe([B]);
-    cluster.write_uncommitted(A, [], transfer(1, 2, 7));
-    cluster.crash([A]).heal();
+fn rule_17_a_rebuilt_replica_that_was_not_yet_told_the_old_addresses_holds_up_no_start() {
+    let from_all = || Messages::of("environment").to([C]);
+    for lost in [from_all(), from_all().from([A])] {
+        let mut cluster = Cluster::led_by(A, Setup::of(3));
+        cluster.run_for(seconds(2)).lose(lost);
+        cluster.readdress([A, B, C], SECOND).wipe([C]).start([C]);
+        // If C counts without having been told, it is never told.
+        if !cluster.run_for(seconds(2)).is_caught_up(C) {
+            cluster.heal();
+        }
+        cluster.run_until_caught_up(C).reboot([C]);
+        cluster.lose(from_all());
+        cluster.run_until_caught_up(C).settle().wipe([B]);
+        cluster.write_uncommitted(A, [], transfer(1, 2, 7));
+        cluster.crash([A]).heal();
 
-    let leader = cluster.start([A, B]).run_for(seconds(30)).leader();
-    assert!(
-        leader.is_some(),
-        "three replicas with their own disks have no primary"
-    );
+        let leader = cluster.start([A, B]).run_for(seconds(30)).leader();
+        assert!(
+            leader.is_some(),
+            "three replicas with their own disks have no primary"
+        );
+    }
+}
+
+#[test]
+fn a_replica_is_rebuilt_beside_an_earlier_build_that_never_says_where_it_runs() {
+    let mut cluster = six();
+    for kind in ["environment", "commit-recorded"] {
+        cluster.lose(Messages::of(kind).from([B]));
+    }
+    cluster.wipe([C]).start([C]).run_until_caught_up(C);
 }
 
 #[test]
