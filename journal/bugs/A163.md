@@ -15,3 +15,8 @@ it must be able to lead, and to form a majority with this one, for an upgrade wi
 
 **Review.** The proof holds while an earlier release leads, or is needed for a majority. A primary of this release also counts such a replica's ack when four others could record.
 Waiting for those first would make the bug rarer, but could not close it, since two of them may be down.
+
+A second review agrees that it cannot be closed: a candidate of the earlier release takes the copy's log whatever this one does, and two holders among four prove nothing.
+The proof does not cover one narrower case, which is the one that the test shows: every replica is upgraded before the cold start, and four or more of its disks hold the payment.
+A candidate could then refuse a log that lacks, by hash, what a majority holds in one view. That was not tried. It needs new comparisons in the view change, on the copy's own replica too,
+and must not stall beside half-copied logs, which keep their old log view. It would help only if this release has committed nothing before that start.

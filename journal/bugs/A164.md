@@ -8,7 +8,8 @@ answered until there was room. Under load some payment is nearly always in that 
 **Cause.** A read waits for what four have acked ([A106](A106.md)), and only three can record it. The primary resigns, and below level 3 a full disk cannot vouch for the next view.
 
 **Fix.** None. Without that wait reads go on, but a backup that has recorded the payment and is taken back to the previous release shows it, and a later read misses it. That was run.
-Committing on three records would bring back A53. Next, try waiting only if a replica may have restarted unheard. At level 3, reads go on after 0.8 s.
+Committing on three records would bring back A53. Waiting only once the primary has heard of a restart was considered, since the previous release shows nothing until the primary has answered its `Recovery`.
+It is not safe: a third replica can fetch the restarted one's checkpoint and show the payment, unknown to the primary ([A175](A175.md)), and the previous release cannot be made to hold that back. At level 3, reads go on after 0.8 s.
 
 **Test.** `known_bug_a164_reads_go_on_at_level_2_if_a_backup_dies_beside_two_full_disks`
 

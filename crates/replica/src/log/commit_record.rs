@@ -46,7 +46,7 @@ pub(crate) struct CommitRecorder {
     /// On a backup: how many blocks it last reported as recorded in this view.
     reported: Option<u64>,
     peers: [Option<Peer>; ReplicaId::LIMIT as usize],
-    /// The commit point that this process started with, in blocks.
+    /// The commit point that this process started with, or took from a peer's checkpoint, in blocks.
     found: u64,
     /// Up to this many blocks, the log may be committed although no majority has recorded that.
     doubted: u64,
@@ -111,6 +111,16 @@ impl CommitRecorder {
             self.confirmed = log.commit().blocks;
         }
         self.doubted = self.found.max(start.blocks);
+    }
+
+    /// Notes that the log has skipped to a peer's checkpoint. One that is beyond the primary's commit
+    /// point may be from a peer that has restarted and applied its own record.
+    pub fn on_skip(&mut self, log: &Log) {
+        let commit = log.commit().blocks;
+        if commit > log.heard_commit().blocks {
+            self.found = self.found.max(commit);
+            self.doubted = self.doubted.max(commit);
+        }
     }
 
     /// Whether a majority has recorded all that this replica has committed, so that it may be shown.

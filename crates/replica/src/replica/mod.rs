@@ -546,6 +546,7 @@ impl Replica {
             Some(reload_action) if self.log.is_idle() => {
                 self.log
                     .skip_to_checkpoint(&mut self.cx, reload_action.head());
+                self.commit_recorder.on_skip(&self.log);
                 self.start_over(reload_action);
             }
             Some(_) => {}

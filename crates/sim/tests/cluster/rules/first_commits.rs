@@ -192,6 +192,28 @@ fn rule_17_a_replica_that_restarts_does_not_show_what_too_few_have_recorded() {
 }
 
 #[test]
+fn rule_17_a_checkpoint_from_a_restarted_peer_does_not_show_what_too_few_have_recorded() {
+    let mut fetched = 0;
+    // Only one of these payments ends a segment, and so gets into a checkpoint.
+    for blocks in [24, 25] {
+        let mut cluster = Cluster::led_by(A, Setup::of(6).tiny());
+        cluster.stop([F]).commit_blocks(blocks).run_for(seconds(1));
+        cluster.lose(Messages::of("record-commit").to([C, D, E, F]));
+        let write = Call::Write(cluster.request(transfer(1, 2, 100)));
+        let token = cluster.call(A, write.clone());
+        cluster.assert_unanswered(token, millis(10));
+
+        cluster.reboot([B]).run_for(millis(200));
+        cluster.start([F]).run_for(millis(200));
+        if cluster.status(F).applied > cluster.status(A).applied {
+            fetched += 1;
+            assert_is_not_shown(&mut cluster, F, &write, millis(30));
+        }
+    }
+    assert!(fetched > 0, "no checkpoint had the payment");
+}
+
+#[test]
 fn rule_17_a_new_view_does_not_show_what_too_few_have_recorded() {
     for replica in [B, C] {
         let (mut cluster, write) = with_a_payment_that_two_have_recorded();
