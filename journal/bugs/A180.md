@@ -20,3 +20,6 @@ Distant backups could count the records themselves, which would save their extra
 `known_bug_a180_a_payment_beside_a_backlog_of_expiries_takes_under_200_ms_between_far_sites` and `known_bug_a180_a_frontend_answers_a_recorded_payment_from_its_own_state`
 
 **Cost.** None.
+
+**Review.** The changed tests are as strict as before, and every test that runs without the wait has a form that runs with it. In `end_to_end.rs` that form hit only
+the record's superblock, so the same faults now also hit the writes that this release's acks rest on.

@@ -21,3 +21,5 @@ With a faster attacker, it went from 83 and 90 ms, which failed the row, to 17 a
 **Cost.** One empty task for every 200 µs that a bank's connection reads without a break, and 256 KiB of the kernel's memory.
 
 **Review.** By reading, every wait has a waker, on HTTP/1 too. A bank's 200 HTTP/1 calls of up to 900 kB on one connection were all answered.
+
+A second review started replicas with limits of 256 to 20,000 open files, and with standard error closed. Each served, with a table that covers its limit.

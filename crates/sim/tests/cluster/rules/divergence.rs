@@ -64,24 +64,26 @@ fn every_fork() -> impl Iterator<Item = (Cluster, Paid, Vec<Image>)> {
     })
 }
 
+/// Whether the replica's disk still has every block of the staging cluster's log.
+fn has_log(cluster: &Cluster, replica: u8, staging: &[Image]) -> bool {
+    let before = &staging[usize::from(replica)].medium;
+    let after = cluster.disk_image(replica).medium;
+    let mut files = before.list().into_iter();
+    files.all(|file| {
+        let mut written = before.written(file).into_iter();
+        !matches!(file, FileName::LogFile(_))
+            || written.all(|at| before.intended((file, at)) == after.intended((file, at)))
+    })
+}
+
 /// Asserts that the staging cluster's log is still on the replica's disk, and that the replica
 /// never began a state transfer.
 #[track_caller]
 pub fn assert_not_overwritten(cluster: &Cluster, replica: u8, staging: &[Image]) {
-    let before = &staging[usize::from(replica)].medium;
-    let after = cluster.disk_image(replica).medium;
-    for file in before
-        .list()
-        .into_iter()
-        .filter(|file| matches!(file, FileName::LogFile(_)))
-    {
-        assert!(
-            before
-                .written(file)
-                .into_iter()
-                .all(|at| before.intended((file, at)) == after.intended((file, at)))
-        );
-    }
+    assert!(
+        has_log(cluster, replica, staging),
+        "the copy's log was overwritten"
+    );
     assert!(
         !cluster
             .replica_events(replica)
@@ -119,6 +121,25 @@ pub fn forget<'a>(
 
 fn read() -> Call {
     Call::Read(Caller::Operator, Query::Accounts(vec![AccountId(1)]))
+}
+
+#[test]
+fn rule_17_a_forked_disk_that_has_lost_its_superblock_brings_in_nothing() {
+    for (mut cluster, x, staging) in every_fork() {
+        cluster.mount_foreign([E], &staging).lose_superblocks([E]);
+        cluster.start([E]).run_for(seconds(2)).reboot(ALL);
+        cluster.assert_holds(x).assert_guarantees_hold();
+    }
+}
+
+/// The disk's checkpoints show that the copy has committed other entries.
+#[test]
+#[should_panic(expected = "the copy's log was overwritten")]
+fn known_bug_a182_a_forked_disk_that_has_lost_its_superblock_is_not_overwritten() {
+    let (mut cluster, _, staging) = fork(six_tiny, 30, 30, 0);
+    cluster.mount_foreign([E], &staging).lose_superblocks([E]);
+    cluster.start([E]).run_for(seconds(10));
+    assert_not_overwritten(&cluster, E, &staging);
 }
 
 #[test]
