@@ -225,6 +225,12 @@ impl GroundTruth {
         }
     }
 
+    /// Whether the log that ends at `log` is the committed one, followed by any blocks that this
+    /// cluster's replicas have flushed.
+    pub fn continues_committed(&self, log: Head) -> bool {
+        (self.committed.last()).is_some_and(|last| self.includes(log, last.head()))
+    }
+
     /// Whether the log that ends at `log` begins with the log that ends at `prefix`.
     fn includes(&self, log: Head, prefix: Head) -> bool {
         let mut chain = std::iter::successors(Some(log.hash), |hash| {

@@ -165,7 +165,9 @@ impl Operator {
         let last_archived = log
             .iter()
             .rfind(|it| is_archived(it.block().hash().to_string()));
-        let is_real = log.iter().any(|it| it.head() == plan.kept);
+        // A salvage may also keep a last entry that the real cluster had yet to commit.
+        let is_real = log.iter().any(|it| it.head() == plan.kept)
+            || self.cluster.world.truth.continues_committed(plan.kept);
         let shared = self.forked_at.filter(|_| !is_real);
         let kept = shared.map_or(plan.kept.position, |it| it.min(plan.kept.position));
         for &position in self.acknowledged.iter().filter(|&&it| it > kept) {
