@@ -15,19 +15,22 @@ acknowledged up to 184 more payments, which the new ledger lacked.
   ledger, so empty replicas and other clusters at the same addresses do not count. A replica that gives no status is recognized by its
   certificate or by its answer to a hello, and counts. So does a port that accepts and stays silent. The previous release answers all of these.
 
-What is left is a cluster that cannot answer through the store (it cannot write there, or is an idle one of the previous release), **and** of
-which the restoring machine can reach no replica at any address that it knows. No fix is possible. Take a second run in which every machine of that
-cluster was destroyed just after its last write to the store. The store holds the same bytes, and every connection fails in the same way, so the command
-sees the same in both. It must carry out `--yes` in the second, which is what the archive is for, and so it does in the first.
+Silence shows nothing, so `--yes` without `--salvage` also refuses if most replicas neither accept nor refuse a connection. A person may still confirm that plan.
+
+What is left is a cluster that cannot answer through the store (it cannot write there, or is an idle one of the previous release), **and** of which the restoring machine knows
+no address, or whose firewall rejects connections, or drops them while a person confirms. Take a second run in which that cluster stopped, or was destroyed, just after its last
+write to the store. The store holds the same bytes, and every connection fails in the same way, so the command sees the same in both. It must restore in the
+second, which is what the archive is for, and so it does in the first. The only other choice is to refuse `--yes` from the archive alone even when every connection is refused. That moves the
+same guess to the script's `--confirm`.
 
 **Test.** `a_restore_does_not_stop_an_idle_cluster_unless_it_is_told_to`, `a_running_cluster_answers_a_roll_call_even_if_it_is_idle`,
 `a_restore_notices_a_running_cluster_that_cannot_write_to_the_store`, `a_restore_notices_a_replica_with_tls_unless_it_says_that_it_is_empty`,
-`a_restore_asks_the_configured_peers_of_a_release_that_records_no_addresses`,
+`a_restore_asks_the_configured_peers_of_a_release_that_records_no_addresses`, `an_unattended_restore_does_not_take_a_cluster_that_it_cannot_reach_for_stopped`,
 `known_bug_b3_a_restore_notices_a_cluster_that_it_cannot_reach_and_that_cannot_write`
 
 **Cost.** A restore with an archive takes five seconds longer on its first machine, and ten more if a dead machine's address drops packets. It makes its
 plan twice, and leaves one or two small objects even if it is refused. With TLS and no operator's certificate, it refuses while empty replicas
-run at the old addresses. Format: one small object for each replica and address, which earlier releases ignore.
+run at the old addresses. After the loss of most machines, a script needs `--confirm`. Format: one small object for each replica and address, which earlier releases ignore.
 
 **Review.** Held on real processes with TLS: a web server or a black hole at an old address, a drill, and a new cluster started machine by machine refused nothing.
-A silent port and an empty replica refused, and the help named a way on that worked. The proof holds.
+A silent port and an empty replica refused, and the help named a way on that worked. A second review found that the proof took an address that drops packets for a stopped replica, and added the refusal above.

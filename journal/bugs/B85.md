@@ -15,3 +15,6 @@ Where nothing tells two geometries apart, as before the first epoch of `small`, 
 **Test.** `a_store_is_not_given_an_identity_with_a_geometry_that_would_hide_its_log`, `a_cluster_uploads_nothing_under_an_identity_with_another_geometry`
 
 **Cost.** If the wrong one of two such geometries is given to a store whose cluster still exists, uploads to it stop until `mendlog-identity` is deleted.
+
+**Review.** The command-line test fails without the refusal. On six real processes with two stores, `standard` and `small` were refused for a `tiny` ledger, and the runbook worked.
+A lagging store that was identified alone still made a restore from both short: [B96](B96.md).

@@ -324,3 +324,29 @@ async fn a_store_is_not_given_an_identity_with_a_geometry_that_would_hide_its_lo
     cluster.run(&format!("{identify} tiny")).assert_ok();
     assert!(cluster.run(&restore).stdout.contains("as you asked"));
 }
+
+#[tokio::test]
+async fn an_unattended_restore_does_not_take_a_cluster_that_it_cannot_reach_for_stopped() {
+    let mut cluster = cut_off_from_its_archive(Cluster::formatted(1)).await;
+    let records = cluster.root().join("archive/incarnations").read_dir();
+    for path in records.unwrap().map(|it| it.unwrap().path()) {
+        if path.file_name().unwrap().to_string_lossy().contains("-at-") {
+            std::fs::remove_file(path).unwrap();
+        }
+    }
+    // A connection to a multicast address fails without being refused, and sends nothing.
+    let peers = "--peers 224.0.0.1:7500";
+
+    restore_unasked(&cluster, peers).assert_fails(1, "cannot be reached");
+
+    assert!(!cluster.root().join("new").exists());
+    pay(&cluster, 1).await;
+    cluster.kill([0]);
+    let archive = cluster.root().join("archive");
+    let restore = format!(
+        "restore --archive=file://{} --data new {peers}",
+        archive.display()
+    );
+    let number = incarnation(&cluster, &restore);
+    (cluster.run(&format!("{restore} --confirm {number}"))).assert_ok();
+}

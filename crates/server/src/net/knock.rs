@@ -5,6 +5,7 @@
 //! Without TLS it shows itself on the peer port, where it answers even a hello that it will refuse.
 //! Nothing here is authenticated, so the result is good only as a reason to stop and ask.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -23,7 +24,9 @@ use super::security::{names_a_replica, provider};
 /// What is listening at an address, in order of how much it may matter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Listening {
-    /// Nothing that can be reached, or something other than a replica.
+    /// It is not known, since the connection was neither accepted nor refused.
+    Unreachable,
+    /// Nothing, or something other than a replica.
     NoReplica,
     /// Something that accepts a connection and says nothing, as a paused replica does.
     Silent,
@@ -37,12 +40,10 @@ pub async fn knock(address: &str, patience: Duration) -> Listening {
         ask(address, patience, answers_hello),
         ask(address, patience, shows_certificate)
     );
-    match (plain, tls) {
+    match (plain.min(tls), plain.max(tls)) {
         // Some other service may wait for the rest of a request that it does not understand.
-        (Listening::Silent, Listening::NoReplica) | (Listening::NoReplica, Listening::Silent) => {
-            Listening::NoReplica
-        }
-        _ => plain.max(tls),
+        (Listening::NoReplica, Listening::Silent) => Listening::NoReplica,
+        (_, most) => most,
     }
 }
 
@@ -51,8 +52,12 @@ async fn ask(
     patience: Duration,
     is_replica: impl AsyncFnOnce(TcpStream) -> bool,
 ) -> Listening {
-    let Ok(Ok(socket)) = timeout(patience, TcpStream::connect(address)).await else {
-        return Listening::NoReplica;
+    let socket = match timeout(patience, TcpStream::connect(address)).await {
+        Ok(Ok(socket)) => socket,
+        Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused => {
+            return Listening::NoReplica;
+        }
+        _ => return Listening::Unreachable,
     };
     match timeout(patience, is_replica(socket)).await {
         Ok(true) => Listening::Replica,

@@ -26,7 +26,7 @@ use crate::archive::{ArchiveFlags, Progress, explain};
 use crate::data;
 use crate::error::{Context, Error, Exit, Result};
 use crate::output::Format;
-use old_cluster::OldCluster;
+use old_cluster::{OldCluster, Sign};
 
 /// How many files of each directory are kept open. Twelve directories then fit in the usual limit
 /// of 1,024 descriptors.
@@ -398,8 +398,11 @@ impl Args {
         std::thread::sleep(ROLL_CALL_WAIT);
         let recorded = call.addresses().map_err(explain)?;
         let sign = self.old_cluster.find(plan.founding, recorded)?;
+        // Destroyed machines look the same, so this stops only a script that has none of the disks.
+        let is_unattended = self.yes && self.salvage.is_empty();
+        let sign = sign.filter(|it| is_unattended || !matches!(it, Sign::Unreachable(_)));
         let answer = call.is_answered().map_err(explain)?.then(still_running);
-        Ok(answer.or(sign.map(|it| it.refusal())))
+        Ok(answer.or(sign.map(|it| it.refusal(plan.founding))))
     }
 
     /// Fails if a flag contradicts a plan that already exists.

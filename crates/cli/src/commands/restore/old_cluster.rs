@@ -5,7 +5,7 @@
 //! is listening and will not give its status, as with TLS and no operator's certificate, counts as
 //! running. One that gives it and holds no ledger, another ledger or a rehearsal does not count.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -53,12 +53,15 @@ pub enum Sign {
     Running(String),
     /// Something that may be a replica is listening, and does not say what it holds.
     Unidentified(String),
+    /// Most replicas cannot be reached. They may be gone, or be running behind a firewall.
+    Unreachable(String),
 }
 
 impl Sign {
     /// The error with which the restore refuses.
-    pub fn refusal(&self) -> Error {
+    pub fn refusal(&self, new: Founding) -> Error {
         let what = match self {
+            Self::Unreachable(at) => return cannot_tell(at, new),
             Self::Running(at) => format!("a replica of the old cluster is still running, at {at}"),
             Self::Unidentified(at) => format!(
                 "a replica of the old cluster is still running, unless what listens at {at} is not one"
@@ -67,13 +70,25 @@ impl Sign {
         let error = Error::new(format!("{what}, so nothing was changed"))
             .help("stop every old replica, or add --rehearsal if this is a drill");
         match self {
-            Self::Running(_) => error,
+            Self::Running(_) | Self::Unreachable(_) => error,
             Self::Unidentified(_) => error.help(
                 "it did not say which ledger it holds; if that is another, or none, stop it, or give the operator's --tls-cert and --tls-key",
             ),
         }
         .help("only if you cannot stop it, give --confirm and --stop-old-cluster")
     }
+}
+
+fn cannot_tell(at: &str, new: Founding) -> Error {
+    Error::new(format!(
+        "most of the old replicas cannot be reached, as at {at}, and may be running, so --yes is \
+         not enough, and nothing was changed"
+    ))
+    .help("add --rehearsal if this is a drill")
+    .help(format!(
+        "if they are stopped or gone, leave out --yes and run this command again with --confirm {}",
+        new.incarnation
+    ))
 }
 
 impl OldCluster {
@@ -134,10 +149,21 @@ impl OldCluster {
             };
             harmless.extend(replicas.iter().filter(is_same).map(|it| &it.peer));
         }
-        let mut found = all.into_iter().zip(listening);
-        found
-            .find(|(address, it)| *it != Listening::NoReplica && !harmless.contains(address))
-            .map(|(address, _)| Sign::Unidentified(address.clone()))
+        let found: BTreeMap<&String, Listening> = all.into_iter().zip(listening).collect();
+        let mut listeners = found.iter().filter(|it| *it.1 > Listening::NoReplica);
+        if let Some((&address, _)) = listeners.find(|it| !harmless.contains(it.0)) {
+            return Some(Sign::Unidentified(address.clone()));
+        }
+
+        let is_unreachable = |address: &String| found[address] == Listening::Unreachable;
+        let unreachable: BTreeMap<u8, &String> = (replicas.iter())
+            .filter(|it| is_unreachable(&it.peer) && it.client.iter().all(is_unreachable))
+            .map(|it| (it.replica, &it.peer))
+            .collect();
+        let known: BTreeSet<u8> = replicas.iter().map(|it| it.replica).collect();
+        let could_serve = unreachable.len() * 2 > known.len();
+        let first = unreachable.into_values().next().filter(|_| could_serve);
+        first.map(|address| Sign::Unreachable(address.clone()))
     }
 
     /// The status of the replica at a client address, asked for with and without TLS.
