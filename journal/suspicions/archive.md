@@ -13,6 +13,6 @@ What the two reviews of the archive suspected and did not show, and three limits
 | A rehearsal that is recovered without its superblocks is no longer a rehearsal | Not so now | `a_rehearsal_stays_one_if_it_is_recovered_without_its_superblocks` |
 | An abandoned salvage without the archive hides the real log from a later restore | True, and fixed with [B10](../bugs/B10.md): the plan warns of the other log | `a_salvage_without_the_archive_that_was_abandoned_does_not_hide_the_real_log` |
 | No splicing between two stores | True, and fixed: [B65](../bugs/B65.md) | `pruned_history_is_spliced_from_two_stores_that_both_have_it_damaged` |
-| No splicing across over 4,000 blocks with no header | True, and a known issue: [B67](../bugs/B67.md) | `known_bug_b67_a_row_of_over_4000_blocks_with_no_header_is_spliced` |
+| No splicing across over 4,000 blocks with no header | True, and fixed: [B67](../bugs/B67.md) | `a_row_of_over_4000_blocks_with_no_header_is_spliced` |
 | Payments wait for the archive if an index run or both checkpoints are lost everywhere | True, and a known issue that cannot be fixed: [B69](../bugs/B69.md) | `known_bug_b69_no_payment_waits_for_the_archive_when_every_checkpoint_is_lost` |
-| A replay from position 1 needs room for all the log | True, and a known issue: [B68](../bugs/B68.md). Its memory has not been measured | `known_bug_b68_lost_manifests_are_recomputed_on_disks_that_cannot_hold_the_whole_log` |
+| A replay from position 1 needs room for all the log | True, and fixed: [B68](../bugs/B68.md). Its memory has not been measured | `lost_manifests_are_recomputed_on_disks_that_cannot_hold_the_whole_log` |
