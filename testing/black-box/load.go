@@ -64,6 +64,7 @@ func (l *Load) beforeDeadline() bool { return time.Now().Before(l.giveUp) }
 // Run drives the cluster for the whole duration, and then waits for it to settle.
 func (l *Load) Run(cluster *Cluster) error {
 	l.Cluster, l.firstAccount, l.giveUp = cluster, 1<<62|rand.Uint64N(1<<40)*accountRange, time.Now().Add(l.SettleTimeout)
+	l.Connect()
 	if !l.openAccounts() {
 		return errors.New("the cluster opened no accounts; is it running at these addresses, with --insecure or the CA in MENDLOG_TLS_CA?")
 	}
