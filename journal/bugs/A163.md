@@ -1,22 +1,25 @@
 # A163: a copy's payment replaces one that an earlier release has acknowledged
 
-**Status:** open, tried and failed
+**Status:** open, partly fixed
 
 **How it showed.** It is [A53](A53.md), in a cluster of which some replicas run an earlier release.
 
 **Cause.** A primary of that release answers as soon as it has four acks. Its backups cannot be asked to record a commit point without applying and showing it.
 
-**Fix.** None is possible. A53's page proves that no rule for choosing a log helps, so the disks must differ before the answer. An earlier release does not make them differ, and
-it must be able to lead, and to form a majority with this one, for an upgrade with no stop. Once every replica runs this release, the protection holds at any level.
+**Fix.** A candidate of this release refuses a log from a later view that lacks what a majority of the reports hold in one view
+([the design](../../docs/design/foundings.md#the-first-commit-since-a-copy)). No view forms until the replica that the status names is stopped. That covers the case that first showed the bug, in which all six start.
 
-**Test.** `known_bug_a163_a_copy_replaces_no_payment_that_the_previous_release_acknowledged`
+The rest cannot be closed. With fewer holders, A53's page proves that no rule for choosing a log helps, so the disks must differ before the answer. An earlier release does not make them differ, and
+it must be able to lead, and to form a majority with this one, for an upgrade with no stop. Its candidates also take the copy's log, whatever this release does.
+Once every replica runs this release, the protection holds at any level.
 
-**Cost.** None.
+The check acts only on what it can see. It misses a holder that answers after the grace period. If the copy's own replica is the candidate, it misses a fork from before that replica's checkpoint, where it
+has no hashes at hand. Refusing for want of a hash would stall a real last holder beside old disks.
+
+**Test.** `rule_17_a_copy_replaces_no_payment_of_the_previous_release_that_a_majority_holds`, `rule_17_the_status_names_a_copy_that_lacks_what_a_majority_holds`.
+Still failing, with four that start: `known_bug_a163_a_copy_replaces_no_payment_that_the_previous_release_acknowledged`
+
+**Cost.** Such a start waits for the operator. The cluster's own disks could look the same only if two or more are old (one, with three or five replicas), and a view has dropped entries that a majority of them hold.
 
 **Review.** The proof holds while an earlier release leads, or is needed for a majority. A primary of this release also counts such a replica's ack when four others could record.
-Waiting for those first would make the bug rarer, but could not close it, since two of them may be down.
-
-A second review agrees that it cannot be closed: a candidate of the earlier release takes the copy's log whatever this one does, and two holders among four prove nothing.
-The proof does not cover one narrower case, which is the one that the test shows: every replica is upgraded before the cold start, and four or more of its disks hold the payment.
-A candidate could then refuse a log that lacks, by hash, what a majority holds in one view. That was not tried. It needs new comparisons in the view change, on the copy's own replica too,
-and must not stall beside half-copied logs, which keep their old log view. It would help only if this release has committed nothing before that start.
+Waiting for those first would make the bug rarer, but could not close it, since two of them may be down. A second review found that the proof left out the case of four holders, which was then fixed.

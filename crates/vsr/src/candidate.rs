@@ -242,6 +242,23 @@ impl Candidate {
         (base.blocks < head.blocks).then_some(base)
     }
 
+    /// A log view that a majority reports, and the ends of their logs, if a suspect's later view
+    /// outranks them all.
+    pub fn outranked_majority(&self, common: &Common) -> Option<(View, Vec<Head>)> {
+        let (best, _) = self.choose_base(common)?;
+        let outranked = self.reports.values().filter(|report| {
+            best.trust_level != TrustLevel::CaughtUp
+                && report.trust_level.is_sound()
+                && report.log_view < best.log_view
+                && !self.doubted.contains(&report.boot)
+        });
+        outranked.clone().find_map(|first| {
+            let alike = outranked.clone().filter(|it| it.log_view == first.log_view);
+            let heads: Vec<Head> = alike.map(|it| it.head).collect();
+            (heads.len() >= common.quorums.majority()).then_some((first.log_view, heads))
+        })
+    }
+
     /// The log to start the view from, or `None` until the reports can be trusted.
     fn choose(&self, common: &Common) -> Option<Head> {
         let (best, base) = self.choose_base(common)?;

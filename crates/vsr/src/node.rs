@@ -503,6 +503,16 @@ impl Node {
         candidate.base_of(&self.common, head)
     }
 
+    /// On a candidate: a log view that a majority reports, and the ends of their logs, if a suspect's
+    /// later view outranks them all. The caller must check that the chosen log is not a copy's that
+    /// would replace their entries (rule 17).
+    pub fn outranked_majority(&self) -> Option<(View, Vec<Head>)> {
+        let Role::Candidate(candidate) = &self.role else {
+            return None;
+        };
+        candidate.outranked_majority(&self.common)
+    }
+
     /// Reports the result of an [`Effect::Fetch`].
     pub fn fetched(&mut self, head: Head, intact: bool) {
         if let Role::Candidate(candidate) = &mut self.role {

@@ -196,6 +196,15 @@ impl Fetch {
         names.any(|ours| ours.address == theirs.address && ours != theirs)
     }
 
+    /// The view that wrote the last block of the fetched log, if that is known. If nothing had to be
+    /// fetched, it is known only if the log was given to [`poll`](Self::poll) as its own base.
+    pub fn last_view(&self) -> Option<View> {
+        let Stage::Over(Some(batches)) = &self.stage else {
+            return None;
+        };
+        (batches.last().map(|it| it.stamp().view)).or(self.floor_view.flatten())
+    }
+
     /// Whether the fetched log includes the log that ends at `base`, and after that does not
     /// raise the level. What follows must also be from the view that wrote the end of `base`, if
     /// that is known. A view's first batch is recorded before it is acknowledged (rule 17), whereas

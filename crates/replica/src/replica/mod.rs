@@ -60,6 +60,7 @@ use crate::scrub::Scrubber;
 use crate::superblock::{
     Critical, Hints, Recovered, Remnants, State, Superblock, SuperblockWriter, UsedBlocks, recover,
 };
+use crate::walk::last_block;
 use crate::{
     Call, CallToken, Config, Counters, Effect, Event, Now, OpenError, PruneReason, Rejection, Role,
     StopReason, Unavailability, Uptime,
@@ -100,6 +101,8 @@ pub struct Replica {
     relay_picker: RelayPicker,
     puller: LogPuller,
     fetch: Option<Fetch>,
+    /// The last log that this replica has refused as a candidate, since a majority holds others.
+    refused_log: Option<Head>,
     overflow: Overflow,
     block_server: BlockServer,
     applier: Applier,
@@ -330,6 +333,7 @@ impl Replica {
             relay_picker: RelayPicker::default(),
             puller: LogPuller::default(),
             fetch: None,
+            refused_log: None,
             overflow: Overflow::default(),
             block_server: BlockServer::default(),
             reload_actions: ReloadActions::default(),
@@ -751,7 +755,10 @@ impl Replica {
         }
         self.node.set_unchecked_voters(unchecked);
         let base = self.node.base_of(fetch.head());
+        let outranked = self.node.outranked_majority();
         let fetched = if are_compared {
+            let own_base = outranked.as_ref().map(|_| fetch.head());
+            let base = base.or(own_base.filter(|it| it.blocks > 0));
             fetch.poll(&mut self.cx, &mut self.repairer, base)
         } else {
             let jobs = [
@@ -768,6 +775,25 @@ impl Replica {
             && !fetch.extends(base)
         {
             return self.node.fetched(head, false);
+        }
+        // An earlier release acknowledges entries before any disk records their commit. But a later
+        // view of this cluster would have kept what a majority holds, and a majority would have
+        // installed that view before it wrote anything.
+        if let Some(((head, _), (view, heads))) = fetched.zip(outranked)
+            && fetch.last_view() > Some(view)
+        {
+            let is_lacked = |it: &&Head| {
+                let theirs = last_block(**it);
+                let is_committed = (1..=self.log.commit().blocks).contains(&it.blocks);
+                let ours = self.log.name(theirs.address.index());
+                it.blocks > head.blocks
+                    || fetch.contradicts(**it)
+                    || is_committed && ours.is_some_and(|ours| ours != theirs)
+            };
+            if heads.iter().filter(is_lacked).count() >= self.cx.quorums.majority() {
+                self.refused_log = Some(head);
+                return self.node.give_up(Reason::ForkedLog);
+            }
         }
         let has_forked = |&(voter, commit): &(ReplicaId, Head)| {
             self.divergence.has_diverged(voter) || fetched.is_some() && fetch.contradicts(commit)

@@ -307,6 +307,12 @@ impl Replica {
         let peers = self.peers.gossip(&self.cx);
         let ranks = peers.clone().map(|(peer, it)| (it.rank, peer));
         let ((_, blocks), best) = ranks.chain([((log_view, head.blocks), self.cx.me)]).max()?;
+        if self.refused_log.is_some_and(|it| it.blocks == blocks) {
+            return Some(format!(
+                "replica {best} has the latest view but lacks entries that a majority holds, so \
+                 stop it if its disk is from a copy of the cluster; "
+            ));
+        }
         let commits = peers.map(|(_, it)| it.commit.blocks);
         (commits.fold(self.log.commit().blocks, u64::max) > blocks).then(|| {
             format!(

@@ -104,14 +104,18 @@ pub fn newest(cluster: &Cluster, replica: u8, kind: TableKind) -> FileName {
     )
 }
 
-/// Starts six replicas of the newest release, on a ledger that is still at the level before.
+/// Starts replicas of the newest release, on a ledger that is still at the level before.
 pub fn before_the_raise(setup: Setup) -> Cluster {
     let mut cluster = Cluster::formatted(setup);
-    cluster.install(ALL, Release::ALL[Release::ALL.len() - 2]);
+    let all = cluster.all();
+    cluster.install(all.clone(), Release::ALL[Release::ALL.len() - 2]);
     let accounts = (1..=4).map(|id| Operation::Account(account(id)));
-    cluster.start(ALL).commit_all(accounts);
-    cluster.assert_converges().stop(ALL);
-    cluster.install(ALL, Release::NEWEST).nominate(A).start(ALL);
+    cluster.start(all.clone()).commit_all(accounts);
+    cluster.assert_converges().stop(all.clone());
+    cluster
+        .install(all.clone(), Release::NEWEST)
+        .nominate(A)
+        .start(all);
     cluster.run_until_leading(A).heal().assert_converges();
     cluster
 }

@@ -287,21 +287,60 @@ fn a_recovery_refuses_a_copy_whose_payment_would_replace_one_that_full_disks_hav
     }
 }
 
+fn on_the_previous_release(replicas: u8) -> Cluster {
+    let mut cluster = before_the_raise(Setup::of(replicas));
+    let all = cluster.all();
+    let older = Release::ALL[Release::ALL.len() - 2];
+    cluster.stop(all.clone()).install(all.clone(), older);
+    cluster.nominate(A).start(all).run_until_leading(A).heal();
+    cluster
+}
+
 #[test]
-#[should_panic(expected = "but an earlier one committed")]
-fn known_bug_a163_a_copy_replaces_no_payment_that_the_previous_release_acknowledged() {
-    let start = || {
-        let mut cluster = before_the_raise(Setup::of(6));
-        cluster
-            .stop(ALL)
-            .install(ALL, Release::ALL[Release::ALL.len() - 2]);
-        cluster.nominate(A).start(ALL).run_until_leading(A).heal();
-        cluster
-    };
+fn rule_17_a_copy_replaces_no_payment_of_the_previous_release_that_a_majority_holds() {
+    let start = || on_the_previous_release(6);
     let mut cluster = start();
     let x = cluster.run_for(seconds(1)).commit(transfer(1, 2, 100));
     cluster.crash(ALL).install(ALL, Release::NEWEST);
     assert_survives(&mut cluster, x, &staging(start()), &ALL);
+}
+
+#[test]
+fn rule_17_the_status_names_a_copy_that_lacks_what_a_majority_holds() {
+    for replicas in [3, 6] {
+        // The copy's log is shorter than the real one, and then longer.
+        for (candidate, payments) in [(A, 0), (B, 0), (A, 4), (B, 4)] {
+            let mut copy = on_the_previous_release(replicas);
+            change_views(&mut copy, 3).commit_blocks(payments);
+            let mut cluster = on_the_previous_release(replicas);
+            let all = cluster.all();
+            cluster.run_for(seconds(1)).hold(Messages::of("prepare-ok"));
+            let x = cluster.write_uncommitted(A, all.clone(), transfer(1, 2, 100));
+            // The holders' logs differ in length.
+            cluster.write_uncommitted(A, [], transfer(1, 2, 7));
+            cluster.release(Messages::of("prepare-ok"));
+            cluster.run_until("A commits", |it| it.status(A).applied == x.position);
+            cluster.crash(all.clone()).heal();
+
+            cluster.install(all.clone(), Release::NEWEST);
+            cluster.mount_foreign([B], &staging(copy));
+            cluster.nominate(candidate).start(all).run_for(seconds(3));
+            assert_eq!(cluster.heal().run_for(seconds(10)).leader(), None);
+            let trouble = cluster.status(A).trouble;
+            assert!(trouble.contains("replica 1 has the latest"), "{trouble}");
+            cluster.wipe([B]).start([B]).assert_holds(x);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "but an earlier one committed")]
+fn known_bug_a163_a_copy_replaces_no_payment_that_the_previous_release_acknowledged() {
+    let start = || on_the_previous_release(6);
+    let mut cluster = start();
+    let x = cluster.run_for(seconds(1)).commit(transfer(1, 2, 100));
+    cluster.crash(ALL).install(ALL, Release::NEWEST);
+    assert_survives(&mut cluster, x, &staging(start()), &[A, B, C, F]);
 }
 
 #[test]
