@@ -668,6 +668,17 @@ fn with_a_peers_directory() -> Cluster {
     cluster
 }
 
+/// A start would also notice from the directory's mark, but an earlier release leaves none.
+#[test]
+fn the_superblock_with_the_most_sectors_is_the_one_that_is_read() {
+    let cluster = with_a_peers_directory();
+    let directory = |replica: u8| {
+        let reading = superblock::read(&*cluster.world.machines[usize::from(replica)].disk);
+        reading.newest.unwrap().directory
+    };
+    assert_eq!(directory(F), directory(A));
+}
+
 #[test]
 fn a_peers_directory_is_refused_even_with_some_sectors_of_our_own_in_it() {
     let cluster = with_a_peers_directory();

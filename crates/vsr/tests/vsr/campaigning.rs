@@ -109,6 +109,25 @@ fn a_report_that_has_changed_by_round_two_ends_the_attempt_even_its_own() {
     assert!(gives_up(rig.confirmations(OURS, same)));
 }
 
+/// In a whole cluster, the commit points that voters have recorded usually decide this first.
+#[test]
+fn rule_8_a_view_starts_from_the_log_of_the_latest_view_and_not_from_the_longest() {
+    let one_is_longer_but_earlier = |replica| match replica {
+        2 => Report {
+            log_view: View(5),
+            ..report(2, 9)
+        },
+        _ => report(replica, 5),
+    };
+    let role = Rig::candidate()
+        .elect(one_is_longer_but_earlier)
+        .role_info();
+    assert!(
+        matches!(role, RoleInfo::Primary { start, .. } if start == head(5)),
+        "{role:?}"
+    );
+}
+
 #[test]
 fn a_view_never_starts_from_less_than_a_voters_commit_point() {
     let later_but_short = |replica| match replica {

@@ -229,7 +229,7 @@ fn rule_17_three_old_disks_are_survived_whenever_the_addresses_change() {
 /// These disks are the same as those of a copy beside an idle cluster.
 #[test]
 fn rule_17_a_last_holder_from_addresses_that_no_other_disk_knows_is_waited_for() {
-    let mut cluster = six();
+    let mut cluster = six_without_commit_records();
     let old = images(&cluster);
     cluster.crash(ALL).readdress(ALL, SECOND);
     cluster.start([A, B, C, E]).assert_converges();
@@ -644,6 +644,7 @@ fn a_replica_is_rebuilt_beside_an_earlier_build_that_never_says_where_it_runs() 
 #[test]
 fn the_same_holds_if_every_commit_is_recorded() {
     mendlog_sim::with_commit_records(&[
+        rule_17_a_last_holder_from_addresses_that_no_other_disk_knows_is_waited_for,
         rule_17_a_tail_that_three_replicas_hold_never_replaces_a_later_payment,
         a_recovery_keeps_a_payment_that_only_a_copys_later_view_lacks,
         a_salvage_keeps_a_payment_that_only_a_copys_later_view_lacks,

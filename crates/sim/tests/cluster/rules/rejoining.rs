@@ -171,7 +171,7 @@ fn rule_11_a_recovery_response_from_a_later_view_does_not_count() {
 
 #[test]
 fn rule_11_a_rejoiner_counts_only_once_it_holds_the_log_that_the_primary_reported() {
-    let mut cluster = six();
+    let mut cluster = six_without_commit_records();
     let before = cluster.disk_image(C);
     cluster
         .lose(Messages::of("prepare").to([E, F]))
@@ -251,4 +251,11 @@ fn rule_4_an_answer_for_an_earlier_boot_answers_no_call() {
         .settle()
         .release(Messages::of("answer"))
         .assert_unanswered(y, millis(100));
+}
+
+#[test]
+fn the_same_holds_if_every_commit_is_recorded() {
+    mendlog_sim::with_commit_records(&[
+        rule_11_a_rejoiner_counts_only_once_it_holds_the_log_that_the_primary_reported,
+    ]);
 }

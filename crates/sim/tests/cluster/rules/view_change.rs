@@ -375,7 +375,7 @@ fn rule_9_hearing_the_start_of_a_view_again_erases_nothing() {
 
 #[test]
 fn rule_9_a_delayed_heartbeat_from_a_running_primary_erases_nothing_after_a_restart() {
-    let mut cluster = six();
+    let mut cluster = six_without_commit_records();
     let heartbeats = Messages::of("heartbeat");
     cluster
         .tap(heartbeats.clone())
@@ -575,6 +575,7 @@ fn the_same_holds_if_every_commit_is_recorded() {
         rule_9_a_log_that_was_copied_in_part_does_not_outrank_a_whole_one,
         rule_9_a_log_with_the_first_of_two_missing_batches_does_not_outrank_a_whole_one,
         rule_9_hearing_the_start_of_a_view_again_erases_nothing,
+        rule_9_a_delayed_heartbeat_from_a_running_primary_erases_nothing_after_a_restart,
         rule_9_what_lies_beyond_the_starting_log_is_dropped,
     ]);
 }
