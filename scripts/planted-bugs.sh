@@ -48,36 +48,42 @@ copy_source() {
         tar --extract --touch --directory="$work/$1/source"
 }
 
-# run_test JOB TEST OUTPUT builds only the test binary that holds the test, and prints "ok" or "FAILED".
-# It prints nothing if the test did not run to its end.
-run_test() {
-    local crate folder binary target
-    IFS=/ read -r _ crate folder binary _ < <(files_defining "$2")
+# binary_of TEST prints the crate, and the options of `cargo test`, for the test binary that holds the test.
+binary_of() {
+    local crate folder binary
+    IFS=/ read -r _ crate folder binary _ < <(files_defining "$1")
     if [[ $folder == tests ]]; then
-        target=(--test "${binary%.rs}")
+        echo "$crate --test=${binary%.rs}"
     elif [[ -e crates/$crate/src/lib.rs ]]; then
-        target=(--lib)
+        echo "$crate --lib"
     else
-        target=(--bins)
+        echo "$crate --bins"
     fi
-    (cd "$work/$1/source/crates/$crate" && CARGO_TARGET_DIR="$work/$1/target" CARGO_INCREMENTAL=1 \
-        CARGO_PROFILE_DEV_DEBUG=false CARGO_PROFILE_DEV_CODEGEN_UNITS=256 RUST_BACKTRACE=0 \
-        cargo test --locked "${target[@]}" -- "$2") >"$3" 2>&1 || true
-    sed -nE "s/^test (.*::)?$2( - should panic)? \.\.\. (ok|FAILED)$/\3/p" "$3"
 }
+
+# run_tests JOB OUTPUT CRATE OPTION TEST... builds one test binary, and runs these tests in it.
+run_tests() {
+    (cd "$work/$1/source/crates/$3" && CARGO_TARGET_DIR="$work/$1/target" CARGO_INCREMENTAL=1 \
+        CARGO_PROFILE_DEV_DEBUG=false CARGO_PROFILE_DEV_CODEGEN_UNITS=256 CARGO_PROFILE_DEV_LTO=off RUST_BACKTRACE=0 \
+        cargo test --locked "$4" -- "${@:5}") >"$2" 2>&1 </dev/null || true
+}
+
+# verdict_of TEST OUTPUT prints "ok" or "FAILED", or nothing if the test did not run to its end.
+verdict_of() { sed -nE "s/^test (.*::)?$1( - should panic)? \.\.\. (ok|FAILED)$/\3/p" "$2"; }
 
 # try_bug JOB PATCH RESULT_DIRECTORY
 try_bug() {
-    local test verdict
+    local test crate option
     test=$(test_of "$2")
+    read -r crate option < <(binary_of "$test")
     # The files are restored from copies. A reversed patch with no context could match in another place.
     sed -n 's|^+++ b/||p' "$2" | tar --create --directory="$work/$1/source" --files-from=- >"$3/originals.tar"
     plant --directory="$work/$1/source" <"$2"
-    verdict=$(run_test "$1" "$test" "$3/output")
+    run_tests "$1" "$3/output" "$crate" "$option" "$test"
     tar --extract --touch --directory="$work/$1/source" <"$3/originals.tar"
 
     head -n 1 "$2"
-    if [[ $verdict == FAILED ]]; then
+    if [[ $(verdict_of "$test" "$3/output") == FAILED ]]; then
         touch "$3/caught"
         echo "    caught by $test"
         sed -n '/^thread .* panicked at/{n;s/^/    /p;q;}' "$3/output" | cut -c 1-140
@@ -87,21 +93,32 @@ try_bug() {
     fi
 }
 
+# The plan has a line for each patch. Neighbours share a test binary and a changed file, so that little is compiled.
+for bug in "$@"; do
+    test=$(test_of "$bug")
+    echo "$(binary_of "$test") $(sed -n '/^+++ /{s/^+++ //p;q;}' "$bug") $test $bug"
+done | sort >"$work/results/plan"
+mapfile -t bugs < <(cut -d ' ' -f 5- "$work/results/plan")
+
 copy_source 1 .
-for test in $(for bug in "$@"; do test_of "$bug"; done | sort -u); do
-    if [[ $(run_test 1 "$test" "$work/results/control") != ok ]]; then
-        tail -n 40 "$work/results/control"
-        echo "error: $test does not pass with no bug planted"
-        exit 1
-    fi
-done
+while read -r crate option; do
+    mapfile -t tests < <(grep "^$crate $option " "$work/results/plan" | cut -d ' ' -f 4 | sort -u)
+    run_tests 1 "$work/results/control" "$crate" "$option" "${tests[@]}"
+    for test in "${tests[@]}"; do
+        if [[ $(verdict_of "$test" "$work/results/control") != ok ]]; then
+            tail -n 40 "$work/results/control"
+            echo "error: $test does not pass with no bug planted"
+            exit 1
+        fi
+    done
+done < <(cut -d ' ' -f 1,2 "$work/results/plan" | sort -u)
 for ((job = 2; job <= jobs; job++)); do
     copy_source $job "$work/1/source"
     [[ -d $work/$job/target ]] || cp -Rp "$work/1/target" "$work/$job/target"
 done
 
 for ((job = 1; job <= jobs; job++)); do
-    for bug in "$@"; do
+    for bug in "${bugs[@]}"; do
         # The job that makes a bug's directory has claimed it.
         result=$work/results/$(basename "$bug" .patch)
         mkdir "$result" 2>/dev/null || continue
