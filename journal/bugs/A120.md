@@ -15,7 +15,7 @@ Incarnations are also found by their log objects.
 `a_recovery_that_was_missed_is_seen_although_its_last_block_is_damaged`, `a_recovery_that_was_missed_is_seen_if_it_archived_only_a_payment_from_before`,
 `recoveries_in_a_row_are_not_refused_for_the_archives_of_the_earlier_ones`
 
-**Cost.** If an abandoned recovery, or a recovered copy, has archived entries of its own in the store, a recovery needs `--no-archive` until the ledger's generation is later than
-that one's. This refusal comes last, so the disks' own archive has been checked by then.
+**Cost.** If an abandoned recovery, or a recovered copy, has archived entries of its own in the store, a recovery needs `--no-archive`, in any
+later generation too ([A191](A191.md)). This refusal comes last, so the disks' own archive has been checked by then.
 
 **Review.** Its refusal names `--no-archive`, but hid any other: [A124](A124.md). A recovery after a restore to a point is not refused: `a_recovery_is_not_refused_for_what_a_restore_to_a_point_gave_up`.

@@ -16,5 +16,5 @@ No view can start without such a machine. Any other says `PROVEN, IF THE ARCHIVE
 **Cost.** A holder that has lost both that hash and those two headers needs `--no-archive`. That was so in 9 of 1,800 simulated disasters with an archive.
 
 **Review.** An excused disk's hash still counted as agreement ([A187](A187.md)), and a recovered copy was not compared by hash ([A185](A185.md)).
-The random disasters now accept this refusal only if no checked disk has the archive's last block intact and committed:
+The random disasters now accept this refusal only if no checked disk has the named store's last block, or the next, intact and committed:
 `a_disaster_may_leave_no_disk_that_can_show_the_archives_last_block`

@@ -12,3 +12,5 @@ The plan kept the copy's log, and passed its check against the real store.
 **Test.** `an_unchecked_disk_does_not_show_that_the_kept_log_continues_the_archive`
 
 **Cost.** Such a recovery needs `--no-archive` if only the excused disks have that hash.
+
+**Review.** Read, with no new case run. Nothing was found.

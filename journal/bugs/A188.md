@@ -12,3 +12,5 @@ Another disk had an abandoned block of a later view in its place. The plan kept 
 **Test.** `an_abandoned_block_does_not_outrank_a_payment_that_full_disks_know_to_be_committed`
 
 **Cost.** None.
+
+**Review.** Read for vouched points that conflict or lack their blocks, with no new case run. Both still withhold the proof.

@@ -12,3 +12,5 @@ If it had not, the plan dropped the raise, but the replicas that had gone back r
 **Test.** `a_recovery_does_not_bring_back_a_refused_raise_from_a_disk_with_no_superblock`, `replicas_that_went_back_start_after_a_recovery_that_drops_a_refused_raise`
 
 **Cost.** Surveys that an earlier build saved may have to be made again. Without a proof a raise is still kept, since it may have been acknowledged.
+
+**Review.** A raise whose block was damaged still kept the older release off the other disks: [A193](A193.md).

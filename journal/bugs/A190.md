@@ -7,9 +7,11 @@ said that the ledger had been restored elsewhere, and marked its disk as replace
 
 **Cause.** That build takes such a recovery for a restore, and records its start in the archive. Later builds then took that record for a rival restore's.
 
-**Fix.** The first recovery since the last restore is no rival, since its entry is in the cluster's own log.
-Only that one is remembered. If a407ea2a has run two such recoveries, delete the second's `-started` object before a third.
+**Fix.** No recovery since the last restore is a rival, since its entry is in the cluster's own log.
 
 **Test.** `a_second_recovery_is_not_stopped_by_a_first_that_an_earlier_build_took_for_a_restore`
 
 **Cost.** None.
+
+**Review.** The first fix remembered only one recovery, so a third still stopped. Now all are remembered:
+`no_recovery_is_stopped_by_any_before_it_that_an_earlier_build_took_for_a_restore`

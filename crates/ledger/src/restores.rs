@@ -67,11 +67,12 @@ impl Restores {
         parents.find(|&it| !is_logged(it))
     }
 
-    /// The incarnation of the first entry after the newest of [`last_restores`](Self::last_restores).
-    /// If an older release logged it, its number only seems to have flags, and it is the last restore.
-    pub fn passed_over(&self) -> Option<u64> {
+    /// The incarnations of the entries after the newest of [`last_restores`](Self::last_restores),
+    /// newest first. If an older release logged the oldest, its number only seems to have flags, and
+    /// it is the last restore.
+    pub fn passed_over(&self) -> Vec<u64> {
         let unpublished = self.forks.iter().rev().take_while(|it| !it.is_published());
-        unpublished.last().map(|fork| fork.incarnation)
+        unpublished.map(|fork| fork.incarnation).collect()
     }
 
     /// The incarnation in which the entry at `position` was logged.

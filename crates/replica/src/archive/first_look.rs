@@ -121,7 +121,7 @@ impl FirstLook {
                 founding,
                 lineage.get(),
                 lineage.unlogged_ancestor,
-                lineage.passed_over,
+                &lineage.passed_over,
                 |it| Ok(found.replacements.get(&it).copied()),
                 |it| found.started.contains(&it),
             );

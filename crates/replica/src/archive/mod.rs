@@ -521,7 +521,7 @@ impl Archiver {
         for target in &mut connected.targets {
             target.lineage = self.lineage.get();
             target.unlogged_ancestor = self.lineage.unlogged_ancestor;
-            target.passed_over = self.lineage.passed_over;
+            target.passed_over.clone_from(&self.lineage.passed_over);
         }
         let lost_block = connected.review(cx, replica, &self.recompute);
         for target in &mut connected.targets {

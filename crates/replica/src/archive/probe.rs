@@ -63,7 +63,7 @@ pub(super) struct ProbeRequest {
     /// This replica's lineage, if it is known. See [`succession`].
     pub lineage: Option<u64>,
     pub unlogged_ancestor: Option<u64>,
-    pub passed_over: Option<u64>,
+    pub passed_over: Vec<u64>,
     pub may_write: bool,
     /// Where this replica listens, to be recorded if it may write.
     pub addresses: Option<Addresses>,
@@ -133,7 +133,7 @@ impl ProbeRequest {
             founding,
             self.lineage,
             self.unlogged_ancestor,
-            self.passed_over,
+            &self.passed_over,
             self.may_write,
         )? {
             Standing::Current => {}

@@ -25,8 +25,8 @@ pub(super) struct Lineage {
     whole_at: Option<u64>,
     /// A later ancestor than the lineage, whose own entry was cut off by a restore to a point.
     pub unlogged_ancestor: Option<u64>,
-    /// The first incarnation after the lineage, whose number says that it replaced no cluster.
-    pub passed_over: Option<u64>,
+    /// The incarnations after the lineage, newest first. Their numbers say they replaced no cluster.
+    pub passed_over: Vec<u64>,
 }
 
 impl Lineage {
@@ -51,7 +51,7 @@ impl Lineage {
         } else if logged == founding.incarnation || is_whole {
             self.known = Some((last, cx.now));
             self.unlogged_ancestor = state_machine.and_then(|it| it.stats().unlogged_ancestor);
-            self.passed_over = state_machine.and_then(|it| it.stats().passed_over);
+            self.passed_over = state_machine.map_or(Vec::new(), |it| it.stats().passed_over);
         }
     }
 
@@ -92,13 +92,13 @@ pub(super) fn replacement<E>(
     founding: Founding,
     lineage: Option<u64>,
     unlogged_ancestor: Option<u64>,
-    passed_over: Option<u64>,
+    passed_over: &[u64],
     superseded_by: impl Fn(u64) -> Result<Option<u64>, E>,
     has_started: impl Fn(u64) -> bool,
 ) -> Result<Option<u64>, E> {
     // An incarnation in this cluster's own log is no rival. An earlier build may have recorded the
     // start of a recovery, as if it were a restore.
-    let has_started = |it| Some(it) != passed_over && has_started(it);
+    let has_started = |it| !passed_over.contains(&it) && has_started(it);
     let judge = |lineage, ancestor| {
         replacement_of_lineage(
             listed,
@@ -117,7 +117,7 @@ pub(super) fn replacement<E>(
     // replaced a cluster, it has none, and it is the true lineage.
     for it in listed.iter().rev().filter(|it| it.is_superseded) {
         if let Some(by) = superseded_by(it.incarnation)?
-            && (by == founding.incarnation || Some(by) == passed_over)
+            && (by == founding.incarnation || Some(&by) == passed_over.last())
         {
             return judge(Some(by), unlogged_ancestor.filter(|&it| it > by));
         }
@@ -182,7 +182,7 @@ pub(super) fn check(
     founding: Founding,
     lineage: Option<u64>,
     unlogged_ancestor: Option<u64>,
-    passed_over: Option<u64>,
+    passed_over: &[u64],
     is_trusted: bool,
 ) -> Result<Standing, Outage> {
     let mut listed = roster.incarnations();

@@ -52,7 +52,7 @@ pub(super) struct Target {
     /// See [`Lineage::unlogged_ancestor`](super::succession::Lineage::unlogged_ancestor).
     pub unlogged_ancestor: Option<u64>,
     /// See [`Lineage::passed_over`](super::succession::Lineage::passed_over).
-    pub passed_over: Option<u64>,
+    pub passed_over: Vec<u64>,
     /// The incarnation that the last successful probe took for this replica's lineage.
     probed_lineage: Option<u64>,
     /// Whether a probe has found that nothing may be written until the lineage is known.
@@ -191,7 +191,7 @@ impl Target {
             probe: Probing::default(),
             lineage: None,
             unlogged_ancestor: None,
-            passed_over: None,
+            passed_over: Vec::new(),
             probed_lineage: None,
             is_undecided: false,
             has_announced_start: false,
@@ -537,7 +537,7 @@ impl Target {
             incarnation: cx.founding.map_or(0, |founding| founding.incarnation),
             lineage: self.lineage,
             unlogged_ancestor: self.unlogged_ancestor,
-            passed_over: self.passed_over,
+            passed_over: self.passed_over.clone(),
             may_write,
             addresses: self.addresses.clone(),
             known: self.id,

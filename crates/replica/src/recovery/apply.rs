@@ -27,7 +27,7 @@ use mendlog_vsr::HardState;
 
 use super::plan::Step;
 use super::survey::{Backup, DamagedBlock, Link};
-use super::{Assignment, Plan, RecoveryError, Survey};
+use super::{Assignment, Plan, RecoveryError, SuperblockStatus, Survey};
 use crate::founding::{Founding, Membership};
 use crate::levels::RecordedLevels;
 use crate::superblock::{Critical, Gap, State, Superblock, read_own_superblock};
@@ -291,10 +291,15 @@ impl Plan {
         // an entry that only another disk has, or may lack such an entry that this disk had
         // applied. The replica learns the level again when it loads its state.
         let founding_level = report.founding.ledger.founding_level();
-        // A raise that the plan drops must not keep an older release off the other disks.
+        // A raise that the plan drops must not keep an older release off the other disks. A
+        // dropped block that cannot be read may have been one. An intact superblock already
+        // requires the level of all that its own disk holds, and any more is admitted as usual.
+        let is_intact = metadata.superblock_status() == SuperblockStatus::Intact;
         let required = self.steps.values().map(|step| {
-            let levels = step.evidence.metadata.state.critical.levels;
-            match step.intact.iter().any(|link| link.is_raise) {
+            let State { critical, head, .. } = step.evidence.metadata.state;
+            let levels = critical.levels;
+            let is_cut = step.head.blocks < head.blocks;
+            match step.intact.iter().any(|link| link.is_raise) || is_intact && is_cut {
                 true => levels.in_force,
                 false => levels.required,
             }

@@ -9,6 +9,7 @@ use mendlog_archive::{Archive, Bucket, Identity, MetadataError, Outage, Reader, 
 use mendlog_base::{Head, ReplicaId, ReplicaSet};
 use mendlog_ledger::{Control, Operation};
 use mendlog_store::{Address, Block, Disk, LogBlock, Store};
+use mendlog_vsr::Quorums;
 
 use super::survey::{CACHE_BLOCKS, Metadata};
 use super::{Plan, RecoveryError};
@@ -281,19 +282,22 @@ impl Plan {
         Ok(Some(refusal))
     }
 
-    /// Whether one of these disks has installed a view of the cluster that this plan starts.
+    /// Whether all of these disks, or enough for a view, have installed a view of the cluster that
+    /// this plan starts. Otherwise the rest could be snapshots, and the plan would let them vote.
     fn has_run_on(&self, disks: &[(ReplicaId, Arc<dyn Disk>)]) -> Result<bool, RecoveryError> {
         let report = self.report();
+        let mut count = 0;
         for (replica, disk) in disks {
             let reading = read_own_superblock(&**disk, Some((&report.cluster, *replica)))?;
             if let Ok((Superblock { state, .. }, _)) = Superblock::decode(&reading)
                 && state.critical.membership.founding() == Some(report.founding)
                 && state.critical.hard_state.log_view > report.founding.first_view()
             {
-                return Ok(true);
+                count += 1;
             }
         }
-        Ok(false)
+        let majority = Quorums::of(report.cluster.replicas).majority();
+        Ok(count >= disks.len().clamp(1, majority))
     }
 
     /// Gives a refusal if the cluster that this plan starts has already archived entries of its own.
@@ -309,8 +313,8 @@ impl Plan {
     /// Gives a refusal for each other incarnation in a store that has entries which the kept log
     /// lacks. These disks then missed a recovery, which marks neither them nor the store.
     ///
-    /// One of an earlier generation was abandoned for this one, unless it has gone on since, or this
-    /// one has never used the store. The disks may then be from a copy that was itself recovered.
+    /// That goes for an earlier generation too. Its entries may have been given up on purpose, but
+    /// the store looks the same if the disks are from a copy that was itself recovered.
     fn compare_with_other_incarnations(
         &self,
         bucket: &Arc<dyn Bucket>,
@@ -320,12 +324,7 @@ impl Plan {
         let report = self.report();
         let kept = report.kept;
         let mut refusals = Vec::new();
-        let foundings = self.foundings_in(bucket)?;
-        let has_used_store = foundings.iter().any(|&(it, _)| match report.previous {
-            Some(previous) => it == previous,
-            None => it.generation() == report.previous_generation,
-        });
-        for (other, is_superseded) in foundings {
+        for (other, is_superseded) in self.foundings_in(bucket)? {
             // These two have their own comparisons.
             let is_own = other == report.founding || Some(other) == report.previous;
             if is_own || is_superseded || other.is_rehearsal() != report.founding.is_rehearsal() {
@@ -345,20 +344,21 @@ impl Plan {
                     generation = 0;
                 }
                 has_more |= head.blocks > kept.blocks || head.time > kept.time;
+                // Disks without a superblock may belong to any of their generation.
+                let is_foreign = match report.previous {
+                    None => generation > report.previous_generation,
+                    Some(_) => generation >= report.previous_generation.max(1),
+                };
                 // Clocks may be wrong, so an earlier time does not show that it was abandoned.
-                if other.generation() >= report.previous_generation || !has_used_store {
-                    // Disks without a superblock may belong to any of their generation.
-                    let is_foreign = match report.previous {
-                        None => generation > report.previous_generation,
-                        Some(_) => generation >= report.previous_generation.max(1),
-                    };
-                    match self.is_kept(head, disks, archives)? {
-                        Some(is_kept) => has_more |= !is_kept,
-                        None if is_foreign => has_more = true,
-                        None => {
-                            uncompared = Some(self.uncompared(bucket.name(), head.blocks, disks));
-                        }
-                    }
+                let mut is_kept = self.is_kept(head, disks, archives)?;
+                // The disks' own archives are compared separately, and have their ancestors' logs.
+                if is_kept.is_none() && other.generation() < report.previous_generation {
+                    is_kept = is_archived(head, archives)?;
+                }
+                match is_kept {
+                    Some(is_kept) => has_more |= !is_kept,
+                    None if is_foreign => has_more = true,
+                    None => uncompared = Some(self.uncompared(bucket.name(), head.blocks, disks)),
                 }
             }
             let went_on = || RecoveryError::WentOn(bucket.name().into(), other.incarnation);
@@ -449,6 +449,22 @@ fn last_blocks(archive: &Archive) -> Result<(u64, Vec<LogBlock>), Outage> {
         }
     }
     Ok((end, last))
+}
+
+/// Whether these archives' log passes through `head`, if one of them has a block in that place.
+fn is_archived(head: Head, archives: &[Archive]) -> Result<Option<bool>, Outage> {
+    let mut found = None;
+    for archive in archives {
+        let part = archive.log_part(head.blocks.saturating_sub(1) / archive.part_blocks())?;
+        let heads = part.into_iter().filter_map(LogBlock::parse);
+        for it in heads
+            .map(|it| it.head())
+            .filter(|it| it.blocks == head.blocks)
+        {
+            found = Some(found.unwrap_or(true) && it.hash == head.hash);
+        }
+    }
+    Ok(found)
 }
 
 /// Whether the header of a committed block on this disk has the hash of `head`, as its own or as its

@@ -351,11 +351,9 @@ fn verify(cluster: &mut Cluster, plan: Plan) -> Option<Plan> {
                 .reach(Mark::RecoveryRefusedForArchive);
             None
         }
-        // This is right only if no disk that was compared with the kept log can show the archive's
+        // This is right only if no disk that was compared with the kept log can show that store's
         // last block. That block is kept all the same, so the operator goes on without the archive.
-        Err(RecoveryError::Uncompared(_))
-            if last_archived.is_some_and(|it| is_out_of_sight(world, plan.report(), it)) =>
-        {
+        Err(RecoveryError::Uncompared(store)) if is_out_of_sight(world, plan.report(), &store) => {
             Some(plan)
         }
         // No disk in these runs is from a copy, so the operator vouches for them.
@@ -370,18 +368,33 @@ fn verify(cluster: &mut Cluster, plan: Plan) -> Option<Plan> {
     }
 }
 
-/// Whether a block lies before the report's commit point, and is intact on none of the checked disks
-/// that know it to be committed.
-fn is_out_of_sight(world: &World, report: &Report, block: &LogBlock) -> bool {
-    let disks = report
-        .disks
-        .iter()
-        .filter(|it| it.committed >= block.last());
-    let disks: ReplicaSet = disks.map(|it| it.replica).collect();
-    block.last() < report.committed.position
-        && world
-            .intact(block, disks.minus(report.unchecked))
-            .is_empty()
+/// Whether a store's last block lies before the report's commit point, and neither it nor the next,
+/// which has its hash, is intact on a checked disk that knows that block to be committed. An earlier
+/// incarnation's last block counts too, if the newest has not yet archived that far.
+fn is_out_of_sight(world: &World, report: &Report, store: &str) -> bool {
+    let nth = world.buckets.iter().position(|it| it.name == store);
+    let nth = nth.expect("the refusal names one of the stores");
+    let archive = world.archive(nth).expect("that store has the ledger");
+    let archived = world.archived_blocks(nth);
+    let listed = mendlog_archive::incarnations(archive.bucket()).expect("it is in memory");
+    let ends = listed.iter().map(|it| {
+        let end = archive
+            .for_incarnation(it.incarnation)
+            .last_listed(0..u64::MAX);
+        end.expect("it is in memory") as usize
+    });
+    let is_in_sight = |block: &LogBlock| {
+        let disks = (report.disks.iter()).filter(|it| it.committed >= block.last());
+        let disks: ReplicaSet = disks.map(|it| it.replica).collect();
+        let checked = disks.minus(report.unchecked);
+        !world.intact(block, checked).is_empty()
+    };
+    let committed = world.truth.committed();
+    let mut ends = ends.filter(|&end| end > archived).chain([archived]);
+    ends.any(|end| {
+        (1..report.committed.blocks).contains(&(end as u64))
+            && !committed[end - 1..=end].iter().any(is_in_sight)
+    })
 }
 
 /// Damages block number `index` of the victim's log, if the victim has written that block.

@@ -38,7 +38,7 @@ pub enum BucketLie {
 pub struct SimulatedBucket {
     /// The objects that the bucket really holds. A test may read or change them directly.
     pub objects: Arc<MemoryBucket>,
-    name: String,
+    pub(crate) name: String,
     service: Mutex<Service>,
 }
 

@@ -801,6 +801,11 @@ fn recovery_reports_are_true_whatever_the_disaster() {
 }
 
 #[test]
+fn a_disaster_may_leave_only_the_archive_to_show_an_earlier_incarnations_last_block() {
+    disasters(21_001_829..21_001_830, 3);
+}
+
+#[test]
 fn a_disaster_may_leave_no_disk_that_can_show_the_archives_last_block() {
     disasters(21_000_569..21_000_570, 3);
 }
@@ -1622,5 +1627,74 @@ fn a_second_recovery_is_not_stopped_by_a_first_that_an_earlier_build_took_for_a_
         cluster.start(ALL).run_for(seconds(5));
         assert_eq!(ALL.map(|it| cluster.status(it).stopped), [None; 6]);
         cluster.assert_holds(paid).assert_archived();
+    }
+}
+
+#[test]
+fn a_plan_is_refused_for_snapshots_of_its_disks_beside_one_that_has_run_in_its_cluster() {
+    let mut cluster = six_archived();
+    cluster.assert_archived().run_for(seconds(1)).crash(ALL);
+    cluster.format([A, B, C]);
+    let snapshots = ALL.map(|replica| cluster.disk_image(replica));
+    let plan = cluster.plan_recovery(ALL).unwrap();
+    cluster.recover(ALL);
+    cluster.start(ALL).assert_converges().crash([F]);
+    cluster.commit(transfer(1, 2, 100));
+    cluster.assert_archived().crash(ALL);
+
+    // The operator still has the surveys. Only F has kept its disk, which lacks the payment.
+    cluster.mount_foreign([A, B, C, D, E], &snapshots);
+    let verified = cluster.verify_recovery(&plan);
+    assert!(
+        matches!(verified, Err(RecoveryError::AlreadyRun(_))),
+        "{verified:?}"
+    );
+    // On F's own machine the command may be run again, since it changes nothing.
+    let sources = cluster.restore_sources([&cluster.disk_image(F)]);
+    let disks = [(ReplicaId(F), sources.disks[0].clone())];
+    assert!(plan.verify(&disks, &sources.buckets).is_ok());
+}
+
+#[test]
+fn a_recovery_is_refused_if_its_disks_are_from_a_recovered_copy_that_wrote_to_the_real_store() {
+    for (own_blocks, loses_superblocks) in [(2, false), (40, false), (2, true)] {
+        let mut cluster = six_archived();
+        cluster.assert_archived().run_for(seconds(1)).crash([F]);
+        cluster.commit(transfer(1, 2, 100));
+        cluster.assert_archived().crash(ALL);
+        // The copy is made from F's disk, with no look at the archive, and then uses the same stores.
+        cluster.wipe([A, B, C, D, E]).recover(ALL);
+        cluster.start(ALL).commit_blocks(own_blocks);
+        cluster.assert_archived().assert_converges().crash(ALL);
+        if loses_superblocks {
+            cluster.lose_superblocks(ALL);
+        }
+
+        assert_refused_for_another_incarnation(&cluster);
+        // The copy's own archive shows it too, to a machine that has only the surveys.
+        let plan = cluster.plan_recovery(ALL).unwrap();
+        let verified = plan.verify(&[], &cluster.restore_sources([]).buckets);
+        assert!(
+            matches!(verified, Err(RecoveryError::WentOn(..))),
+            "{verified:?}"
+        );
+    }
+}
+
+#[test]
+fn no_recovery_is_stopped_by_any_before_it_that_an_earlier_build_took_for_a_restore() {
+    let mut cluster = six_archived();
+    let geometry = cluster.world.setup.geometry;
+    for _ in 0..4 {
+        cluster.assert_archived().assert_converges().crash(ALL);
+        let new = cluster.wipe([A, B, C, D]).recover(ALL).founding;
+        cluster.start(ALL).run_for(seconds(5));
+        assert_eq!(ALL.map(|it| cluster.status(it).stopped), [None; 6]);
+        cluster.commit(transfer(1, 2, 1));
+        for bucket in [0, 1].map(|nth| cluster.bucket(nth).objects.clone()) {
+            let roster = Roster::read(&*bucket).unwrap();
+            let archive = Archive::new(bucket, new.ledger, new.incarnation, geometry);
+            roster.record_start(&archive).unwrap();
+        }
     }
 }

@@ -86,7 +86,7 @@ pub(crate) struct Shared {
 
 /// Statistics about the ledger as of the last batch applied, which can be read without waiting for
 /// its lock.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Stats {
     /// The number of accounts.
     pub accounts: u64,
@@ -106,7 +106,7 @@ pub struct Stats {
     /// See [`Restores::unlogged_ancestor`](mendlog_ledger::Restores::unlogged_ancestor).
     pub unlogged_ancestor: Option<u64>,
     /// See [`Restores::passed_over`](mendlog_ledger::Restores::passed_over).
-    pub passed_over: Option<u64>,
+    pub passed_over: Vec<u64>,
     /// The position of the last `Restored` entry.
     pub restored_at: Option<Position>,
     /// Whether the ledger has been restored and the operator has not yet reopened it for writes.
@@ -353,7 +353,7 @@ impl StateMachine {
 
     /// Returns the current statistics, without blocking.
     pub fn stats(&self) -> Stats {
-        *self.0.stats.lock()
+        self.0.stats.lock().clone()
     }
 
     /// Returns the bytes of memory used by the ID index's runs, without blocking.

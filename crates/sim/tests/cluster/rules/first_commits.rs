@@ -741,3 +741,12 @@ fn replicas_that_went_back_start_after_a_recovery_that_drops_a_refused_raise() {
     assert_eq!(report.kept, report.committed);
     cluster.start(ALL).assert_served_by([E, F]);
 }
+
+#[test]
+fn replicas_that_went_back_start_after_a_recovery_that_drops_a_damaged_raise() {
+    let mut cluster = with_a_refused_raise();
+    let raise = cluster.plan_recovery(ALL).unwrap().report().disks[0].last;
+    let report = cluster.damage([A], raise).recover(ALL);
+    assert!(report.kept == report.committed && report.kept.position < raise);
+    cluster.start(ALL).assert_served_by([E, F]);
+}
