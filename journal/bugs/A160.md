@@ -14,3 +14,5 @@ This covers the operator's feed and a slow archive too. Returning the entries re
 `a_first_page_is_halved_until_it_fits_and_pages_grow_again_when_the_disk_recovers`
 
 **Cost.** Each replica learns this for itself, from up to four failed calls for a bank and eight for the operator. After a stall, a feed reads up to twelve small pages.
+
+**Review.** A short page leaves no gap, since a feed goes on from where the page says that it ended. But halving did not help a bank with few entries: [E102](E102.md).

@@ -1126,7 +1126,8 @@ pub(crate) const MAX_SEARCH_JOBS: usize = 8;
 pub(crate) const OLD_READ_TURN: Duration = Duration::from_millis(250);
 /// The most items in a read of pruned history that does not wait for its caller's longer reads.
 pub(crate) const MAX_SMALL_OLD_READ_ITEMS: usize = 32;
-/// How many unfinished searches of the archive a replica remembers for each caller.
+/// How many unfinished searches of the archive a replica remembers for each caller. It remembers as
+/// many memos of other reads besides.
 pub(crate) const MAX_SAVED_SEARCHES: usize = 64;
 /// The memory for the entries that all callers' unfinished searches have found. It has room for the
 /// largest search.

@@ -65,7 +65,8 @@ pub(crate) fn whole_page(
     })
 }
 
-/// Reads up to `limit` entries of one bank's feed.
+/// Reads up to `limit` entries of one bank's feed. It searches at most `limit` segments, so that a
+/// lower limit also makes a page quicker if the bank has few entries.
 pub(crate) fn bank_page(
     reader: &LogReader,
     bank: BankId,
@@ -74,7 +75,7 @@ pub(crate) fn bank_page(
 ) -> Result<Page, Damage> {
     let mut found: Vec<(Position, Option<Outcome>)> = Vec::new();
     let mut through = after;
-    for _ in 0..MAX_SEGMENTS {
+    for _ in 0..limit.clamp(1, MAX_SEGMENTS) {
         if through >= reader.position {
             break;
         }

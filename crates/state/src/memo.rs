@@ -1,7 +1,7 @@
 //! Remembers what one query has read from old history, so that the query gets further each time
 //! that it is run.
 //!
-//! A statement or a look-up of holds may need more round trips to the archive than fit in a call.
+//! A statement or a long look-up may need more round trips to the archive than fit in a call.
 //! The block cache cannot carry it over to the next call, because it may need more blocks than the
 //! cache holds, and other callers evict them. A memo keeps only the few bytes that the query wanted
 //! from each block. The query runs again from its beginning, on the ledger as it is by then, and
@@ -13,6 +13,7 @@
 use std::collections::BTreeMap;
 
 use mendlog_base::Position;
+use mendlog_ledger::BankId;
 use mendlog_store::BlockRef;
 use parking_lot::Mutex;
 
@@ -31,6 +32,8 @@ pub(crate) struct Memo {
     pub balances: Facts<(Position, bool), Option<i64>>,
     /// For each hold, the entry in its own segment that closed it.
     pub closings: Facts<Position, Option<Position>>,
+    /// Whether each entry is in a bank's feed.
+    pub in_feed: Facts<(BankId, Position), bool>,
     /// Pruned segments, by their last positions.
     segments: Facts<Position, SegmentIndex>,
     /// The keys that were found in an epoch's index, with that epoch.
@@ -104,6 +107,7 @@ impl Memo {
             + self.entries.bytes()
             + self.balances.bytes()
             + self.closings.bytes()
+            + self.in_feed.bytes()
             + self.segments.bytes()
             + self.present.bytes()
             + self.absent.bytes()

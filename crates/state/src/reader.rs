@@ -263,8 +263,11 @@ impl<'a> LogReader<'a> {
 
     /// Whether the entry at `position` names an account that `bank` owned when it was logged.
     pub fn is_in_feed(&self, bank: BankId, position: Position) -> Result<bool, Damage> {
-        let found = self.scan_bank(bank, position..position + 1, |_, _| ControlFlow::Break(()))?;
-        Ok(found.is_break())
+        let read = || {
+            let found = self.scan_bank(bank, position..position + 1, |_, _| ControlFlow::Break(()));
+            Ok(found?.is_break())
+        };
+        self.memoized(position, |memo| &memo.in_feed, (bank, position), read)
     }
 
     /// Returns an account's balance after one of its transfers, if the balance was recorded. It is

@@ -11,7 +11,7 @@
 //! They write nothing to the disk. They [take turns](super::old_reads), and stop when their callers
 //! leave. Late retries have a queue and jobs of their own, and so do searches of a range of time. A
 //! search runs in steps, and [its progress](super::searches) outlasts its call. So does that of a
-//! statement, or of a look-up of holds.
+//! statement, or of a look-up of holds or transfers.
 //!
 //! Receipts and consistency proofs count as scans. One that needs a tree that a majority has not
 //! signed yet waits for the next signed tree, and then runs again.
@@ -566,9 +566,12 @@ impl QueryScheduler {
             self.page_limits.on_late(feed, after, limit);
         } else if took < timeout / 3
             && let Some(Finding::Answer(answer)) = finding
-            && let Found::Log { entries, .. } = &answer.found
+            && let Found::Log { entries, through } = &answer.found
         {
-            self.page_limits.on_quick(feed, entries.len());
+            // A quiet bank's page ends at its limit on segments, and may have no entries.
+            let was_cut_short = feed != Caller::Operator && *through < answer.position;
+            let size = if was_cut_short { limit } else { entries.len() };
+            self.page_limits.on_quick(feed, size);
         }
     }
 

@@ -239,6 +239,48 @@ fn a_first_page_is_halved_until_it_fits_and_pages_grow_again_when_the_disk_recov
     cluster.assert_guarantees_hold();
 }
 
+/// Bank 3 has no entry in the segments that its pages search, so a lower limit on their entries
+/// does not by itself make them quicker.
+#[test]
+fn a_quiet_banks_feed_gets_through_history_on_disks_too_slow_for_a_full_page() {
+    let mut setup = Setup::of(3).tiny();
+    setup.tuning.call_timeout = seconds(1);
+    let mut cluster = with_three_banks(setup);
+    let mut after = cluster.commit(transfer(1, 2, 1)).position;
+    for _ in 0..300 {
+        cluster.commit(transfer(1, 2, 1));
+    }
+    let paid = cluster.commit(transfer(1, 30, 1)).position;
+    cluster.run_for(seconds(5));
+    let page = |cluster: &mut Cluster, after| {
+        let query = Query::Log { after, limit: 24 };
+        let reply = cluster.ask(C, Call::Read(bank(3), query));
+        cluster.run_for(seconds(5));
+        let Ok(Reply::Read(answer)) = reply else {
+            return None;
+        };
+        let Found::Log { entries, through } = answer.found else {
+            panic!("{answer:?}")
+        };
+        Some((entries, through))
+    };
+
+    cluster.slow_disk([C], 1000);
+    assert_eq!(page(&mut cluster, after), None);
+    let short = (0..6).find_map(|_| page(&mut cluster, after));
+    (_, after) = short.expect("the first page never fits");
+
+    cluster.slow_disk([C], 1);
+    let mut found = Vec::new();
+    for _ in 0..16 {
+        let (entries, through) = page(&mut cluster, after).unwrap();
+        found.extend(entries.iter().map(|entry| entry.position));
+        after = through;
+    }
+    assert_eq!(found, [paid], "the pages never grow again");
+    cluster.assert_guarantees_hold();
+}
+
 fn follow_on_slow_disks(slowness: u32, limit: Option<usize>) {
     let mut setup = Setup::of(6);
     setup.tuning.call_timeout = seconds(1);

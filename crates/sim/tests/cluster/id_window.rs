@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{Caller, IdWindow, Operation, Outcome, Request, RequestId, Transfer};
-use mendlog_replica::{Call, Event, Rejection, Reply, Unavailability};
+use mendlog_replica::{Call, Event, Lane, Rejection, Reply, Unavailability};
 use mendlog_sim::{Clock, Cluster, Setup, millis, replicas, seconds, transfer};
 use mendlog_state::{Found, Query};
 use mendlog_store::{FileName, TableKind};
@@ -352,6 +352,94 @@ fn a_backup_that_looks_up_a_retry_for_the_primary_gives_the_first_answer_or_none
     );
     assert_eq!(cluster.balance(2), 1);
     cut_off_from_archive(&mut cluster, []).assert_guarantees_hold();
+}
+
+/// A request of an otherwise idle client.
+fn of_idle_client(operations: &[Operation]) -> Request {
+    let id = RequestId {
+        caller: Caller::Operator,
+        client: mendlog_ledger::ClientId(77),
+        number: 1,
+    };
+    Request::new(id, operations).unwrap()
+}
+
+#[test]
+fn a_backup_that_has_not_applied_a_request_does_not_refuse_its_retry_for_good() {
+    let mut cluster = Cluster::led_by(A, with_window());
+    let first = cluster.request(transfer(1, 2, 1));
+    let old = of_idle_client(&first.operations().collect::<Vec<_>>());
+    let receipt = cluster.stall([C], Lane::Apply).write(&old);
+    pay_for(&mut cluster, seconds(20));
+    cut_off_from_archive(&mut cluster, [A]).run_for(seconds(30));
+    assert_eq!(cluster.primary(), A);
+
+    let retry = Call::Write(old);
+    let no_archive = Err(Rejection::Unavailable(Unavailability::Archive));
+    assert_eq!(cluster.ask(A, retry.clone()), no_archive);
+    assert_eq!(cluster.ask(C, retry.clone()), no_archive);
+    cluster.unstall([C], Lane::Apply).run_for(seconds(30));
+    assert_eq!(cluster.ask(C, retry), Ok(Reply::Written(receipt)));
+    assert_eq!(cluster.balance(2), 1);
+}
+
+#[test]
+fn a_backup_that_looks_up_a_retry_is_not_misled_by_a_new_primary_or_by_part_of_the_request() {
+    let mut cluster = Cluster::led_by(A, with_window());
+    let operations: Vec<_> = [1, 10, 100]
+        .map(|amount| {
+            cluster
+                .request(transfer(1, 2, amount))
+                .operations()
+                .next()
+                .unwrap()
+        })
+        .into();
+    let old = of_idle_client(&operations[..2]);
+    let receipt = cluster.write(&old);
+    forget(&mut cluster);
+    forget(&mut cluster);
+    cut_off_from_archive(&mut cluster, [A]).run_for(seconds(30));
+    assert_eq!(cluster.primary(), A);
+
+    let others = [&operations[..1], &operations[1..2], &operations].map(of_idle_client);
+    cluster.stall([C], Lane::OldRead);
+    let retries = [(); 2].map(|()| cluster.call(C, Call::Write(old.clone())));
+    let others = others.map(|other| cluster.call(C, Call::Write(other)));
+    cluster.run_for(millis(300)).crash([A]).run_for(seconds(2));
+    assert_ne!(cluster.primary(), A);
+    assert!(!cluster.is_answered(retries[0]));
+    cluster.unstall([C], Lane::OldRead);
+
+    for retry in retries {
+        assert_eq!(cluster.response(retry), Ok(Reply::Written(receipt.clone())));
+    }
+    for other in others {
+        assert_eq!(cluster.response(other), Err(Rejection::NumberUsed));
+    }
+    assert_eq!(cluster.balance(2), 11);
+    cut_off_from_archive(cluster.start([A]), []).assert_guarantees_hold();
+}
+
+#[test]
+#[should_panic(expected = "refused although this replica reaches the archive")]
+fn known_bug_f10_a_late_retry_is_answered_as_soon_as_the_primarys_stores_hang() {
+    let mut cluster = Cluster::led_by(A, with_window());
+    let first = cluster.request(transfer(1, 2, 1));
+    let old = of_idle_client(&first.operations().collect::<Vec<_>>());
+    cluster.write(&old);
+    forget(&mut cluster);
+    forget(&mut cluster);
+
+    // Whether the primary notices within the call depends on when it next probes its stores.
+    for nth in 0..20 {
+        cut_off_from_archive(&mut cluster, []).run_for(seconds(15) + millis(130) * nth);
+        let answer = cut_off_from_archive(&mut cluster, [A]).ask(B, Call::Write(old.clone()));
+        assert!(
+            answer.is_ok(),
+            "refused although this replica reaches the archive"
+        );
+    }
 }
 
 #[test]

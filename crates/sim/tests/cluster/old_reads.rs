@@ -446,3 +446,59 @@ fn a_statement_that_outlasts_its_call_and_the_cache_is_finished_by_asking_again(
     set_latency(&mut cluster, millis(10));
     cluster.assert_guarantees_hold();
 }
+
+/// The entries are in the ID window, so this is not a search. They need more blocks than the cache
+/// of old reads holds.
+#[test]
+fn a_look_up_of_pruned_ids_that_outlasts_its_call_and_the_cache_is_finished_by_asking_again() {
+    let mut cluster = Cluster::led_by(A, archived(1, Duration::ZERO));
+    let paid: Vec<_> = (0..1500)
+        .map(|_| cluster.commit(transfer(1, 2, 1)))
+        .collect();
+    let end = cluster.status(A).commit;
+    prune(cluster.run_for(seconds(40)), [A], end);
+    set_latency(&mut cluster, millis(100));
+    let ids: Vec<_> = paid.iter().map(|it| it.transfer.id).collect();
+    let sender = cluster.request(transfer(1, 2, 1)).id().caller;
+
+    for query in [
+        Query::Transfers(ids.clone()),
+        Query::TransfersFrom(sender, ids),
+    ] {
+        let call = Call::Read(Caller::Operator, query);
+        assert!(cluster.ask(A, call.clone()).is_err());
+        let answer = (0..40).find_map(|_| cluster.ask(A, call.clone()).ok());
+
+        let Some(Reply::Read(answer)) = answer else {
+            panic!("the look-up never ends");
+        };
+        let Found::Transfers(entries, _) = answer.found else {
+            unreachable!()
+        };
+        assert!(
+            entries
+                .iter()
+                .map(|it| it.position)
+                .eq(paid.iter().map(|it| it.position))
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "refused although the archive answers")]
+fn known_bug_e74_a_long_page_of_an_old_statement_is_answered_in_one_call() {
+    let mut cluster = Cluster::led_by(A, archived(1, Duration::ZERO));
+    for _ in 0..400 {
+        cluster.commit(transfer(1, 2, 1));
+    }
+    let end = cluster.status(A).commit;
+    prune(cluster.run_for(seconds(40)), [A], end);
+    set_latency(&mut cluster, millis(100));
+    let query = Query::Statement {
+        account: AccountId(2),
+        before: None,
+        limit: 400,
+    };
+    let answer = cluster.ask(A, Call::Read(Caller::Operator, query));
+    assert!(answer.is_ok(), "refused although the archive answers");
+}

@@ -7,8 +7,9 @@
 //! The entries to which that index points may have been pruned. They never change either, so they
 //! are read in the order of the log, and a later step skips those that an earlier one has read.
 //!
-//! Statements and look-ups of holds can be resumed too. Each is one step, which starts from the
-//! beginning every time, and its progress is a [memo](crate::memo) of what it has read.
+//! Statements and look-ups of holds or of IDs in the window can be resumed too. Each is one step,
+//! which starts from the beginning every time, and its progress is a [memo](crate::memo) of what it
+//! has read.
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
@@ -64,6 +65,13 @@ pub struct SearchStep {
     memo: Option<Arc<Memo>>,
 }
 
+impl SearchStep {
+    /// Whether the step's progress is a memo, because its query is not a search of a range of time.
+    pub fn is_memo(&self) -> bool {
+        self.memo.is_some()
+    }
+}
+
 impl SearchProgress {
     /// Records a step. Two calls may run the same search at once, so steps may overlap. A step
     /// that began beyond this progress is ignored, since it would leave part of the history out.
@@ -114,6 +122,10 @@ impl Query {
         let (sender, ids, times) = match self {
             Self::TransfersDuring { sender, ids, times } => (sender, ids, times),
             Self::Holds(holds) => return memo_key(&Vec::from_iter(holds.iter().map(|it| it.0))),
+            Self::Transfers(ids) | Self::TransfersFrom(_, ids) => {
+                let halves = ids.iter().flat_map(|id| [id.0 as u64, (id.0 >> 64) as u64]);
+                return memo_key(&Vec::from_iter(halves));
+            }
             Self::Statement {
                 account,
                 before,

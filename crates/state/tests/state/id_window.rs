@@ -892,3 +892,50 @@ fn a_resumed_look_up_of_a_hold_that_was_open_for_hundreds_of_epochs_finishes() {
     let found = answer.expect("the look-up never ends").found;
     assert!(matches!(found, Found::Holds(it) if it[0].closed_by.is_some()));
 }
+
+/// One memo serves every caller here, which is more than a replica ever asks of it.
+#[test]
+fn a_memo_shows_no_bank_more_or_less_than_a_whole_query_would() {
+    let mut rng = Rng::with_seed(1);
+    let mut archived = Archived::new(GEOMETRY);
+    let traffic = &mut Traffic::new(1);
+    let mut progress = SearchProgress::default();
+    let mut ids = Vec::new();
+    let mut shown = 0;
+    let callers = [1, 2, 3].map(|bank| Caller::Bank(mendlog_ledger::BankId(bank)));
+    for round in 1..=100 {
+        let requests = traffic.requests();
+        let operations = requests.iter().flat_map(|it| it.operations());
+        ids.extend(operations.filter_map(|it| Some(it.as_transfer()?.id)));
+        archived.rig.commit(&requests);
+        archived.rig.finish_maintenance();
+        if round % 40 == 0 {
+            archived.forget();
+        }
+        let end = archived.rig.head().position.0;
+        let queries = [
+            Query::Statement {
+                account: mendlog_ledger::AccountId(rng.u64(1..=12)),
+                before: rng.bool().then(|| Position(rng.u64(1..=end))),
+                limit: rng.usize(1..100),
+            },
+            Query::Holds((1..=end).map(Position).collect()),
+            Query::Transfers(ids.clone()),
+            Query::TransfersFrom(callers[rng.usize(..3)], ids.clone()),
+            Query::TransfersFrom(Caller::Operator, ids.clone()),
+        ];
+        for query in &queries {
+            for caller in [Caller::Operator].into_iter().chain(callers) {
+                let blocks = rng.isize(0..300);
+                if let Some(answer) = archived.resume(caller, query, &mut progress, blocks) {
+                    let whole = archived.reading_archive().query(caller, query);
+                    assert_eq!(answer, whole.unwrap(), "{caller:?} in round {round}");
+                    let has_entries =
+                        matches!(answer.found, Found::Transfers(it, _) if it.len() > 1);
+                    shown += usize::from(has_entries && caller != Caller::Operator);
+                }
+            }
+        }
+    }
+    assert!(shown > 100, "banks were shown entries only {shown} times");
+}
