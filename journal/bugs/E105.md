@@ -14,3 +14,5 @@ A larger reserve would only make this rarer, since four replicas with room must 
 **Test.** `a_full_replica_that_has_fallen_behind_refuses_a_read_at_once`
 
 **Cost.** A read that arrives just before room is made is refused, where it would have waited.
+
+**Review.** A disk that fills during a state transfer refuses at once too, and answers when it has room. The feed was only read: a subscriber gets the same `UNAVAILABLE`, sooner.

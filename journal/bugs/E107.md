@@ -14,3 +14,5 @@ a survey fails if the replica may have vouched. A block that the file's end cuts
 `a_failed_read_of_the_overflow_area_is_not_taken_for_its_end`
 
 **Cost.** Up to 32 MiB of memory during a survey. If a sector there stays bad, the operator must replace the file with a copy before a recovery, as the error says.
+
+**Review.** Read only. Nothing was found.

@@ -11,3 +11,5 @@
 **Test.** `a_panic_ends_a_process_that_was_started_with_the_alarm_blocked`. Process 1 was tried by hand, since a namespace needs privileges.
 
 **Cost.** None.
+
+**Review.** Its test fails with the earlier `end_process_soon`. No test in CI covers process 1.

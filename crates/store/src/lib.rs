@@ -43,10 +43,10 @@ pub use floor::PruneFloor;
 pub use geometry::{ClusterId, FORMAT_VERSION, Geometry, LedgerId};
 pub use memory::MemoryDisk;
 pub use overflow::{
-    OVERFLOW_BLOCKS, check_overflow_access, damaged_overflow_blocks, damaged_overflow_heads,
+    OVERFLOW_BLOCKS, check_overflow_access, damaged_overflow_blocks, damaged_overflow_index,
     overflowed_blocks,
 };
 pub use overlay::RepairOverlay;
-pub use splice::{find_entry, splice};
+pub use splice::{find_entry, likely_head, reseal, seal_remains, splice};
 pub use store::{BlockSource, Interrupt, Store};
 pub use table::{Table, TableWriter};

@@ -7,10 +7,9 @@
 use std::io;
 
 use bytes::Bytes;
-use mendlog_base::{Hash, Head, View};
 
 use crate::splice::bodies;
-use crate::{Address, Block, BlockRef, Disk, LedgerId, LogBlock, Store, splice};
+use crate::{Address, Block, BlockRef, Disk, LedgerId, Store, splice};
 
 /// The size of the overflow area in blocks. It is twice the most that can be uncommitted with the
 /// default replication window.
@@ -65,7 +64,7 @@ pub fn overflowed_blocks(disk: &dyn Disk) -> impl Iterator<Item = Block> {
 /// address that its header claims. Other copies may have the entries that they lack. One whose
 /// header is damaged gets the index that its first entry's checksum shows, if that is near the
 /// claimed one or near `end`. Otherwise it is taken for the last block before `end` that has its
-/// place. If `end` is 0, only the header is used.
+/// place. If `end` is 0, only the header is used. If no ledger is known, the place is the index.
 pub fn damaged_overflow_blocks(
     disk: &dyn Disk,
     ledger: LedgerId,
@@ -73,48 +72,34 @@ pub fn damaged_overflow_blocks(
 ) -> impl Iterator<Item = (Address, Bytes)> {
     (0..OVERFLOW_BLOCKS).filter_map(move |at| {
         let bytes = disk.read_overflow(at).filter(|it| !is_blank(it))?;
-        let header = Block::claimed(&bytes).filter(|it| {
-            it.ledger == ledger && it.index < Block::INDEX_LIMIT && it.index % OVERFLOW_BLOCKS == at
-        });
-        let turns = end.checked_sub(at + 1).map(|it| it / OVERFLOW_BLOCKS);
-        let by_place = turns.map(|it| it * OVERFLOW_BLOCKS + at);
-        // The first entry's checksum covers the block's index.
-        let fits = |&index: &u64| !bodies(ledger, index, std::slice::from_ref(&bytes)).is_empty();
         if verify_or_rebuild(bytes.clone()).is_some() {
             return None;
         }
-        // Without a superblock, `end` is only the end of the log, which may be far behind.
-        let claimed = Block::claimed(&bytes).map(|it| it.index % Block::INDEX_LIMIT);
-        let later = (end / OVERFLOW_BLOCKS..).take(SEARCHED_TURNS);
-        let others = claimed
-            .map(|it| it / OVERFLOW_BLOCKS)
-            .into_iter()
-            .chain(later);
-        let turns = turns.into_iter().chain(others.filter(|_| end > 0));
-        let found = turns.map(|it| it * OVERFLOW_BLOCKS + at).find(fits);
-        let index = found.or(header.map(|it| it.index)).or(by_place)?;
+        let unknown = (ledger == LedgerId::NONE && end > 0).then_some(at);
+        let index = unknown.or_else(|| damaged_overflow_index(ledger, at, &bytes, end))?;
         Some((Address::Log(index), bytes))
     })
 }
 
-/// The view and the head of each batch that ends in one of those damaged blocks, if only the
-/// block's header is damaged. The hash is the one that the header claims, and is not verified,
-/// since the parent's may be on no part of this disk.
-pub fn damaged_overflow_heads(
-    disk: &dyn Disk,
-    ledger: LedgerId,
-    end: u64,
-) -> impl Iterator<Item = (View, Head)> {
-    damaged_overflow_blocks(disk, ledger, end).filter_map(move |(address, bytes)| {
-        let hash = Block::claimed(&bytes)?.hash;
-        let body = bodies(ledger, address.index(), &[bytes]).pop()?;
-        let block = LogBlock::parse(Block::seal(ledger, address, Hash::ZERO, &body))?;
-        let head = Head {
-            hash,
-            ..block.head()
-        };
-        (block.ends_batch() && hash != Hash::ZERO).then_some((block.stamp().view, head))
-    })
+/// The index that [`damaged_overflow_blocks`] gives to the `bytes` in place `at` of the area.
+pub fn damaged_overflow_index(ledger: LedgerId, at: u64, bytes: &Bytes, end: u64) -> Option<u64> {
+    let header = Block::claimed(bytes).filter(|it| {
+        it.ledger == ledger && it.index < Block::INDEX_LIMIT && it.index % OVERFLOW_BLOCKS == at
+    });
+    let turns = end.checked_sub(at + 1).map(|it| it / OVERFLOW_BLOCKS);
+    let by_place = turns.map(|it| it * OVERFLOW_BLOCKS + at);
+    // The first entry's checksum covers the block's index.
+    let fits = |&index: &u64| !bodies(ledger, index, std::slice::from_ref(bytes)).is_empty();
+    // Without a superblock, `end` is only the end of the log, which may be far behind.
+    let claimed = Block::claimed(bytes).map(|it| it.index % Block::INDEX_LIMIT);
+    let later = (end / OVERFLOW_BLOCKS..).take(SEARCHED_TURNS);
+    let others = claimed
+        .map(|it| it / OVERFLOW_BLOCKS)
+        .into_iter()
+        .chain(later);
+    let turns = turns.into_iter().chain(others.filter(|_| end > 0));
+    let found = turns.map(|it| it * OVERFLOW_BLOCKS + at).find(fits);
+    found.or(header.map(|it| it.index)).or(by_place)
 }
 
 /// Fails if a disk's overflow area exists and cannot be opened.

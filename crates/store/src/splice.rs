@@ -8,7 +8,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use mendlog_base::{Hash, Position};
+use mendlog_base::{Hash, Head, Position, View};
 
 use crate::block::{HEADER_SIZE, Header};
 use crate::entry::{Frame, chain_start};
@@ -38,6 +38,53 @@ pub fn splice(
                 .map(|&parent| Block::seal(ledger, wanted.address, parent, body))
         })
         .find(|block| block.hash() == wanted.hash)
+}
+
+/// How many bytes of a computed hash must survive in a header to confirm it.
+const CONFIRMING_BYTES: usize = 4;
+
+/// The entries of log block `index` that survive in its `copies`, from the first one's first entry
+/// on, sealed after `parent`. Nothing verifies the result's hash, or that no entry is missing.
+pub fn seal_remains(
+    ledger: LedgerId,
+    index: u64,
+    copies: &[Bytes],
+    parent: Hash,
+) -> Option<LogBlock> {
+    let own = copies.get(..1).filter(|_| index < Block::INDEX_LIMIT)?;
+    bodies(ledger, index, own).first()?;
+    let body = bodies(ledger, index, copies).into_iter().next()?;
+    LogBlock::parse(Block::seal(ledger, Address::Log(index), parent, &body))
+}
+
+/// Rebuilds the block after `parent` although its hash is destroyed and nothing else names it. It
+/// must be known to follow `parent`: either its header says so, or `follows` accepts its view.
+/// The result is whole if it ends a batch, or if the next block's entries follow on from it.
+pub fn reseal(
+    ledger: LedgerId,
+    copies: &[Bytes],
+    parent: Head,
+    follows: impl Fn(View) -> bool,
+) -> Option<LogBlock> {
+    let block = seal_remains(ledger, parent.blocks, copies, parent.hash)?;
+    let stamp = block.stamp();
+    let is_named = Header::claimed(&copies[0])?.parent == parent.hash;
+    let is_next = stamp.first == parent.position + 1 && stamp.time >= parent.time;
+    (is_next && (is_named || follows(stamp.view))).then_some(block)
+}
+
+/// The view and the head of the batch that ends in this copy of log block `index`, if its entries
+/// are intact. The hash is only the likeliest: the one that the header's parent gives, if the
+/// header's own is blank or partly agrees, and otherwise the header's own.
+pub fn likely_head(ledger: LedgerId, index: u64, copy: &Bytes) -> Option<(View, Head)> {
+    let header = Header::claimed(copy)?;
+    let block = seal_remains(ledger, index, std::slice::from_ref(copy), header.parent)?;
+    let mut head = block.head();
+    let pairs = head.hash.0.iter().zip(&header.hash.0);
+    if header.hash != Hash::ZERO && pairs.filter(|it| it.0 == it.1).count() < CONFIRMING_BYTES {
+        head.hash = header.hash;
+    }
+    block.ends_batch().then_some((block.stamp().view, head))
 }
 
 /// Returns the position of the last entry that can be recovered from these copies. If splicing

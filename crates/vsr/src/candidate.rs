@@ -301,10 +301,8 @@ impl Candidate {
         let checked = remaining.filter(|&(&voter, _)| self.is_checked(common, voter));
         let trust_levels = checked.map(|(_, report)| report.trust_level_beside(best));
         let has_every_answer = all_heard && self.unchecked.is_empty() && !self.has_silent_peer;
-        // A log that is set aside may hold intact entries before its lost block, and they may be the
-        // only copies. That is ruled out if its last block is the only one not known to be committed.
         let mut set_aside = self.unobtainable.iter();
-        let drops_nothing = set_aside.all(|head| head.blocks <= self.commit().blocks + 1);
+        let drops_nothing = set_aside.all(|&head| self.may_drop(head, best));
         let trusted = common.quorums.trust(trust_levels.clone(), grace_over)
             || has_every_answer
                 && drops_nothing
@@ -314,6 +312,18 @@ impl Candidate {
         // worse faults it might not be, and waiting is better than losing entries.
         (self.has_majority(common) && trusted && head.blocks >= self.commit().blocks)
             .then_some((best, head))
+    }
+
+    /// Whether a log that was set aside is sure to hold no intact entry that `best` lacks. That is so
+    /// if its last block is the only one not known to be committed. But an empty replica has seen every
+    /// entry of that block, and may only have the wrong hash for it.
+    fn may_drop(&self, head: Head, best: &Report) -> bool {
+        let committed = self.commit().blocks;
+        let mut reports = self.reports.values();
+        match reports.find(|it| it.head == head && it.trust_level == TrustLevel::Empty) {
+            Some(remnant) => head.blocks <= committed || remnant.rank() == best.rank(),
+            None => head.blocks <= committed + 1,
+        }
     }
 
     /// The end of the `best` log, or of a longer one if a witness set has committed all of `best`

@@ -225,13 +225,14 @@ impl Plan {
         let mut places = BTreeSet::new();
         let (firsts, seconds): (Vec<_>, Vec<_>) =
             (step.damaged.iter()).partition(|it| !is_far(it) && places.insert(it.index));
+        let mut only_overflowed = BTreeSet::new();
         for block in firsts.iter().filter(|block| !block.unreadable) {
-            copy(
-                block.index,
-                store
-                    .raw_block(Address::Log(block.index))
-                    .ok_or_else(|| vanished(block.index))?,
-            )?;
+            let logged = store.raw_block(Address::Log(block.index));
+            let logged = logged.ok_or_else(|| vanished(block.index))?;
+            if !block.bytes.is_empty() && logged != block.bytes {
+                only_overflowed.insert(block.index);
+            }
+            copy(block.index, logged)?;
         }
         // Hidden blocks go after the places of all other copies, and of the block under the entry.
         let start = 2 + places.into_iter().fold(last, u64::max) - first_copy;
@@ -245,7 +246,8 @@ impl Plan {
         }
         // A damaged block whose place is far away, or taken by another, goes last.
         let is_covered = |index| step.evidence.links.iter().any(|it| it.index() == index);
-        let covered = firsts.into_iter().filter(|it| is_covered(it.index));
+        let covered = (firsts.into_iter())
+            .filter(|it| is_covered(it.index) || only_overflowed.contains(&it.index));
         for (at, block) in (start + step.hidden.len() as u64..).zip(covered.chain(seconds)) {
             let mut bytes = block.bytes.to_vec();
             bytes.resize(BLOCK_SIZE, 0);

@@ -8,9 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use mendlog_base::{Hash, Head, View};
-use mendlog_store::{Address, Block, BlockRef, ChainSplicer, LedgerId, LogBlock};
+use mendlog_store::{
+    Address, Block, BlockRef, ChainSplicer, LedgerId, LogBlock, OVERFLOW_BLOCKS,
+    damaged_overflow_index, likely_head, reseal, seal_remains,
+};
 
-use super::survey::{Evidence, Link};
+use super::SuperblockStatus;
+use super::entry::last_view;
+use super::survey::{DamagedBlock, Evidence, Link};
 
 /// How many of the damaged blocks just before a wanted block are spliced along with it. If the
 /// wanted block's header is damaged in every copy, the header is rebuilt from those earlier blocks.
@@ -28,6 +33,10 @@ pub(super) fn tip(head: Head) -> Tip {
 pub(super) struct BlockTree {
     root: Head,
     links: BTreeMap<Tip, Link>,
+    /// The hashes that were computed for damaged copies, each by its index and the hash of its bytes.
+    resealed: BTreeMap<(u64, Hash), Hash>,
+    /// The highest view and length of a batch whose last block has all its entries, but no hash.
+    pub nameless: Option<(View, u64)>,
 }
 
 impl BlockTree {
@@ -39,13 +48,20 @@ impl BlockTree {
             .flat_map(|disk| &disk.links)
             .map(|&link| (tip(link.head), link))
             .collect();
-        let mut tree = Self { root, links };
+        let mut tree = Self {
+            root,
+            links,
+            resealed: BTreeMap::new(),
+            nameless: None,
+        };
         let heads = disks.iter().map(|disk| tip(disk.metadata.state.head));
         // Nothing names the last block of a log whose superblock is lost, except its own header.
         let damaged = disks.iter().flat_map(|disk| &disk.damaged);
         let claimed = damaged.filter_map(|copy| {
             let header = Block::claimed(&copy.bytes)?;
-            let is_plausible = header.ledger == ledger || header.index == copy.index;
+            let is_plausible = header.ledger == ledger
+                || header.index == copy.index
+                || seal_remains(ledger, copy.index, &[bytes_of(copy)], Hash::ZERO).is_some();
             is_plausible.then_some((copy.index + 1, header.hash))
         });
         let parents = tree.links.values().map(parent);
@@ -67,15 +83,71 @@ impl BlockTree {
                 tree.links.insert(tip(link.head), link);
             }
         }
+        tree.add_unnamed(ledger, disks);
         tree
     }
 
-    /// The blocks of the tree of which a disk has a damaged copy with the right hash in its header.
+    /// Adds the blocks whose hashes are destroyed and that nothing names, if their parents are known.
+    /// Only disks that do not know their own heads count, since any other names what it has acked.
+    fn add_unnamed(&mut self, ledger: LedgerId, disks: &[&Evidence]) {
+        let mut copies = BTreeMap::<u64, Vec<Bytes>>::new();
+        for copy in disks.iter().flat_map(|disk| &disk.damaged) {
+            copies.entry(copy.index).or_default().push(bytes_of(copy));
+        }
+        let unsure = disks
+            .iter()
+            .filter(|it| it.metadata.superblock_status() != SuperblockStatus::Intact);
+        let mut unnamed: Vec<_> = unsure.flat_map(|disk| &disk.damaged).collect();
+        unnamed.retain(|it| it.index >= self.root.blocks && self.link_of(it).is_none());
+        unnamed.sort_by_key(|it| it.index);
+        // A survey that knew no ledger could not find the indexes of its overflow area's blocks.
+        let unknown = disks
+            .iter()
+            .filter(|it| it.metadata.ledger == LedgerId::NONE);
+        for copy in unknown.flat_map(|disk| &disk.damaged) {
+            let (at, bytes) = (copy.index % OVERFLOW_BLOCKS, bytes_of(copy));
+            let index = damaged_overflow_index(ledger, at, &bytes, self.root.blocks.max(1));
+            let found = index.and_then(|index| likely_head(ledger, index, &bytes));
+            self.nameless = self.nameless.max(found.map(|it| (it.0, it.1.blocks)));
+        }
+        let root_view = last_view(disks, self.root);
+        for copy in unnamed {
+            let index = copy.index;
+            let copies = [&[bytes_of(copy)], &copies[&index][..]].concat();
+            let before = self
+                .links
+                .range((index, Hash::ZERO)..(index + 1, Hash::ZERO));
+            let mut before = before.map(|(_, link)| link);
+            // A later view starts from what is committed, unless a rival shows that it may not have.
+            let has_rival = before.clone().any(|it| it.head != self.root);
+            let follows_root = |view| !has_rival && root_view.is_some_and(|it| it <= view);
+            let after_root = || reseal(ledger, &copies, self.root, follows_root);
+            // A view has one log, so its blocks follow one another.
+            let found = before
+                .find_map(|it| reseal(ledger, &copies, it.head, |view| view == it.view))
+                .or_else(|| (index == self.root.blocks).then(after_root)?);
+            if let Some(link) = found.as_ref().map(Link::of) {
+                self.links.entry(tip(link.head)).or_insert(link);
+                let key = (index, Hash::of(&copy.bytes));
+                self.resealed.insert(key, link.head.hash);
+            } else if let Some((view, head)) = likely_head(ledger, index, &copies[0]) {
+                self.nameless = self.nameless.max(Some((view, head.blocks)));
+            }
+        }
+    }
+
+    /// The blocks of the tree of which a disk has a damaged copy, with the right hash in its header
+    /// or one that has been computed.
     pub fn spliced_on(&self, disk: &Evidence) -> impl Iterator<Item = Link> {
-        disk.damaged.iter().filter_map(|copy| {
-            let hash = Block::claimed(&copy.bytes)?.hash;
-            self.links.get(&(copy.index + 1, hash)).copied()
-        })
+        disk.damaged.iter().filter_map(|copy| self.link_of(copy))
+    }
+
+    fn link_of(&self, copy: &DamagedBlock) -> Option<Link> {
+        let hash = match self.resealed.get(&(copy.index, Hash::of(&copy.bytes))) {
+            Some(&computed) => computed,
+            None => Block::claimed(&copy.bytes)?.hash,
+        };
+        self.links.get(&(copy.index + 1, hash)).copied()
     }
 
     /// The view that wrote the last block of the log that ends at `head`, if the tree has it.
@@ -158,4 +230,8 @@ impl BlockTree {
 
 fn parent(link: &Link) -> Tip {
     (link.index(), link.parent)
+}
+
+fn bytes_of(copy: &DamagedBlock) -> Bytes {
+    Bytes::copy_from_slice(&copy.bytes)
 }

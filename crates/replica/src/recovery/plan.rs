@@ -161,6 +161,8 @@ impl Plan {
         let witnesses: ReplicaSet = ours
             .iter()
             .filter(|_| !lacks_vouched)
+            // Nor one that drops a better log only because its last hash is destroyed.
+            .filter(|_| tree.nameless.is_none_or(|it| it <= best.rank()))
             .filter(|(_, disk)| is_covered(disk, best, committed))
             .filter(|(_, disk)| !(is_tail(disk.metadata.state.head) && holds_more(disk, kept)))
             .map(|(&id, _)| id)

@@ -637,7 +637,8 @@ impl Evidence {
             return;
         }
         let heads = self.links.iter().map(|link| link.head.blocks);
-        let end = heads.fold(self.metadata.state.head.blocks, u64::max);
+        let known = self.metadata.state.head.max(self.metadata.commit());
+        let end = heads.fold(known.blocks.max(1), u64::max);
         for (address, bytes) in damaged_overflow_blocks(disk, self.metadata.ledger, end) {
             let copy = DamagedBlock {
                 index: address.index(),

@@ -12,10 +12,11 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use mendlog_base::{Hash, Head};
+use mendlog_base::{Hash, Head, View};
 use mendlog_store::{
-    Address, BLOCK_SIZE, Block, Disk, FileName, Geometry, LedgerId, LogBlock, RepairOverlay, Store,
-    damaged_overflow_heads, overflowed_blocks,
+    Address, BLOCK_SIZE, Block, Disk, FileName, Flaw, Geometry, LedgerId, LogBlock,
+    OVERFLOW_BLOCKS, RepairOverlay, Store, damaged_overflow_index, likely_head, overflowed_blocks,
+    reseal,
 };
 use mendlog_vsr::Remnant;
 
@@ -23,7 +24,16 @@ use super::log_end::{STRIDE, rebuild};
 
 /// For each ledger that has blocks near the end of a disk's log, the highest-ranking of its heads.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Remnants(Vec<(LedgerId, Remnant)>);
+pub(crate) struct Remnants {
+    best: Vec<(LedgerId, Remnant)>,
+    /// The last garbled blocks of the log, by index. Only a ledger's ID shows what is left in them.
+    garbled: Vec<(u64, Bytes)>,
+    /// Those of the overflow area, by their places in it.
+    garbled_overflow: Vec<(u64, Bytes)>,
+}
+
+/// The most garbled blocks of the log that are kept. That is 16 MiB.
+const MAX_GARBLED: usize = 4096;
 
 impl Remnants {
     /// Reads the log and the overflow area. See [`in_log`](Self::in_log) for the rest.
@@ -37,12 +47,9 @@ impl Remnants {
         for block in overflowed_blocks(&*area).filter_map(LogBlock::parse) {
             remnants.consider(&block);
         }
-        // If such a head's hash is wrong, no candidate can fetch it, and it is set aside (rule 8).
-        for (ledger, Remnant { head, .. }) in remnants.0.clone() {
-            for (log_view, head) in damaged_overflow_heads(&*area, ledger, head.blocks) {
-                remnants.offer(ledger, Remnant { log_view, head });
-            }
-        }
+        remnants.mend(disk, geometry);
+        let places = (0..OVERFLOW_BLOCKS).filter_map(|at| Some((at, area.read_overflow(at)?)));
+        remnants.garbled_overflow = places.filter(|it| is_garbled(&it.1)).collect();
         Ok((remnants, failure.or(bad_sector.map(|it| it.to_string()))))
     }
 
@@ -59,19 +66,26 @@ impl Remnants {
         let mut intact = 0;
         let size = u64::from(geometry.log_file_blocks);
         for file in disk.list()?.into_iter().rev() {
-            if !matches!(file, FileName::LogFile(_)) {
+            let FileName::LogFile(number) = file else {
                 continue;
-            }
+            };
             disk.check_access(file)?;
             for first in (0..size.div_ceil(STRIDE)).rev().map(|nth| nth * STRIDE) {
                 let count = STRIDE.min(size - first);
-                for found in read_blocks(disk, file, first, count).into_iter().rev() {
+                let mut garbled = Vec::new();
+                let blocks = read_blocks(disk, file, first, count, &mut garbled);
+                let start = number.saturating_mul(size);
+                let garbled = garbled.into_iter().rev();
+                let garbled = garbled.map(|(at, bytes)| (start.saturating_add(at), bytes));
+                let room = MAX_GARBLED - remnants.garbled.len();
+                remnants.garbled.extend(garbled.take(room));
+                for found in blocks.into_iter().rev() {
                     match found {
                         Ok(Some(block)) => {
                             intact += 1;
                             remnants.consider(&block);
                         }
-                        Err(error) if remnants.0.is_empty() => {
+                        Err(error) if remnants.best.is_empty() => {
                             failure = Some(format!("cannot read {file}: {error}"));
                         }
                         _ => {}
@@ -85,21 +99,40 @@ impl Remnants {
         Ok((remnants, failure))
     }
 
-    /// Extends each log over the blocks after it that can be rebuilt from their own bytes, as a
-    /// block can if only its padding or a part of its header is damaged.
-    pub fn mend(&mut self, disk: &Arc<dyn Disk>, geometry: Geometry) {
-        for (ledger, Remnant { mut head, .. }) in self.0.clone() {
+    /// Extends each log over the blocks after it whose entries are intact, as far as their hashes
+    /// can be worked out.
+    fn mend(&mut self, disk: &Arc<dyn Disk>, geometry: Geometry) {
+        for (ledger, remnant) in self.best.clone() {
             let store = Store::new(disk.clone(), ledger, geometry, 0);
-            while let Some(block) = rebuild_next(&store, head) {
-                head = block.head();
+            let (mut view, mut head) = (remnant.log_view, remnant.head);
+            while let Some(block) = rebuild_next(&store, view, head) {
+                (view, head) = (block.stamp().view, block.head());
                 self.consider(&block);
             }
         }
     }
 
-    /// The best log of this ledger.
+    /// The best log of this ledger. If that ends in a garbled block, its hash is only the likeliest.
+    /// No candidate can fetch a wrong one, and a cold start then waits (rule 8).
     pub fn of(&self, ledger: LedgerId) -> Option<Remnant> {
-        self.0.iter().find(|it| it.0 == ledger).map(|it| it.1)
+        let sure = self.sure(ledger);
+        let end = sure.map_or(0, |it| it.head.blocks);
+        let overflowed = self.garbled_overflow.iter().filter_map(|(at, bytes)| {
+            Some((
+                damaged_overflow_index(ledger, *at, bytes, end.max(1))?,
+                bytes,
+            ))
+        });
+        let logged = self.garbled.iter().map(|(index, bytes)| (*index, bytes));
+        let likely = logged.chain(overflowed);
+        let likely = likely.filter_map(|(index, bytes)| likely_head(ledger, index, bytes));
+        let likely = likely.map(|(log_view, head)| Remnant { log_view, head });
+        // Of equals, the last is taken.
+        likely.chain(sure).max_by_key(|it| it.rank())
+    }
+
+    fn sure(&self, ledger: LedgerId) -> Option<Remnant> {
+        self.best.iter().find(|it| it.0 == ledger).map(|it| it.1)
     }
 
     fn consider(&mut self, block: &LogBlock) {
@@ -114,15 +147,15 @@ impl Remnants {
     }
 
     fn offer(&mut self, ledger: LedgerId, found: Remnant) {
-        if self.of(ledger).is_none_or(|it| it.rank() < found.rank()) {
-            self.0.retain(|it| it.0 != ledger);
-            self.0.push((ledger, found));
+        if self.sure(ledger).is_none_or(|it| it.rank() < found.rank()) {
+            self.best.retain(|it| it.0 != ledger);
+            self.best.push((ledger, found));
         }
     }
 }
 
-/// The block that follows `head`, if its entries are intact.
-fn rebuild_next(store: &Store, head: Head) -> Option<LogBlock> {
+/// The block that follows `head`, which `view` wrote, if its entries are intact.
+fn rebuild_next(store: &Store, view: View, head: Head) -> Option<LogBlock> {
     let address = Address::Log(head.blocks);
     // A rebuild trusts the block's own hash, so a flipped bit there must be found by trial.
     let with_hash_mended = || {
@@ -133,22 +166,34 @@ fn rebuild_next(store: &Store, head: Head) -> Option<LogBlock> {
             Block::verify(bytes.into()).ok()
         })
     };
-    let block = rebuild(store, address, head.hash).or_else(with_hash_mended)?;
+    let Some(block) = rebuild(store, address, head.hash).or_else(with_hash_mended) else {
+        // A view has one log, so its blocks follow one another.
+        let copy = store.raw_block(address)?;
+        return reseal(store.ledger(), &[copy], head, |it| it == view);
+    };
     LogBlock::parse(block).filter(|it| it.block().parent() == head.hash)
 }
 
 /// Reads some blocks of a log file. They are read twice, and one by one after an error, so that
-/// neither one wrong read nor a bad neighbour hides a block.
+/// neither one wrong read nor a bad neighbour hides a block. Those that are `garbled` are listed,
+/// each with its place in the file.
 fn read_blocks(
     disk: &dyn Disk,
     file: FileName,
     first: u64,
     count: u64,
+    garbled: &mut Vec<(u64, Bytes)>,
 ) -> Vec<io::Result<Option<LogBlock>>> {
-    let parse = |bytes| LogBlock::parse(Block::verify(bytes).ok()?);
     let rows = [(); 2].map(|()| disk.read(file, first, count as usize));
     // Returns `None` at the end of the file.
     let nth_block = |nth: u64| {
+        let mut parse = |bytes: Bytes| {
+            let verified = Block::verify(bytes.clone());
+            if matches!(verified, Err(Flaw::Garbled)) {
+                garbled.push((first + nth, Bytes::copy_from_slice(&bytes)));
+            }
+            LogBlock::parse(verified.ok()?)
+        };
         let span = nth as usize * BLOCK_SIZE..(nth as usize + 1) * BLOCK_SIZE;
         let in_row = |row: &Bytes| parse(row.slice_ref(row.get(span.clone())?));
         match rows.iter().flatten().find_map(in_row) {
@@ -159,5 +204,11 @@ fn read_blocks(
             found => Some(Ok(found)),
         }
     };
-    (0..count).map_while(nth_block).collect()
+    let blocks = (0..count).map_while(nth_block).collect();
+    garbled.dedup();
+    blocks
+}
+
+fn is_garbled(bytes: &Bytes) -> bool {
+    matches!(Block::verify(bytes.clone()), Err(Flaw::Garbled))
 }

@@ -1,5 +1,6 @@
 //! Full disks: writes are refused for the right reason, while reads and repair continue.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use mendlog_archive::OutageCause;
@@ -458,6 +459,24 @@ fn reads_go_on_when_two_disks_fill_during_a_state_transfer_and_restart() {
 }
 
 #[test]
+fn a_replica_that_fills_during_a_state_transfer_refuses_reads_at_once_until_it_has_room() {
+    let mut cluster = six_tiny();
+    cluster.settle().stop([E]).commit_blocks(40);
+    cluster.lose(Messages::of("blocks").to([E]));
+    cluster.lose(Messages::of("pulled").to([E]));
+    let has_begun = |event: &Event| matches!(event, Event::StateTransferStarted(_));
+    (cluster.start([E])).run_until_event(E, "takes a checkpoint", has_begun);
+    cluster.run_for(millis(100)).leave_room([E], 0).heal();
+
+    let began = cluster.run_for(seconds(2)).world.now();
+    assert_eq!(balance_at(&mut cluster, E), None);
+    let waited = cluster.world.now() - began;
+    assert!(waited < millis(100), "a read waited for {waited:?}");
+    make_room(&mut cluster, [E]).run_for(seconds(5));
+    assert!(balance_at(&mut cluster, E).is_some());
+}
+
+#[test]
 fn reads_go_on_however_many_disks_have_no_room_for_a_write_and_whoever_restarts() {
     for full in [&ALL[1..], &ALL[2..], &ALL[..3], &ALL[..5], &ALL[..]] {
         for (restarted, stopped) in [(&ALL[..], &[][..]), (&[], &[A]), (&[C, D], &[A, B])] {
@@ -889,6 +908,186 @@ fn a_damaged_parent_ledger_or_index_does_not_hide_the_last_block_of_an_overflow_
             assert_eq!(balance, 1000, "byte {offset}");
         }
     }
+}
+
+/// Like [`leave_a_payment_far_ahead_of_a_log_without_a_superblock`], but it is in C's log. It is the
+/// first entry of its view if `is_first`.
+fn leave_a_payment_in_a_log_without_a_superblock(is_first: bool) -> Cluster {
+    let mut cluster = Cluster::led_by(if is_first { B } else { A }, Setup::of(3));
+    cluster.commit_blocks(3).settle().stop([B]);
+    assert_eq!(cluster.run_for(seconds(2)).balance(2), 0);
+    let old = cluster.settle().disk_image(A);
+    cluster.submit(A, transfer(1, 2, 1000));
+    assert_eq!(cluster.run_for(seconds(1)).balance(2), 1000);
+    cluster.crash([A, C]).roll_back(A, &old);
+    cluster.lose_superblocks([C]);
+    cluster
+}
+
+/// Each way to leave the last payments on C alone, which has no superblock.
+const ONLY_ON_C: [fn() -> Cluster; 4] = [
+    || leave_a_payment_in_a_log_without_a_superblock(false),
+    || leave_a_payment_in_a_log_without_a_superblock(true),
+    leave_a_payment_far_ahead_of_a_log_without_a_superblock,
+    leave_a_batch_in_an_overflow_area_without_a_superblock,
+];
+
+/// Fills a part of the header of C's last block, in its overflow area if it has used that.
+fn destroy_the_last_header(mut cluster: Cluster, span: Range<usize>, filler: u8) -> Cluster {
+    let last = cluster.world.truth.commit_position();
+    let logged = cluster.world.find_entry(ReplicaId(C), last);
+    cluster.tamper([C], |drive| {
+        let Some(last) = drive.medium.overflow.values_mut().last() else {
+            let fill = |bytes: &mut [u8]| bytes[span.clone()].fill(filler);
+            return drive.medium.edit(logged.clone().unwrap().0, fill);
+        };
+        let mut damaged = last.to_vec();
+        damaged[span.clone()].fill(filler);
+        *last = damaged.into();
+    });
+    cluster
+}
+
+/// Checks that a recovery and a salvage keep the payments, with A's old disk as a witness.
+fn assert_offline_tools_keep_the_last_batch(span: Range<usize>, filler: u8) {
+    for (nth, make) in ONLY_ON_C.into_iter().enumerate() {
+        let start = || destroy_the_last_header(make(), span.clone(), filler);
+        let mut cluster = start();
+        cluster.recover([A, B, C]);
+        let balance = cluster.start([A, B, C]).balance(2);
+        assert_eq!(balance, 1000, "recovery {nth}");
+
+        let mut cluster = start();
+        let salvaged = [A, C].map(|it| cluster.disk_image(it));
+        let plan = (cluster.wipe([A, B, C])).restore(&Settings::default(), &salvaged);
+        let balance = cluster.start([A, B, C]).open(&plan).balance(2);
+        assert_eq!(balance, 1000, "salvage {nth}");
+    }
+}
+
+#[test]
+fn the_offline_tools_keep_a_last_block_whose_header_has_only_its_hash() {
+    assert_offline_tools_keep_the_last_batch(16..64, 0);
+}
+
+#[test]
+fn the_offline_tools_keep_a_last_block_whose_hash_is_destroyed() {
+    assert_offline_tools_keep_the_last_batch(0..16, 0x5a);
+    assert_offline_tools_keep_the_last_batch(0..64, 0);
+}
+
+#[test]
+fn a_cold_start_keeps_or_waits_for_a_last_block_whose_hash_is_destroyed() {
+    // For each of `ONLY_ON_C`, whether C can work out what the hash was.
+    for (span, filler, is_shown) in [
+        (3..4, 0x5a, [true; 4]),
+        (0..16, 0, [true; 4]),
+        (0..16, 0x5a, [true, true, false, false]),
+        (0..64, 0, [true, false, false, false]),
+    ] {
+        for (nth, make) in ONLY_ON_C.into_iter().enumerate() {
+            let mut cluster = destroy_the_last_header(make(), span.clone(), filler);
+            cluster.start([A, B, C]).run_for(seconds(10));
+            assert_eq!(cluster.leader().is_some(), is_shown[nth], "{span:?} {nth}");
+            if !is_shown[nth] {
+                cluster.crash([A, B, C]).recover([A, B, C]);
+                cluster.start([A, B, C]);
+            }
+            assert_eq!(cluster.balance(2), 1000, "{span:?} {nth}");
+        }
+    }
+}
+
+#[test]
+fn a_batch_is_not_dropped_from_a_disk_that_has_no_header_left() {
+    let cases = ONLY_ON_C.map(|make| [(make, true), (make, false)]);
+    for (make, starts_first) in cases.concat() {
+        let mut cluster = make();
+        cluster.tamper([C], |drive| {
+            for place in drive.medium.written_in_log() {
+                drive.medium.edit(place, |bytes| bytes[..64].fill(0));
+            }
+            for bytes in drive.medium.overflow.values_mut() {
+                *bytes = [&[0; 64], &bytes[64..]].concat().into();
+            }
+        });
+
+        if starts_first {
+            assert_eq!(cluster.start([A, B, C]).run_for(seconds(10)).leader(), None);
+        }
+        cluster.crash([A, B, C]).recover([A, B, C]);
+        assert_eq!(cluster.start([A, B, C]).balance(2), 1000);
+    }
+}
+
+#[test]
+fn a_recovery_copies_a_dropped_block_of_an_overflow_area_that_has_no_header() {
+    let cluster = leave_a_payment_far_ahead_of_a_log_without_a_superblock();
+    let mut cluster = destroy_the_last_header(cluster, 0..64, 0);
+
+    // Only the other two have the blocks before it.
+    let report = cluster.wipe([A, B]).recover([A, B, C]);
+    let backup = FileName::Recovery(report.founding.incarnation);
+    let medium = cluster.disk_image(C).medium;
+    let block = medium.overflow.values().last().unwrap();
+    let is_copy = |&at: &u64| medium.read(backup, at, 1).unwrap() == block;
+    assert!(medium.written(backup).iter().any(is_copy));
+}
+
+#[test]
+fn a_destroyed_header_does_not_hold_up_replicas_that_have_the_batch_but_not_its_commit() {
+    for candidate in [A, B, C] {
+        let mut cluster = Cluster::led_by(B, Setup::of(3));
+        cluster.commit_blocks(3).settle().stop([B]).nominate(A);
+        cluster.run_until_leading(A).heal().run_for(seconds(1));
+        submit_a_large_batch(cluster.lose(Messages::of("prepare-ok")));
+        cluster.crash([A, C]).heal().lose_superblocks([C]);
+        cluster.tamper([C], |drive| {
+            for place in drive.medium.written_in_log().into_iter().skip(4) {
+                drive.medium.edit(place, |bytes| bytes[..64].fill(0));
+            }
+        });
+
+        cluster.nominate(candidate).start([A, B, C]);
+        assert_eq!(cluster.run_for(seconds(5)).heal().balance(2), 1000);
+    }
+}
+
+#[test]
+fn nothing_is_proven_beside_a_better_log_whose_last_hash_cannot_be_worked_out() {
+    let mut cluster = Cluster::led_by(A, Setup::of(3));
+    let old = cluster.settle().stop([B]).disk_image(A);
+    let paid = [1, 2].map(|it| cluster.commit(transfer(1, 2, it)));
+    let place = |it: Paid| cluster.world.find_entry(ReplicaId(C), it.position).unwrap();
+    let [(first, _), (last, _)] = paid.map(place);
+    cluster.crash([A, C]).roll_back(A, &old);
+    cluster.lose_superblocks([C]).tamper([C], |drive| {
+        drive.medium.edit(first, |bytes| bytes.fill(0));
+        drive.medium.edit(last, |bytes| bytes[..64].fill(0));
+    });
+
+    let plan = cluster.plan_recovery([A, B, C]).unwrap();
+    assert_eq!(plan.report().verdict, Verdict::NotProven);
+    assert_eq!(cluster.start([A, B, C]).run_for(seconds(10)).leader(), None);
+}
+
+#[test]
+fn six_replicas_wait_for_a_payment_with_no_hash_and_a_recovery_keeps_it() {
+    let mut cluster = Cluster::led_by(A, Setup::of(6));
+    cluster.commit_blocks(3).settle().stop([E, F]);
+    let old = cluster.run_for(seconds(2)).disk_image(A);
+    let paid = cluster.commit_and_crash(A, transfer(1, 2, 1000));
+    let found = cluster.world.find_entry(ReplicaId(B), paid.position);
+    let (place, _) = found.unwrap();
+    cluster.crash(ALL).roll_back(A, &old);
+    (cluster.lose_superblocks([B, C, D])).tamper([B, C, D], |drive| {
+        drive.medium.edit(place, |bytes| bytes[..16].fill(7));
+    });
+
+    assert_eq!(cluster.start(ALL).run_for(seconds(10)).leader(), None);
+    cluster.crash(ALL).recover(ALL);
+    assert_eq!(cluster.start(ALL).balance(2), 1000);
+    cluster.assert_repairs();
 }
 
 #[test]
