@@ -332,8 +332,14 @@ impl Metadata {
             if let Some(cause) = failure {
                 return Err(io::Error::other(cause).into());
             }
-            expect_offered(origin.ledger().founding_level(), Level::NEWEST)?;
             metadata.ledger = origin.ledger();
+            // The overflow area may be all that is left.
+            if metadata.ledger == LedgerId::NONE
+                && let Some(block) = overflowed_blocks(&**disk).next()
+            {
+                metadata.ledger = block.ledger();
+            }
+            expect_offered(metadata.ledger.founding_level(), Level::NEWEST)?;
             metadata.marked_generation = origin.marked_generation();
             metadata.is_marked_rehearsal = origin.is_marked_rehearsal();
             metadata.logged_view = origin.newest_view();

@@ -1021,6 +1021,29 @@ fn a_batch_is_not_dropped_from_a_disk_that_has_no_header_left() {
 }
 
 #[test]
+fn a_batch_is_kept_if_its_disk_has_nothing_left_but_the_overflow_area() {
+    let start = || {
+        let mut cluster = leave_a_batch_in_an_overflow_area_without_a_superblock();
+        cluster.tamper([C], |drive| {
+            for file in drive.medium.list() {
+                drive.medium.lose_file(file);
+            }
+        });
+        cluster
+    };
+    assert_eq!(start().start([A, B, C]).balance(2), 1000, "cold start");
+
+    let mut cluster = start();
+    cluster.recover([A, B, C]);
+    assert_eq!(cluster.start([A, B, C]).balance(2), 1000, "recovery");
+
+    let mut cluster = start();
+    let salvaged = [A, C].map(|it| cluster.disk_image(it));
+    let plan = (cluster.wipe([A, B, C])).restore(&Settings::default(), &salvaged);
+    assert_eq!(cluster.start([A, B, C]).open(&plan).balance(2), 1000);
+}
+
+#[test]
 fn a_recovery_copies_a_dropped_block_of_an_overflow_area_that_has_no_header() {
     let cluster = leave_a_payment_far_ahead_of_a_log_without_a_superblock();
     let mut cluster = destroy_the_last_header(cluster, 0..64, 0);
