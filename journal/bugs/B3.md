@@ -18,7 +18,7 @@ acknowledged up to 184 more payments, which the new ledger lacked.
 Silence shows nothing, so `--yes` without `--salvage` also refuses if most replicas neither accept nor refuse a connection. A person may still confirm that plan.
 
 What is left is a cluster that cannot answer through the store (it cannot write there, or is an idle one of the previous release), **and** of which the restoring machine knows
-no address, or whose firewall rejects connections, or drops them while a person confirms. Take a second run in which that cluster stopped, or was destroyed, just after its last
+no address, or whose firewall rejects connections, or drops them while a person confirms. (A cluster that was once twice its size is counted at that size, so its firewall may drop them too.) Take a second run in which that cluster stopped, or was destroyed, just after its last
 write to the store. The store holds the same bytes, and every connection fails in the same way, so the command sees the same in both. It must restore in the
 second, which is what the archive is for, and so it does in the first. The only other choice is to refuse `--yes` from the archive alone even when every connection is refused. That moves the
 same guess to the script's `--confirm`.
@@ -34,3 +34,5 @@ run at the old addresses. After the loss of most machines, a script needs `--con
 
 **Review.** Held on real processes with TLS: a web server or a black hole at an old address, a drill, and a new cluster started machine by machine refused nothing.
 A silent port and an empty replica refused, and the help named a way on that worked. A second review found that the proof took an address that drops packets for a stopped replica, and added the refusal above.
+A third found two mistakes in that refusal: [B101](B101.md) and [B103](B103.md). It counts the addresses of every incarnation, so machines that were given up long ago
+also make a script need `--confirm`.

@@ -12,5 +12,8 @@ checkpoint's hashes, and reads any object that does not match. `--read-history` 
 
 **Test.** `two_logs_in_one_store_are_found_without_a_record_of_the_fork`
 
-**Cost.** Up to about a thousand more listings of each store for a plan. With a damaged record, a restore replays the whole log. A fork that is older than 4 GiB and
-has no record is covered only by the warning of unread history.
+**Cost.** Up to about a thousand more listings of each store for a plan. With a damaged record, a restore replays the whole log. An older fork that
+has no record is [B102](B102.md).
+
+**Review.** It missed the fork under an earlier incarnation ([B99](B99.md)), before an early target ([B100](B100.md)), and in most of a standard epoch (B102).
+On real processes, the runbook's empty record led to the real log and the right balance.

@@ -12,3 +12,5 @@ recovered, and ended an epoch. A restore kept the copy's log with no warning, an
 **Test.** `a_copy_that_was_recovered_after_it_wrote_to_the_store_does_not_hide_the_real_log`
 
 **Cost.** The same happens if it was the real cluster that was recovered, until the forked store is replaced.
+
+**Review.** Held with the record. Without it, it failed: [B99](B99.md).

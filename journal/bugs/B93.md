@@ -13,3 +13,5 @@ being within a time target.
 **Test.** `a_disk_that_is_damaged_just_at_the_target_still_shows_that_the_store_has_another_log`, `damage_just_at_the_target_does_not_hide_another_incarnations_earlier_entries`
 
 **Cost.** If the disks have lost or pruned that block, the plan also warns of logs that part only after the target.
+
+**Review.** Read, and tried for false warnings in the operator's random steps. A disk with no intact block at the target or in the 16 where the shorter log ends still shows nothing.

@@ -11,3 +11,5 @@
 **Test.** `damage_at_the_end_of_another_incarnations_log_does_not_make_a_check_pass`
 
 **Cost.** None.
+
+**Review.** Read, and its test run. Nothing was found.

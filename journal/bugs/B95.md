@@ -11,3 +11,5 @@
 **Test.** `a_restore_from_a_named_incarnation_warns_of_a_later_one_that_has_lost_its_origin`
 
 **Cost.** None.
+
+**Review.** Read, and its test run. Nothing was found.

@@ -12,3 +12,5 @@ then read the other with the same geometry, although its identity was intact. On
 **Test.** `a_restore_does_not_choose_between_two_stores_geometries`
 
 **Cost.** None.
+
+**Review.** Read, and its test run. Nothing was found.

@@ -11,3 +11,5 @@
 **Test.** `markers_or_manifests_that_are_garbled_for_a_while_do_not_cause_a_replay_of_the_whole_log`
 
 **Cost.** If those objects really are lost, the replay begins half a minute later. A store that hides only a base's other tables is still believed.
+
+**Review.** Read, and its test run. What it still believes costs a longer replay, and loses nothing.

@@ -12,3 +12,5 @@ nothing was lost, and the check of the history finished, after which the disks m
 **Test.** `a_salvage_puts_back_history_that_has_lost_its_index_too`
 
 **Cost.** The log of a segment or an epoch with no index is read before the plan is published, and again afterwards.
+
+**Review.** Read, and its test run. Nothing was found.

@@ -102,20 +102,27 @@ pub(super) fn count_lost(
     Ok(lost + counts.into_iter().sum::<u64>())
 }
 
-/// The index of a block at which the archive has another log than the one that leads to `base`, if
-/// it has within the last `reach` blocks. A replica records such a fork, but the record can be lost,
-/// and the previous release wrote none.
+/// The index of a block at which the archives of `theirs` have another log than the one that leads
+/// to `base` in `source`, if they have in its last epoch or its last `reach` blocks. A replica
+/// records such a fork, but the record can be lost, and the previous release wrote none.
 pub(super) fn other_log_before(
     source: &Source,
+    theirs: &Source,
     host: &dyn Host,
-    base: Checkpoint,
+    base: Option<Checkpoint>,
     reach: u64,
 ) -> Result<Option<u64>, RestoreError> {
+    let Some(base) = base else {
+        return Ok(None);
+    };
     let manifest = Manifest::read_listing(source.store(), base).map_err(|it| source.explain(it));
     let Some(manifest) = unless_missing(manifest)? else {
         return Ok(None);
     };
-    let is_within = |end: Head| end.blocks > base.head.blocks.saturating_sub(reach);
+    let geometry = source.store().geometry();
+    let epoch_blocks = u64::from(geometry.epoch_segments()) * u64::from(geometry.segment_blocks);
+    let first = base.head.blocks.saturating_sub(reach.max(epoch_blocks));
+    let is_within = |end: Head| end.blocks > first;
     let mut segments = Vec::new();
     for epoch in manifest.epochs.iter().filter(|it| is_within(it.end)) {
         let listed = epoch.segments(source.store());
@@ -127,7 +134,7 @@ pub(super) fn other_log_before(
     let extents = Extent::of_log(source, &segments);
     let compare = |extent: &Extent| {
         let names = unless_missing(extent.names(source))?;
-        Ok(source.other_log_within(&names.unwrap_or_default())?)
+        Ok(theirs.other_log_within(&names.unwrap_or_default())?)
     };
     let found = map_in_waves(host, Stage::Verifying, &extents, Extent::blocks, compare)?;
     Ok(found.into_iter().flatten().min())

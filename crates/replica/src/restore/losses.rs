@@ -50,8 +50,8 @@ pub enum Warning {
     /// The archived log up to this position, that of the base checkpoint, has not been read.
     #[error(
         "the history up to position {0} has not been read, so some of it may be lost; the balances \
-         are right either way; go on and then run `mendlog archive verify`, or add --read-history, \
-         which can take days"
+         are right unless a copy of the cluster once wrote to the store; go on and then run \
+         `mendlog archive verify`, or add --read-history, which can take days"
     )]
     UnreadHistory(Position),
     /// The newest epoch marker cannot be read, so it is not known how far the log went.

@@ -35,6 +35,9 @@ pub struct Settings {
     /// The most blocks of archived history that the plan reads unasked, or `None` for the default.
     /// If there are more, it warns until [`Plan::read_history`] is called.
     pub history_limit: Option<u64>,
+    /// How many blocks before a checkpoint the plan searches unasked for a second log, or `None`
+    /// for the default. It always searches one epoch.
+    pub fork_reach: Option<u64>,
     /// Whether to number the incarnation as earlier releases did, without regard to which store it
     /// is restored from. That is only for comparing a restore with theirs, byte for byte.
     pub has_old_numbering: bool,
@@ -131,9 +134,10 @@ impl Plan {
         // The newest checkpoint may be a copy's. Begin before the fork, so that it is seen.
         let forks = [source.forked_from()?, search::stores_differ_at(&source)?];
         let mut forked_from = forks.into_iter().flatten().min();
-        if let (None, Some(newest)) = (forked_from, epochs.readable.last()) {
-            forked_from =
-                history::other_log_before(&source, host, newest.base, PLAN_HISTORY_BLOCKS)?;
+        let newest = epochs.readable.last().map(|it| it.base);
+        let reach = settings.fork_reach.unwrap_or(PLAN_HISTORY_BLOCKS);
+        if forked_from.is_none() {
+            forked_from = history::other_log_before(&source, &source, host, newest, reach)?;
         }
         source.has_two_logs = forked_from.is_some();
         checkpoints.retain(|it| forked_from.is_none_or(|from| it.head.blocks <= from));
@@ -219,7 +223,13 @@ impl Plan {
             None => false,
         };
         let added = |other| Self::blocks_added_by(sources, other, geometry);
-        let others = other_logs(sources, &source, &chain, at_target, &parent.rivals, added)?;
+        let differs_at = |it: &Source| history::other_log_before(&source, it, host, base, reach);
+        let rivals = &parent.rivals;
+        let others = other_logs(
+            sources, &source, &chain, at_target, rivals, added, differs_at,
+        )?;
+        // The base may be further back than the search from the newest checkpoint went.
+        let has_older_fork = has_archive && base != newest && differs_at(&source)?.is_some();
         let is_end_proven = salvage.is_some_and(|it| it.is_complete);
         // Only this flag is stored with the plan, so it must not be set if there is any doubt.
         if let Some(salvage) = &mut salvage {
@@ -230,7 +240,7 @@ impl Plan {
         let findings = Findings {
             has_other_tail,
             lost_origin,
-            has_older_fork: false,
+            has_older_fork,
             reaches_target,
             is_end_proven,
             has_two_logs: forked_from.is_some() || !sources.branches.is_empty() || disks_differ,
@@ -340,6 +350,7 @@ impl Plan {
         let settings = Settings {
             // A plan that this run made has read the history already, if it was going to.
             history_limit: self.findings.as_ref().map(|_| 0),
+            fork_reach: None,
             target: self.target,
             from,
             name: Some(self.cluster.name.clone()),
@@ -355,7 +366,7 @@ impl Plan {
             && now.base == self.base
         {
             theirs.lost_history = theirs.lost_history.or(ours.lost_history);
-            theirs.has_older_fork = ours.has_older_fork;
+            theirs.has_older_fork |= ours.has_older_fork;
         }
         Ok(Some(now))
     }
@@ -369,8 +380,24 @@ impl Plan {
             let ledger = self.founding.ledger;
             let source = Source::new(&sources, ledger, self.cluster.geometry, &[self.parent])?;
             findings.lost_history = Some(history::count_lost(&source, host, base)?);
-            let fork = history::other_log_before(&source, host, base, u64::MAX)?;
-            findings.has_older_fork = fork.is_some();
+            let differs_at =
+                |it: &Source| history::other_log_before(&source, it, host, Some(base), u64::MAX);
+            let parent = Founding {
+                ledger,
+                incarnation: self.parent,
+            };
+            let rivals = Contents::read(&sources.buckets)?.rivals(&sources.buckets, parent);
+            let added = |other| Self::blocks_added_by(&sources, other, self.cluster.geometry);
+            let chain = &self.chain;
+            let cut = Some(Cut {
+                target: Target::Position(chain.end().position),
+                end: chain.end(),
+            });
+            let others = other_logs(&sources, &source, chain, cut, &rivals, added, differs_at)?;
+            // One that has a warning of its own needs no second.
+            let mut others = others.iter().filter(|it| it.has_two_logs);
+            findings.has_older_fork |= differs_at(&source)?.is_some()
+                || others.any(|it| !findings.other_logs.contains(&it.incarnation));
         }
         Ok(())
     }

@@ -55,7 +55,7 @@ pub(super) struct Findings {
     /// Whether the disks' log differs from the archive's within the target, but only in entries
     /// that no disk knows to be committed.
     pub has_other_tail: bool,
-    /// Whether reading all the history has shown a second log, further back than a plan looks.
+    /// Whether there is a second log before the base, which was found after that was chosen.
     pub has_older_fork: bool,
     /// A later incarnation that has a log and no origin, and so cannot be compared.
     pub lost_origin: Option<u64>,
@@ -182,7 +182,7 @@ pub struct OtherLog {
     pub incarnation: u64,
     /// Its last intact block, unless all those near the end of its log are damaged.
     pub end: Option<Head>,
-    /// Whether a replica has recorded that two clusters wrote different logs under it.
+    /// Whether two clusters have written different logs under it.
     pub has_two_logs: bool,
 }
 
@@ -206,7 +206,8 @@ impl Cut {
 
 /// Those of `others` whose archived logs are not part of the log that ends with `chain`. If there
 /// is a `cut`, what they have beyond its target is not wanted. `added` gives the blocks that the
-/// restore which made an incarnation added itself, if a restore made it.
+/// restore which made an incarnation added itself, if a restore made it. `differs_at` finds a block
+/// before `chain` in whose place a source has another.
 pub(super) fn other_logs(
     sources: &Sources,
     source: &Source,
@@ -214,6 +215,7 @@ pub(super) fn other_logs(
     cut: Option<Cut>,
     others: &[Rival],
     added: impl Fn(Founding) -> Result<Option<Range<u64>>, RestoreError>,
+    differs_at: impl Fn(&Source) -> Result<Option<u64>, RestoreError>,
 ) -> Result<Vec<OtherLog>, RestoreError> {
     let geometry = source.store().geometry();
     let mut found = Vec::new();
@@ -252,7 +254,9 @@ pub(super) fn other_logs(
         let given_up = blocks_at(&open(&rival.replaced_in)?, last)?;
         let is_known = |it: &Head| our_hashes.contains(&it.hash) || given_up.contains(it);
         // The longest of its logs may be ours, while a store has a shorter one that is not.
-        let has_two_logs = theirs.forked_from()?.is_some();
+        let ends_in_ours = their_blocks.iter().any(|it| our_hashes.contains(&it.hash));
+        let has_two_logs = theirs.forked_from()?.is_some()
+            || ends_in_ours && differs_at(&theirs)?.is_some_and(|index| index <= last);
         if !their_blocks.iter().any(is_known)
             || has_two_logs
             || stores_differ_at(&theirs)?.is_some()

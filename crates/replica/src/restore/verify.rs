@@ -13,6 +13,7 @@ use mendlog_store::{Address, Geometry, Table};
 
 use super::chain::{Chain, Target};
 use super::extent::Extent;
+use super::history::other_log_before;
 use super::search::{OtherLog, other_logs, stores_differ_at};
 use super::source::{Contents, Epochs, Rival, Source, Sources, expect_no_later_log};
 use super::{Host, Plan, RestoreError, Stage, map_in_waves};
@@ -178,7 +179,7 @@ impl ArchiveCheck {
         RestoreError::expect_level(chain.raised_level().unwrap_or_default())?;
         let end = chain.end();
         checked.intact_blocks += end.blocks - chain.start().blocks;
-        checked.later_logs = self.later_logs(&chain, &self.rivals)?;
+        checked.later_logs = self.later_logs(&chain, &self.rivals, host)?;
         let listed_end = listed_end.max(self.epochs.marked_end());
         if listed_end > end.blocks {
             let first = Address::Log(end.blocks);
@@ -191,10 +192,25 @@ impl ArchiveCheck {
     }
 
     /// Those of `rivals` that have later entries than the log that ends with `chain`.
-    fn later_logs(&self, chain: &Chain, rivals: &[Rival]) -> Result<Vec<OtherLog>, RestoreError> {
+    fn later_logs(
+        &self,
+        chain: &Chain,
+        rivals: &[Rival],
+        host: &dyn Host,
+    ) -> Result<Vec<OtherLog>, RestoreError> {
         let geometry = self.source.store().geometry();
         let added = |other| Plan::blocks_added_by(&self.sources, other, geometry);
-        let mut logs = other_logs(&self.sources, &self.source, chain, None, rivals, added)?;
+        let (source, base) = (&self.source, self.epochs().last().map(|it| it.base));
+        let differs_at = |it: &Source| other_log_before(source, it, host, base, u64::MAX);
+        let mut logs = other_logs(
+            &self.sources,
+            source,
+            chain,
+            None,
+            rivals,
+            added,
+            differs_at,
+        )?;
         if logs.iter().any(|it| it.has_two_logs) {
             return Err(RestoreError::TwoLogs(Vec::new()));
         }
@@ -218,7 +234,7 @@ impl ArchiveCheck {
                     standing_in: vec![bucket.clone()],
                     ..rival.clone()
                 };
-                if let Some(later) = self.later_logs(&chain, &[in_one])?.first() {
+                if let Some(later) = self.later_logs(&chain, &[in_one], host)?.first() {
                     let both = vec![self.founding.incarnation, later.incarnation];
                     return Err(RestoreError::Ambiguous(both));
                 }

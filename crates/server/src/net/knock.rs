@@ -14,7 +14,7 @@ use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, Server
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::version::TLS13;
 use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, SignatureScheme};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, ToSocketAddrs, lookup_host};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
@@ -47,17 +47,31 @@ pub async fn knock(address: &str, patience: Duration) -> Listening {
     }
 }
 
+/// Connects to any address that a name has. One refusal is an answer, since the others may be of a
+/// family, such as IPv6, that this machine cannot use.
+async fn connect(name: impl ToSocketAddrs) -> Result<TcpStream, Listening> {
+    let mut listening = Listening::Unreachable;
+    for address in lookup_host(name).await.map_err(|_| listening)? {
+        match TcpStream::connect(address).await {
+            Ok(socket) => return Ok(socket),
+            Err(error) if error.kind() == ErrorKind::ConnectionRefused => {
+                listening = Listening::NoReplica;
+            }
+            Err(_) => {}
+        }
+    }
+    Err(listening)
+}
+
 async fn ask(
     address: &str,
     patience: Duration,
     is_replica: impl AsyncFnOnce(TcpStream) -> bool,
 ) -> Listening {
-    let socket = match timeout(patience, TcpStream::connect(address)).await {
+    let socket = match timeout(patience, connect(address)).await {
         Ok(Ok(socket)) => socket,
-        Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused => {
-            return Listening::NoReplica;
-        }
-        _ => return Listening::Unreachable,
+        Ok(Err(listening)) => return listening,
+        Err(_) => return Listening::Unreachable,
     };
     match timeout(patience, is_replica(socket)).await {
         Ok(true) => Listening::Replica,
@@ -126,5 +140,21 @@ impl ServerCertVerifier for CertReader {
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         let algorithms = provider().signature_verification_algorithms;
         algorithms.supported_schemes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_refusal_counts_although_the_name_has_another_address_that_cannot_be_used() {
+        let addresses = ["127.0.0.1:1", "224.0.0.1:1"].map(|it| it.parse::<SocketAddr>().unwrap());
+
+        let found = connect(&addresses[..]).await.unwrap_err();
+
+        assert_eq!(found, Listening::NoReplica);
     }
 }

@@ -1805,3 +1805,122 @@ fn a_salvage_puts_back_history_that_has_lost_its_index_too() {
         assert!(!lost(&cluster, &[]), "{index}");
     }
 }
+
+/// Like [`with_two_logs_in_one_store`], but the fork has no record, and the copy has gone on for
+/// three more epochs. Also returns a position from the first of those.
+fn with_an_old_fork_that_has_no_record() -> (Cluster, Cluster, Paid, Position) {
+    let (real, mut copy, last) = with_two_logs_in_one_store();
+    let soon_after = copy.commit(transfer(1, 2, 1)).position;
+    pass_epochs(&mut copy, 3).assert_archived();
+    add_uploads(&real, &copy);
+    real.bucket(0).remove("-forked");
+    (real, copy, last, soon_after)
+}
+
+/// Settings with which the history is as much too long to search as a real ledger's is.
+fn with_a_long_history() -> Settings {
+    Settings {
+        history_limit: Some(0),
+        fork_reach: Some(0),
+        ..Settings::default()
+    }
+}
+
+#[test]
+fn a_fork_without_a_record_is_found_anywhere_in_the_last_epoch() {
+    let [mut real, mut copy] = [(); 2].map(|()| with_epochs(0));
+    for cluster in [&mut real, &mut copy] {
+        cluster.assert_archived();
+    }
+    pass_epochs(copy.run_for(seconds(60)), 1);
+    let last = pay(&mut real, 5)[4];
+    real.assert_archived().destroy_all_disks();
+    add_uploads(&real, copy.assert_archived());
+
+    let sources = real.restore_sources([]);
+    let plan = Plan::new(&sources, &with_a_long_history(), &Sequential);
+
+    assert!(matches!(plan, Err(RestoreError::TwoLogs(_))));
+    assert_real_log_is_offered(sources, &Settings::default(), last);
+}
+
+#[test]
+fn a_restore_to_a_point_looks_for_a_fork_before_its_own_checkpoint() {
+    let (real, _, _, soon_after) = with_an_old_fork_that_has_no_record();
+    let settings = Settings {
+        target: Target::Position(soon_after),
+        fork_reach: Some(soon_after.0),
+        ..Settings::default()
+    };
+    let sources = real.restore_sources([]);
+
+    let plan = Plan::new(&sources, &settings, &Sequential).unwrap();
+
+    assert_eq!(plan.assess(&sources).unwrap().warnings, [Warning::TwoLogs]);
+}
+
+#[test]
+fn a_recovered_copy_does_not_hide_the_real_log_although_the_fork_has_no_record() {
+    let (real, mut copy, last) = with_two_logs_in_one_store();
+    recover_and_run(copy.stop(ALL), 80);
+    add_uploads(&real, &copy);
+    real.bucket(0).remove("-forked");
+
+    let sources = real.restore_sources([]);
+    assert_eq!(warnings(&sources).unwrap(), [Warning::OtherLog(0)]);
+    assert!(!passes_a_check(&real));
+    let mut plan = Plan::new(&sources, &with_a_long_history(), &Sequential).unwrap();
+    plan.read_history(&sources, &Sequential).unwrap();
+    assert_eq!(plan.assess(&sources).unwrap().warnings, [Warning::TwoLogs]);
+
+    let settings = Settings {
+        from: Some(0),
+        ..Settings::default()
+    };
+    assert_real_log_is_offered(sources, &settings, last);
+}
+
+#[test]
+#[should_panic(expected = "only the unread history is reported")]
+fn known_bug_b102_a_plan_finds_an_old_fork_that_has_no_record() {
+    let (real, ..) = with_an_old_fork_that_has_no_record();
+    let sources = real.restore_sources([]);
+
+    let warned = match Plan::new(&sources, &with_a_long_history(), &Sequential) {
+        Err(RestoreError::TwoLogs(_)) => return,
+        plan => plan.unwrap().assess(&sources).unwrap().warnings,
+    };
+
+    assert!(
+        warned.contains(&Warning::TwoLogs),
+        "only the unread history is reported"
+    );
+}
+
+#[test]
+fn reading_the_history_finds_an_old_fork_and_an_empty_record_offers_its_logs() {
+    let (real, _, last, _) = with_an_old_fork_that_has_no_record();
+    let sources = real.restore_sources([]);
+    let mut plan = Plan::new(&sources, &with_a_long_history(), &Sequential).unwrap();
+
+    plan.read_history(&sources, &Sequential).unwrap();
+
+    assert_eq!(plan.assess(&sources).unwrap().warnings, [Warning::TwoLogs]);
+    assert!(!passes_a_check(&real));
+    let record = format!("incarnations/{}-{:016x}-forked", plan.founding.ledger, 0);
+    (real.bucket(0).objects).with_objects(|it| it.insert(record, Bytes::new()));
+    assert_real_log_is_offered(sources, &with_a_long_history(), last);
+}
+
+#[test]
+fn a_recorded_fork_under_an_earlier_incarnation_is_found_however_old_it_is() {
+    let (real, mut copy, _) = with_two_logs_in_one_store();
+    recover_and_run(copy.stop(ALL), 80);
+    add_uploads(&real, &copy);
+    let sources = real.restore_sources([]);
+
+    let plan = Plan::new(&sources, &with_a_long_history(), &Sequential).unwrap();
+
+    let warned = plan.assess(&sources).unwrap().warnings;
+    assert!(warned.contains(&Warning::OtherLog(0)));
+}

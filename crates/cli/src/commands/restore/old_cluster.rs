@@ -95,6 +95,7 @@ impl OldCluster {
     /// Looks for a replica that the restore to `new` would stop, at the addresses that were given
     /// and at the `recorded` ones.
     pub fn find(&self, new: Founding, mut recorded: Vec<Addresses>) -> Result<Option<Sign>> {
+        let recorded_count = recorded.len();
         recorded.extend(self.configured());
         if recorded.is_empty() && self.addresses.is_empty() {
             eprintln!(
@@ -105,7 +106,7 @@ impl OldCluster {
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()?;
-        let sign = runtime.block_on(self.ask_all(new, &recorded));
+        let sign = runtime.block_on(self.ask_all(new, &recorded, recorded_count));
         // Do not wait for a look-up of a name that hangs.
         runtime.shutdown_background();
         Ok(sign)
@@ -124,7 +125,13 @@ impl OldCluster {
         })
     }
 
-    async fn ask_all<'a>(&'a self, new: Founding, replicas: &'a [Addresses]) -> Option<Sign> {
+    /// The first `recorded` of `replicas` are from the archive, and the rest from `--peers`.
+    async fn ask_all<'a>(
+        &'a self,
+        new: Founding,
+        replicas: &'a [Addresses],
+        recorded: usize,
+    ) -> Option<Sign> {
         let clients = replicas.iter().filter_map(|it| it.client.as_ref());
         let clients: BTreeSet<&String> = clients.chain(&self.addresses).collect();
         let peers = replicas.iter().map(|it| &it.peer);
@@ -156,13 +163,17 @@ impl OldCluster {
         }
 
         let is_unreachable = |address: &String| found[address] == Listening::Unreachable;
-        let unreachable: BTreeMap<u8, &String> = (replicas.iter())
-            .filter(|it| is_unreachable(&it.peer) && it.client.iter().all(is_unreachable))
-            .map(|it| (it.replica, &it.peer))
-            .collect();
-        let known: BTreeSet<u8> = replicas.iter().map(|it| it.replica).collect();
-        let could_serve = unreachable.len() * 2 > known.len();
-        let first = unreachable.into_values().next().filter(|_| could_serve);
+        let if_most_are = |replicas: &'a [Addresses]| {
+            let unreachable: BTreeMap<u8, &String> = (replicas.iter())
+                .filter(|it| is_unreachable(&it.peer) && it.client.iter().all(is_unreachable))
+                .map(|it| (it.replica, &it.peer))
+                .collect();
+            let known: BTreeSet<u8> = replicas.iter().map(|it| it.replica).collect();
+            let could_serve = unreachable.len() * 2 > known.len();
+            unreachable.into_values().next().filter(|_| could_serve)
+        };
+        // `--peers` may be those of a larger new cluster, which must not outvote the old one.
+        let first = if_most_are(&replicas[..recorded]).or_else(|| if_most_are(replicas));
         first.map(|address| Sign::Unreachable(address.clone()))
     }
 
@@ -199,4 +210,33 @@ fn is_replaced(founding: &str, new: Founding) -> bool {
     };
     let theirs = Founding { incarnation, ..new };
     ledger == new.ledger.to_string() && theirs != new && theirs.is_rehearsal() == new.is_rehearsal()
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, FromArgMatches};
+    use mendlog_store::LedgerId;
+
+    use super::*;
+
+    #[test]
+    fn the_peers_of_a_larger_new_cluster_do_not_outvote_an_old_one_that_is_unreachable() {
+        let command = OldCluster::augment_args(clap::Command::new("restore"));
+        let flags = ["restore", "--peers=127.0.0.1:1,127.0.0.1:2,127.0.0.1:3"];
+        let old_cluster = OldCluster::from_arg_matches(&command.get_matches_from(flags)).unwrap();
+        // A connection to a multicast address fails without being refused, and sends nothing.
+        let recorded = Addresses {
+            replica: 0,
+            peer: "224.0.0.1:7500".into(),
+            client: None,
+        };
+        let new = Founding {
+            ledger: LedgerId(1),
+            incarnation: 1,
+        };
+
+        let sign = old_cluster.find(new, vec![recorded]).ok().flatten();
+
+        assert!(matches!(sign, Some(Sign::Unreachable(_))));
+    }
 }
