@@ -13,4 +13,4 @@ Another disk had an abandoned block of a later view in its place. The plan kept 
 
 **Cost.** None.
 
-**Review.** Read for vouched points that conflict or lack their blocks, with no new case run. Both still withhold the proof.
+**Review.** Eight mixes of wiped disks, lost superblocks and disks left out were run. The payment was kept unless both logs and both vouching superblocks were lost, and no plan claimed a proof.

@@ -15,3 +15,4 @@ said that the ledger had been restored elsewhere, and marked its disk as replace
 
 **Review.** The first fix remembered only one recovery, so a third still stopped. Now all are remembered:
 `no_recovery_is_stopped_by_any_before_it_that_an_earlier_build_took_for_a_restore`
+With real processes, five recoveries in a row then held, with a407ea2a running three of their clusters.

@@ -15,3 +15,5 @@ If the disks have lost an earlier one's hash, their own incarnation's archive gi
 
 **Cost.** A store looks the same after a recovery that gave up archived entries on purpose. So every later recovery is refused for that incarnation, and needs `--no-archive`.
 The refusal gives all its reasons, so the operator can see whether there is another.
+
+**Review.** A recovered copy that had pruned was still refused, since an archive inherits only as far as a checkpoint whose hash matches. A copy that was not recovered passed: [A194](A194.md). See also [A195](A195.md).

@@ -12,3 +12,5 @@ The sixth had stopped before the payment. With the saved surveys, and all six on
 **Test.** `a_plan_is_refused_for_snapshots_of_its_disks_beside_one_that_has_run_in_its_cluster`
 
 **Cost.** A late disk needs `--no-archive` even if its machine has another that has run.
+
+**Review.** Read with every other way to skip the comparison. This one held, and three others gave no warning: [A196](A196.md).

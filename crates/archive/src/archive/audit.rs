@@ -151,6 +151,14 @@ impl Archive {
         MetadataError::allow_lost(metadata::read(self.bucket(), &self.prefix.forked()))
     }
 
+    /// Whether this incarnation has a record of a fork, even a damaged one.
+    pub fn has_record_of_fork(&self) -> Result<bool, Outage> {
+        match metadata::read::<u64>(self.bucket(), &self.prefix.forked()) {
+            Err(MetadataError::Damaged) => Ok(true),
+            record => Ok(MetadataError::allow_lost(record)?.is_some()),
+        }
+    }
+
     /// Like [`forked_from`](Self::forked_from), but also for the ancestors while this incarnation
     /// has no epoch marker of its own. The newest that it inherits may be from the other log. A
     /// damaged record still shows that there is a fork, and counts as one at block 0.

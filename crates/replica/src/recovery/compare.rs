@@ -19,7 +19,7 @@ use crate::superblock::{Superblock, read_own_superblock};
 /// How many times a store is listed, since a single listing may be stale.
 const LISTINGS: usize = 3;
 
-/// How many parts at the end of a store's log are searched for an intact block.
+/// How many parts at the end of a store's log are searched for an intact block, or a second log.
 const LAST_PARTS: usize = 16;
 
 /// What [`Plan::verify`] has left to the machines that hold the kept log.
@@ -189,7 +189,7 @@ impl Plan {
         for _ in 0..LISTINGS {
             end = end.max(archive.last_listed(from..u64::MAX)?);
         }
-        if end > report.kept.blocks {
+        if end.max(last_checkpoint(archive)?.blocks) > report.kept.blocks {
             return Err(ahead());
         }
         // Beyond the commit point, the kept log may be a branch that the cluster abandoned.
@@ -310,8 +310,9 @@ impl Plan {
         Ok((end > self.head().blocks).then(|| RecoveryError::AlreadyRun(bucket.name().into())))
     }
 
-    /// Gives a refusal for each other incarnation in a store that has entries which the kept log
-    /// lacks. These disks then missed a recovery, which marks neither them nor the store.
+    /// Gives a refusal for each incarnation in a store that has entries which the kept log
+    /// lacks. If it is not their own, these disks missed a recovery, which marks neither them nor
+    /// the store.
     ///
     /// That goes for an earlier generation too. Its entries may have been given up on purpose, but
     /// the store looks the same if the disks are from a copy that was itself recovered.
@@ -325,12 +326,27 @@ impl Plan {
         let kept = report.kept;
         let mut refusals = Vec::new();
         for (other, is_superseded) in self.foundings_in(bucket)? {
-            // These two have their own comparisons.
-            let is_own = other == report.founding || Some(other) == report.previous;
+            // The plan's own incarnation has its own comparison.
+            let is_own = other == report.founding;
             if is_own || is_superseded || other.is_rehearsal() != report.founding.is_rehearsal() {
                 continue;
             }
-            let (end, last) = last_blocks(&self.archive_of(bucket, other))?;
+            let archive = self.archive_of(bucket, other);
+            let (end, last) = last_blocks(&archive)?;
+            // The last block speaks for neither a second log nor a checkpoint beyond it.
+            let other_branch = || RecoveryError::OtherBranch(bucket.name().into());
+            refusals.extend(has_two_logs(&archive, other, end)?.then(other_branch));
+            let checkpoint = last_checkpoint(&archive)?;
+            if last.iter().all(|it| it.head().blocks < checkpoint.blocks) {
+                refusals.extend(match self.is_kept(checkpoint, disks, archives)? {
+                    Some(is_kept) => (!is_kept).then(other_branch),
+                    None => Some(self.uncompared(bucket.name(), checkpoint.blocks, disks)),
+                });
+            }
+            // `compare_branches` has compared this one's last block.
+            if Some(other) == report.previous {
+                continue;
+            }
             // One more block, if it cannot be read, may have held only a `Restored` entry.
             let mut has_more = end > kept.blocks + 1;
             let mut uncompared = None;
@@ -423,14 +439,42 @@ fn begins_incarnation(block: &LogBlock) -> bool {
     matches!(first, Some(Operation::Control(Control::Restored(_))))
 }
 
+/// The end of the log in an archive's newest checkpoint that has an intact marker. A restore can
+/// start there even if the blocks before it are lost.
+fn last_checkpoint(archive: &Archive) -> Result<Head, Outage> {
+    for listed in archive.epoch_markers(0)?.iter().rev() {
+        if let Some(marker) = MetadataError::allow_lost(archive.read_epoch_marker(listed))? {
+            return Ok(marker.head);
+        }
+    }
+    Ok(Head::GENESIS)
+}
+
+/// Whether two clusters have written different logs as this incarnation, by a replica's record or by
+/// the last parts before `end`. One of the two is then not kept, and it may be the real one.
+fn has_two_logs(archive: &Archive, founding: Founding, end: u64) -> Result<bool, Outage> {
+    let mut hashes = BTreeMap::new();
+    let parts = 0..end.div_ceil(archive.part_blocks());
+    for part in parts.rev().take(LAST_PARTS) {
+        let blocks = archive.log_part(part)?.into_iter();
+        // A restore may have chosen between two logs that this incarnation inherits.
+        let is_own = |it: &LogBlock| it.stamp().view >= founding.first_view();
+        for block in blocks.filter_map(LogBlock::parse).filter(is_own) {
+            let ends = [block.block().parent(), block.head().hash];
+            for (blocks, hash) in (block.index()..).zip(ends) {
+                if *hashes.entry(blocks).or_insert(hash) != hash {
+                    return Ok(true);
+                }
+            }
+        }
+    }
+    archive.has_record_of_fork()
+}
+
 /// How many blocks an archive's log has, by its listings, and the blocks in the last place that has
 /// an intact one.
 fn last_blocks(archive: &Archive) -> Result<(u64, Vec<LogBlock>), Outage> {
-    let mut end = 0;
-    if let Some(newest) = archive.epoch_markers(0)?.last() {
-        let marker = MetadataError::allow_lost(archive.read_epoch_marker(newest))?;
-        end = marker.map_or(0, |it| it.head.blocks);
-    }
+    let mut end = last_checkpoint(archive)?.blocks;
     for _ in 0..LISTINGS {
         end = archive.last_listed(end..u64::MAX)?;
     }

@@ -371,6 +371,10 @@ fn verify(cluster: &mut Cluster, plan: Plan) -> Option<Plan> {
 /// Whether a store's last block lies before the report's commit point, and neither it nor the next,
 /// which has its hash, is intact on a checked disk that knows that block to be committed. An earlier
 /// incarnation's last block counts too, if the newest has not yet archived that far.
+///
+/// This is true more often than a refusal is right: it reads neither indexes nor the headers of
+/// damaged blocks, nor the archive, and does not know which of those ends the refusal was about. So
+/// it can hide a needless refusal, but no loss. Scripted tests check those other sources.
 fn is_out_of_sight(world: &World, report: &Report, store: &str) -> bool {
     let nth = world.buckets.iter().position(|it| it.name == store);
     let nth = nth.expect("the refusal names one of the stores");

@@ -1698,3 +1698,133 @@ fn no_recovery_is_stopped_by_any_before_it_that_an_earlier_build_took_for_a_rest
         }
     }
 }
+
+/// Returns a cluster that has archived a payment, and has the disks of a copy. The copy took a
+/// payment of its own, was given the real stores, and wrote `own_blocks` more.
+fn with_a_copy_that_wrote_to_the_real_stores(is_recovered: bool, own_blocks: usize) -> Cluster {
+    let mut cluster = six_archived();
+    cluster.commit(transfer(1, 2, 100));
+    cluster.assert_archived().crash(ALL);
+    let mut copy = six_archived();
+    copy.commit(transfer(2, 1, 7));
+    copy.assert_converges().crash(ALL);
+    if is_recovered {
+        copy.recover(ALL);
+    }
+    for nth in 0..2 {
+        let real = cluster.bucket(nth).objects.clone();
+        copy.bucket(nth).service().is_harmed = true;
+        copy.bucket(nth).divert_to(ALL, real);
+    }
+    copy.start(ALL).run_for(seconds(3));
+    copy.commit_blocks(own_blocks as _).run_for(seconds(10));
+    copy.crash(ALL);
+    cluster.mount_foreign(ALL, &ALL.map(|replica| copy.disk_image(replica)));
+    cluster
+}
+
+#[track_caller]
+fn assert_refused_for_another_branch(cluster: &Cluster) {
+    let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
+    assert!(
+        matches!(verified, Err(RecoveryError::OtherBranch(_))),
+        "the other branch was not seen: {verified:?}"
+    );
+}
+
+/// The previous release writes no such record.
+fn lose_the_record_of_the_fork(cluster: &Cluster) {
+    (0..2).for_each(|nth| assert_eq!(cluster.bucket(nth).remove("-forked").len(), 1));
+}
+
+#[test]
+fn a_recovery_is_refused_if_a_store_has_a_record_of_two_logs() {
+    let cluster = with_a_copy_that_wrote_to_the_real_stores(false, 100);
+    assert_refused_for_another_branch(&cluster);
+    (0..2).for_each(|nth| assert_eq!(cluster.bucket(nth).corrupt("-forked"), 1));
+    assert_refused_for_another_branch(&cluster);
+}
+
+#[test]
+fn a_recovery_is_refused_if_a_store_has_two_logs_near_its_end_and_no_record_of_them() {
+    for own_blocks in [1, 30] {
+        let cluster = with_a_copy_that_wrote_to_the_real_stores(false, own_blocks);
+        lose_the_record_of_the_fork(&cluster);
+        assert_refused_for_another_branch(&cluster);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the other branch was not seen: Ok")]
+fn known_bug_a194_a_recovery_is_refused_if_a_store_has_two_logs_far_back_and_no_record_of_them() {
+    let cluster = with_a_copy_that_wrote_to_the_real_stores(false, 100);
+    lose_the_record_of_the_fork(&cluster);
+    assert_refused_for_another_branch(&cluster);
+}
+
+#[test]
+fn a_recovered_copy_does_not_inherit_the_real_log_that_it_has_pruned_its_own_in_place_of() {
+    assert_refused_for_another_incarnation(&with_a_copy_that_wrote_to_the_real_stores(true, 100));
+}
+
+/// Archives a payment and a checkpoint after it, and loses every log object from the payment on.
+fn archive_a_payment_only_in_a_checkpoint(cluster: &mut Cluster, running: &[u8]) {
+    let early = [0, 1].map(|nth| cluster.bucket(nth).keys("/log/"));
+    let paid = cluster.commit(transfer(1, 2, 100));
+    prune(cluster, running.to_vec(), paid.position).crash(ALL);
+    for (nth, early) in early.iter().enumerate() {
+        let keys = cluster.bucket(nth).keys("/log/");
+        for key in keys.iter().filter(|key| !early.contains(key)) {
+            cluster.bucket(nth).remove(key);
+        }
+    }
+}
+
+#[test]
+fn a_recovery_is_refused_if_only_an_archived_checkpoint_has_more_than_the_disks() {
+    let mut cluster = six_archived();
+    cluster.assert_archived().run_for(seconds(1)).crash([F]);
+    archive_a_payment_only_in_a_checkpoint(&mut cluster, &[A, B, C, D, E]);
+    let whole = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
+    assert!(whole.is_ok(), "{whole:?}");
+
+    let plan = cluster.wipe([A, B, C, D, E]).plan_recovery(ALL).unwrap();
+    let verified = cluster.verify_recovery(&plan);
+    assert!(
+        matches!(verified, Err(RecoveryError::ArchiveAhead(_))),
+        "{verified:?}"
+    );
+}
+
+#[test]
+fn a_recovery_is_refused_if_only_an_archived_checkpoint_is_on_another_branch() {
+    let mut cluster = six_archived();
+    archive_a_payment_only_in_a_checkpoint(cluster.assert_archived(), &ALL);
+    let mut copy = six_archived();
+    copy.bucket(0).service().outage = Some(OutageCause::Full);
+    copy.commit(transfer(2, 1, 7));
+    copy.commit_blocks(150).assert_converges().crash(ALL);
+    cluster.mount_foreign(ALL, &ALL.map(|replica| copy.disk_image(replica)));
+
+    assert_refused_for_another_branch(&cluster);
+}
+
+/// Random disasters excuse a refusal here, since their checker does not read indexes.
+#[test]
+fn an_index_shows_the_archives_last_block_if_no_disk_has_that_block_or_the_next() {
+    let mut cluster = six_archived();
+    cluster.commit(transfer(1, 2, 100));
+    cluster.assert_archived();
+    (0..2).for_each(|nth| cluster.bucket(nth).service().outage = Some(OutageCause::Full));
+    let end = cluster.world.archived_blocks(0);
+    cluster.commit_blocks(40).assert_converges().crash(ALL);
+    (0..2).for_each(|nth| cluster.bucket(nth).heal());
+    for index in [end - 1, end] {
+        let geometry = cluster.world.setup.geometry;
+        let location = geometry.place(mendlog_store::Address::Log(index as u64));
+        cluster.tamper(ALL, |it| it.medium.edit(location, |bytes| bytes.fill(0)));
+    }
+
+    let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
+    assert!(verified.is_ok(), "{verified:?}");
+}

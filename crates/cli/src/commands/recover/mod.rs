@@ -93,6 +93,12 @@ const NO_ARCHIVE: &str =
 const SKIPPED_STORE: &str = "A STORE COULD NOT BE READ. If one of these disks is old, the archive may hold entries that \
                              they lack.";
 
+const ONLY_NOTED_STORES: &str = "ONLY THE STORES THAT THESE DISKS HAVE NOTED WERE READ. If the ledger has \
+                                 another, give --archive: it may hold entries that these disks lack.";
+
+const OMITTED_STORE: &str = "A STORE WAS NOT READ. These disks ran with one that --archive does not name, and \
+                             it may hold entries that they lack.";
+
 /// A data directory on this machine.
 struct Directory {
     path: PathBuf,
@@ -194,11 +200,16 @@ fn verify(args: &Args, plan: &Plan, directories: &[Directory]) -> Result<(Pendin
              the machines that hold the kept log, so apply the plan on one of those first."
         ));
     }
-    if buckets.is_empty() && !is_proven {
+    // Even a plan with a proof can give up what a store holds, if its disks are old.
+    if buckets.is_empty() {
         caveats.push(
             "NO ARCHIVE WAS READ. If the ledger has one, give --archive: it may hold entries that these disks lack."
                 .into(),
         );
+    } else if !is_given {
+        caveats.push(ONLY_NOTED_STORES.into());
+    } else if omits_noted_store(&args.archive, directories)? {
+        caveats.push(OMITTED_STORE.into());
     }
     Ok((pending, caveats))
 }
@@ -210,6 +221,15 @@ fn noted_stores(directories: &[Directory]) -> Vec<String> {
         .filter_map(|it| ArchiveFlags::remembered(&it.path));
     let urls: BTreeSet<String> = notes.flat_map(|it| it.archive).collect();
     urls.into_iter().collect()
+}
+
+/// Whether some directory names a store that is not among those `given`.
+fn omits_noted_store(given: &ArchiveFlags, directories: &[Directory]) -> Result<bool> {
+    let given: Vec<_> = given.urls()?.iter().map(ToString::to_string).collect();
+    let notes = directories
+        .iter()
+        .filter_map(|it| ArchiveFlags::remembered(&it.path)?.urls().ok());
+    Ok(notes.flatten().any(|url| !given.contains(&url.to_string())))
 }
 
 /// Fails if a directory holds some of the ledger. Its note of the stores is not enough for a plan

@@ -750,3 +750,35 @@ fn replicas_that_went_back_start_after_a_recovery_that_drops_a_damaged_raise() {
     assert!(report.kept == report.committed && report.kept.position < raise);
     cluster.start(ALL).assert_served_by([E, F]);
 }
+
+/// Recovers a cluster whose only copy of a refused raise is damaged. F has lost its superblock.
+fn recovered_from_a_damaged_raise_and_a_lost_superblock() -> Cluster {
+    let mut cluster = with_a_refused_raise();
+    let raise = cluster.plan_recovery(ALL).unwrap().report().disks[0].last;
+    cluster
+        .damage([A], raise)
+        .lose_superblocks([F])
+        .recover(ALL);
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "the older release refuses F's disk")]
+fn known_bug_a193_a_replica_that_went_back_and_lost_its_superblock_starts_after_a_recovery() {
+    let mut cluster = recovered_from_a_damaged_raise_and_a_lost_superblock();
+    cluster.start(ALL).assert_served_by([E]).run_for(seconds(1));
+    assert!(
+        cluster.world.machines[usize::from(F)].is_up(),
+        "the older release refuses F's disk"
+    );
+}
+
+#[test]
+fn a_disk_that_a_dropped_raise_has_marked_can_go_back_once_the_newer_release_has_run_on_it() {
+    let mut cluster = recovered_from_a_damaged_raise_and_a_lost_superblock();
+    let older = Release::ALL[Release::ALL.len() - 2];
+    cluster.install([F], Release::NEWEST).start(ALL);
+    cluster.assert_served_by([F]).run_for(seconds(1));
+    cluster.stop([F]).install([F], older).start([F]);
+    cluster.assert_served_by([F]);
+}
