@@ -12,3 +12,5 @@
 **Test.** `the_offline_tools_keep_a_last_block_whose_header_has_only_its_hash`
 
 **Cost.** None.
+
+**Review.** Read only. The hash that is tried still has to match, so no other block can get in.

@@ -11,3 +11,5 @@
 **Test.** `a_recovery_copies_a_dropped_block_of_an_overflow_area_that_has_no_header`
 
 **Cost.** None.
+
+**Review.** Read only. Nothing found.

@@ -11,3 +11,5 @@
 **Test.** `a_batch_is_kept_if_its_disk_has_nothing_left_but_the_overflow_area`
 
 **Cost.** A plan refuses a directory that was emptied of everything but another ledger's `overflow` file. Remove that file too.
+
+**Review.** Read only. A disk whose superblock names a founding, or whose log has an intact block, is surveyed as before.

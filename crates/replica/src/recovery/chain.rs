@@ -111,6 +111,9 @@ impl BlockTree {
             self.nameless = self.nameless.max(found.map(|it| (it.0, it.1.blocks)));
         }
         let root_view = last_view(disks, self.root);
+        let states = disks.iter().map(|it| it.metadata.state.critical.hard_state);
+        let written = self.links.values().map(|link| link.view);
+        let newest_view = states.map(|it| it.log_view).chain(written).max();
         for copy in unnamed {
             let index = copy.index;
             let copies = [&[bytes_of(copy)], &copies[&index][..]].concat();
@@ -120,7 +123,10 @@ impl BlockTree {
             let mut before = before.map(|(_, link)| link);
             // A later view starts from what is committed, unless a rival shows that it may not have.
             let has_rival = before.clone().any(|it| it.head != self.root);
-            let follows_root = |view| !has_rival && root_view.is_some_and(|it| it <= view);
+            // The rival may be overwritten, if the root was committed in a still later view.
+            let is_newest = |view| root_view == Some(view) || newest_view <= Some(view);
+            let follows_root =
+                |view| !has_rival && root_view.is_some_and(|it| it <= view) && is_newest(view);
             let after_root = || reseal(ledger, &copies, self.root, follows_root);
             // A view has one log, so its blocks follow one another.
             let found = before

@@ -1482,3 +1482,29 @@ fn a_full_disk_whose_log_ends_in_pruned_history_counts_in_a_view_change() {
         cluster.start([A, B, C]).run_until_leading(C);
     }
 }
+
+#[test]
+fn a_recovery_does_not_join_a_dropped_views_block_to_a_log_that_it_never_followed() {
+    let mut cluster = Cluster::led_by(A, Setup::of(5));
+    cluster.commit_blocks(3).settle();
+    let kept = cluster.write_uncommitted(A, [], transfer(1, 2, 1));
+    // C's view gives that place to another payment, and writes one more after it.
+    cluster.stop([A, E]).heal().nominate(C);
+    cluster.run_until_leading(C).run_for(seconds(1));
+    let rival = cluster.write_uncommitted(C, [], transfer(1, 2, 10));
+    assert_eq!(rival.position, kept.position);
+    let stray = cluster.write_uncommitted(C, [], transfer(1, 2, 100));
+    let found = cluster.world.find_entry(ReplicaId(C), stray.position);
+    let (place, _) = found.unwrap();
+    // A cold start without C commits A's payment after all, and C then overwrites the rival.
+    cluster.crash([B, C, D]).heal().nominate(A);
+    cluster.start([A, B, D, E]).run_until_leading(A);
+    assert_eq!(cluster.heal().balance(2), 1);
+    cluster.start([C]).run_for(seconds(5)).stop([A, B, C, D, E]);
+
+    cluster.wipe([B, D]).lose_superblocks([C]);
+    cluster.tamper([C], |drive| drive.medium.edit(place, |it| it[3] ^= 0x5a));
+    let report = cluster.recover([A, B, C, D, E]);
+    assert_eq!(report.kept.position, kept.position);
+    assert_eq!(cluster.start([A, B, C, D, E]).balance(2), 1);
+}
