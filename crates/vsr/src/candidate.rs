@@ -244,17 +244,17 @@ impl Candidate {
 
     /// A log view that a majority reports, and the ends of their logs, if a suspect's later view
     /// outranks them all.
-    pub fn outranked_majority(&self, common: &Common) -> Option<(View, Vec<Head>)> {
+    pub fn outranked_majority(&self, common: &Common) -> Option<(View, Vec<(ReplicaId, Head)>)> {
         let (best, _) = self.choose_base(common)?;
-        let outranked = self.reports.values().filter(|report| {
+        let outranked = self.reports.iter().filter(|(_, report)| {
             best.trust_level != TrustLevel::CaughtUp
                 && report.trust_level.is_sound()
                 && report.log_view < best.log_view
                 && !self.doubted.contains(&report.boot)
         });
-        outranked.clone().find_map(|first| {
-            let alike = outranked.clone().filter(|it| it.log_view == first.log_view);
-            let heads: Vec<Head> = alike.map(|it| it.head).collect();
+        outranked.clone().find_map(|(_, first)| {
+            let alike = (outranked.clone()).filter(|(_, it)| it.log_view == first.log_view);
+            let heads: Vec<_> = alike.map(|(&voter, it)| (voter, it.head)).collect();
             (heads.len() >= common.quorums.majority()).then_some((first.log_view, heads))
         })
     }

@@ -506,7 +506,7 @@ impl Node {
     /// On a candidate: a log view that a majority reports, and the ends of their logs, if a suspect's
     /// later view outranks them all. The caller must check that the chosen log is not a copy's that
     /// would replace their entries (rule 17).
-    pub fn outranked_majority(&self) -> Option<(View, Vec<Head>)> {
+    pub fn outranked_majority(&self) -> Option<(View, Vec<(ReplicaId, Head)>)> {
         let Role::Candidate(candidate) = &self.role else {
             return None;
         };

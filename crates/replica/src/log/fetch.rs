@@ -38,6 +38,8 @@ pub(crate) struct Fetch {
     read_ahead: ReadAhead,
     /// Whether the fetch has failed without every peer having said that it lacks the block.
     pub has_silent_peer: bool,
+    /// Whether the fetch has failed because the log does not continue from `floor`.
+    pub misses_floor: bool,
 }
 
 enum Stage {
@@ -69,6 +71,7 @@ impl Fetch {
             stage: Stage::Ready,
             read_ahead,
             has_silent_peer: false,
+            misses_floor: false,
         }
     }
 
@@ -116,6 +119,7 @@ impl Fetch {
             let joins = batches
                 .first()
                 .is_none_or(|first| first.follows(self.floor));
+            self.misses_floor = !joins;
             let whole = batches.last().map_or(self.floor, Batch::head) == self.head;
             return self.conclude((joins && whole).then_some(batches));
         }

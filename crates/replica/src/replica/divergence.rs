@@ -77,6 +77,9 @@ enum Source {
     Reply(BootId),
     /// An `EarlierHash`, in reply to this replica's gossip.
     Earlier,
+    /// The end of the log in the peer's `DoViewChange`. It may not be committed, so a difference
+    /// does not show that the peer has forked.
+    Head,
 }
 
 /// What a peer has recently replied about this replica's commit point.
@@ -128,6 +131,8 @@ struct Peer {
     /// from the disk, and whether it matched. It is remembered so that the read is not repeated.
     /// A full disk reports an earlier commit point than it gossips, so `matched` would not do.
     looked_up: Option<(BlockRef, bool)>,
+    /// The last end of this peer's log that was compared, and whether the local hash differed.
+    compared_head: Option<(BlockRef, bool)>,
     /// The peer's last commit point that matched a hash from the disk or the archive.
     matched: Option<BlockRef>,
     /// The peer's latest gossip that is known to have been sent after this replica started.
@@ -249,6 +254,26 @@ impl Divergence {
         self.compare(cx, Comparison::new(peer, theirs, Source::DoViewChange), own)
     }
 
+    /// Whether the local committed log has another block where a voter's log ends. Returns `None`
+    /// while the local hash is being read. One that is pruned or damaged shows no difference.
+    pub fn contradicts_head(
+        &mut self,
+        cx: &mut Context,
+        peer: ReplicaId,
+        head: Head,
+        own: OwnLog,
+    ) -> Option<bool> {
+        let theirs = last_block(head);
+        let result = |it: &Self| {
+            let (compared, differs) = it.peers[peer.index()].compared_head?;
+            (compared == theirs).then_some(differs)
+        };
+        result(self).or_else(|| {
+            let check = self.compare(cx, Comparison::new(peer, theirs, Source::Head), own);
+            (check != Check::Pending).then(|| result(self) == Some(true))
+        })
+    }
+
     /// When the oldest running job that reads a hash from the local disk began, if one is running.
     pub fn looking_up_since(&self) -> Option<Instant> {
         self.peers
@@ -285,6 +310,11 @@ impl Divergence {
         };
         let ours = found.ok().or_else(kept);
         let peer = &mut self.peers[comparison.peer.index()];
+        if comparison.source == Source::Head {
+            let differs = ours.is_some_and(|it| it != comparison.theirs);
+            peer.compared_head = Some((comparison.theirs, differs));
+            return damage;
+        }
         if comparison.source == Source::DoViewChange {
             peer.looked_up = Some((comparison.theirs, ours == Some(comparison.theirs)));
         } else if ours == Some(comparison.theirs) {
@@ -561,6 +591,10 @@ impl Divergence {
     /// fork.
     fn conclude(&mut self, cx: &mut Context, comparison: Comparison, ours: BlockRef) {
         let peer = &mut self.peers[comparison.peer.index()];
+        if comparison.source == Source::Head {
+            peer.compared_head = Some((comparison.theirs, ours != comparison.theirs));
+            return;
+        }
         let index = ours.address.index();
         if ours == comparison.theirs {
             peer.differs.take_if(|(lowest, _)| *lowest <= index);

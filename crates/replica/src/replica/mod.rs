@@ -60,7 +60,6 @@ use crate::scrub::Scrubber;
 use crate::superblock::{
     Critical, Hints, Recovered, Remnants, State, Superblock, SuperblockWriter, UsedBlocks, recover,
 };
-use crate::walk::last_block;
 use crate::{
     Call, CallToken, Config, Counters, Effect, Event, Now, OpenError, PruneReason, Rejection, Role,
     StopReason, Unavailability, Uptime,
@@ -103,6 +102,8 @@ pub struct Replica {
     fetch: Option<Fetch>,
     /// The last log that this replica has refused as a candidate, since a majority holds others.
     refused_log: Option<Head>,
+    /// The last best log that a longer one, from the log view of a majority, was seen to fork from.
+    forked_base: Option<Head>,
     overflow: Overflow,
     block_server: BlockServer,
     applier: Applier,
@@ -334,6 +335,7 @@ impl Replica {
             puller: LogPuller::default(),
             fetch: None,
             refused_log: None,
+            forked_base: None,
             overflow: Overflow::default(),
             block_server: BlockServer::default(),
             reload_actions: ReloadActions::default(),
@@ -756,6 +758,15 @@ impl Replica {
         self.node.set_unchecked_voters(unchecked);
         let base = self.node.base_of(fetch.head());
         let outranked = self.node.outranked_majority();
+        let heads = outranked.iter().flat_map(|(_, heads)| heads);
+        let mut contradicted = ReplicaSet::NONE;
+        for &(voter, head) in heads.clone() {
+            match (self.divergence).contradicts_head(&mut self.cx, voter, head, own) {
+                None => are_compared = false,
+                Some(true) => contradicted.insert(voter),
+                Some(false) => {}
+            }
+        }
         let fetched = if are_compared {
             let own_base = outranked.as_ref().map(|_| fetch.head());
             let base = base.or(own_base.filter(|it| it.blocks > 0));
@@ -774,21 +785,22 @@ impl Replica {
         if let Some(((head, _), base)) = fetched.zip(base)
             && !fetch.extends(base)
         {
+            let has_forked = fetch.misses_floor || fetch.contradicts(base);
+            if has_forked && heads.clone().any(|it| it.1 == head) {
+                self.forked_base = Some(base);
+            }
             return self.node.fetched(head, false);
         }
         // An earlier release acknowledges entries before any disk records their commit. But a later
-        // view of this cluster would have kept what a majority holds, and a majority would have
-        // installed that view before it wrote anything.
-        if let Some(((head, _), (view, heads))) = fetched.zip(outranked)
-            && fetch.last_view() > Some(view)
-        {
-            let is_lacked = |it: &&Head| {
-                let theirs = last_block(**it);
-                let is_committed = (1..=self.log.commit().blocks).contains(&it.blocks);
-                let ours = self.log.name(theirs.address.index());
-                it.blocks > head.blocks
-                    || fetch.contradicts(**it)
-                    || is_committed && ours.is_some_and(|ours| ours != theirs)
+        // view of this cluster would have kept what a majority holds.
+        if let Some(((head, true), (view, heads))) = fetched.zip(outranked) {
+            // A log that is merely shorter may have dropped what no disk could read. But then a
+            // majority would have installed its view before it wrote anything.
+            let has_gone_on = fetch.last_view() > Some(view) || self.forked_base == Some(head);
+            let is_lacked = |&&(voter, theirs): &&(ReplicaId, Head)| {
+                has_gone_on && theirs.blocks > head.blocks
+                    || fetch.contradicts(theirs)
+                    || contradicted.contains(voter)
             };
             if heads.iter().filter(is_lacked).count() >= self.cx.quorums.majority() {
                 self.refused_log = Some(head);

@@ -651,3 +651,13 @@ fn the_same_holds_if_every_commit_is_recorded() {
         a_recovery_keeps_a_payment_on_two_disks_that_a_copys_later_view_lacks,
     ]);
 }
+
+#[test]
+fn a_replica_is_rebuilt_although_a_link_to_one_backup_works_only_one_way() {
+    for (replicas, from, to) in [(6, B, C), (6, C, B), (5, B, C), (5, C, B)] {
+        let mut cluster = Cluster::led_by(A, Setup::of(replicas));
+        cluster.run_for(seconds(2)).cut([from], [to]);
+        cluster.wipe([C]).start([C]).run_for(seconds(5));
+        assert!(cluster.is_caught_up(C));
+    }
+}

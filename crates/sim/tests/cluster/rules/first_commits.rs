@@ -288,7 +288,11 @@ fn a_recovery_refuses_a_copy_whose_payment_would_replace_one_that_full_disks_hav
 }
 
 fn on_the_previous_release(replicas: u8) -> Cluster {
-    let mut cluster = before_the_raise(Setup::of(replicas));
+    previous_release_with(Setup::of(replicas))
+}
+
+fn previous_release_with(setup: Setup) -> Cluster {
+    let mut cluster = before_the_raise(setup);
     let all = cluster.all();
     let older = Release::ALL[Release::ALL.len() - 2];
     cluster.stop(all.clone()).install(all.clone(), older);
@@ -330,6 +334,69 @@ fn rule_17_the_status_names_a_copy_that_lacks_what_a_majority_holds() {
             assert!(trouble.contains("replica 1 has the latest"), "{trouble}");
             cluster.wipe([B]).start([B]).assert_holds(x);
         }
+    }
+}
+
+/// Has the previous release acknowledge a payment, behind which `more` reach every log, and cuts the
+/// power. No view may form beside the copy's disk in B, and the payment must survive.
+#[track_caller]
+fn assert_is_refused(mut cluster: Cluster, more: usize, copy: &[Image], candidate: u8) {
+    let all = cluster.all();
+    cluster.run_for(seconds(1)).hold(Messages::of("prepare-ok"));
+    let x = cluster.write_uncommitted(A, all.clone(), transfer(1, 2, 100));
+    let acks = cluster.take_held(Messages::of("prepare-ok"));
+    for _ in 0..more {
+        cluster.write_uncommitted(A, all.clone(), transfer(1, 2, 7));
+    }
+    cluster.take_held(Messages::of("prepare-ok"));
+    cluster.allow(Messages::of("prepare-ok")).deliver(acks);
+    cluster.run_until("A commits", |it| it.status(A).applied >= x.position);
+    cluster.crash(all.clone()).heal();
+
+    cluster.install(all.clone(), Release::NEWEST);
+    cluster.mount_foreign([B], copy);
+    cluster.nominate(candidate).start(all).run_for(seconds(3));
+    assert_eq!(cluster.heal().run_for(seconds(5)).leader(), None);
+    cluster.wipe([B]).start([B]).assert_holds(x);
+}
+
+#[test]
+fn rule_17_a_copy_that_leads_the_start_looks_for_a_fork_before_its_checkpoint() {
+    for replicas in [3, 6] {
+        let start = || previous_release_with(Setup::of(replicas).tiny());
+        let mut copy = start();
+        change_views(&mut copy, 3).commit_blocks(70);
+        assert_is_refused(start(), 0, &staging(copy), B);
+    }
+}
+
+#[test]
+fn rule_17_a_copy_is_refused_although_it_wrote_in_an_earlier_view_than_the_majority() {
+    let mut copy = on_the_previous_release(3);
+    copy.commit(transfer(2, 1, 7));
+    change_views(&mut copy, 30).run_for(millis(200));
+    let copy = copy.crash([A, B, C]).disk_image(B);
+    // The copy's log is as long as the real one, and then shorter.
+    for (candidate, more) in [(A, 0), (B, 0), (A, 1), (B, 1)] {
+        let mut cluster = on_the_previous_release(3);
+        cluster.stop([A, B, C]).nominate(A).start([A, B, C]);
+        cluster.run_until_leading(A).heal();
+        assert_is_refused(cluster, more, &[copy.clone(), copy.clone()], candidate);
+    }
+}
+
+#[test]
+fn the_last_holder_leads_a_start_beside_a_stale_tail_and_an_old_disk_from_before_its_checkpoint() {
+    for has_tail in [false, true] {
+        let mut cluster = Cluster::led_by(A, Setup::of(3).tiny());
+        let old = cluster.run_for(seconds(1)).disk_image(C);
+        if has_tail {
+            cluster.write_uncommitted(A, [], transfer(1, 2, 7));
+        }
+        cluster.crash([A]).heal().commit_blocks(70);
+        let x = cluster.commit(transfer(1, 2, 100));
+        cluster.crash([B, C]).roll_back(C, &old);
+        cluster.start([A, B, C]).assert_holds(x);
     }
 }
 
