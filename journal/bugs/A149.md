@@ -13,3 +13,6 @@ an earlier release or build, or for a note that cannot be written. It was not ma
 The expected failure lost those messages until the replica counted, which it now never would. So the test stops losing them after two seconds if the replica is still waiting.
 
 **Cost.** A rebuild may take one more period of gossip and two more flushes. If a peer falls silent just then, the rebuild waits until that peer is out of touch.
+
+**Review.** Beside real processes of two earlier builds, a rebuild counted within a second, with three replicas and with six. A one-way link holds up none with five or six:
+`a_replica_is_rebuilt_although_a_link_to_one_backup_works_only_one_way`. With three, a replica that cannot hear a peer waits, as it does without this fix.

@@ -14,3 +14,6 @@ have been enough, since an entry can be lost after the record has been counted.
 
 **Cost.** The layout is the same. A replica that restarts from such a superblock forgets its `--id-window`, as a rebuilt one does. The ledger's own window does not change.
 If it had also lost its head and was fetching a checkpoint, it counts as empty until it has caught up.
+
+**Review.** With all three fields left out of every superblock that vouches, the simulator's tests of vouching and of copies still passed. The window changes only through the log, so no outcome can differ.
+The loss itself has still not been run with a long name, since the simulator's name is fixed.

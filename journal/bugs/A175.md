@@ -12,3 +12,5 @@ fetched that checkpoint and answered a retry from it. That is a way round [A53](
 **Test.** `rule_17_a_checkpoint_from_a_restarted_peer_does_not_show_what_too_few_have_recorded`
 
 **Cost.** At most one read index after a state transfer.
+
+**Review.** Every way in which a commit point advances was read again, and no other shows a held one. Nothing new was run.
