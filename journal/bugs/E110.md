@@ -19,4 +19,4 @@ Those four lack an acknowledged payment only if two of them are old.
 
 **Cost.** With three or five replicas, such a cold start can need `recover`, even if the batch was never acknowledged. An empty replica keeps up to 48 MiB of garbled blocks in memory.
 
-**Review.** Power cuts under load with torn writes, also beside a wiped disk or a lost superblock, caused no stall. Taking the commit point for the parent caused [E113](E113.md).
+**Review.** Power cuts under load with torn writes, also beside a wiped disk or a lost superblock, caused no new stall. The fix caused [E113](E113.md) and [E114](E114.md).

@@ -132,6 +132,7 @@ impl Node {
 
     /// Call before the first poll, if this replica is empty but has found a log on its disk. The
     /// replica had followed that log's view, so it must not promise that view or an earlier one.
+    /// It may be called again, once that log's hash is known.
     pub fn recall(&mut self, remnant: Remnant) {
         let view = self.common.hard_state.view.max(remnant.log_view);
         self.common.set_view(view);

@@ -285,6 +285,7 @@ impl Replica {
             Body::Protocol(message)
                 if message.ack().is_some_and(|ack| self.log.contradicts(ack)) => {}
             Body::Protocol(message) => {
+                self.place_remnant(&message);
                 self.node.receive(from, message, &self.log_state());
                 self.run_protocol_effects();
             }

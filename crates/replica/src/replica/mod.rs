@@ -277,6 +277,18 @@ impl Replica {
         }
     }
 
+    /// Learns from a voter's report what this empty replica's garbled blocks follow, and so their
+    /// hashes. This replica's own report changes, so it takes the next view change to use them.
+    fn place_remnant(&mut self, message: &vsr::Message) {
+        if let vsr::Message::DoViewChange { report, .. } = message
+            && report.trust_level.is_sound()
+            && self.node.trust_level() == vsr::TrustLevel::Empty
+            && (self.remnants).follow(self.cx.store.ledger(), report.log_view, report.head)
+        {
+            self.recall_remnant();
+        }
+    }
+
     fn assemble(
         mut cx: Context,
         superblock_writer: SuperblockWriter,

@@ -131,6 +131,25 @@ impl Remnants {
         likely.chain(sure).max_by_key(|it| it.rank())
     }
 
+    /// Works out the hashes of the garbled blocks that `view` wrote after `head`, which a peer has
+    /// in that view's log. Returns whether that gave a better log.
+    pub fn follow(&mut self, ledger: LedgerId, view: View, mut head: Head) -> bool {
+        let before = self.sure(ledger);
+        loop {
+            let logged = self.garbled.iter().filter(|it| it.0 == head.blocks);
+            let place = head.blocks % OVERFLOW_BLOCKS;
+            let in_area = self.garbled_overflow.iter().filter(|it| it.0 == place);
+            let next = (logged.chain(in_area))
+                .filter_map(|it| reseal(ledger, std::slice::from_ref(&it.1), head, |_| true))
+                .find(|it| it.stamp().view == view);
+            let Some(block) = next else {
+                return self.sure(ledger) != before;
+            };
+            head = block.head();
+            self.consider(&block);
+        }
+    }
+
     fn sure(&self, ledger: LedgerId) -> Option<Remnant> {
         self.best.iter().find(|it| it.0 == ledger).map(|it| it.1)
     }

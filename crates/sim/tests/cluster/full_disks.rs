@@ -983,7 +983,7 @@ fn a_cold_start_keeps_or_waits_for_a_last_block_whose_hash_is_destroyed() {
         (3..4, 0x5a, [true; 4]),
         (0..16, 0, [true; 4]),
         (0..16, 0x5a, [true, true, false, false]),
-        (0..64, 0, [true, false, false, false]),
+        (0..64, 0, [true, true, false, false]),
     ] {
         for (nth, make) in ONLY_ON_C.into_iter().enumerate() {
             let mut cluster = destroy_the_last_header(make(), span.clone(), filler);
@@ -1000,8 +1000,9 @@ fn a_cold_start_keeps_or_waits_for_a_last_block_whose_hash_is_destroyed() {
 
 #[test]
 fn a_batch_is_not_dropped_from_a_disk_that_has_no_header_left() {
-    let cases = ONLY_ON_C.map(|make| [(make, true), (make, false)]);
-    for (make, starts_first) in cases.concat() {
+    // For each of `ONLY_ON_C`, whether C's blocks follow on from A's old log.
+    let cases = ONLY_ON_C.into_iter().zip([true, true, false, true]);
+    for ((make, is_shown), starts_first) in cases.flat_map(|it| [(it, true), (it, false)]) {
         let mut cluster = make();
         cluster.tamper([C], |drive| {
             for place in drive.medium.written_in_log() {
@@ -1013,7 +1014,11 @@ fn a_batch_is_not_dropped_from_a_disk_that_has_no_header_left() {
         });
 
         if starts_first {
-            assert_eq!(cluster.start([A, B, C]).run_for(seconds(10)).leader(), None);
+            let leader = cluster.start([A, B, C]).run_for(seconds(10)).leader();
+            assert_eq!(leader.is_some(), is_shown);
+            if is_shown {
+                assert_eq!(cluster.balance(2), 1000);
+            }
         }
         cluster.crash([A, B, C]).recover([A, B, C]);
         assert_eq!(cluster.start([A, B, C]).balance(2), 1000);
@@ -1507,4 +1512,28 @@ fn a_recovery_does_not_join_a_dropped_views_block_to_a_log_that_it_never_followe
     let report = cluster.recover([A, B, C, D, E]);
     assert_eq!(report.kept.position, kept.position);
     assert_eq!(cluster.start([A, B, C, D, E]).balance(2), 1);
+}
+
+#[test]
+fn an_empty_replica_learns_from_its_peers_what_its_block_without_a_header_follows() {
+    let mut cluster = Cluster::led_by(A, Setup::of(3));
+    let before = cluster.commit_blocks(3).commit(transfer(3, 4, 1));
+    let last = cluster.settle().write_uncommitted(A, [], transfer(1, 2, 7));
+    let place = |it: Paid| cluster.world.find_entry(ReplicaId(A), it.position).unwrap();
+    let [(before, _), (last, _)] = [before, last].map(place);
+    cluster.crash([A, B, C]).heal().lose_superblocks([A]);
+    cluster.tamper([A], |drive| {
+        drive.medium.edit(before, |bytes| bytes.fill(0));
+        drive.medium.edit(last, |bytes| bytes[..64].fill(0));
+    });
+
+    assert!(
+        cluster
+            .start([A, B, C])
+            .run_for(seconds(10))
+            .leader()
+            .is_some()
+    );
+    assert_eq!(cluster.balance(2), 7);
+    cluster.assert_repairs();
 }
