@@ -7,8 +7,10 @@ the copy's entries. If there was little history before that point, the plan had 
 
 **Cause.** The search for a second log went back from the newest checkpoint, and not from the one that the plan starts from.
 
-**Fix.** It goes back from both.
+**Fix.** Since [B102](B102.md), it covers all the history before the newest.
 
 **Test.** `a_restore_to_a_point_looks_for_a_fork_before_its_own_checkpoint`
 
-**Cost.** A second search, if the two checkpoints differ.
+**Cost.** See B102.
+
+**Review.** The second search that first fixed this became needless. The plan now refuses and lists both logs, where it only warned.

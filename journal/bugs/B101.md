@@ -13,3 +13,5 @@ counted at the larger one. B3 lists that.
 **Test.** `the_peers_of_a_larger_new_cluster_do_not_outvote_an_old_one_that_is_unreachable`
 
 **Cost.** None.
+
+**Review.** Read. If only a few replicas have recorded addresses and most of those machines are gone, `--yes` refuses although the other `--peers` are seen to be stopped. That errs on the safe side, and `--confirm` works.

@@ -1,19 +1,19 @@
 # B102: a restore that leaves the history unread can keep a copy's log
 
-**Status:** open, partly fixed
+**Status:** fixed
 
 **How it showed.** Found in review of [B91](B91.md). The store held the real log and a copy's longer one, and no record of the fork, as after the previous release or the loss of that object.
 The plan kept the copy's. Its only warning was of unread history, which said that the balances were right, and `--allow-unread-history` accepts that.
 
 **Cause.** A plan searched the last 4 GiB before its checkpoint for a second log. That is a sixth of a standard epoch.
 
-**Fix.** It searches at least a whole epoch, and the warning and the flag's help now say what they assume. `--read-history` and `archive verify` search everything.
+**Fix.** The only sign of the real log may be one object, under any part of the history. So every plan lists all of it, an epoch at a time, and compares the keys with
+the checkpoint's hashes. It reads only the objects that do not match. Where an index is lost, it follows the log's own hashes. If blocks are lost there too,
+it warns of lost history, which `--allow-unread-history` does not accept.
 
-What is left is a copy that went on for over an epoch after the real log's end. The only sign of the real log may then be one object, under any part of the history.
-A plan that has not listed that part sees the same as in a sound store. So it must list all of it: 6,144 listings or more for each epoch, and 40 million for a year at the planned load.
-[B70](B70.md) is the bug of making a restore wait for work that grows with the history, so that is left to `--read-history`.
+**Test.** `a_plan_finds_an_old_fork_that_has_no_record`, `a_fork_without_a_record_is_found_anywhere_in_the_last_epoch`,
+`the_logs_of_an_old_fork_are_offered_with_no_record_or_an_empty_one`, `no_lost_index_hides_an_old_fork_or_makes_one_log_look_like_two`
 
-**Test.** `a_fork_without_a_record_is_found_anywhere_in_the_last_epoch`, `reading_the_history_finds_an_old_fork_and_an_empty_record_offers_its_logs`,
-`known_bug_b102_a_plan_finds_an_old_fork_that_has_no_record`
-
-**Cost.** With the standard geometry, a plan lists an epoch's log in each store, where it listed a sixth. That was not timed against a real store.
+**Cost.** A restore waits for work that grows with the history, which takes back part of what [B70](B70.md) gained. The search makes 6,144 listings or more of each store for each epoch,
+and reads the index. That is 40 million listings for a year at the planned load: about a day for each store, at 16 at once and 30 ms each. It was not timed against a real store.
+It is made again for each recovery since the last restore, and a restore makes its plan twice. No flag skips it.

@@ -12,3 +12,5 @@ The replica counted as unreachable, so a script could not restore.
 **Test.** `a_refusal_counts_although_the_name_has_another_address_that_cannot_be_used`
 
 **Cost.** None.
+
+**Review.** Read. Nothing was found.

@@ -14,4 +14,4 @@ being within a time target.
 
 **Cost.** If the disks have lost or pruned that block, the plan also warns of logs that part only after the target.
 
-**Review.** Read, and tried for false warnings in the operator's random steps. A disk with no intact block at the target or in the 16 where the shorter log ends still shows nothing.
+**Review.** Read, and tried for false warnings in the operator's random steps. It found [B104](B104.md).

@@ -12,3 +12,5 @@ No replica had recorded the fork. On real processes a restore kept the copy's lo
 **Test.** `a_recovered_copy_does_not_hide_the_real_log_although_the_fork_has_no_record`
 
 **Cost.** That search is made once more for each recovery since the last restore. `archive verify` makes it over all the history.
+
+**Review.** Read, and tried for false warnings in the operator's random steps. Nothing was found. Since [B102](B102.md), a plan too searches all the history.

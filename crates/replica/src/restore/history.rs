@@ -4,6 +4,8 @@
 //! A restored cluster reads old history from the archive, and the old disks may then be erased. So
 //! an object that the archive has lost since it was read back would otherwise be lost for good.
 
+use std::cell::RefCell;
+
 use mendlog_archive::{Archive, Outage};
 use mendlog_base::Head;
 use mendlog_state::{Checkpoint, Manifest, SegmentIndex};
@@ -102,42 +104,64 @@ pub(super) fn count_lost(
     Ok(lost + counts.into_iter().sum::<u64>())
 }
 
-/// The index of a block at which the archives of `theirs` have another log than the one that leads
-/// to `base` in `source`, if they have in its last epoch or its last `reach` blocks. A replica
-/// records such a fork, but the record can be lost, and the previous release wrote none.
+/// What a search for a second log found.
+#[derive(Default)]
+pub(super) struct Compared {
+    /// The index of a block at which there is another log.
+    pub differs_at: Option<u64>,
+    /// How many blocks could not be compared, because both they and their hashes are lost.
+    pub lost: u64,
+}
+
+/// Searches the archives of `theirs` for another log than the one that leads to `base` in `source`.
+/// A replica records such a fork, but the record can be lost, and the previous release wrote none.
+/// The only sign of it may be one object, so this lists all the history, an epoch at a time.
 pub(super) fn other_log_before(
     source: &Source,
     theirs: &Source,
     host: &dyn Host,
     base: Option<Checkpoint>,
-    reach: u64,
-) -> Result<Option<u64>, RestoreError> {
+) -> Result<Compared, RestoreError> {
+    let mut compared = Compared::default();
     let Some(base) = base else {
-        return Ok(None);
+        return Ok(compared);
     };
     let manifest = Manifest::read_listing(source.store(), base).map_err(|it| source.explain(it));
     let Some(manifest) = unless_missing(manifest)? else {
-        return Ok(None);
+        return Ok(compared);
     };
-    let geometry = source.store().geometry();
-    let epoch_blocks = u64::from(geometry.epoch_segments()) * u64::from(geometry.segment_blocks);
-    let first = base.head.blocks.saturating_sub(reach.max(epoch_blocks));
-    let is_within = |end: Head| end.blocks > first;
-    let mut segments = Vec::new();
-    for epoch in manifest.epochs.iter().filter(|it| is_within(it.end)) {
-        let listed = epoch.segments(source.store());
-        segments
-            .extend(unless_missing(listed.map_err(|it| source.explain(it)))?.unwrap_or_default());
+    let compare = |extent: &Extent| match unless_missing(extent.names(source))? {
+        Some(names) => Ok((theirs.other_log_within(&names)?, None)),
+        None => Ok((None, extent.segment().map(|it| (it.start.blocks, it.end)))),
+    };
+    for epoch in manifest.epochs.iter().map(Some).chain([None]) {
+        let mut unindexed = Vec::new();
+        let mut segments = manifest.segments.clone();
+        if let Some(epoch) = epoch {
+            let listed = epoch.segments(source.store());
+            let listed = unless_missing(listed.map_err(|it| source.explain(it)))?;
+            unindexed.extend(listed.is_none().then_some((epoch.start.blocks, epoch.end)));
+            segments = listed.unwrap_or_default();
+        }
+        let extents = Extent::of_log(source, &segments);
+        let results = map_in_waves(host, Stage::Verifying, &extents, Extent::blocks, compare)?;
+        unindexed.extend(results.iter().filter_map(|it| it.1));
+        unindexed.dedup();
+        let found = RefCell::new(Vec::from_iter(results.iter().filter_map(|it| it.0)));
+        // Where the index is lost, the log's own blocks give its hashes.
+        for (first, end) in unindexed {
+            compared.lost += follow_back(source, first, end, |blocks| {
+                let names: Vec<_> = blocks.iter().map(Block::name).collect();
+                found.borrow_mut().extend(theirs.other_log_within(&names)?);
+                Ok(())
+            })?;
+        }
+        compared.differs_at = found.into_inner().into_iter().min();
+        if compared.differs_at.is_some() {
+            break;
+        }
     }
-    segments.extend(&manifest.segments);
-    segments.retain(|it| is_within(it.end));
-    let extents = Extent::of_log(source, &segments);
-    let compare = |extent: &Extent| {
-        let names = unless_missing(extent.names(source))?;
-        Ok(theirs.other_log_within(&names.unwrap_or_default())?)
-    };
-    let found = map_in_waves(host, Stage::Verifying, &extents, Extent::blocks, compare)?;
-    Ok(found.into_iter().flatten().min())
+    Ok(compared)
 }
 
 /// Follows the log back from `end` to block `first` by its parent hashes, and counts the blocks

@@ -50,8 +50,8 @@ pub enum Warning {
     /// The archived log up to this position, that of the base checkpoint, has not been read.
     #[error(
         "the history up to position {0} has not been read, so some of it may be lost; the balances \
-         are right unless a copy of the cluster once wrote to the store; go on and then run \
-         `mendlog archive verify`, or add --read-history, which can take days"
+         are right either way; go on and then run `mendlog archive verify`, or add --read-history, \
+         which can take days"
     )]
     UnreadHistory(Position),
     /// The newest epoch marker cannot be read, so it is not known how far the log went.
@@ -106,6 +106,13 @@ pub enum Warning {
          this plan keeps the real log"
     )]
     OtherTail,
+    /// The salvaged disks lack the target's block, and any later one that could be compared.
+    #[error(
+        "the salvaged disks have no intact block that shows whether they have the archive's log at \
+         the target; give more disks with --salvage, or check in a rehearsal that this plan keeps \
+         the real log"
+    )]
+    UncomparedDisks,
     /// A salvaged disk records that the restore to this incarnation replaced its cluster, and there
     /// is no store in which to find that one's log.
     #[error(
@@ -203,10 +210,14 @@ impl Plan {
     /// The warnings that follow from the search for the log.
     fn doubts(&self, findings: &Findings) -> Vec<Warning> {
         let mut warnings = Vec::new();
-        let has_two_logs = findings.has_two_logs || findings.has_older_fork;
-        warnings.extend(has_two_logs.then_some(Warning::TwoLogs));
+        warnings.extend(findings.has_two_logs.then_some(Warning::TwoLogs));
         warnings.extend(findings.lost_origin.map(Warning::LostOrigin));
         warnings.extend(findings.has_other_tail.then_some(Warning::OtherTail));
+        warnings.extend((findings.has_uncompared_disks).then_some(Warning::UncomparedDisks));
+        // A second log can hide where these are, so they are more than unread.
+        if let (None, lost @ 1..) = (findings.lost_history, findings.known_lost) {
+            warnings.push(Warning::LostHistory(lost));
+        }
         match (findings.lost_history, self.base) {
             (Some(lost @ 1..), _) => warnings.push(Warning::LostHistory(lost)),
             (None, Some(base)) => warnings.push(Warning::UnreadHistory(base.head.position)),

@@ -35,9 +35,6 @@ pub struct Settings {
     /// The most blocks of archived history that the plan reads unasked, or `None` for the default.
     /// If there are more, it warns until [`Plan::read_history`] is called.
     pub history_limit: Option<u64>,
-    /// How many blocks before a checkpoint the plan searches unasked for a second log, or `None`
-    /// for the default. It always searches one epoch.
-    pub fork_reach: Option<u64>,
     /// Whether to number the incarnation as earlier releases did, without regard to which store it
     /// is restored from. That is only for comparing a restore with theirs, byte for byte.
     pub has_old_numbering: bool,
@@ -135,9 +132,10 @@ impl Plan {
         let forks = [source.forked_from()?, search::stores_differ_at(&source)?];
         let mut forked_from = forks.into_iter().flatten().min();
         let newest = epochs.readable.last().map(|it| it.base);
-        let reach = settings.fork_reach.unwrap_or(PLAN_HISTORY_BLOCKS);
+        let mut known_lost = 0;
         if forked_from.is_none() {
-            forked_from = history::other_log_before(&source, &source, host, newest, reach)?;
+            let compared = history::other_log_before(&source, &source, host, newest)?;
+            (forked_from, known_lost) = (compared.differs_at, compared.lost);
         }
         source.has_two_logs = forked_from.is_some();
         checkpoints.retain(|it| forked_from.is_none_or(|from| it.head.blocks <= from));
@@ -218,18 +216,17 @@ impl Plan {
             Some((disks, at_target)) => disks_differ(&source, disks, &chain, at_target)?,
             None => false,
         };
-        let has_other_tail = match compared.filter(|_| !disks_differ) {
+        let tail_differs = match compared.filter(|_| !disks_differ) {
             Some((disks, at_target)) => search::tail_differs(&source, disks, &chain, at_target)?,
-            None => false,
+            None => Some(false),
         };
         let added = |other| Self::blocks_added_by(sources, other, geometry);
-        let differs_at = |it: &Source| history::other_log_before(&source, it, host, base, reach);
+        let differs_at =
+            |it: &_| Ok(history::other_log_before(&source, it, host, base)?.differs_at);
         let rivals = &parent.rivals;
         let others = other_logs(
             sources, &source, &chain, at_target, rivals, added, differs_at,
         )?;
-        // The base may be further back than the search from the newest checkpoint went.
-        let has_older_fork = has_archive && base != newest && differs_at(&source)?.is_some();
         let is_end_proven = salvage.is_some_and(|it| it.is_complete);
         // Only this flag is stored with the plan, so it must not be set if there is any doubt.
         if let Some(salvage) = &mut salvage {
@@ -238,9 +235,10 @@ impl Plan {
         }
         let history_limit = settings.history_limit.unwrap_or(PLAN_HISTORY_BLOCKS);
         let findings = Findings {
-            has_other_tail,
+            has_other_tail: tail_differs == Some(true),
+            has_uncompared_disks: tail_differs.is_none(),
             lost_origin,
-            has_older_fork,
+            known_lost,
             reaches_target,
             is_end_proven,
             has_two_logs: forked_from.is_some() || !sources.branches.is_empty() || disks_differ,
@@ -350,7 +348,6 @@ impl Plan {
         let settings = Settings {
             // A plan that this run made has read the history already, if it was going to.
             history_limit: self.findings.as_ref().map(|_| 0),
-            fork_reach: None,
             target: self.target,
             from,
             name: Some(self.cluster.name.clone()),
@@ -366,7 +363,6 @@ impl Plan {
             && now.base == self.base
         {
             theirs.lost_history = theirs.lost_history.or(ours.lost_history);
-            theirs.has_older_fork |= ours.has_older_fork;
         }
         Ok(Some(now))
     }
@@ -380,24 +376,6 @@ impl Plan {
             let ledger = self.founding.ledger;
             let source = Source::new(&sources, ledger, self.cluster.geometry, &[self.parent])?;
             findings.lost_history = Some(history::count_lost(&source, host, base)?);
-            let differs_at =
-                |it: &Source| history::other_log_before(&source, it, host, Some(base), u64::MAX);
-            let parent = Founding {
-                ledger,
-                incarnation: self.parent,
-            };
-            let rivals = Contents::read(&sources.buckets)?.rivals(&sources.buckets, parent);
-            let added = |other| Self::blocks_added_by(&sources, other, self.cluster.geometry);
-            let chain = &self.chain;
-            let cut = Some(Cut {
-                target: Target::Position(chain.end().position),
-                end: chain.end(),
-            });
-            let others = other_logs(&sources, &source, chain, cut, &rivals, added, differs_at)?;
-            // One that has a warning of its own needs no second.
-            let mut others = others.iter().filter(|it| it.has_two_logs);
-            findings.has_older_fork |= differs_at(&source)?.is_some()
-                || others.any(|it| !findings.other_logs.contains(&it.incarnation));
         }
         Ok(())
     }

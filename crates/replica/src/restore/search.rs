@@ -55,8 +55,10 @@ pub(super) struct Findings {
     /// Whether the disks' log differs from the archive's within the target, but only in entries
     /// that no disk knows to be committed.
     pub has_other_tail: bool,
-    /// Whether there is a second log before the base, which was found after that was chosen.
-    pub has_older_fork: bool,
+    /// Whether too few blocks are intact to show if the disks have the kept log.
+    pub has_uncompared_disks: bool,
+    /// How many lost blocks of history the search for a second log came across.
+    pub known_lost: u64,
     /// A later incarnation that has a log and no origin, and so cannot be compared.
     pub lost_origin: Option<u64>,
     /// Whether the log was followed as far as the target.
@@ -298,31 +300,33 @@ pub(super) fn disks_differ(
     cut: Cut,
 ) -> Result<bool, RestoreError> {
     let committed_at = |index| disks.committed_at(source, index);
-    differs(source, chain, cut, disks.report.committed, committed_at)
+    Ok(differs(source, chain, cut, disks.report.committed, committed_at)? == Some(true))
 }
 
 /// Like [`disks_differ`], for the whole of the disks' log. Its last entries may have been
-/// acknowledged although no disk has recorded that they are committed.
+/// acknowledged although no disk has recorded that they are committed. `None` means that the logs
+/// could not be compared.
 pub(super) fn tail_differs(
     source: &Source,
     disks: &Surveyed,
     chain: &Chain,
     cut: Cut,
-) -> Result<bool, RestoreError> {
+) -> Result<Option<bool>, RestoreError> {
     let held_at = |index| disks.held_at(source, index);
     differs(source, chain, cut, disks.report.kept, held_at)
 }
 
 /// Whether the log that ends at `last` differs from `chain` within the target. `copies_at` gives
-/// the head at each disk's copy of one of its blocks.
+/// the head at each disk's copy of one of its blocks. `None` means that too few are intact to tell.
 fn differs(
     source: &Source,
     chain: &Chain,
     cut: Cut,
     last: Head,
     copies_at: impl Fn(u64) -> Vec<Head>,
-) -> Result<bool, RestoreError> {
+) -> Result<Option<bool>, RestoreError> {
     let end = last.blocks.min(cut.end.blocks + 1);
+    let mut is_last_ours = false;
     for index in end.saturating_sub(2)..end {
         let ours = hashes_at(source, chain, index)?;
         let theirs = copies_at(index);
@@ -330,14 +334,15 @@ fn differs(
             .iter()
             .any(|&it| index < cut.end.blocks || cut.wants(it));
         // One disk may have a stale block, so the logs differ only if none has ours.
-        if is_wanted && !ours.is_empty() && !theirs.iter().any(|it| ours.contains(&it.hash)) {
-            return Ok(true);
+        is_last_ours = theirs.iter().any(|it| ours.contains(&it.hash));
+        if is_wanted && !ours.is_empty() && !is_last_ours {
+            return Ok(Some(true));
         }
     }
     let last_kept = end.min(cut.end.blocks).checked_sub(1);
-    if last_kept.is_none_or(|index| !copies_at(index).is_empty()) {
-        return Ok(false);
-    }
+    let Some(last_kept) = last_kept.filter(|&index| copies_at(index).is_empty()) else {
+        return Ok(Some(false));
+    };
     // The disks have lost or pruned that block, so only a later one can show that the logs agree.
     let end = last.blocks.min(listed_end(source.archives())?);
     for index in (end.saturating_sub(COMPARE_REACH)..end).rev() {
@@ -347,10 +352,14 @@ fn differs(
         }
         let ours = blocks_at(source, index)?;
         if !ours.is_empty() {
-            return Ok(!theirs.iter().any(|it| ours.contains(it)));
+            let agrees = theirs.iter().any(|it| ours.contains(it));
+            if !agrees || index > last_kept {
+                return Ok(Some(!agrees));
+            }
+            break;
         }
     }
-    Ok(false)
+    Ok(is_last_ours.then_some(false))
 }
 
 /// Whether the log that ends with `chain` is known to begin with the log that ends at `head`.

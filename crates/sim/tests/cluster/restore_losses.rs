@@ -1817,11 +1817,10 @@ fn with_an_old_fork_that_has_no_record() -> (Cluster, Cluster, Paid, Position) {
     (real, copy, last, soon_after)
 }
 
-/// Settings with which the history is as much too long to search as a real ledger's is.
+/// Settings with which the history is as much too long to read as a real ledger's is.
 fn with_a_long_history() -> Settings {
     Settings {
         history_limit: Some(0),
-        fork_reach: Some(0),
         ..Settings::default()
     }
 }
@@ -1849,14 +1848,13 @@ fn a_restore_to_a_point_looks_for_a_fork_before_its_own_checkpoint() {
     let (real, _, _, soon_after) = with_an_old_fork_that_has_no_record();
     let settings = Settings {
         target: Target::Position(soon_after),
-        fork_reach: Some(soon_after.0),
         ..Settings::default()
     };
     let sources = real.restore_sources([]);
 
-    let plan = Plan::new(&sources, &settings, &Sequential).unwrap();
+    let plan = Plan::new(&sources, &settings, &Sequential);
 
-    assert_eq!(plan.assess(&sources).unwrap().warnings, [Warning::TwoLogs]);
+    assert!(matches!(plan, Err(RestoreError::TwoLogs(_))));
 }
 
 #[test]
@@ -1870,8 +1868,10 @@ fn a_recovered_copy_does_not_hide_the_real_log_although_the_fork_has_no_record()
     assert_eq!(warnings(&sources).unwrap(), [Warning::OtherLog(0)]);
     assert!(!passes_a_check(&real));
     let mut plan = Plan::new(&sources, &with_a_long_history(), &Sequential).unwrap();
+    let warned = |plan: &Plan| plan.assess(&sources).unwrap().warnings;
+    assert!(warned(&plan).contains(&Warning::OtherLog(0)));
     plan.read_history(&sources, &Sequential).unwrap();
-    assert_eq!(plan.assess(&sources).unwrap().warnings, [Warning::TwoLogs]);
+    assert_eq!(warned(&plan), [Warning::OtherLog(0)]);
 
     let settings = Settings {
         from: Some(0),
@@ -1881,8 +1881,7 @@ fn a_recovered_copy_does_not_hide_the_real_log_although_the_fork_has_no_record()
 }
 
 #[test]
-#[should_panic(expected = "only the unread history is reported")]
-fn known_bug_b102_a_plan_finds_an_old_fork_that_has_no_record() {
+fn a_plan_finds_an_old_fork_that_has_no_record() {
     let (real, ..) = with_an_old_fork_that_has_no_record();
     let sources = real.restore_sources([]);
 
@@ -1898,16 +1897,15 @@ fn known_bug_b102_a_plan_finds_an_old_fork_that_has_no_record() {
 }
 
 #[test]
-fn reading_the_history_finds_an_old_fork_and_an_empty_record_offers_its_logs() {
+fn the_logs_of_an_old_fork_are_offered_with_no_record_or_an_empty_one() {
     let (real, _, last, _) = with_an_old_fork_that_has_no_record();
     let sources = real.restore_sources([]);
-    let mut plan = Plan::new(&sources, &with_a_long_history(), &Sequential).unwrap();
 
-    plan.read_history(&sources, &Sequential).unwrap();
+    assert_real_log_is_offered(sources.clone(), &with_a_long_history(), last);
 
-    assert_eq!(plan.assess(&sources).unwrap().warnings, [Warning::TwoLogs]);
     assert!(!passes_a_check(&real));
-    let record = format!("incarnations/{}-{:016x}-forked", plan.founding.ledger, 0);
+    let check = ArchiveCheck::open(&sources.buckets, None).unwrap();
+    let record = format!("incarnations/{}-{:016x}-forked", check.founding().ledger, 0);
     (real.bucket(0).objects).with_objects(|it| it.insert(record, Bytes::new()));
     assert_real_log_is_offered(sources, &with_a_long_history(), last);
 }
@@ -1923,4 +1921,78 @@ fn a_recorded_fork_under_an_earlier_incarnation_is_found_however_old_it_is() {
 
     let warned = plan.assess(&sources).unwrap().warnings;
     assert!(warned.contains(&Warning::OtherLog(0)));
+}
+
+#[test]
+fn a_record_under_an_earlier_incarnation_counts_although_the_other_log_is_lost() {
+    let (real, mut copy, _) = with_two_logs_in_one_store();
+    recover_and_run(copy.stop(ALL), 80);
+    real.bucket(0).remove("/log/");
+    add_uploads(&real, &copy);
+
+    let warned = warnings(&real.restore_sources([])).unwrap();
+
+    assert_eq!(warned, [Warning::OtherLog(0)]);
+}
+
+/// Whether a plan that leaves the history unread is refused, or warns of more than that.
+fn doubts_a_long_history(cluster: &Cluster) -> bool {
+    let sources = cluster.restore_sources([]);
+    let Ok(plan) = Plan::new(&sources, &with_a_long_history(), &Sequential) else {
+        return true;
+    };
+    let warned = plan.assess(&sources).unwrap().warnings;
+    !matches!(warned[..], [] | [Warning::UnreadHistory(_)])
+}
+
+#[test]
+fn no_lost_index_hides_an_old_fork_or_makes_one_log_look_like_two() {
+    let (real, copy, ..) = with_an_old_fork_that_has_no_record();
+    let real_keys = real.bucket(0).keys("/log/");
+    let copys_keys = copy.bucket(0).keys("/log/");
+    let all = real.bucket(0).objects.with_objects(|it| it.clone());
+    let tables = real.bucket(0).keys("/tables/");
+    let indexes = tables
+        .iter()
+        .filter(|it| it.contains("/segment-") || it.contains("/epoch-"));
+    assert!(indexes.clone().count() > 3);
+    for index in indexes {
+        let without = |logs: &[&String]| {
+            real.bucket(0).objects.with_objects(|it| {
+                *it = all.clone();
+                it.retain(|key, _| key != index && !logs.contains(&key));
+            });
+            doubts_a_long_history(&real)
+        };
+        assert!(without(&[]), "{index}");
+        let only_real = real_keys.iter().filter(|it| !copys_keys.contains(it));
+        assert!(!without(&Vec::from_iter(only_real)), "{index}");
+        // The copy's blocks, which would give the lost hashes, are lost too.
+        let early = &copys_keys[..copys_keys.len() / 2];
+        assert!(without(&Vec::from_iter(early)), "{index}");
+    }
+}
+
+#[test]
+fn a_restore_to_a_point_warns_if_no_block_of_the_disks_can_be_compared() {
+    let [mut real, mut copy] = [(); 2].map(|()| with_bucket());
+    for cluster in [&mut real, &mut copy] {
+        cluster.assert_archived();
+    }
+    pay(copy.run_for(seconds(60)), 5);
+    let own = real.bucket(0).objects.with_objects(|it| it.clone());
+    let paid = pay(&mut real, 12);
+    real.assert_archived().run_for(seconds(1)).crash(ALL);
+    for it in &paid[..9] {
+        real.damage_with([B], it.position, Corruption::Zero);
+    }
+    let old = real.destroy_all_disks();
+    let target = Target::Position(paid[2].position);
+    let warned = |real: &Cluster| assess(real, target, &old[1..2]).1.warnings;
+    assert_eq!(warned(&real), []);
+
+    real.bucket(0).objects.with_objects(|it| *it = own);
+    add_uploads(&real, copy.assert_archived());
+
+    assert_eq!(warned(&real), [Warning::UncomparedDisks]);
 }

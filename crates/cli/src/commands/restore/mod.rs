@@ -106,7 +106,7 @@ pub struct Args {
     #[arg(long)]
     read_history: bool,
     /// Let --yes accept a plan whose only warning is that it has not read the older history. No
-    /// balance depends on that history, unless a copy of the cluster once wrote to the store
+    /// balance depends on that history
     #[arg(long, requires = "yes", conflicts_with = "read_history")]
     allow_unread_history: bool,
     /// The most blocks of archived history that a plan reads unasked, for tests
