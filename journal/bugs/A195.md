@@ -12,3 +12,5 @@ An old disk passed the check against the archive, and so did a copy's longer log
 **Test.** `a_recovery_is_refused_if_only_an_archived_checkpoint_has_more_than_the_disks`, `a_recovery_is_refused_if_only_an_archived_checkpoint_is_on_another_branch`
 
 **Cost.** None.
+
+**Review.** Sound clusters were recovered after pruning, earlier recoveries and restores, and in random disasters. None was refused.

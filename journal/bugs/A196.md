@@ -12,3 +12,5 @@ Any plan missed the second store if `--archive` named only the first. With old d
 **Test.** `a_plan_with_a_proof_says_if_some_store_may_not_have_been_read`
 
 **Cost.** None.
+
+**Review.** Read, and its test was run. Nothing was found.

@@ -72,6 +72,11 @@ impl Archive {
         Ok(listed)
     }
 
+    /// All the log objects that this incarnation has uploaded itself, listed a page at a time.
+    pub fn own_log(&self) -> impl Iterator<Item = Result<Object, Outage>> {
+        self.log_objects(self.prefix, 0)
+    }
+
     /// Whether an object really ends with the block of this ledger that its key names.
     pub fn is_genuine(&self, object: &Object) -> Result<bool, Outage> {
         let last = self.get_blocks(object, object.blocks.end - 1..object.blocks.end)?;

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::mem::discriminant;
+use std::ops::Range;
 use std::sync::Arc;
 
 use mendlog_archive::{Archive, Bucket, Identity, MetadataError, Outage, Reader, incarnations};
@@ -85,6 +86,17 @@ impl Plan {
         }
         for bucket in buckets {
             refusals.extend(self.compare_with_other_incarnations(bucket, &disks, &archives)?);
+        }
+        // No view can start without a holder, and only its machine is sure to have the hashes.
+        for bucket in buckets.iter().filter(|_| holder.is_some()) {
+            for other in self.rivals_in(bucket)? {
+                let went_on =
+                    |it: &_| matches!(it, RecoveryError::WentOn(_, it) if *it == other.incarnation);
+                if !refusals.iter().any(went_on) {
+                    let archive = self.archive_of(bucket, other);
+                    refusals.extend(self.compare_history(&archive, other, &disks, &archives)?);
+                }
+            }
         }
         let mut refusals = without_repeats(refusals);
         let is_pending = holder.is_none() && matches!(refusals[..], [RecoveryError::Uncompared(_)]);
@@ -325,12 +337,7 @@ impl Plan {
         let report = self.report();
         let kept = report.kept;
         let mut refusals = Vec::new();
-        for (other, is_superseded) in self.foundings_in(bucket)? {
-            // The plan's own incarnation has its own comparison.
-            let is_own = other == report.founding;
-            if is_own || is_superseded || other.is_rehearsal() != report.founding.is_rehearsal() {
-                continue;
-            }
+        for other in self.rivals_in(bucket)? {
             let archive = self.archive_of(bucket, other);
             let (end, last) = last_blocks(&archive)?;
             // The last block speaks for neither a second log nor a checkpoint beyond it.
@@ -381,6 +388,81 @@ impl Plan {
             refusals.extend(has_more.then(went_on).or(uncompared));
         }
         Ok(refusals)
+    }
+
+    /// Gives a refusal unless all the log objects of one incarnation are in the kept log. A copy's
+    /// log can go on for any length after the real one, so this lists them all. It reads only those
+    /// whose keys do not have the kept log's hash.
+    fn compare_history(
+        &self,
+        archive: &Archive,
+        founding: Founding,
+        disks: &[(ReplicaId, Arc<dyn Disk>)],
+        archives: &[Archive],
+    ) -> Result<Option<RecoveryError>, RecoveryError> {
+        let reader = Arc::new(Reader::new(archives.to_vec()));
+        let mut on_disks = Vec::new();
+        for (replica, disk) in disks {
+            let own = &self.steps[replica].evidence.metadata;
+            let local = own.store(disk, &self.report().cluster)?;
+            on_disks.push(own.committed_hashes(local.read_through(reader.clone(), CACHE_BLOCKS)));
+        }
+        let kept_hash = |blocks: u64| {
+            self.prefixes.get(&blocks).copied().or_else(|| {
+                let index = blocks.checked_sub(1)?;
+                on_disks.iter().find_map(|hash_at| hash_at(index))
+            })
+        };
+        let name = archive.bucket().name();
+        let other_branch = Ok(Some(RecoveryError::OtherBranch(name.into())));
+        let mut uncompared = None;
+        let mut last_read = None;
+        for object in archive.own_log() {
+            let object = object?;
+            if kept_hash(object.blocks.end) == Some(object.root) {
+                continue;
+            }
+            // Anyone can make up a key, so only an intact block counts. A `Restored` entry was
+            // acknowledged to nobody.
+            let blocks = archive.blocks_within(&object, object.blocks.clone())?;
+            let blocks = blocks.into_iter().filter_map(LogBlock::parse);
+            let heads = blocks.filter(|it| !begins_incarnation(it));
+            let heads: Vec<Head> = heads.map(|it| it.head()).collect();
+            let differs = |it: &Head| kept_hash(it.blocks).is_some_and(|hash| hash != it.hash);
+            if heads.iter().any(differs) {
+                return other_branch;
+            }
+            let Some(last) = heads.last().filter(|it| kept_hash(it.blocks).is_none()) else {
+                continue;
+            };
+            // The disks have lost this hash, so the store's next blocks must vouch for it.
+            let part = object.blocks.start / archive.part_blocks();
+            if last_read.replace(part) != Some(part)
+                && has_two_logs_in(archive, founding, part..part + 2)?
+            {
+                return other_branch;
+            }
+            let end = object.blocks.end;
+            if uncompared.is_none()
+                && archive.last_listed(end..end + 1)? == end
+                && archive.last_listed(end..u64::MAX)? > end
+                && self.is_kept(*last, disks, archives)? != Some(true)
+            {
+                uncompared = Some(self.uncompared(name, last.blocks, disks));
+            }
+        }
+        Ok(uncompared)
+    }
+
+    /// The incarnations in a store whose entries the plan must not give up. The plan's own has its
+    /// own comparison.
+    fn rivals_in(&self, bucket: &Arc<dyn Bucket>) -> Result<Vec<Founding>, Outage> {
+        let own = self.report().founding;
+        let mut found = self.foundings_in(bucket)?;
+        found.retain(|&(other, is_superseded)| {
+            other != own && !is_superseded && other.is_rehearsal() == own.is_rehearsal()
+        });
+        Ok(found.into_iter().map(|(other, _)| other).collect())
     }
 
     /// This ledger's incarnations in a store, each with whether a restore has replaced it.
@@ -453,9 +535,19 @@ fn last_checkpoint(archive: &Archive) -> Result<Head, Outage> {
 /// Whether two clusters have written different logs as this incarnation, by a replica's record or by
 /// the last parts before `end`. One of the two is then not kept, and it may be the real one.
 fn has_two_logs(archive: &Archive, founding: Founding, end: u64) -> Result<bool, Outage> {
+    let end = end.div_ceil(archive.part_blocks());
+    let parts = end.saturating_sub(LAST_PARTS as u64)..end;
+    Ok(has_two_logs_in(archive, founding, parts)? || archive.has_record_of_fork()?)
+}
+
+/// Whether the blocks that an incarnation wrote in these parts contradict each other.
+fn has_two_logs_in(
+    archive: &Archive,
+    founding: Founding,
+    parts: Range<u64>,
+) -> Result<bool, Outage> {
     let mut hashes = BTreeMap::new();
-    let parts = 0..end.div_ceil(archive.part_blocks());
-    for part in parts.rev().take(LAST_PARTS) {
+    for part in parts {
         let blocks = archive.log_part(part)?.into_iter();
         // A restore may have chosen between two logs that this incarnation inherits.
         let is_own = |it: &LogBlock| it.stamp().view >= founding.first_view();
@@ -468,7 +560,7 @@ fn has_two_logs(archive: &Archive, founding: Founding, end: u64) -> Result<bool,
             }
         }
     }
-    archive.has_record_of_fork()
+    Ok(false)
 }
 
 /// How many blocks an archive's log has, by its listings, and the blocks in the last place that has

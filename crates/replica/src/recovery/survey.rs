@@ -452,6 +452,25 @@ impl Metadata {
         segment.log_blocks(store, index..index + 1).ok()?.pop()
     }
 
+    /// Gives the hash of [`committed_block`](Self::committed_block) for any number of indexes, with
+    /// only one walk over the log that follows the checkpoint.
+    pub fn committed_hashes(&self, store: Store) -> impl Fn(u64) -> Option<Hash> {
+        let commit = self.commit();
+        let checkpoint = self.found_checkpoint.or(self.state.critical.checkpoint);
+        let indexed = checkpoint.map_or(0, |it| it.head.blocks);
+        let count = commit.blocks.saturating_sub(indexed);
+        let walked = walk_back(&store, last_block(commit), count, |block| block.hash());
+        let mut newest_first = walked.found;
+        newest_first.push(walked.next.hash);
+        move |index| {
+            if index < indexed {
+                return Some(self.committed_block(&store, index)?.hash);
+            }
+            let age = commit.blocks.checked_sub(index + 1)?;
+            newest_first.get(age as usize).copied()
+        }
+    }
+
     /// How much the superblock shows about what the replica acknowledged.
     pub fn superblock_status(&self) -> SuperblockStatus {
         let hard_state = self.state.critical.hard_state;

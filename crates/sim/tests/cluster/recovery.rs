@@ -1746,6 +1746,15 @@ fn a_recovery_is_refused_if_a_store_has_a_record_of_two_logs() {
 }
 
 #[test]
+fn a_recovery_is_refused_if_the_record_is_all_that_is_left_of_a_second_log() {
+    let cluster = with_a_copy_that_wrote_to_the_real_stores(false, 100);
+    (0..2).for_each(|nth| _ = cluster.bucket(nth).remove("/log/"));
+    assert_refused_for_another_branch(&cluster);
+    (0..2).for_each(|nth| assert_eq!(cluster.bucket(nth).corrupt("-forked"), 1));
+    assert_refused_for_another_branch(&cluster);
+}
+
+#[test]
 fn a_recovery_is_refused_if_a_store_has_two_logs_near_its_end_and_no_record_of_them() {
     for own_blocks in [1, 30] {
         let cluster = with_a_copy_that_wrote_to_the_real_stores(false, own_blocks);
@@ -1755,11 +1764,82 @@ fn a_recovery_is_refused_if_a_store_has_two_logs_near_its_end_and_no_record_of_t
 }
 
 #[test]
-#[should_panic(expected = "the other branch was not seen: Ok")]
-fn known_bug_a194_a_recovery_is_refused_if_a_store_has_two_logs_far_back_and_no_record_of_them() {
+fn a_recovery_is_refused_if_a_store_has_two_logs_far_back_and_no_record_of_them() {
     let cluster = with_a_copy_that_wrote_to_the_real_stores(false, 100);
     lose_the_record_of_the_fork(&cluster);
     assert_refused_for_another_branch(&cluster);
+}
+
+/// Loses the copy's objects that `is_lost` picks by how far past the real log's end they begin.
+fn with_an_old_fork_and_without(is_lost: impl Fn(u64) -> bool) -> Cluster {
+    let mut real = six_archived();
+    real.commit(transfer(1, 2, 100));
+    let real = real.assert_archived();
+    let end = real.world.archived_blocks(0) as u64;
+    let cluster = with_a_copy_that_wrote_to_the_real_stores(false, 150);
+    lose_the_record_of_the_fork(&cluster);
+    for nth in 0..2 {
+        let real_keys = real.bucket(nth).keys("/log/");
+        for key in cluster.bucket(nth).keys("/log/") {
+            let first = key.rsplit('/').next().unwrap().split('-').next().unwrap();
+            let past_end = first.parse::<u64>().unwrap().saturating_sub(end);
+            if !real_keys.contains(&key) && is_lost(past_end) {
+                cluster.bucket(nth).remove(&key);
+            }
+        }
+    }
+    cluster
+}
+
+/// Loses every table in the stores, and the first segment's index on the disks.
+fn lose_the_first_index(cluster: &mut Cluster) {
+    use mendlog_store::{FileName, TableKind};
+    (0..2).for_each(|nth| _ = cluster.bucket(nth).remove("/tables/"));
+    cluster.tamper(ALL, |it| {
+        for file in it.medium.list() {
+            if let FileName::Table(name) = file
+                && (name.kind, name.first) == (TableKind::SegmentIndex, 0)
+            {
+                it.medium.lose_file(file);
+            }
+        }
+    });
+}
+
+/// No two blocks in the store contradict each other then.
+#[test]
+fn a_recovery_is_refused_if_a_hole_parts_the_real_log_from_a_copys() {
+    assert_refused_for_another_branch(&with_an_old_fork_and_without(|past_end| past_end < 20));
+}
+
+#[test]
+fn a_recovery_is_refused_for_an_old_fork_if_its_hashes_are_lost() {
+    for hole in [0, 20] {
+        let mut cluster = with_an_old_fork_and_without(|past_end| past_end < hole);
+        lose_the_first_index(&mut cluster);
+        match cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap()) {
+            Err(RecoveryError::OtherBranch(_)) if hole == 0 => {}
+            Err(RecoveryError::Uncompared(_) | RecoveryError::PrunedPast(_)) if hole > 0 => {}
+            other => panic!("with a hole of {hole}: {other:?}"),
+        }
+    }
+}
+
+#[test]
+fn a_long_pruned_history_from_several_primaries_and_recoveries_is_one_log() {
+    let mut cluster = six_archived();
+    for _ in 0..3 {
+        cluster.commit_blocks(30).crash(ALL).start(ALL);
+        let paid = cluster.commit(transfer(1, 2, 1));
+        prune(&mut cluster, ALL.to_vec(), paid.position).crash(ALL);
+        let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
+        assert_eq!(verified.unwrap(), Default::default());
+        cluster.recover(ALL);
+        cluster.start(ALL);
+    }
+    lose_the_first_index(cluster.commit_blocks(1).assert_archived().crash(ALL));
+    let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
+    assert_eq!(verified.unwrap(), Default::default());
 }
 
 #[test]

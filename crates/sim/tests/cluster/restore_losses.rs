@@ -1651,6 +1651,46 @@ fn two_logs_in_one_store_are_found_without_a_record_of_the_fork() {
 }
 
 #[test]
+fn a_cluster_that_was_restored_to_an_earlier_time_can_be_recovered_with_its_archive() {
+    for payments in [0, 40] {
+        let mut cluster = with_epochs(1);
+        let target = pay(&mut cluster, 40)[4].position;
+        cluster.assert_archived().destroy_all_disks();
+        let settings = Settings {
+            target: Target::Position(target),
+            ..Settings::default()
+        };
+        let plan = cluster.restore(&settings, &[]);
+        pay(cluster.start(ALL).open(&plan), payments);
+        cluster.assert_archived().stop(ALL);
+        for _ in 0..2 {
+            let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
+            assert_eq!(verified.unwrap(), Default::default());
+            recover_and_run(&mut cluster, payments);
+        }
+    }
+}
+
+#[test]
+fn a_cluster_that_was_restored_from_one_of_two_logs_can_be_recovered_with_that_store() {
+    let (mut real, _, _) = with_two_logs_in_one_store();
+    let (mut sources, settings) = (real.restore_sources([]), Settings::default());
+    let Err(RestoreError::TwoLogs(branches)) = Plan::new(&sources, &settings, &Sequential) else {
+        panic!("a log was chosen");
+    };
+    sources.branches = vec![branches.iter().min_by_key(|it| it.time).unwrap().hash];
+    let plan = Plan::new(&sources, &settings, &Sequential).unwrap();
+    (real.carry_out_restore(&plan, &sources, ALL, History::Recent)).unwrap();
+    real.accept_restore(&plan, real.world.setup.everyone(), &[]);
+    for payments in [0, 1, 60] {
+        pay(real.start(ALL).open(&plan), payments);
+        real.run_for(seconds(5)).stop(ALL);
+        let verified = real.verify_recovery(&real.plan_recovery(ALL).unwrap());
+        assert_eq!(verified.unwrap(), Default::default(), "{payments}");
+    }
+}
+
+#[test]
 fn a_copy_that_was_recovered_after_it_wrote_to_the_store_does_not_hide_the_real_log() {
     let (real, mut copy, last) = with_two_logs_in_one_store();
     recover_and_run(copy.stop(ALL), 40);
