@@ -246,10 +246,15 @@ impl Candidate {
     /// outranks them all.
     pub fn outranked_majority(&self, common: &Common) -> Option<(View, Vec<(ReplicaId, Head)>)> {
         let (best, _) = self.choose_base(common)?;
+        // One old disk can make a bare majority of three or five. The process that led that view
+        // knows that nothing beyond its own commit point was acknowledged in it, or before it.
+        let is_odd = common.quorums.cold_start() > common.quorums.majority();
+        let known = common.led.filter(|_| is_odd);
         let outranked = self.reports.iter().filter(|(_, report)| {
             best.trust_level != TrustLevel::CaughtUp
                 && report.trust_level.is_sound()
                 && report.log_view < best.log_view
+                && Some(report.log_view) != known
                 && !self.doubted.contains(&report.boot)
         });
         outranked.clone().find_map(|(_, first)| {

@@ -84,6 +84,8 @@ pub(crate) struct Common {
     pub caught_up: bool,
     /// The log that this replica reports while it is empty, if that outranks its own.
     pub remnant: Option<Remnant>,
+    /// The last view that this process has led, and whose starting log it has seen committed.
+    pub led: Option<View>,
     /// The highest view that any peer has mentioned. This replica campaigns only for a higher one.
     pub seen: View,
     /// Whether this process has skipped the views that an earlier one may have led.

@@ -96,6 +96,7 @@ impl Node {
             hard_state,
             caught_up: false,
             remnant: None,
+            led: None,
             seen,
             has_skipped_views: false,
             failed_view_changes: 0,

@@ -814,7 +814,16 @@ impl Replica {
                     || fetch.contradicts(theirs)
                     || contradicted.contains(voter)
             };
-            if heads.iter().filter(is_lacked).count() >= self.cx.quorums.majority() {
+            // One old disk can make a bare majority of three or five. That must not stop a holder
+            // whose own log has reached the level at which every commit is recorded first.
+            let own = self.applier.checkpoints.state_machine();
+            let is_raised = own.is_some_and(|it| it.stats().level >= Level::SAFEGUARDS);
+            let needed = if is_raised && heads.iter().any(|it| it.0 == self.cx.me) {
+                self.cx.quorums.cold_start()
+            } else {
+                self.cx.quorums.majority()
+            };
+            if heads.iter().filter(is_lacked).count() >= needed {
                 self.refused_log = Some(head);
                 return self.node.give_up(Reason::ForkedLog);
             }

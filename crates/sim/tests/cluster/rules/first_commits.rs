@@ -849,3 +849,64 @@ fn a_disk_that_a_dropped_raise_has_marked_can_go_back_once_the_newer_release_has
     cluster.stop([F]).install([F], older).start([F]);
     cluster.assert_served_by([F]);
 }
+
+/// B leads a view that commits a payment with C. It is then rolled back, and follows A, which has yet
+/// to notice. So a majority holds an entry that the later view has dropped. Then `rebooted` restart.
+fn old_disk_follows_a_deposed_primary(mut cluster: Cluster, rebooted: &[u8]) -> Cluster {
+    cluster.commit_blocks(3).settle();
+    cluster.delay([B, C], [A], millis(60)).run_for(seconds(1));
+    let old = cluster.disk_image(B);
+    cluster.partition([A]).nominate(B);
+    cluster.submit(A, transfer(1, 3, 7));
+    let paying = cluster.run_until_leading(B).submit(B, transfer(1, 2, 100));
+    cluster.run_until("B answers", |it| it.is_answered(paying));
+    cluster.crash([B]).roll_back(B, &old).repartition([C]);
+    cluster.start([B]).run_for(seconds(1));
+    assert_eq!(cluster.status(B).durable, cluster.status(B).commit + 1);
+    cluster
+        .reboot(rebooted.to_vec())
+        .heal()
+        .run_for(seconds(10));
+    cluster
+}
+
+#[test]
+fn rule_17_one_old_disk_of_three_does_not_make_the_latest_view_a_copy() {
+    let mut cluster = old_disk_follows_a_deposed_primary(recording(3), &[A, B, C]);
+    assert!(cluster.leader().is_some(), "no view has formed");
+    assert_eq!(cluster.balance(2), 100);
+}
+
+#[test]
+fn rule_17_one_old_disk_of_three_does_not_stop_a_ledger_that_has_been_raised() {
+    let mut cluster = before_the_raise(Setup::of(3));
+    let level = mendlog_base::Level::SAFEGUARDS;
+    cluster.commit_all([Operation::Control(Control::RaiseLevel(level))]);
+    let mut cluster = old_disk_follows_a_deposed_primary(cluster, &[A, B, C]);
+    assert!(cluster.leader().is_some(), "no view has formed");
+    assert_eq!(cluster.balance(2), 100);
+}
+
+#[test]
+#[should_panic(expected = "no view has formed")]
+fn known_bug_e115_one_old_disk_of_three_does_not_stop_a_ledger_at_level_2() {
+    let cluster = old_disk_follows_a_deposed_primary(before_the_raise(Setup::of(3)), &[A, B, C]);
+    assert!(cluster.leader().is_some(), "no view has formed");
+}
+
+#[test]
+fn rule_17_a_copy_of_three_that_has_been_raised_is_still_refused() {
+    for candidate in [A, B] {
+        let mut copy = before_the_raise(Setup::of(3));
+        let level = mendlog_base::Level::SAFEGUARDS;
+        change_views(&mut copy, 3).commit_all([Operation::Control(Control::RaiseLevel(level))]);
+        assert_is_refused(on_the_previous_release(3), 0, &staging(copy), candidate);
+    }
+}
+
+#[test]
+fn rule_17_one_old_disk_of_three_does_not_stop_a_deposed_primary_that_has_not_restarted() {
+    let mut cluster = old_disk_follows_a_deposed_primary(before_the_raise(Setup::of(3)), &[B, C]);
+    assert!(cluster.leader().is_some(), "no view has formed");
+    assert_eq!(cluster.balance(2), 100);
+}

@@ -1,0 +1,20 @@
+# E115: one old disk of three stopped the cluster, and the status blamed a sound replica
+
+**Status:** open, partly fixed
+
+**How it showed.** Seed 723000020000826, with three replicas, after the fix of [A163](A163.md). A new primary committed payments, was rolled back, and followed the old primary, which had yet to notice.
+No view formed again.
+
+**Cause.** Those two were a majority that held an entry which the later view had dropped. So every candidate took the third replica for a copy.
+
+**Fix.** A holder whose own log has reached level 3 refuses only if one more than a bare majority of three or five lack their entries. No earlier release can have acknowledged them.
+The level that peers claim is not used, since a copy may have been raised. At any level, a process that led the holders' view and saw its start committed does not refuse:
+it knows what was acknowledged. Six replicas are unchanged.
+
+Before level 3 the wait remains if that primary has restarted. The disks then look just like those of A163's test with three replicas, in which going on loses a payment.
+
+**Test.** `rule_17_one_old_disk_of_three_does_not_make_the_latest_view_a_copy`, `rule_17_one_old_disk_of_three_does_not_stop_a_ledger_that_has_been_raised`,
+`rule_17_one_old_disk_of_three_does_not_stop_a_deposed_primary_that_has_not_restarted`, `rule_17_a_copy_of_three_that_has_been_raised_is_still_refused`.
+Still failing: `known_bug_e115_one_old_disk_of_three_does_not_stop_a_ledger_at_level_2`
+
+**Cost.** None.
