@@ -1113,3 +1113,31 @@ fn a_replica_that_missed_the_way_out_takes_it_after_the_next_cold_start() {
     assert_eq!(pay(cluster.run_for(seconds(5))), Ok(()));
     assert_eq!(pay(cluster.reboot(ALL).run_for(seconds(10))), Ok(()));
 }
+
+#[test]
+#[should_panic(expected = "the cold start waited for the archive")]
+fn known_bug_e117_three_replicas_start_beside_a_very_old_disk_while_the_archive_is_down() {
+    let setup = Setup {
+        buckets: 1,
+        ..archived(3, Duration::ZERO)
+    };
+    let mut cluster = Cluster::led_by(A, setup);
+    let paid = cluster.commit(transfer(1, 2, 100));
+    let old = cluster.settle().disk_image(B);
+    prune(&mut cluster, [A, B, C], paid.position + 64).assert_archived();
+    cluster.crash([A, B, C]).roll_back(B, &old);
+    cluster.tamper([A, C], |drive| {
+        for file in drive.medium.list() {
+            if matches!(file, mendlog_store::FileName::Note(..)) {
+                drive.medium.lose_file(file);
+            }
+        }
+    });
+    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+
+    let leader = cluster.start([A, B, C]).run_for(seconds(20)).leader();
+
+    cluster.bucket(0).heal();
+    cluster.run_for(seconds(20)).assert_holds(paid);
+    assert!(leader.is_some(), "the cold start waited for the archive");
+}

@@ -1537,3 +1537,22 @@ fn an_empty_replica_learns_from_its_peers_what_its_block_without_a_header_follow
     assert_eq!(cluster.balance(2), 7);
     cluster.assert_repairs();
 }
+
+#[test]
+#[should_panic(expected = "the read was not answered")]
+fn known_bug_e116_reads_go_on_when_a_full_disk_has_the_only_checkpoint_and_loses_it() {
+    let mut cluster = Cluster::with(Setup::of(1).tiny());
+    cluster.commit_blocks(200).settle().stop([A]);
+    cluster.tamper([A], |drive| {
+        for file in drive.medium.list() {
+            if matches!(file, FileName::Table(_)) {
+                drive.medium.lose_file(file);
+            }
+        }
+    });
+
+    cluster.leave_room([A], 0).start([A]).run_for(seconds(20));
+    let balance = balance_at(&mut cluster, A);
+    assert!(make_room(&mut cluster, [A]).balance(2) >= 0);
+    assert!(balance.is_some(), "the read was not answered");
+}
