@@ -16,4 +16,6 @@ it warns of lost history, which `--allow-unread-history` does not accept.
 
 **Cost.** A restore waits for work that grows with the history, which takes back part of what [B70](B70.md) gained. The search makes 6,144 listings or more of each store for each epoch,
 and reads the index. That is 40 million listings for a year at the planned load: about a day for each store, at 16 at once and 30 ms each. It was not timed against a real store.
-It is made again for each recovery since the last restore, and a restore makes its plan twice. No flag skips it.
+It is made again for each recovery since the last restore, and a restore makes its plan twice. `--quick-search` limits it, with a warning that a person must confirm.
+
+**Review.** The search could not be skipped ([B105](B105.md)), which is fixed. No lost manifest hid the fork: `a_lost_manifest_does_not_hide_an_old_fork`.

@@ -12,3 +12,5 @@ to the end of the store's log. The plan kept the copy's entries with no warning.
 **Test.** `a_restore_to_a_point_warns_if_no_block_of_the_disks_can_be_compared`
 
 **Cost.** A sound store draws the warning too, if it lags and the disks lack those blocks.
+
+**Review.** Its code and test were read. Nothing was found beyond the cost above.

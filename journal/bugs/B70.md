@@ -12,7 +12,7 @@ where it took minutes, and it printed only "reading back".
 
 **Test.** `a_scripted_restore_reads_a_long_history_only_if_it_is_asked_to`
 
-**Cost.** A script that restores a ledger of over 4 GiB needs one more flag. Since [B102](B102.md), a plan does list all the history, to find a second log.
+**Cost.** A script that restores a ledger of over 4 GiB needs one more flag. Since [B102](B102.md), a plan does list all the history, to find a second log, unless a person gives `--quick-search` ([B105](B105.md)).
 
 **Review.** Its test fails if `--yes` reads the history again. Nothing was found.
 On real processes, `--yes` refused a plan with unread history and named the flag.

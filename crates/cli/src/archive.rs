@@ -365,6 +365,14 @@ impl Host for Progress {
         });
     }
 
+    fn begin_long_search(&self) {
+        self.clear();
+        eprintln!(
+            "Searching all the history for a second log, which can take days. To restore sooner, \
+             at the risk of keeping a copy's log, interrupt this and add --quick-search."
+        );
+    }
+
     fn progress(&self, stage: Stage, done: u64, total: u64) {
         let doing = match stage {
             Stage::CheckingCheckpoint => "checking the checkpoint",

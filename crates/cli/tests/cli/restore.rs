@@ -181,6 +181,30 @@ async fn a_scripted_restore_reads_a_long_history_only_if_it_is_asked_to() {
 }
 
 #[tokio::test]
+async fn a_long_search_names_the_quick_one_which_a_person_must_confirm() {
+    let archive = tempfile::tempdir().unwrap();
+    let flag = format!("--archive=file://{}", archive.path().display());
+    let mut cluster = running(std::slice::from_ref(&flag)).await;
+    let restore = format!("restore {flag} --history-limit 0");
+    eventually(async || {
+        pay(&cluster, 10_000).await;
+        let ran = cluster.run(&restore);
+        let is_long = ran.stderr.contains("add --quick-search");
+        is_long.then_some(()).ok_or(format!("{ran:?}"))
+    })
+    .await;
+    cluster.stop([0]);
+    let run = |flags: &str| cluster.run(&format!("{restore} --quick-search {flags}"));
+
+    run("--yes --allow-unread-history").assert_fails(1, "has warnings");
+    run("--yes --read-history").assert_fails(1, "has warnings");
+    let plan: serde_json::Value = serde_json::from_str(&run("--json").assert_ok()).unwrap();
+    let confirmed = run(&format!("--confirm {}", plan["incarnation"]));
+    assert!(!confirmed.stderr.contains("Searching all"), "{confirmed:?}");
+    assert!(confirmed.assert_ok().contains("may keep the copy's log"));
+}
+
+#[tokio::test]
 async fn a_restore_that_was_cut_short_is_not_finished_unasked_or_after_more_payments() {
     let mut cluster = running(&[]).await;
     cluster.stop([0]);

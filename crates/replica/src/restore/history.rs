@@ -113,15 +113,27 @@ pub(super) struct Compared {
     pub lost: u64,
 }
 
+/// How many blocks of the log before `base` a search leaves out if it has this `reach`. It always
+/// covers one epoch.
+pub(super) fn unsearched(source: &Source, base: Option<Checkpoint>, reach: Option<u64>) -> u64 {
+    let geometry = source.store().geometry();
+    let epoch_blocks = u64::from(geometry.epoch_segments()) * u64::from(geometry.segment_blocks);
+    let reach = reach.map_or(u64::MAX, |it| it.max(epoch_blocks));
+    base.map_or(0, |it| it.head.blocks.saturating_sub(reach))
+}
+
 /// Searches the archives of `theirs` for another log than the one that leads to `base` in `source`.
 /// A replica records such a fork, but the record can be lost, and the previous release wrote none.
-/// The only sign of it may be one object, so this lists all the history, an epoch at a time.
+/// The only sign of it may be one object, so this lists all the history, an epoch at a time,
+/// unless `reach` limits it to that many blocks.
 pub(super) fn other_log_before(
     source: &Source,
     theirs: &Source,
     host: &dyn Host,
     base: Option<Checkpoint>,
+    reach: Option<u64>,
 ) -> Result<Compared, RestoreError> {
+    let skipped = unsearched(source, base, reach);
     let mut compared = Compared::default();
     let Some(base) = base else {
         return Ok(compared);
@@ -135,6 +147,9 @@ pub(super) fn other_log_before(
         None => Ok((None, extent.segment().map(|it| (it.start.blocks, it.end)))),
     };
     for epoch in manifest.epochs.iter().map(Some).chain([None]) {
+        if epoch.is_some_and(|it| it.end.blocks <= skipped) {
+            continue;
+        }
         let mut unindexed = Vec::new();
         let mut segments = manifest.segments.clone();
         if let Some(epoch) = epoch {
@@ -143,6 +158,7 @@ pub(super) fn other_log_before(
             unindexed.extend(listed.is_none().then_some((epoch.start.blocks, epoch.end)));
             segments = listed.unwrap_or_default();
         }
+        segments.retain(|it| it.end.blocks > skipped);
         let extents = Extent::of_log(source, &segments);
         let results = map_in_waves(host, Stage::Verifying, &extents, Extent::blocks, compare)?;
         unindexed.extend(results.iter().filter_map(|it| it.1));

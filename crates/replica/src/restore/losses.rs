@@ -49,11 +49,19 @@ pub enum Warning {
     LostHistory(u64),
     /// The archived log up to this position, that of the base checkpoint, has not been read.
     #[error(
-        "the history up to position {0} has not been read, so some of it may be lost; the balances \
-         are right either way; go on and then run `mendlog archive verify`, or add --read-history, \
-         which can take days"
+        "the history up to position {0} has not been read, so some of it may be lost; no balance \
+         depends on reading it; go on and then run `mendlog archive verify`, or add \
+         --read-history, which can take days"
     )]
     UnreadHistory(Position),
+    /// The operator limited the search for a second log, and there is more history than that.
+    #[error(
+        "the older history has not been searched for a second log; if a copy of the cluster ever \
+         wrote to the store, this plan may keep the copy's log, with wrong balances and without \
+         acknowledged payments; leave out --quick-search, or keep the old stores and disks until \
+         you have checked the restored ledger against the banks' receipts"
+    )]
+    UnsearchedHistory,
     /// The newest epoch marker cannot be read, so it is not known how far the log went.
     #[error(
         "the archive's newest epoch marker cannot be read, so the log may have gone further; run \
@@ -214,6 +222,7 @@ impl Plan {
         warnings.extend(findings.lost_origin.map(Warning::LostOrigin));
         warnings.extend(findings.has_other_tail.then_some(Warning::OtherTail));
         warnings.extend((findings.has_uncompared_disks).then_some(Warning::UncomparedDisks));
+        warnings.extend((findings.has_unsearched_history).then_some(Warning::UnsearchedHistory));
         // A second log can hide where these are, so they are more than unread.
         if let (None, lost @ 1..) = (findings.lost_history, findings.known_lost) {
             warnings.push(Warning::LostHistory(lost));

@@ -67,6 +67,9 @@ pub trait Host: Sync {
 
     /// Reports how many of a stage's blocks have been dealt with.
     fn progress(&self, _stage: Stage, _done: u64, _total: u64) {}
+
+    /// Reports that a plan is about to search a long history for a second log.
+    fn begin_long_search(&self) {}
 }
 
 /// A [`Host`] with one thread and no display.

@@ -35,6 +35,11 @@ pub struct Settings {
     /// The most blocks of archived history that the plan reads unasked, or `None` for the default.
     /// If there are more, it warns until [`Plan::read_history`] is called.
     pub history_limit: Option<u64>,
+    /// Whether to search for a second log only in the last epoch or `quick_reach` blocks. If there
+    /// is more history, the plan warns.
+    pub is_search_quick: bool,
+    /// How many blocks a quick search covers, or `None` for the default.
+    pub quick_reach: Option<u64>,
     /// Whether to number the incarnation as earlier releases did, without regard to which store it
     /// is restored from. That is only for comparing a restore with theirs, byte for byte.
     pub has_old_numbering: bool,
@@ -132,9 +137,15 @@ impl Plan {
         let forks = [source.forked_from()?, search::stores_differ_at(&source)?];
         let mut forked_from = forks.into_iter().flatten().min();
         let newest = epochs.readable.last().map(|it| it.base);
+        let quick_reach = Some(settings.quick_reach.unwrap_or(PLAN_HISTORY_BLOCKS));
+        let is_long = history::unsearched(&source, newest, quick_reach) > 0;
+        let reach = quick_reach.filter(|_| settings.is_search_quick);
+        if is_long && reach.is_none() {
+            host.begin_long_search();
+        }
         let mut known_lost = 0;
         if forked_from.is_none() {
-            let compared = history::other_log_before(&source, &source, host, newest)?;
+            let compared = history::other_log_before(&source, &source, host, newest, reach)?;
             (forked_from, known_lost) = (compared.differs_at, compared.lost);
         }
         source.has_two_logs = forked_from.is_some();
@@ -222,7 +233,12 @@ impl Plan {
         };
         let added = |other| Self::blocks_added_by(sources, other, geometry);
         let differs_at =
-            |it: &_| Ok(history::other_log_before(&source, it, host, base)?.differs_at);
+            |it: &_| Ok(history::other_log_before(&source, it, host, base, reach)?.differs_at);
+        let has_unsearched_history = is_long && reach.is_some();
+        // The base may be further back than a quick search from the newest checkpoint went.
+        if has_unsearched_history && base != newest && forked_from.is_none() {
+            forked_from = differs_at(&source)?;
+        }
         let rivals = &parent.rivals;
         let others = other_logs(
             sources, &source, &chain, at_target, rivals, added, differs_at,
@@ -238,6 +254,7 @@ impl Plan {
             has_other_tail: tail_differs == Some(true),
             has_uncompared_disks: tail_differs.is_none(),
             lost_origin,
+            has_unsearched_history,
             known_lost,
             reaches_target,
             is_end_proven,
@@ -335,11 +352,11 @@ impl Plan {
     /// Until then nothing has stopped the old cluster, which may have taken more payments. Returns
     /// the new plan, which is the same one or else an error.
     ///
-    /// `from` is the incarnation that the operator names now, if any.
+    /// Of what the operator asks now, `given`, it takes the incarnation and the kind of search.
     pub fn renew(
         &self,
         sources: &Sources,
-        from: Option<u64>,
+        given: &Settings,
         host: &dyn Host,
     ) -> Result<Option<Self>, RestoreError> {
         if self.is_rehearsal || self.is_published(sources)? {
@@ -348,8 +365,10 @@ impl Plan {
         let settings = Settings {
             // A plan that this run made has read the history already, if it was going to.
             history_limit: self.findings.as_ref().map(|_| 0),
+            is_search_quick: given.is_search_quick,
+            quick_reach: given.quick_reach,
             target: self.target,
-            from,
+            from: given.from,
             name: Some(self.cluster.name.clone()),
             replicas: Some(self.cluster.replicas),
             is_rehearsal: false,

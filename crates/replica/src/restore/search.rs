@@ -57,6 +57,8 @@ pub(super) struct Findings {
     pub has_other_tail: bool,
     /// Whether too few blocks are intact to show if the disks have the kept log.
     pub has_uncompared_disks: bool,
+    /// Whether the operator kept the search for a second log from some of the history.
+    pub has_unsearched_history: bool,
     /// How many lost blocks of history the search for a second log came across.
     pub known_lost: u64,
     /// A later incarnation that has a log and no origin, and so cannot be compared.

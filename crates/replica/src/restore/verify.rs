@@ -201,7 +201,7 @@ impl ArchiveCheck {
         let geometry = self.source.store().geometry();
         let added = |other| Plan::blocks_added_by(&self.sources, other, geometry);
         let (source, base) = (&self.source, self.epochs().last().map(|it| it.base));
-        let differs_at = |it: &_| Ok(other_log_before(source, it, host, base)?.differs_at);
+        let differs_at = |it: &_| Ok(other_log_before(source, it, host, base, None)?.differs_at);
         let mut logs = other_logs(
             &self.sources,
             source,

@@ -265,7 +265,9 @@ impl Operator {
                 let Some((begun, salvaged)) = self.begun.take() else {
                     return;
                 };
-                if let Ok(Some(plan)) = begun.renew(&self.sources(&salvaged), None, &Sequential) {
+                if let Ok(Some(plan)) =
+                    begun.renew(&self.sources(&salvaged), &Settings::default(), &Sequential)
+                {
                     self.check(&plan, &salvaged);
                     self.finish(&plan, &salvaged);
                 }
@@ -348,7 +350,8 @@ impl Operator {
             _ = cluster.carry_out_restore(&plan, &sources, ALL, History::Recent);
             cluster.crash(ALL).bucket(0).heal();
             // The command makes an unpublished plan again, and goes on only if it is the same.
-            plan.renew(&sources, None, &Sequential).unwrap();
+            plan.renew(&sources, &Settings::default(), &Sequential)
+                .unwrap();
         }
         let installed = cluster.carry_out_restore(&plan, &sources, ALL, History::Recent);
         assert_eq!(installed.unwrap().lost_blocks, []);

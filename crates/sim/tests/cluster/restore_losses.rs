@@ -102,11 +102,16 @@ fn a_plan_that_was_begun_and_not_published_goes_stale_if_the_old_cluster_runs() 
     plan.claim(&sources, std::slice::from_ref(&destination))
         .unwrap();
     let begun = Plan::on_disk(&*destination.disk).unwrap().unwrap();
-    assert!(begun.renew(&sources, None, &Sequential).unwrap().is_some());
+    assert!(
+        begun
+            .renew(&sources, &Settings::default(), &Sequential)
+            .unwrap()
+            .is_some()
+    );
 
     let last = pay(cluster.start(ALL), 3)[2];
     cluster.assert_archived().stop(ALL);
-    let renewed = begun.renew(&sources, None, &Sequential);
+    let renewed = begun.renew(&sources, &Settings::default(), &Sequential);
     assert!(matches!(renewed, Err(RestoreError::StalePlan(end)) if end == last.position));
 }
 
@@ -770,7 +775,10 @@ fn a_plan_that_has_not_read_a_long_history_warns_of_that() {
 
     let mut intact = unread.clone();
     intact.read_history(&sources, &Sequential).unwrap();
-    let renewed = intact.renew(&sources, None, &Sequential).unwrap().unwrap();
+    let renewed = intact
+        .renew(&sources, &Settings::default(), &Sequential)
+        .unwrap()
+        .unwrap();
     assert_eq!(assess(&intact).lost, Lost::Nothing(6));
     assert_eq!(assess(&renewed), assess(&intact));
 
@@ -1629,7 +1637,7 @@ fn assert_real_log_is_offered(mut sources: Sources, settings: &Settings, last: P
     sources.branches = vec![branches.iter().min_by_key(|it| it.time).unwrap().hash];
     let plan = Plan::new(&sources, settings, &Sequential).unwrap();
     assert_eq!(plan.kept.position, last.position);
-    let renewed = plan.renew(&sources, settings.from, &Sequential).unwrap();
+    let renewed = plan.renew(&sources, settings, &Sequential).unwrap();
     assert_eq!(
         renewed.unwrap().assess(&sources).unwrap(),
         plan.assess(&sources).unwrap()
@@ -2035,4 +2043,47 @@ fn a_restore_to_a_point_warns_if_no_block_of_the_disks_can_be_compared() {
     add_uploads(&real, copy.assert_archived());
 
     assert_eq!(warned(&real), [Warning::UncomparedDisks]);
+}
+
+#[test]
+fn a_lost_manifest_does_not_hide_an_old_fork() {
+    let (real, ..) = with_an_old_fork_that_has_no_record();
+    let all = real.bucket(0).objects.with_objects(|it| it.clone());
+    let manifests = real.bucket(0).keys("/manifest-");
+    assert!(manifests.len() > 2);
+    for manifest in manifests {
+        real.bucket(0).objects.with_objects(|it| {
+            *it = all.clone();
+            it.remove(&manifest);
+        });
+        assert!(doubts_a_long_history(&real), "{manifest}");
+    }
+}
+
+#[test]
+fn a_quick_search_leaves_out_old_history_and_warns_of_that() {
+    let (real, _, _, soon_after) = with_an_old_fork_that_has_no_record();
+    let sources = real.restore_sources([]);
+    let quick = |reach, target| Settings {
+        is_search_quick: true,
+        quick_reach: Some(reach),
+        target,
+        ..Settings::default()
+    };
+    let new = |settings| Plan::new(&sources, &settings, &Sequential);
+    let warned = |plan: &Plan| plan.assess(&sources).unwrap().warnings;
+
+    // A search that reached the fork would refuse.
+    let plan = new(quick(0, Target::End)).unwrap();
+    assert_eq!(warned(&plan), [Warning::UnsearchedHistory]);
+    let renewed = plan.renew(&sources, &quick(0, Target::End), &Sequential);
+    let renewed = renewed.unwrap().unwrap();
+    assert_eq!(warned(&renewed), [Warning::UnsearchedHistory]);
+    let full = plan.renew(&sources, &Settings::default(), &Sequential);
+    assert!(matches!(full, Err(RestoreError::TwoLogs(_))));
+
+    let far = new(quick(u64::MAX, Target::End));
+    assert!(matches!(far, Err(RestoreError::TwoLogs(_))));
+    let early = new(quick(soon_after.0, Target::Position(soon_after))).unwrap();
+    assert!(warned(&early).contains(&Warning::TwoLogs));
 }

@@ -109,7 +109,11 @@ pub struct Args {
     /// balance depends on that history
     #[arg(long, requires = "yes", conflicts_with = "read_history")]
     allow_unread_history: bool,
-    /// The most blocks of archived history that a plan reads unasked, for tests
+    /// Search only the last epoch or 4 GiB for a second log, and not all the history, which can
+    /// take days. The plan could then keep the log of a copy of the cluster, so --yes refuses it
+    #[arg(long)]
+    quick_search: bool,
+    /// The most blocks of archived history that a plan reads unasked or searches quickly, for tests
     #[arg(long, hide = true)]
     history_limit: Option<u64>,
     /// Carry out the plan without a prompt, if this is the number of the incarnation that it
@@ -194,7 +198,7 @@ pub fn run(args: Args) -> Result {
     let (mut plan, is_new) = match existing {
         Some(plan) => {
             args.check_matches(&plan)?;
-            let renewed = plan.renew(&sources, args.from_incarnation, &progress);
+            let renewed = plan.renew(&sources, &args.settings(), &progress);
             (renewed.map_err(explain)?).map_or((plan, false), |renewed| (renewed, true))
         }
         None => {
@@ -232,7 +236,7 @@ pub fn run(args: Args) -> Result {
     // A rehearsal is expected to lag the real cluster, and does not stop it.
     if is_new && plan.has_archive && !plan.is_rehearsal && !args.stop_old_cluster {
         let objection = args.look_for_old_cluster(&plan, &sources)?;
-        let now = plan.renew(&sources, args.from_incarnation, &progress);
+        let now = plan.renew(&sources, &args.settings(), &progress);
         progress.clear();
         check_unchanged(now, &assessment, &sources).map_err(|error| match error {
             RestoreError::StalePlan(end) => archive_changed(end),
@@ -387,6 +391,8 @@ impl Args {
             replicas: self.replicas,
             is_rehearsal: self.rehearsal,
             history_limit: self.history_limit,
+            is_search_quick: self.quick_search,
+            quick_reach: self.history_limit,
             ..Settings::default()
         }
     }
