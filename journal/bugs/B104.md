@@ -13,4 +13,4 @@ to the end of the store's log. The plan kept the copy's entries with no warning.
 
 **Cost.** A sound store draws the warning too, if it lags and the disks lack those blocks.
 
-**Review.** Its code and test were read. Nothing was found beyond the cost above.
+**Review.** A block that the archive had lost, and the disks had not, still counted as agreeing: [B106](B106.md), fixed.

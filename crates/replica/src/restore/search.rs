@@ -329,8 +329,10 @@ fn differs(
 ) -> Result<Option<bool>, RestoreError> {
     let end = last.blocks.min(cut.end.blocks + 1);
     let mut is_last_ours = false;
+    let mut lost = Vec::new();
     for index in end.saturating_sub(2)..end {
         let ours = hashes_at(source, chain, index)?;
+        lost.extend(ours.is_empty().then_some(index));
         let theirs = copies_at(index);
         let is_wanted = theirs
             .iter()
@@ -342,10 +344,11 @@ fn differs(
         }
     }
     let last_kept = end.min(cut.end.blocks).checked_sub(1);
-    let Some(last_kept) = last_kept.filter(|&index| copies_at(index).is_empty()) else {
+    let is_gone = |&index: &u64| copies_at(index).is_empty() || lost.contains(&index);
+    let Some(last_kept) = last_kept.filter(is_gone) else {
         return Ok(Some(false));
     };
-    // The disks have lost or pruned that block, so only a later one can show that the logs agree.
+    // One side has lost or pruned that block, so only a later one can show that the logs agree.
     let end = last.blocks.min(listed_end(source.archives())?);
     for index in (end.saturating_sub(COMPARE_REACH)..end).rev() {
         let theirs = copies_at(index);

@@ -2087,3 +2087,38 @@ fn a_quick_search_leaves_out_old_history_and_warns_of_that() {
     let early = new(quick(soon_after.0, Target::Position(soon_after))).unwrap();
     assert!(warned(&early).contains(&Warning::TwoLogs));
 }
+
+#[test]
+fn a_restore_to_a_checkpoint_compares_the_disks_although_its_last_block_is_lost() {
+    let [mut real, mut copy] = [(); 2].map(|()| with_epochs(1_000_000));
+    pay(copy.run_for(seconds(60)), 1);
+    pass_epochs(&mut copy, 1);
+    pay(&mut copy, 3);
+    pass_epochs(&mut real, 2).assert_archived().crash(ALL);
+    let old = real.destroy_all_disks();
+    let own = real.bucket(0).objects.with_objects(|it| it.clone());
+    let copys = copy.assert_archived().bucket(0);
+    let copys = copys.objects.with_objects(|it| it.clone());
+
+    for (objects, is_real) in [(own, true), (copys, false)] {
+        real.bucket(0).objects.with_objects(|it| *it = objects);
+        let check = ArchiveCheck::open(&real.restore_sources([]).buckets, None).unwrap();
+        let head = check.epochs()[0].base.head;
+        let ends_there = format!("-{:013}-", head.blocks);
+        let mut keys = real.bucket(0).keys("/log/");
+        keys.retain(|it| it.contains(&ends_there));
+        assert!(!keys.is_empty());
+        keys.iter().for_each(|it| _ = real.bucket(0).remove(it));
+        let settings = Settings {
+            target: Target::Position(head.position),
+            ..with_a_long_history()
+        };
+        let sources = real.restore_sources(&old[..1]);
+
+        let plan = Plan::new(&sources, &settings, &Sequential).unwrap();
+
+        let warned = plan.assess(&sources).unwrap().warnings;
+        let is_only_unread = warned == [Warning::UnreadHistory(head.position)];
+        assert_eq!(is_only_unread, is_real, "{warned:?}");
+    }
+}
