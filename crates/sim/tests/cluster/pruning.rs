@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use mendlog_base::{Position, ReplicaId};
-use mendlog_replica::{Call, Event, Lane, PruneReason, Rejection};
+use mendlog_replica::{Call, Event, Lane, PruneReason, Rejection, Release};
 use mendlog_sim::{
     BlockLocation, Cluster, Corruption, Messages, Paid, Setup, is_superblock, millis, replicas,
     scrub_despite_bucket_faults, seconds, transfer,
@@ -424,6 +424,42 @@ fn a_replica_that_nobody_remembers_says_that_it_needs_the_archive_and_then_rejoi
     assert!(cluster.status(F).trouble.contains("bring the archive back"));
     cut_off_from_archive(&mut cluster, [F]).assert_converges();
     cut_off_from_archive(&mut cluster, []).assert_holds(paid);
+}
+
+/// Requires four replicas to serve with the archive down, although one of them was away while the
+/// rest pruned with `release`. By then all run the newest release.
+fn assert_four_serve_after_pruning_with(release: Release) {
+    let mut cluster = before_the_raise(archived(6, Duration::ZERO));
+    cluster.stop(ALL).install(ALL, release).start(ALL);
+    let paid = cluster.commit(transfer(1, 2, 100));
+    let left_at = cluster.commit_blocks(8).assert_converges().status(F).commit;
+    let position = left_at + 2 * EPOCH_BLOCKS as u64;
+    prune(cluster.crash([F]), A..=E, position).stop(A..=E);
+    cluster.install(ALL, Release::NEWEST).start(A..=E);
+    cluster.assert_converges();
+
+    cut_off_from_archive(&mut cluster, ALL).crash([A, B]);
+    cluster.start([F]).run_for(seconds(30));
+    let has_served = cluster.leader().is_some_and(|primary| {
+        let token = cluster.submit(primary, transfer(1, 2, 5));
+        cluster.response(token).is_ok()
+    });
+
+    cut_off_from_archive(&mut cluster, [])
+        .assert_served_by([C, D, E, F])
+        .assert_holds(paid);
+    assert!(has_served, "payments waited for the archive");
+}
+
+#[test]
+fn four_serve_without_the_archive_at_level_2_if_this_release_did_the_pruning() {
+    assert_four_serve_after_pruning_with(Release::NEWEST);
+}
+
+#[test]
+#[should_panic(expected = "payments waited for the archive")]
+fn known_bug_e117_four_serve_without_the_archive_if_the_previous_release_did_the_pruning() {
+    assert_four_serve_after_pruning_with(Release::ALL[Release::ALL.len() - 2]);
 }
 
 #[test]

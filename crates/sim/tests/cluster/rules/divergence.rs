@@ -459,6 +459,26 @@ fn rule_17_a_candidate_does_not_count_voters_whose_commit_points_it_has_pruned()
 }
 
 #[test]
+fn rule_17_two_pruned_disks_of_a_copy_do_not_count_a_real_third_that_they_cannot_check() {
+    let start = || Cluster::led_by(A, archived(3, Duration::ZERO));
+    let mut copy = start();
+    change_views(&mut copy, 2).commit(transfer(2, 1, 7));
+    prune(&mut copy, [A, B, C], Position(32)).crash([A, B, C]);
+    let staging = [A, B, C].map(|replica| copy.disk_image(replica));
+    let mut cluster = start();
+    cluster.commit(transfer(1, 2, 100));
+    cluster.assert_converges().run_for(millis(200));
+
+    set_outage(&mut cluster, Some(OutageCause::Refused)).crash([A, B, C]);
+    cluster.mount_foreign([A, C], &staging);
+    forget(&mut cluster, [A, C], &NoteKind::ALL).start([A, B, C]);
+
+    assert_eq!(cluster.run_for(seconds(20)).leader(), None);
+    let trouble = cluster.status(B).trouble;
+    assert!(trouble.contains("replicas {0, 2} cannot check"));
+}
+
+#[test]
 fn rule_17_five_replicas_start_beside_a_pruned_copy_while_the_archive_is_down() {
     let (mut cluster, _, staging) = pruned_fork();
 
