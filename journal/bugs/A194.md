@@ -17,7 +17,7 @@ It reads only the objects that do not match, and refuses if an intact block diff
 
 **Cost.** The real disks are refused too, until the forked store is left out. So is a sound store that has lost log objects just where every copy of the index is lost too.
 A plan reads up to 64 MiB more for each incarnation in each store, and **its time now grows with the history:** it lists every log key, and reads the indexes, from the archive if they are pruned.
-That was not timed against a real store, and may be days for years of history. It prints no progress. A report from surveys alone does not make this comparison, so a plan can be refused only when it is applied.
+That was not timed against a real store, and may be days for years of history. The command says so first, and names `--no-archive` and its risk, but prints no progress. A report from surveys alone does not make this comparison, so a plan can be refused only when it is applied.
 
 **Review.** The first fix missed a fork over 64 MiB old that had no record. No sound cluster was refused after several primaries, pruning, recoveries, or a restore to an earlier time or from one of two logs.
-The comparison of the whole log was written in that review, and has had none of its own.
+The comparison of the whole log was written in that review. In another, it refused no pruned cluster with wiped or old disks, lost superblocks, or lost or damaged objects. That review added the notice.

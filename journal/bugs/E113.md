@@ -13,3 +13,5 @@ in the place of the first, and the second stayed on one disk as debris. That dis
 **Test.** `a_recovery_does_not_join_a_dropped_views_block_to_a_log_that_it_never_followed`
 
 **Cost.** If a disk shows a later view, a view's first block needs its hash or its parent's to survive somewhere. Otherwise it is dropped and backed up, and nothing is proven if it outranks the kept log.
+
+**Review.** Read, and its test was run. Nothing was found.

@@ -12,3 +12,5 @@ That block's entry was put back, without its header. The cluster went on waiting
 **Test.** `an_empty_replica_learns_from_its_peers_what_its_block_without_a_header_follows`
 
 **Cost.** None. E110's wait remains if the blocks between a voter's log and the last one are not all garbled with their entries intact, and the replica cannot work out the hash alone.
+
+**Review.** Read, and its tests were run. Two older tests now expect service where they expected a wait. Both still require the payment, and the exact cases that wait.

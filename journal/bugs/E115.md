@@ -17,4 +17,6 @@ Before level 3 the wait remains if that primary has restarted. The disks then lo
 `rule_17_one_old_disk_of_three_does_not_stop_a_deposed_primary_that_has_not_restarted`, `rule_17_a_copy_of_three_that_has_been_raised_is_still_refused`.
 Still failing: `known_bug_e115_one_old_disk_of_three_does_not_stop_a_ledger_at_level_2`
 
-**Cost.** None.
+**Cost.** With three or five replicas at level 3, a payment is kept from a copy's disk only by the records of its commit. An unreleased build that wrote none is no longer covered by A163's check.
+
+**Review.** No payment was lost to a copy's disk among three or five: at level 3 with each candidate, or at level 2 beside a primary that stayed up and near or distant backups of the previous release.

@@ -99,6 +99,11 @@ const ONLY_NOTED_STORES: &str = "ONLY THE STORES THAT THESE DISKS HAVE NOTED WER
 const OMITTED_STORE: &str = "A STORE WAS NOT READ. These disks ran with one that --archive does not name, and \
                              it may hold entries that they lack.";
 
+const LONG_COMPARISON: &str = "Comparing these disks with the archive's whole log. That prints nothing, and can take \
+                               days for years of history. It changes nothing, so it is safe to interrupt.\n\
+                               --no-archive skips every check against the archive: if these disks are old or a \
+                               copy's, acknowledged payments are then given up without a warning.\n";
+
 /// A data directory on this machine.
 struct Directory {
     path: PathBuf,
@@ -188,6 +193,9 @@ fn verify(args: &Args, plan: &Plan, directories: &[Directory]) -> Result<(Pendin
         }
     }
     caveats.dedup();
+    if !disks.is_empty() && !buckets.is_empty() {
+        eprintln!("{LONG_COMPARISON}");
+    }
     let pending = plan.verify(&disks, &buckets).map_err(explain)?;
     let unplaced = pending.disks;
     let can_be_applied = plan.report().disks_needed == 0;
