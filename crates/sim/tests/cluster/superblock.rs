@@ -3,7 +3,7 @@
 use mendlog_base::ReplicaId;
 use mendlog_replica::{Event, Lane};
 use mendlog_sim::{
-    Cluster, Corruption, Fault, Files, Setup, is_superblock, millis, seconds, transfer,
+    ArmedFault, Cluster, Corruption, Fault, Files, Setup, is_superblock, millis, seconds, transfer,
 };
 use mendlog_store::{FileName, superblock};
 
@@ -178,6 +178,52 @@ fn a_damaged_superblock_counts_as_damage_until_it_has_been_rewritten() {
         damage_counts(cluster.unstall([F], Lane::Superblock).settle(), F),
         [0, 1, 1]
     );
+}
+
+/// Bug A176. The writes land at random, so this tries until they have destroyed a pair of slots.
+#[test]
+fn a_disk_may_start_empty_after_misdirected_writes_that_were_armed_before_its_rollback() {
+    let mut cluster = six();
+    let paid = cluster.commit(transfer(1, 2, 100));
+    let image = cluster.assert_converges().settle().disk_image(F);
+    // The first two writes are the spare pair's, and the next two are a main pair's.
+    let misdirected = [2, 0].map(|after| ArmedFault {
+        fault: Fault::MisdirectedSuperblockWrites,
+        after,
+        files: Files::Superblock,
+    });
+    let has_started_empty = (0..40).any(|_| {
+        cluster
+            .crash([F])
+            .may_be_empty([F])
+            .tamper([F], |drive| drive.armed_faults = misdirected.to_vec())
+            .roll_back(F, &image)
+            .start([F])
+            .run_for(millis(20))
+            .crash([F])
+            .tamper([F], |drive| drive.medium.lose_file(FileName::LogFile(0)))
+            .start([F])
+            .run_for(millis(1));
+        cluster.replica_events(F).any(|it| *it == Event::Empty)
+    });
+    assert!(has_started_empty);
+    cluster.assert_converges().assert_holds(paid);
+}
+
+#[test]
+fn a_rollback_makes_a_disk_answer_for_its_image_unless_a_fault_awaits_its_superblock() {
+    let mut cluster = six();
+    let image = cluster.disk_image(F);
+    let may_be_empty = |cluster: &mut Cluster| {
+        let cluster = cluster.roll_back(F, &image);
+        cluster.world.machine(ReplicaId(F)).condition.empty
+    };
+    assert!(!may_be_empty(cluster.crash([F]).may_be_empty([F])));
+    cluster.arm_fault([F], Fault::LostWrite, Files::Any);
+    assert!(!may_be_empty(cluster.may_be_empty([F])));
+    cluster.arm_fault([F], Fault::LostWrite, Files::Superblock);
+    assert!(!may_be_empty(&mut cluster));
+    assert!(may_be_empty(cluster.may_be_empty([F])));
 }
 
 #[test]
