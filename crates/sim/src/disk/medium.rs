@@ -544,10 +544,12 @@ impl Medium {
 
     /// Whether the superblock or the log has any damage other than writes destroyed by a power cut.
     pub(crate) fn has_damage_besides_destroyed_writes(&self) -> bool {
-        let files = self
-            .files
-            .iter()
-            .filter(|(name, _)| is_superblock(**name) || matches!(name, FileName::LogFile(_)));
+        self.has_damage_in(Files::Superblock) || self.has_damage_in(Files::Log)
+    }
+
+    /// Whether these files have any damage other than writes destroyed by a power cut.
+    pub(crate) fn has_damage_in(&self, which: Files) -> bool {
+        let files = self.files.iter().filter(|(name, _)| which.include(**name));
         let is_damaged =
             |slot: &Slot| !slot.destroyed && (slot.unreadable || slot.actual != slot.intended);
         // A file that ends partway through a block is damaged too, even if the missing bytes were

@@ -230,6 +230,9 @@ impl Nemesis {
     /// Runs a liveness phase on a quorum or more of the replicas (the core), and returns how long
     /// they took to serve.
     fn check_liveness(&mut self, cluster: &mut Cluster) -> Duration {
+        for replica in cluster.world.setup.everyone().iter() {
+            cluster.world.count_a_hidden_superblock(replica);
+        }
         let world = &cluster.world;
         let size = world.setup.quorum()
             + if self.rng.one_in(3) {

@@ -261,6 +261,7 @@ impl Nemesis {
     /// Starts a replica. If the replica is down and its disk has been through crashes but has no
     /// injected damage, sometimes checks first that `verify` finds nothing wrong.
     pub(super) fn start(&mut self, cluster: &mut Cluster, replica: ReplicaId) {
+        cluster.world.count_a_hidden_superblock(replica);
         let machine = &cluster.world.machines[replica.index()];
         let merely_crashed =
             !machine.is_up() && !machine.condition.empty && !machine.disk.drive().medium.tampered;

@@ -3,13 +3,13 @@
 //! superblock.
 
 use mendlog_base::ReplicaId;
-use mendlog_store::superblock::STAMP;
+use mendlog_store::superblock::{self, STAMP};
 use mendlog_store::{BLOCK_SIZE, EndMark, FileName};
 
 use super::nemesis::{Action, Nemesis};
 use crate::{
-    ArmedFault, Cluster, Corruption, CrashKind, DiskCondition, Fault, Files, Medium, Outage,
-    SECTOR_SIZE, World, is_superblock,
+    ArmedFault, Cluster, Corruption, CrashKind, DiskCondition, Fault, Files, Medium, Outage, Rng,
+    SECTOR_SIZE, SimulatedDisk, World, is_superblock,
 };
 
 /// The most reads that one outage makes fail. A starting replica retries unreadable sectors for ten
@@ -30,6 +30,37 @@ impl World {
         let is_allowed = is_whole && self.may_put_in_condition(victim, empty);
         self.machine(victim).condition.empty |= is_allowed;
         is_allowed
+    }
+
+    /// Keeps count of a stopped replica's disk that three separate faults may have made empty: a
+    /// power cut that lets only a superblock's stamp land, damage to one of that superblock's
+    /// slots, and damage to the log. Those are the bytes of a disk that has lost an acknowledged
+    /// batch (rule 14). If the guarantees tolerate no more empty disks, the slot is put back.
+    pub fn count_a_hidden_superblock(&mut self, replica: ReplicaId) {
+        let machine = &self.machines[replica.index()];
+        let medium = {
+            let medium = &machine.disk.drive().medium;
+            let is_damaged = !medium.superblock_is_whole() && medium.has_damage_in(Files::Log);
+            if machine.is_up() || machine.condition.empty || !is_damaged {
+                return;
+            }
+            medium.superblock_files()
+        };
+        let reading = superblock::read(&SimulatedDisk::new(medium, Rng::new(0)));
+        let Some(slot) = reading.silent_slot() else {
+            return;
+        };
+        let empty = DiskCondition {
+            old: false,
+            empty: true,
+        };
+        if self.may_put_in_condition(replica, empty) {
+            self.trace(format_args!("r{replica} may have lost a superblock"));
+            self.machine(replica).condition.empty = true;
+        } else {
+            self.trace(format_args!("a superblock slot is put back on r{replica}"));
+            self.drive(replica).medium.put_back(slot, 0..BLOCK_SIZE);
+        }
     }
 }
 

@@ -108,6 +108,12 @@ fn clusters_keep_every_guarantee_while_releases_are_changed_and_the_level_is_rai
     }
 }
 
+/// Bug A177.
+#[test]
+fn the_nemesis_keeps_count_of_a_disk_whose_bad_slot_may_hide_a_superblock() {
+    simulate(724_000_000_002_879, 6, Trace::Off);
+}
+
 #[test]
 fn smaller_clusters_keep_every_guarantee() {
     for replicas in [1, 3, 5] {

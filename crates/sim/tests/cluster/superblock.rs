@@ -5,7 +5,8 @@ use mendlog_replica::{Event, Lane};
 use mendlog_sim::{
     ArmedFault, Cluster, Corruption, Fault, Files, Setup, is_superblock, millis, seconds, transfer,
 };
-use mendlog_store::{FileName, superblock};
+use mendlog_store::FileName;
+use mendlog_store::superblock::{self, Change};
 
 use crate::fixtures::*;
 
@@ -224,6 +225,36 @@ fn a_rollback_makes_a_disk_answer_for_its_image_unless_a_fault_awaits_its_superb
     cluster.arm_fault([F], Fault::LostWrite, Files::Superblock);
     assert!(!may_be_empty(&mut cluster));
     assert!(may_be_empty(cluster.may_be_empty([F])));
+}
+
+/// Bug A177.
+#[test]
+fn a_newer_stamp_a_bad_slot_and_a_lost_log_make_a_disk_empty_only_together() {
+    for faults in 0..8 {
+        let [has_stamp, has_bad_slot, has_lost_log] = [1, 2, 4].map(|bit| faults & bit != 0);
+        let mut cluster = six();
+        let paid = cluster.commit(transfer(1, 2, 100));
+        let image = cluster.assert_converges().settle().crash([F]).disk_image(F);
+        let disk = cluster.world.machines[usize::from(F)].disk.clone();
+        let newest = superblock::read(&*disk).newest.unwrap();
+        let next = newest.sequence + 1;
+        if has_stamp {
+            superblock::write(&*disk, next, &newest.contents, Change::AppendOnly).unwrap();
+            let medium = &mut disk.drive().medium;
+            medium.roll_back(&image.medium, |file| file == FileName::Superblock);
+        }
+        if has_bad_slot {
+            cluster.damage_block([F], (FileName::Superblock, next % 2), Corruption::Zero);
+        }
+        if has_lost_log {
+            disk.drive().medium.lose_file(FileName::LogFile(0));
+        }
+        cluster.world.count_a_hidden_superblock(ReplicaId(F));
+        let may_be_empty = cluster.world.machine(ReplicaId(F)).condition.empty;
+        cluster.start([F]).assert_converges().assert_holds(paid);
+        let was_empty = cluster.replica_events(F).any(|it| *it == Event::Empty);
+        assert_eq!([may_be_empty, was_empty], [faults == 7; 2]);
+    }
 }
 
 #[test]
