@@ -90,16 +90,34 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [A146](A146.md) | An empty replica that has skipped to a checkpoint holds up a cold start | fixed |
 | [A147](A147.md) | One change of addresses holds up a cold start beside a rebuilt replica | fixed |
 | [A148](A148.md) | A voter with a full disk never counts once its log ends in pruned history | fixed |
-| [A149](A149.md) | A rebuilt replica counts before it has heard of the old addresses | **open, untouched** |
-| [A160](A160.md) | A bank's feed never gets past a first page that takes longer than the deadline | **open, partly fixed** |
+| [A149](A149.md) | A rebuilt replica counts before it has heard of the old addresses | fixed |
+| [A160](A160.md) | A bank's feed never gets past a first page that takes longer than the deadline | fixed |
 | [A161](A161.md) | A payment is shown when fewer than four disks have recorded its commit | fixed |
 | [A162](A162.md) | A copy's payment replaces one that full disks have vouched for | fixed |
-| [A163](A163.md) | A copy's payment replaces one that an earlier release has acknowledged | **open, tried and failed** |
+| [A163](A163.md) | A copy's payment replaces one that an earlier release has acknowledged | **open, partly fixed** |
 | [A164](A164.md) | Below level 3, reads stop if a backup dies beside two full disks | **open, tried and failed** |
 | [A165](A165.md) | On slow disks, one primary after another resigns while its commit is being recorded | fixed |
-| [A166](A166.md) | A superblock can have no room for the commit point that it vouches for | **open, untouched** |
+| [A166](A166.md) | A superblock can have no room for the commit point that it vouches for | fixed |
 | [A170](A170.md) | On slow disks, recording every commit breaks flow control's limits | **open, tried and failed** |
 | [A171](A171.md) | One bank no longer fills the pipeline between distant sites | **open, tried and failed** |
+| [A175](A175.md) | A peer's checkpoint shows a payment that too few have recorded | fixed |
+| [A176](A176.md) | The simulator took a disk for sound while faults were waiting for its superblock | fixed |
+| [A177](A177.md) | The simulator expected service from a disk that three faults had made empty | fixed |
+| [A180](A180.md) | A payment between sites takes two round trips, or three, where it took one | **open, tried and failed** |
+| [A181](A181.md) | A cold start of four waits if one of them has an idle copy's disk | **open, tried and failed** |
+| [A182](A182.md) | A copy's disk that has lost its superblock is overwritten | **open, untouched** |
+| [A185](A185.md) | `recover` gives up archived payments for the disks of a copy that was itself recovered | fixed |
+| [A186](A186.md) | `recover` gives up its own cluster's archived payments if it is run again on snapshots | fixed |
+| [A187](A187.md) | With `--unchecked`, `recover` compares the archive with a disk whose log it does not keep | fixed |
+| [A188](A188.md) | `recover` drops a payment that full disks have recorded as committed | fixed |
+| [A189](A189.md) | After `recover`, a refused raise still stops the replicas that went back a release | fixed |
+| [A190](A190.md) | A second recovery stops for good if a407ea2a ran the first one's cluster | fixed |
+| [A191](A191.md) | `recover` gives up archived payments for a recovered copy that wrote to the real store | fixed |
+| [A192](A192.md) | One disk that has run lets `recover` give its plan to snapshots of the others | fixed |
+| [A193](A193.md) | After `recover`, a damaged raise still stops the replicas that went back a release | **open, partly fixed** |
+| [A194](A194.md) | `recover` keeps a copy's log if it is the longer of two in the real store | fixed |
+| [A195](A195.md) | `recover` gives up payments that the archive has only in a checkpoint | fixed |
+| [A196](A196.md) | `recover` leaves a store unread, and does not say so | fixed |
 
 | Bug | The archive and restoring | Status |
 |---|---|---|
@@ -154,7 +172,7 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [B70](B70.md) | A scripted restore reads all history, unasked | fixed |
 | [B71](B71.md) | Old disks are never noticed if they start from a block that the real cluster dropped | fixed |
 | [B72](B72.md) | A replica that misses the cold start lets old disks take payments | fixed |
-| [B73](B73.md) | Two replicas that start together beside a forked store halt a running cluster | fixed |
+| [B73](B73.md) | Two replicas that start together beside a forked store halt a running cluster | **open, partly fixed** |
 | [B74](B74.md) | A restore from two stores that hold different logs takes the first, with no warning | fixed |
 | [B75](B75.md) | A restore drops whole epochs with no warning if their manifest is all that is left | fixed |
 | [B76](B76.md) | `archive verify` passes a store from which the ledger cannot be restored | fixed |
@@ -168,6 +186,22 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [B84](B84.md) | One lost origin makes a restore drop another incarnation's payments with no warning | fixed |
 | [B85](B85.md) | `archive identify` with the wrong geometry makes a restore short, with no warning | fixed |
 | [B90](B90.md) | A restore to a point keeps a copy's entry in the place of an acknowledged payment, with no warning | fixed |
+| [B91](B91.md) | One lost object makes a restore keep a copy's log, with no warning | fixed |
+| [B92](B92.md) | A copy that wrote to the store and was then recovered hides the real log | fixed |
+| [B93](B93.md) | Damage just at the target hides another log from a restore to a point | fixed |
+| [B94](B94.md) | One damaged object makes `archive verify` pass a store whose newest incarnation was abandoned | fixed |
+| [B95](B95.md) | `--from-incarnation` drops a later incarnation's payments with no warning if its origin is lost | fixed |
+| [B96](B96.md) | A restore from two stores trusts the first one's geometry | fixed |
+| [B97](B97.md) | A store that garbles markers or manifests for a while makes a replica replay the whole log | fixed |
+| [B98](B98.md) | A salvage says that nothing is lost, and leaves history on the old disks alone | fixed |
+| [B99](B99.md) | A recovered copy hides the real log if the fork has no record | fixed |
+| [B100](B100.md) | A restore to an early point misses a fork just before it | fixed |
+| [B101](B101.md) | A larger new cluster's `--peers` hide that the old one cannot be reached | fixed |
+| [B102](B102.md) | A restore that leaves the history unread can keep a copy's log | fixed |
+| [B103](B103.md) | `restore --yes` takes a stopped replica for unreachable if its name has an IPv6 address too | fixed |
+| [B104](B104.md) | A restore to a point says nothing of disks that it could not compare | fixed |
+| [B105](B105.md) | A restore cannot skip a search that takes days | fixed |
+| [B106](B106.md) | A restore to a point does not compare the disks if the archive has lost one block | fixed |
 
 | Bug | Wrong answers | Status |
 |---|---|---|
@@ -218,10 +252,11 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [D20](D20.md) | One bank's flood gets the busiest honest bank refused | fixed |
 | [D21](D21.md) | A primary with more memory let banks outgrow the other replicas' | fixed |
 | [D22](D22.md) | Floods from several banks still stalled every bank | fixed |
-| [D23](D23.md) | Five more attacks raise an honest bank's p99 above 50 ms | **open, partly fixed** |
+| [D23](D23.md) | Five more attacks raise an honest bank's p99 above 50 ms | fixed |
 | [D24](D24.md) | The status of a cluster on old disks shows banks a store's address | fixed |
 | [D25](D25.md) | One bank's one-line statements delay other banks' reads | fixed |
 | [D26](D26.md) | Floods that are in flight together still stall every bank | fixed |
+| [D27](D27.md) | No handshake from an address finishes while that address keeps the queue full | fixed |
 
 | Bug | Outages, and what the operator is told | Status |
 |---|---|---|
@@ -284,12 +319,28 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [E71](E71.md) | A restart forgets the blocks that a scrub skipped | fixed |
 | [E72](E72.md) | A primary whose monotonic clock gains expires a hold early | fixed |
 | [E73](E73.md) | Three replicas cannot mend their superblocks if a fourth restarts | **open, proved impossible** |
-| [E74](E74.md) | A look-up of an old hold gets `UNAVAILABLE` although the archive answers | **open, untouched** |
+| [E74](E74.md) | A look-up of an old hold gets `UNAVAILABLE` although the archive answers | **open, partly fixed** |
 | [E75](E75.md) | With a `--reserve` below 32 MiB, reads stopped on full disks | **open, partly fixed** |
 | [E76](E76.md) | Full disks that missed the raise stopped reads at level 3 | fixed |
 | [E77](E77.md) | Disks that filled during a state transfer never counted after a restart | fixed |
 | [E78](E78.md) | Reads stopped beside two full disks if the primary died as it acknowledged the raise | fixed |
 | [E95](E95.md) | Three replicas give up their unreadable superblocks together | fixed |
+| [E100](E100.md) | A look-up of many pruned IDs in the window never finishes | fixed |
+| [E101](E101.md) | A caller's unfinished statements make the replica forget its search | fixed |
+| [E102](E102.md) | A quiet bank's feed does not get past its first page on slow disks | fixed |
+| [E105](E105.md) | A full replica that had fallen behind held each read for four seconds | fixed |
+| [E106](E106.md) | A damaged byte in a header still hid the last block of an overflow area | fixed |
+| [E107](E107.md) | An overflow area that could not be read was taken for an empty one | fixed |
+| [E108](E108.md) | A panic still left the first process of a container running, if nobody read its log | fixed |
+| [E109](E109.md) | The offline tools dropped a last block whose header had only its hash left | fixed |
+| [E110](E110.md) | With no superblock, a damaged hash lost the last batch although its entries were intact | fixed |
+| [E111](E111.md) | A recovery's backup lacked a dropped block of the overflow area | fixed |
+| [E112](E112.md) | The offline tools ignored an intact overflow area on a disk with no superblock and no log | fixed |
+| [E113](E113.md) | An unproven recovery joined a dropped block to a log that it never followed | fixed |
+| [E114](E114.md) | Three replicas stayed stopped after a lost entry's bytes were put back | fixed |
+| [E115](E115.md) | One old disk of three stopped the cluster, and the status blamed a sound replica | **open, partly fixed** |
+| [E116](E116.md) | Reads stop on a full disk that has lost the only checkpoint | **open, untouched** |
+| [E117](E117.md) | Payments wait for the archive if they need a replica whose last hash nobody has kept | **open, tried and failed** |
 
 | Bug | Found by checking the promises | Status |
 |---|---|---|
@@ -302,5 +353,5 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [F7](F7.md) | A late retry is refused while writes are, if its client has been idle for an ID window | fixed |
 | [F8](F8.md) | Returning memory to the system silences the primary for as long as its backups wait | fixed |
 | [F9](F9.md) | The sizes of a transfer on disk leave out its date | fixed |
-| [F10](F10.md) | Every replica refuses a late retry if only the primary cannot use the archive | **open, untouched** |
+| [F10](F10.md) | Every replica refuses a late retry if only the primary cannot use the archive | **open, partly fixed** |
 | [F25](F25.md) | The process tests starve each other when the machine's host is busy | fixed |
