@@ -490,6 +490,35 @@ fn a_pass_that_runs_alone_fills_an_emptied_bucket_with_all_the_jobs_that_passes_
 }
 
 #[test]
+#[should_panic(expected = "the repair was far slower")]
+fn known_bug_f11_a_bucket_that_has_lost_its_tables_is_filled_as_fast_as_an_emptied_one() {
+    let time_to_refill = |lost: &str| {
+        let mut cluster = with_epochs(1);
+        cluster.commit_blocks(320).assert_archived();
+        let bucket = cluster.bucket(0);
+        let epochs = bucket.keys("/tables/epoch/").len();
+        bucket.service().latency = millis(20);
+        bucket.remove(lost);
+        let began = cluster.world.now();
+        for replica in cluster.all_but([]) {
+            cluster.call(replica, Call::Scrub);
+        }
+
+        while bucket.keys("/tables/epoch/").len() < epochs {
+            assert!(cluster.world.now() - began < seconds(600), "no repair");
+            cluster.run_for(millis(100));
+        }
+        cluster.world.now() - began
+    };
+
+    let (emptied, holed) = (time_to_refill(""), time_to_refill("/tables/"));
+    assert!(
+        holed < emptied * 2,
+        "the repair was far slower: {holed:?} against {emptied:?}"
+    );
+}
+
+#[test]
 fn a_requested_scrub_covers_an_epoch_that_only_one_replica_has_read_back() {
     let mut cluster = with_epochs(1);
     let bucket = cluster.bucket(0);
