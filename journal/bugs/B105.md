@@ -14,3 +14,5 @@ The flag also holds when the plan is made again, at confirmation or in a rerun t
 **Test.** `a_quick_search_leaves_out_old_history_and_warns_of_that`, `a_long_search_names_the_quick_one_which_a_person_must_confirm`
 
 **Cost.** The operator must choose between the wait and the risk. A script that gives `--yes` always waits.
+
+**Review.** Its code was read. Every new or renewed plan that leaves history out has the warning, and `--yes` refuses it. Nothing was found.

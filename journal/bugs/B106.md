@@ -11,4 +11,6 @@ the block before it. The plan kept the copy's entries. Its only warning was of u
 
 **Test.** `a_restore_to_a_checkpoint_compares_the_disks_although_its_last_block_is_lost`
 
-**Cost.** None.
+**Cost.** A store with the real log draws the warning too, if it has lost that block and has no later one in common with the disks.
+
+**Review.** Its code and test were read. Nothing was found beyond the cost above.

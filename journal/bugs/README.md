@@ -102,7 +102,7 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [A171](A171.md) | One bank no longer fills the pipeline between distant sites | **open, tried and failed** |
 | [A175](A175.md) | A peer's checkpoint shows a payment that too few have recorded | fixed |
 | [A176](A176.md) | The simulator took a disk for sound while faults were waiting for its superblock | fixed |
-| [A177](A177.md) | The simulator expected service from a disk that three faults had made empty | fixed |
+| [A177](A177.md) | Four replicas wait if three faults on one disk may hide a superblock | **open, proved impossible** |
 | [A180](A180.md) | A payment between sites takes two round trips, or three, where it took one | **open, tried and failed** |
 | [A181](A181.md) | A cold start of four waits if one of them has an idle copy's disk | **open, tried and failed** |
 | [A182](A182.md) | A copy's disk that has lost its superblock is overwritten | **open, untouched** |

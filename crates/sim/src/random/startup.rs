@@ -33,9 +33,14 @@ impl World {
     }
 
     /// Keeps count of a stopped replica's disk that three separate faults may have made empty: a
-    /// power cut that lets only a superblock's stamp land, damage to one of that superblock's
-    /// slots, and damage to the log. Those are the bytes of a disk that has lost an acknowledged
-    /// batch (rule 14). If the guarantees tolerate no more empty disks, the slot is put back.
+    /// stamp that is damaged or that landed alone in a power cut, damage to one of the next
+    /// superblock's slots, and damage to the log. Those are the bytes of a disk that has lost an
+    /// acknowledged batch (rule 14).
+    ///
+    /// "Empty disks do not count" toward the four that keep serving, says `docs/guarantees.md`. So
+    /// if this disk would leave fewer than a quorum that are not empty, or make up a quorum with an
+    /// old disk and the empty ones ("Wary"), the slot is put back. Both steps keep random runs away
+    /// from the stall that the README lists as A177.
     pub fn count_a_hidden_superblock(&mut self, replica: ReplicaId) {
         let machine = &self.machines[replica.index()];
         let medium = {

@@ -15,9 +15,7 @@ use mendlog_replica::{
 use parking_lot::MutexGuard;
 
 use super::{Input, World, WorldEvent};
-use crate::{
-    Clock, Drive, Fault, Files, KEY_SEED, Mark, Medium, Outage, Rng, SimulatedDisk, millis,
-};
+use crate::{Clock, Drive, Fault, KEY_SEED, Mark, Medium, Outage, Rng, SimulatedDisk, millis};
 
 /// The hardware of one replica, and its process if that is up.
 pub struct Machine {
@@ -562,14 +560,15 @@ impl World {
     /// Cuts the power, and restores an earlier image of the disk. The disk is marked as rolled back
     /// ([`DiskCondition::old`]).
     ///
-    /// Armed faults outlast the rollback. So a disk that counts as empty goes on doing so if a fault
-    /// is still waiting for its superblock.
+    /// Armed faults outlast the rollback. So a disk that counts as empty goes on doing so if
+    /// misdirected writes are still waiting for its superblock. That keeps random runs within
+    /// `docs/guarantees.md`, by which "empty disks do not count" toward the four that keep serving.
     pub fn roll_back(&mut self, me: ReplicaId, image: &Image) {
         self.end(me, CrashKind::PowerCut);
         self.inject(Fault::RolledBackDisk, format_args!("r{me}"));
         self.drive(me).medium = image.medium.clone();
-        let is_threatened =
-            (self.drive(me).armed_faults.iter()).any(|it| it.files == Files::Superblock);
+        let is_threatened = (self.drive(me).armed_faults.iter())
+            .any(|it| it.fault == Fault::MisdirectedSuperblockWrites);
         let condition = &mut self.machine(me).condition;
         *condition = DiskCondition {
             old: true,

@@ -108,6 +108,12 @@ fn clusters_keep_every_guarantee_while_releases_are_changed_and_the_level_is_rai
     }
 }
 
+/// Bug A176.
+#[test]
+fn the_nemesis_keeps_count_of_a_disk_that_is_rolled_back_before_its_misdirected_writes() {
+    simulate(723_000_000_006_317, 6, Trace::Off);
+}
+
 /// Bug A177.
 #[test]
 fn the_nemesis_keeps_count_of_a_disk_whose_bad_slot_may_hide_a_superblock() {

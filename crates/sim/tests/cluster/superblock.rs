@@ -223,38 +223,81 @@ fn a_rollback_makes_a_disk_answer_for_its_image_unless_a_fault_awaits_its_superb
     cluster.arm_fault([F], Fault::LostWrite, Files::Any);
     assert!(!may_be_empty(cluster.may_be_empty([F])));
     cluster.arm_fault([F], Fault::LostWrite, Files::Superblock);
+    assert!(!may_be_empty(cluster.may_be_empty([F])));
+    cluster.arm_fault([F], Fault::MisdirectedSuperblockWrites, Files::Superblock);
     assert!(!may_be_empty(&mut cluster));
     assert!(may_be_empty(cluster.may_be_empty([F])));
+}
+
+/// Stops F and gives its disk up to three faults, one for each bit of `faults`: a power cut that
+/// lets only the next superblock's stamp land, damage to one of that superblock's slots, and the
+/// loss of the log.
+fn hide_a_superblock(cluster: &mut Cluster, faults: u8) {
+    let [has_stamp, has_bad_slot, has_lost_log] = [1, 2, 4].map(|bit| faults & bit != 0);
+    let image = cluster.assert_converges().settle().crash([F]).disk_image(F);
+    let disk = cluster.world.machines[usize::from(F)].disk.clone();
+    let newest = superblock::read(&*disk).newest.unwrap();
+    let next = newest.sequence + 1;
+    if has_stamp {
+        superblock::write(&*disk, next, &newest.contents, Change::AppendOnly).unwrap();
+        let medium = &mut disk.drive().medium;
+        medium.roll_back(&image.medium, |file| file == FileName::Superblock);
+    }
+    if has_bad_slot {
+        cluster.damage_block([F], (FileName::Superblock, next % 2), Corruption::Zero);
+    }
+    if has_lost_log {
+        disk.drive().medium.lose_file(FileName::LogFile(0));
+    }
 }
 
 /// Bug A177.
 #[test]
 fn a_newer_stamp_a_bad_slot_and_a_lost_log_make_a_disk_empty_only_together() {
     for faults in 0..8 {
-        let [has_stamp, has_bad_slot, has_lost_log] = [1, 2, 4].map(|bit| faults & bit != 0);
         let mut cluster = six();
         let paid = cluster.commit(transfer(1, 2, 100));
-        let image = cluster.assert_converges().settle().crash([F]).disk_image(F);
-        let disk = cluster.world.machines[usize::from(F)].disk.clone();
-        let newest = superblock::read(&*disk).newest.unwrap();
-        let next = newest.sequence + 1;
-        if has_stamp {
-            superblock::write(&*disk, next, &newest.contents, Change::AppendOnly).unwrap();
-            let medium = &mut disk.drive().medium;
-            medium.roll_back(&image.medium, |file| file == FileName::Superblock);
-        }
-        if has_bad_slot {
-            cluster.damage_block([F], (FileName::Superblock, next % 2), Corruption::Zero);
-        }
-        if has_lost_log {
-            disk.drive().medium.lose_file(FileName::LogFile(0));
-        }
+        hide_a_superblock(&mut cluster, faults);
         cluster.world.count_a_hidden_superblock(ReplicaId(F));
         let may_be_empty = cluster.world.machine(ReplicaId(F)).condition.empty;
         cluster.start([F]).assert_converges().assert_holds(paid);
         let was_empty = cluster.replica_events(F).any(|it| *it == Event::Empty);
         assert_eq!([may_be_empty, was_empty], [faults == 7; 2]);
     }
+}
+
+/// Starts only four replicas, one of which has these faults, and returns any trouble that lasts.
+fn start_four_with(faults: u8) -> (Cluster, String) {
+    let mut cluster = six();
+    cluster.commit(transfer(1, 2, 100));
+    hide_a_superblock(&mut cluster, faults);
+    cluster.crash([A, B, C, D, E]);
+    cluster.world.count_a_hidden_superblock(ReplicaId(F));
+    cluster.start([A, B, C, F]).run_for(seconds(15));
+    let trouble = cluster.status(A).trouble;
+    (cluster, trouble)
+}
+
+#[test]
+fn four_serve_beside_any_two_of_a_newer_stamp_a_bad_slot_and_a_lost_log() {
+    for faults in [3, 5, 6] {
+        let (mut cluster, trouble) = start_four_with(faults);
+        assert_eq!(trouble, "");
+        cluster.assert_served_by([A, B, C, F]);
+    }
+}
+
+#[test]
+fn a_fifth_replica_ends_the_wait_for_a_disk_whose_bad_slot_may_hide_a_superblock() {
+    let (mut cluster, _) = start_four_with(7);
+    cluster.start([D]).assert_served_by([A, B, C, D, F]);
+}
+
+#[test]
+#[should_panic(expected = "the cluster is still down")]
+fn known_bug_a177_four_serve_beside_a_newer_stamp_a_bad_slot_and_a_lost_log() {
+    let (_, trouble) = start_four_with(7);
+    assert!(trouble.is_empty(), "the cluster is still down: {trouble}");
 }
 
 #[test]
