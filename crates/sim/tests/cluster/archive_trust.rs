@@ -315,6 +315,44 @@ fn a_store_that_is_emptied_during_a_read_back_does_not_count_as_verified() {
     }
 }
 
+/// Deletes every object of the second of two stores: its identity first, and the rest once `epochs`
+/// more have been archived. Checks that the replicas fill it again.
+fn empty_a_store_during(epochs: usize) {
+    let (mut cluster, _) = pruned(2);
+    pass_epochs(&mut cluster, 4).assert_archived();
+    let bucket = cluster.bucket(1);
+    bucket.remove("mendlog-identity");
+    let doomed = bucket.keys("");
+
+    if epochs > 0 {
+        cluster.run_for(seconds(10));
+        pass_epochs(&mut cluster, epochs).assert_archived();
+    }
+    for key in doomed {
+        bucket.objects.with_objects(|all| all.remove(&key));
+    }
+    cluster.run_for(seconds(60));
+
+    let verified = cluster.archive_status(A).buckets[1].verified_epochs as usize;
+    let blocks = cluster.world.archived_blocks(1);
+    assert!(verified > 0);
+    assert!(
+        blocks >= verified * 16,
+        "the store counts as verified without its history: {verified} epochs, {blocks} blocks"
+    );
+}
+
+#[test]
+fn a_store_that_is_emptied_at_once_is_filled_again() {
+    empty_a_store_during(0);
+}
+
+#[test]
+#[should_panic(expected = "the store counts as verified without its history")]
+fn known_bug_f11_a_store_that_is_emptied_slowly_is_filled_again() {
+    empty_a_store_during(1);
+}
+
 #[test]
 fn a_new_store_gets_the_log_of_an_epoch_whose_table_is_lost() {
     for table in ["/epoch-00000000-", "/segment-00000001-"] {
