@@ -341,6 +341,7 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [E115](E115.md) | One old disk of three stopped the cluster, and the status blamed a sound replica | **open, partly fixed** |
 | [E116](E116.md) | Reads stop on a full disk that has lost the only checkpoint | **open, untouched** |
 | [E117](E117.md) | Payments wait for the archive if they need a replica whose last hash nobody has kept | **open, tried and failed** |
+| [E118](E118.md) | A slow founding advises `mendlog recover` | fixed |
 
 | Bug | Found by checking the promises | Status |
 |---|---|---|

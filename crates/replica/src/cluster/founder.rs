@@ -140,7 +140,17 @@ impl Founder {
     /// Whether some of the replicas in reach, including this one, hold a ledger and some hold none.
     pub fn hears_blank_and_member(&self, cx: &Context) -> bool {
         let members = self.members(cx).count() + usize::from(self.membership.founding().is_some());
-        (1..=self.claims(cx).count()).contains(&members)
+        (1..=self.claims(cx).count()).contains(&members) && !self.is_among_founders(cx)
+    }
+
+    /// Whether this replica and all those in reach have agreed to one founding. Any that are not
+    /// yet its members have lost nothing, and are about to join.
+    fn is_among_founders(&self, cx: &Context) -> bool {
+        let (Membership::Proposed(ours) | Membership::Member(ours)) = self.membership else {
+            return false;
+        };
+        self.claims(cx)
+            .all(|(_, it)| it == Claim::Proposed(ours) || it == Claim::Member(ours))
     }
 
     /// Whether the replica has left standby, and so may write to its disk and take part in the
@@ -339,6 +349,11 @@ impl Founder {
         let absent = cx.quorums.everyone().minus(reachable);
         if blank.is_empty() {
             return None;
+        }
+        if !members.is_empty() && self.is_among_founders(cx) {
+            return Some(format!(
+                "the cluster is being founded, and replicas {blank:?} have yet to join it"
+            ));
         }
         if !members.is_empty() {
             let advice = if absent.is_empty() {

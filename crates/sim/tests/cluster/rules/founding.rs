@@ -426,3 +426,18 @@ fn the_same_holds_if_every_commit_is_recorded() {
         rule_16_a_formatted_replica_is_no_evidence_that_nothing_was_committed,
     ]);
 }
+
+#[test]
+fn rule_16_a_slow_founding_is_not_taken_for_a_loss() {
+    let mut cluster = Cluster::formatted(Setup::of(6));
+    cluster.start(cluster_without(F)).run_for(seconds(5));
+
+    cluster.start([F]).run_until("all have joined", |cluster| {
+        for replica in ALL {
+            let trouble = cluster.status(replica).trouble;
+            mendlog_sim::assert_no_last_resort(&trouble);
+            assert!(!trouble.contains("own disks back"), "{trouble}");
+        }
+        ALL.iter().all(|&replica| has_joined(cluster, replica))
+    });
+}
