@@ -3,6 +3,7 @@
 **Status:** open, untouched
 
 **How it showed.** Seed 723000030001176, with one replica. A block of the account table was unreadable, the disk had no room, and the replica restarted. No read was answered.
+Seeds 724000030000488 and 725000030000436, with one replica, have the same signature. Their traces were not read.
 
 **Cause.** With no intact checkpoint in reach, the state is rebuilt from the log. That writes indexes as it goes, and stops while too many are unwritten.
 

@@ -121,6 +121,12 @@ fn the_nemesis_keeps_count_of_a_disk_whose_bad_slot_may_hide_a_superblock() {
 }
 
 #[test]
+#[should_panic(expected = "last ran with other addresses or another CA")]
+fn known_bug_a178_four_serve_beside_a_note_from_before_a_rebuild() {
+    simulate(725_000_000_002_470, 6, Trace::Off);
+}
+
+#[test]
 fn smaller_clusters_keep_every_guarantee() {
     for replicas in [1, 3, 5] {
         run(0..40, replicas);

@@ -282,6 +282,40 @@ fn rule_17_one_change_of_addresses_is_survived_if_the_last_holders_note_is_rolle
     }
 }
 
+/// Leaves a payment only on E, whose note is from before both a move and a rebuild of its disk.
+fn six_with_a_note_from_before_a_rebuild() -> (Cluster, Paid) {
+    let mut cluster = six();
+    let before = cluster.disk_image(E);
+    move_to(&mut cluster, SECOND).crash([E]).wipe([E]);
+    cluster.start([E]).assert_converges().run_for(millis(200));
+    let old = images(&cluster);
+    let x = leave_only_e_with_a_payment(&mut cluster, &old);
+
+    roll_back_note(&mut cluster, E, &before);
+    (cluster, x)
+}
+
+#[test]
+fn rule_17_deleting_a_note_from_before_a_rebuild_ends_the_wait() {
+    let (mut cluster, x) = six_with_a_note_from_before_a_rebuild();
+    cluster.start(ALL).run_for(seconds(10));
+    forget(cluster.crash([E]), [E], &[NoteKind::Environment]);
+    cluster.start([E]).assert_converges().assert_holds(x);
+}
+
+#[test]
+#[should_panic(expected = "a note from before the rebuild holds up the start")]
+fn known_bug_a178_a_rebuilt_last_holder_is_trusted_although_its_note_is_rolled_back() {
+    let (mut cluster, x) = six_with_a_note_from_before_a_rebuild();
+    let leader = cluster.start(ALL).run_for(seconds(10)).leader();
+    let trouble = cluster.status(A).trouble;
+    assert!(
+        leader.is_some() || !trouble.contains("replicas {4} last ran with other addresses"),
+        "a note from before the rebuild holds up the start"
+    );
+    cluster.assert_converges().assert_holds(x);
+}
+
 #[test]
 fn rule_17_a_copy_does_not_win_although_its_note_is_rolled_back() {
     let mut cluster = six();
