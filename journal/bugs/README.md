@@ -343,6 +343,7 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [E116](E116.md) | Reads stop on a full disk that has lost the only checkpoint | **open, untouched** |
 | [E117](E117.md) | Payments wait for the archive if they need a replica whose last hash nobody has kept | **open, tried and failed** |
 | [E118](E118.md) | A slow founding advises `mendlog recover` | fixed |
+| [E119](E119.md) | Reads can stop when all six disks fill under load | **open, untouched** |
 
 | Bug | Found by checking the promises | Status |
 |---|---|---|

@@ -127,6 +127,12 @@ fn known_bug_a178_four_serve_beside_a_note_from_before_a_rebuild() {
 }
 
 #[test]
+#[should_panic(expected = "would answer: look up 1 accounts")]
+fn known_bug_e119_reads_go_on_when_all_six_disks_fill_under_load() {
+    simulate(725_000_000_006_486, 6, Trace::Off);
+}
+
+#[test]
 fn smaller_clusters_keep_every_guarantee() {
     for replicas in [1, 3, 5] {
         run(0..40, replicas);
