@@ -358,5 +358,5 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [F8](F8.md) | Returning memory to the system silences the primary for as long as its backups wait | fixed |
 | [F9](F9.md) | The sizes of a transfer on disk leave out its date | fixed |
 | [F10](F10.md) | Every replica refuses a late retry if only the primary cannot use the archive | **open, partly fixed** |
-| [F11](F11.md) | A store that is emptied slowly counts as verified without its old history | **open, untouched** |
+| [F11](F11.md) | A store that is emptied slowly counts as verified without its old history | **open, partly fixed** |
 | [F25](F25.md) | The process tests starve each other when the machine's host is busy | fixed |

@@ -319,6 +319,16 @@ impl Passes {
             bucket_peers,
             ..
         } = bucket_state;
+        if epoch_markers.is_in_doubt() {
+            // The statements in the bucket may be older than the damage, so nobody else's count.
+            let epochs = epoch_markers.uploaded();
+            let abandoned = self.slots[Goal::ReadBack as usize].abandoned_epochs;
+            return (epochs > abandoned).then_some(Wanted {
+                from: 0,
+                epochs,
+                waits: 0,
+            });
+        }
         let ours = epoch_markers
             .after(epoch_markers.verified())
             .rfind(|(_, readers)| readers.contains(cx.me));

@@ -11,7 +11,9 @@
 
 use std::time::Duration;
 
-use mendlog_archive::{Addresses, Archive, BucketId, Identity, Outage, OutageCause};
+use mendlog_archive::{
+    Addresses, Archive, BucketId, Identity, ListedEpochMarker, Outage, OutageCause,
+};
 use mendlog_base::{Instant, ReplicaSet};
 use mendlog_store::{Address, Damage, Flaw, Store, Table};
 
@@ -46,6 +48,9 @@ pub(super) struct Target {
     pub addresses: Option<Addresses>,
     /// The bucket's ID, or `None` unless it is known to belong to this ledger.
     id: Option<BucketId>,
+    /// The last ID that the bucket was known by, even if it has been forgotten since.
+    last_id: Option<BucketId>,
+    inherited: Option<Inherited>,
     probe: Probing,
     /// This replica's lineage, once it is known. See [`succession`](super::succession).
     pub lineage: Option<u64>,
@@ -94,6 +99,14 @@ pub(super) struct Target {
     /// written. A change in the total triggers a probe.
     peers_marker_writes: u64,
     counters: BucketCounters,
+}
+
+/// The newest epoch marker that a bucket had when its ID changed. Whatever deleted the identity
+/// object may still be deleting, so probes watch for this marker to go too.
+struct Inherited {
+    segments: u32,
+    /// How many listings in a row have left it out.
+    omissions: u32,
 }
 
 /// How a bucket is related to an earlier one in the configuration that has the same ID.
@@ -188,6 +201,8 @@ impl Target {
             identity,
             addresses: None,
             id: None,
+            last_id: None,
+            inherited: None,
             probe: Probing::default(),
             lineage: None,
             unlogged_ancestor: None,
@@ -542,6 +557,7 @@ impl Target {
             addresses: self.addresses.clone(),
             known: self.id,
             verified: self.epoch_markers.verified(),
+            watched: self.inherited.as_ref().map(|it| it.segments),
             uploaded: self.log.end().blocks,
         };
         self.spawn(cx, "probe bucket", move |store, archive| {
@@ -746,6 +762,10 @@ impl Target {
                     self.id = Some(id);
                     self.log.reset(cx.now);
                 }
+                if self.has_cause_for_doubt(id, &epoch_markers) {
+                    self.epoch_markers.doubt();
+                    self.passes.reset();
+                }
                 self.epoch_markers.on_listed(cx, from, &epoch_markers);
                 if self.epoch_markers.omissions() >= EPOCH_MARKER_OMISSIONS_TO_RESET {
                     cx.event(Event::BucketEmptied(self.name()));
@@ -758,12 +778,30 @@ impl Target {
         None
     }
 
+    /// Whether a listing shows that the bucket's markers may have outlived their history: either
+    /// the bucket has a new ID and old markers, or the newest of those has now gone.
+    fn has_cause_for_doubt(&mut self, id: BucketId, listed: &[ListedEpochMarker]) -> bool {
+        if self.last_id.replace(id).is_some_and(|last| last != id) {
+            self.inherited = listed.last().map(|marker| Inherited {
+                segments: marker.segments,
+                omissions: 0,
+            });
+            return self.inherited.is_some();
+        }
+        let gone = self.inherited.take_if(|it| {
+            let is_there = listed.iter().any(|marker| marker.segments == it.segments);
+            it.omissions = if is_there { 0 } else { it.omissions + 1 };
+            it.omissions >= EPOCH_MARKER_OMISSIONS_TO_RESET
+        });
+        gone.is_some()
+    }
+
     /// Drops all that is known of the bucket's contents.
     fn forget(&mut self) {
         self.id = None;
         self.log = LogUpload::default();
         self.audit = LogAudit::default();
-        self.epoch_markers = EpochMarkers::default();
+        self.epoch_markers.forget();
         self.passes.reset();
     }
 
@@ -878,6 +916,8 @@ impl Target {
                 .add(epochs, manifest.root, ReplicaSet::NONE);
             cx.event(Event::EpochUploaded { bucket, epochs });
         } else {
+            // Doubt abandons every pass, and each read-back that begins in doubt covers all epochs.
+            self.epoch_markers.end_doubt();
             self.epoch_markers
                 .add(epochs, manifest.root, ReplicaSet::NONE.with(cx.me));
             cx.event(Event::EpochReadBack { bucket, epochs });

@@ -348,9 +348,32 @@ fn a_store_that_is_emptied_at_once_is_filled_again() {
 }
 
 #[test]
-#[should_panic(expected = "the store counts as verified without its history")]
-fn known_bug_f11_a_store_that_is_emptied_slowly_is_filled_again() {
+fn a_store_that_is_emptied_slowly_is_filled_again() {
     empty_a_store_during(1);
+}
+
+#[test]
+#[should_panic(expected = "the store counts as verified without its history")]
+fn known_bug_f11_a_store_that_is_emptied_across_a_restart_is_filled_again() {
+    let (mut cluster, _) = pruned(2);
+    pass_epochs(&mut cluster, 4).assert_archived();
+    let bucket = cluster.bucket(1);
+    bucket.remove("mendlog-identity");
+    let doomed = bucket.keys("");
+
+    cluster.run_for(seconds(10)).crash(ALL).start(ALL);
+    cluster.run_for(seconds(10));
+    pass_epochs(&mut cluster, 1).assert_archived();
+    for key in doomed {
+        bucket.objects.with_objects(|all| all.remove(&key));
+    }
+    cluster.run_for(seconds(60));
+
+    let verified = cluster.archive_status(A).buckets[1].verified_epochs as usize;
+    assert!(
+        cluster.world.archived_blocks(1) >= verified * 16,
+        "the store counts as verified without its history"
+    );
 }
 
 #[test]
