@@ -12,3 +12,5 @@ logged that its peers needed their own disks back, and named `mendlog recover`. 
 **Test.** `rule_16_a_slow_founding_is_not_taken_for_a_loss`
 
 **Cost.** None.
+
+**Review.** A reviewer who did not write the fix read it and its callers, and found that it changes only the status's advice. `starts` [passed with it](../../results/2027-01-03-promises-final-check.md#after-two-later-fixes). The reviewer did not run its test.
