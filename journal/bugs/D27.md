@@ -3,7 +3,7 @@
 **Status:** fixed
 
 **How it showed.** The row `idle_connections` of `make attacks` failed once on an idle machine, because the metrics showed no refusal for one hostile bank.
-Eight more runs on a busy machine passed, so this is the likely cause of that failure, and not a proved one. A test shows the bug itself every time.
+This bug was found while looking for the cause, and a test shows it every time. The row has failed again since the fix: that is [D28](D28.md).
 Honest banks behind one proxy could meet it too, if over 2,048 of their connections came at once.
 
 **Cause.** A full queue evicts the oldest connection of its largest group, and that was also the connection whose turn had come. If connections arrived

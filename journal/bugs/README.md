@@ -259,6 +259,7 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [D25](D25.md) | One bank's one-line statements delay other banks' reads | fixed |
 | [D26](D26.md) | Floods that are in flight together still stall every bank | fixed |
 | [D27](D27.md) | No handshake from an address finishes while that address keeps the queue full | fixed |
+| [D28](D28.md) | The metrics do not name every bank in a flood of idle connections | **open, tried and failed** |
 
 | Bug | Outages, and what the operator is told | Status |
 |---|---|---|
@@ -359,4 +360,5 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [F9](F9.md) | The sizes of a transfer on disk leave out its date | fixed |
 | [F10](F10.md) | Every replica refuses a late retry if only the primary cannot use the archive | **open, partly fixed** |
 | [F11](F11.md) | A store that is emptied slowly counts as verified without its old history | **open, partly fixed** |
+| [F12](F12.md) | One bank's flood of holds raises an honest bank's p99 above 50 ms | **open, untouched** |
 | [F25](F25.md) | The process tests starve each other when the machine's host is busy | fixed |

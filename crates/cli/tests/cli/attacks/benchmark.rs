@@ -314,6 +314,37 @@ async fn all_attacks() {
     assert_eq!(failures, 0, "some rows failed");
 }
 
+// These two depend on the machine's speed, so CI does not run them.
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "a benchmark: run it with `make attacks`"]
+#[should_panic(expected = "the row failed")]
+async fn known_bug_d28_the_metrics_name_every_bank_that_floods_with_idle_connections() {
+    let name = "idle_connections";
+    let row = row_of(ALL.iter().find(|it| it.name == name).unwrap(), 8, 10).await;
+    assert!(row.passed, "the row failed: {}", row.text);
+}
+
+#[test]
+#[ignore = "a benchmark: run it with `make attacks`"]
+#[should_panic(expected = "the honest bank was delayed")]
+fn known_bug_f12_a_flood_of_holds_does_not_delay_a_bank_that_has_one_connection() {
+    let checks = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../../testing/black-box/checks"
+    );
+    let output = std::process::Command::new("python3")
+        .arg(format!("{checks}/hostile.py"))
+        .env("MENDLOG", env!("CARGO_BIN_EXE_mendlog"))
+        .output()
+        .unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(
+        !said.contains("BROKEN  [P132] holds"),
+        "the honest bank was delayed: {said}"
+    );
+}
+
 /// Honest banks must not hit the limits, even if all of them connect to one replica at the same
 /// moment.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
