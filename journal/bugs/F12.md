@@ -9,6 +9,6 @@ and 34 to 47 ms at 8f46f221. The row `hold_flood` of `make attacks`, whose hones
 
 **Fix.** None was tried, for lack of time. [A170](A170.md) describes the attempts to shorten that wait.
 
-**Test.** `known_bug_f12_a_flood_of_holds_does_not_delay_a_bank_that_has_one_connection` depends on the machine's speed, and may not fail every time, so CI does not run it.
+**Test.** `known_bug_f12_a_flood_of_holds_does_not_delay_a_bank_that_has_one_connection` depends on the machine's speed, so CI does not run it. The bug comes and goes: this test was run once, on an idle machine, and did not show it.
 
 **Cost.** None.
