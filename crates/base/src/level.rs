@@ -22,8 +22,11 @@ impl Level {
     /// The level that adds the rules and layouts which correct faults of the earlier levels.
     /// `CHANGELOG.md` lists them.
     pub const SAFEGUARDS: Self = Self(3);
+    /// The level from which no transfer ID is paid twice and no hold is posted late, and the log
+    /// records denials and the archive's stores. `CHANGELOG.md` lists its rules.
+    pub const FINALITY: Self = Self(4);
     /// The highest level that this build implements.
-    pub const NEWEST: Self = Self::SAFEGUARDS;
+    pub const NEWEST: Self = Self::FINALITY;
 }
 
 impl Default for Level {

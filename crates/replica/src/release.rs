@@ -17,6 +17,8 @@ impl WireVersion {
     pub const RECEIPTS: Self = Self(10);
     /// The version of the release that adds [`Level::SAFEGUARDS`].
     pub const SAFEGUARDS: Self = Self(11);
+    /// The version of the release that adds [`Level::FINALITY`].
+    pub const FINALITY: Self = Self(12);
 
     /// The oldest version that a release also speaks, if its newest version is `self`.
     pub fn oldest_compatible(self) -> Self {
@@ -62,6 +64,10 @@ impl Release {
         Self {
             wire: WireVersion::SAFEGUARDS,
             level: Level::SAFEGUARDS,
+        },
+        Self {
+            wire: WireVersion::FINALITY,
+            level: Level::FINALITY,
         },
     ];
     /// This build's own release.
