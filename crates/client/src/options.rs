@@ -5,8 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use mendlog_text::pem;
 
 use crate::{Error, Result};
 
@@ -65,10 +64,10 @@ impl Tls {
         let cert = cert.as_ref();
         let key = key.as_ref();
         let mut roots = rustls::RootCertStore::empty();
-        for root in certificates(ca)? {
+        for root in read(ca, pem::certificates)? {
             roots.add(root).map_err(|error| unusable(ca, error))?;
         }
-        let secret = PrivateKeyDer::from_pem_file(key).map_err(|error| unusable(key, error))?;
+        let secret = read(key, pem::private_key)?;
 
         #[allow(
             deprecated,
@@ -84,7 +83,7 @@ impl Tls {
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("ring supports the default versions")
             .with_root_certificates(roots)
-            .with_client_auth_cert(certificates(cert)?, secret)
+            .with_client_auth_cert(read(cert, pem::certificates)?, secret)
             .map_err(|error| {
                 unusable(
                     key,
@@ -96,11 +95,9 @@ impl Tls {
     }
 }
 
-fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
-    match CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>) {
-        Ok(found) if found.is_empty() => Err(unusable(path, "it holds no certificate in PEM form")),
-        found => found.map_err(|error| unusable(path, error)),
-    }
+fn read<T>(path: &Path, parse: fn(&[u8]) -> std::result::Result<T, pem::Unusable>) -> Result<T> {
+    let file = std::fs::read(path).map_err(|error| unusable(path, error))?;
+    parse(&file).map_err(|error| unusable(path, error))
 }
 
 fn unusable(path: &Path, why: impl Display) -> Error {

@@ -9,11 +9,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use mendlog_base::Hash;
+use mendlog_text::pem::{certificates, private_key};
 use rustls::client::Resumption;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, ring};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
@@ -68,7 +68,7 @@ impl Keys {
     ) -> Result<Self, TlsError> {
         let authority = authority(ca).map_err(TlsError::about(&files.ca))?;
         let chain = certificates(cert).map_err(TlsError::about(&files.cert))?;
-        let key = PrivateKeyDer::from_pem_slice(key).map_err(TlsError::about(&files.key))?;
+        let key = private_key(key).map_err(TlsError::about(&files.key))?;
         let mine = CertifiedKey::from_der(chain, key, &provider())
             .map_err(|error| format!("it does not go with {}: {error}", files.cert.display()))
             .map_err(TlsError::about(&files.key))?;
@@ -147,13 +147,6 @@ pub(super) fn issuer_keys(ca: &[u8], chain: &[u8]) -> Vec<u8> {
     }
     let keys: BTreeSet<_> = issuers.iter().map(|it| it.public_key().raw).collect();
     keys.into_iter().flatten().copied().collect()
-}
-
-fn certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>, String> {
-    match CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>() {
-        Ok(found) if found.is_empty() => Err("it holds no certificate in PEM form".into()),
-        found => found.map_err(|error| error.to_string()),
-    }
 }
 
 fn authority(pem: &[u8]) -> Result<Arc<dyn ClientCertVerifier>, Box<dyn std::error::Error>> {
