@@ -1,10 +1,10 @@
-//! [`Replica`], a client for the calls that concern one particular replica: status, state hash and
-//! scrub. No other replica can answer them, so there is no fail-over.
+//! [`Replica`], a client for the calls that concern one particular replica: status, state hash,
+//! scrub and ending a wait. No other replica can answer them, so there is no fail-over.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use mendlog_api::{GetStateHashResponse, GetStatusResponse, ScrubResponse};
+use mendlog_api::{EndWaitRequest, GetStateHashResponse, GetStatusResponse, ScrubResponse};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -79,6 +79,22 @@ impl Replica {
                 .into_owned())
         })
         .await
+    }
+
+    /// Gives the replica the operator's decision on a wait, whose kind and subject are in its status.
+    /// Returns false if the replica has no such wait.
+    pub async fn end_wait(&self, kind: &str, subject: &str) -> Result<bool> {
+        let ended = self.call(|services| async move {
+            let request = EndWaitRequest {
+                kind: kind.to_owned(),
+                subject: subject.to_owned(),
+                ..Default::default()
+            };
+            let response = services.replica.end_wait(request).await?;
+            Ok(response.into_owned().accepted)
+        });
+        let silent = || Failure::Silent(self.deadline).into_error(&self.address);
+        timeout(self.deadline, ended).await.map_err(|_| silent())?
     }
 
     async fn call<T, F>(&self, attempt: impl Fn(Arc<Services>) -> F) -> Result<T>

@@ -426,5 +426,6 @@ impl ReplicaService for Replica {
     empty_answer! {
         get_state_hash(GetStateHashRequest) -> GetStateHashResponse;
         scrub(ScrubRequest) -> ScrubResponse;
+        end_wait(EndWaitRequest) -> EndWaitResponse;
     }
 }

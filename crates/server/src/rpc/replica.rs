@@ -75,6 +75,16 @@ impl api::ReplicaService for Replica {
         })
     }
 
+    async fn end_wait(
+        &self,
+        context: RequestContext,
+        _: ServiceRequest<'_, api::EndWaitRequest>,
+    ) -> ServiceResult<api::EndWaitResponse> {
+        CallerContext::operator(&context, "end a wait")?;
+        // The replica has no kind of wait, so no decision matches one.
+        Response::ok(api::EndWaitResponse::default())
+    }
+
     async fn scrub(
         &self,
         context: RequestContext,
