@@ -142,6 +142,9 @@ pub enum Control {
         /// The new level. The ledger is not changed if it is already at this level or above.
         level: u32,
     },
+    /// A control that is newer than this client. No control moves money, so a reader of the log
+    /// can go on past it. It cannot be sent.
+    Unknown,
 }
 
 /// A kind of limit on a bank. The operator has no limits. `Display` gives a short description.
@@ -307,6 +310,7 @@ impl Control {
                 ..Default::default()
             }
             .into(),
+            Self::Unknown => None,
         };
         api::Control {
             kind,

@@ -49,6 +49,8 @@ pub enum Outcome {
     TooManyAccounts,
     AccountNotEmpty,
     ReleaseInProgress,
+    /// A refusal that is newer than this client. Only an [`Entry`] has this outcome.
+    Unknown,
 }
 
 impl fmt::Display for Outcome {
@@ -81,6 +83,7 @@ impl fmt::Display for Outcome {
             Self::TooManyAccounts => "the bank has reached its limit of accounts",
             Self::AccountNotEmpty => "the account has a balance or an open hold",
             Self::ReleaseInProgress => "the bank's holds are still being released",
+            Self::Unknown => "a reason that is newer than this client",
         })
     }
 }
@@ -267,9 +270,11 @@ impl Entry {
                 Some(Operation::Transfer(Transfer::from_wire(transfer)?))
             }
             Some(api::entry::OperationView::Control(control)) => {
-                Some(Operation::Control(Control::from_wire(control)?))
+                let control = Control::from_wire(control).unwrap_or(Control::Unknown);
+                Some(Operation::Control(control))
             }
         };
+        let outcome = wire.outcome.as_known();
         Some(Self {
             position: wire.position,
             time: wire.time,
@@ -277,12 +282,35 @@ impl Entry {
             client_id: id_from_wire(wire.client_id)?,
             request_number: wire.request_number,
             certificate_serial: wire.certificate_serial.to_owned(),
-            outcome: Outcome::from_wire(wire.outcome.as_known()?),
+            outcome: outcome.map_or(Some(Outcome::Unknown), Outcome::from_wire),
             operation,
         })
     }
 
     pub(crate) fn all_from_wire(wire: &[api::EntryView]) -> Option<Vec<Self>> {
         wire.iter().map(Self::from_wire).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use buffa::MessageView;
+
+    use super::*;
+
+    #[test]
+    fn an_entry_with_a_newer_control_or_refusal_is_still_read() {
+        let decode =
+            |bytes| Entry::from_wire(&api::EntryView::decode_view(bytes).unwrap()).unwrap();
+        // Position 7 has an accepted control whose kind is field 999.
+        let newer_kind = decode(b"\x08\x07\x28\x01\x4a\x03\xba\x3e\x00");
+        // Position 8 sets limit 99, and has outcome 99.
+        let newer_limit = decode(b"\x08\x08\x28\x63\x4a\x04\x0a\x02\x10\x63");
+
+        for entry in [&newer_kind, &newer_limit] {
+            assert_eq!(entry.operation, Some(Operation::Control(Control::Unknown)));
+        }
+        assert_eq!(newer_kind.outcome, Some(Outcome::Accepted));
+        assert_eq!(newer_limit.outcome, Some(Outcome::Unknown));
     }
 }

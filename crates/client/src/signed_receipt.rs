@@ -11,7 +11,7 @@ use uuid::Uuid;
 
 use crate::route::CallKind;
 use crate::transfer::id_to_wire;
-use crate::{Client, Entry, Error, Outcome, Result, Sender, VerifyError};
+use crate::{Client, Control, Entry, Error, Operation, Outcome, Result, Sender, VerifyError};
 
 /// Names the entry for which [`Client::signed_receipt`] fetches a receipt.
 #[derive(Clone, Debug)]
@@ -126,7 +126,10 @@ fn decode_entry(leaf: &VerifiedLeaf) -> Option<Entry> {
     }
     // Refuse an entry that has an outcome but no operation, because its operation is of a kind that
     // this client does not know. A placeholder for a retry has neither, and is accepted.
-    (entry.outcome.is_some() == entry.operation.is_some()).then_some(entry)
+    let is_known = entry.outcome.is_some() == entry.operation.is_some()
+        && entry.outcome != Some(Outcome::Unknown)
+        && entry.operation != Some(Operation::Control(Control::Unknown));
+    is_known.then_some(entry)
 }
 
 fn parse_trusted(text: Option<&str>) -> Result<Option<mendlog_receipt::Checkpoint>, VerifyError> {

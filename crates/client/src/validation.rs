@@ -55,6 +55,7 @@ impl Control {
             "only the cluster can log that history is archived",
         )?;
         match self {
+            Self::Unknown => require(false, "a control of an unknown kind cannot be sent"),
             Self::SetLimit { bank: Some(0), .. }
             | Self::SetBankStatus { bank: 0, .. }
             | Self::SetAccountRange { bank: 0, .. }

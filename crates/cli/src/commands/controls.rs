@@ -142,6 +142,7 @@ pub fn describe(control: &Control) -> String {
         }
         Control::CloseCycle { cycle: Some(cycle) } => format!("cycle {cycle} closed"),
         Control::CloseCycle { cycle: None } => "the open cycle closed".to_owned(),
+        Control::Unknown => "something that only a newer mendlog can show".to_owned(),
     }
 }
 
