@@ -38,7 +38,8 @@ class Replica:
         flags += as_words(self.cluster.tls(f"replica-{self.number}")) or ["--insecure"]
         with open(self.cluster.root / f"{self.number}.log", "a") as log:
             confine = ["taskset", "--cpu-list", f"0-{self.cluster.cores - 1}"] if self.cluster.cores else []
-            self.process = subprocess.Popen(confine + self.command("start", *flags), stderr=log)
+            settings = {**os.environ, "MENDLOG_ALLOW_NO_ARCHIVE": "true"}
+            self.process = subprocess.Popen(confine + self.command("start", *flags), stderr=log, env=settings)
 
     def command(self, verb, *flags):
         return [MENDLOG, verb, "--data", self.data, "--cluster", "bench", "--replica", str(self.number), *flags]

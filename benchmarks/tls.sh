@@ -26,7 +26,7 @@ client() { echo --addresses "$(addresses 740)" $([ "$mode" = plain ] || certific
 bench() { "$MENDLOG" bench --json $(client) "$@"; }
 
 start() {
-    "$MENDLOG" start --data "$root/data/$1" --cluster measure --replica "$1" --peers "$(addresses 750)" \
+    MENDLOG_ALLOW_NO_ARCHIVE=true "$MENDLOG" start --data "$root/data/$1" --cluster measure --replica "$1" --peers "$(addresses 750)" \
         --listen "$host:740$1" --http "$host:760$1" --log-level error \
         $([ "$mode" = plain ] && echo --insecure || certificate "replica-$1") &
     pids[$1]=$!
@@ -42,7 +42,7 @@ found() {
     for at in "${replicas[@]}"; do await "$at"; done
 }
 
-stop_all() { kill "${pids[@]}"; wait "${pids[@]}"; rm -rf "$root/data"; }
+stop_all() { kill "${pids[@]}"; wait "${pids[@]}"; rm -rf "$root/data" "$root"/*.founding; }
 
 # The processor time that the replicas have used, in microseconds.
 cpu() {

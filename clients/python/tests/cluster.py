@@ -79,7 +79,9 @@ class Cluster:
                 *security,
             ]
             with open(self.home / f"{replica}.log", "wb") as log:
-                self.processes.append(subprocess.Popen(list(map(str, command)), stdout=log, stderr=log))
+                env = {**os.environ, "MENDLOG_ALLOW_NO_ARCHIVE": "true"}
+                process = subprocess.Popen(list(map(str, command)), stdout=log, stderr=log, env=env)
+                self.processes.append(process)
 
     def __enter__(self) -> "Cluster":
         return self

@@ -185,9 +185,11 @@ impl LocalCluster {
             "TLS_KEY",
             "DENY_LIST",
             "INSECURE",
+            "FOUNDING_FILE",
         ] {
             command.env_remove(format!("MENDLOG_{name}"));
         }
+        command.env("MENDLOG_ALLOW_NO_ARCHIVE", "true");
         // Use a separate process group, so that a Ctrl-C in the terminal reaches only this process.
         command
             .stdin(Stdio::null())

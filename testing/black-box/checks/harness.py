@@ -153,7 +153,7 @@ class Cluster:
                         *self.flags,
                         *more,
                     ],
-                    env={**ENV, **self.env.get(i, {})},
+                    env={**ENV, "MENDLOG_ALLOW_NO_ARCHIVE": "true", **self.env.get(i, {})},
                     stdout=log,
                     stderr=log,
                 )
