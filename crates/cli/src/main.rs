@@ -21,6 +21,7 @@ mod payment;
 mod reference;
 mod settings;
 mod signals;
+mod times;
 mod tuning;
 
 use std::process::ExitCode;

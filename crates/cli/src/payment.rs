@@ -13,6 +13,7 @@ use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::once::{Item, WriteResult};
 use crate::output::{self, Format};
+use crate::times::parse_time;
 
 /// The longest that a hold can stay open, and a day more, since its expiry may be logged late.
 const MAX_HOLD_AGE: Duration = Duration::from_secs(31 * 24 * 3600);
@@ -68,21 +69,6 @@ impl PeriodFilter {
             until: self.until,
         }
     }
-}
-
-/// Parses an RFC 3339 time. A time with no offset is in UTC, and a date means the start of that day.
-pub fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
-    ["", "Z", "T00:00:00Z"]
-        .iter()
-        .find_map(|ending| parse_rfc3339(&format!("{text}{ending}")))
-        .ok_or("a time is like 2027-01-31, 2027-01-31T09:30:00Z or 2027-01-31T10:30:00.250+01:00")
-}
-
-/// Parses a complete RFC 3339 time, from 1970 on.
-pub fn parse_rfc3339(text: &str) -> Option<SystemTime> {
-    let time = chrono::DateTime::parse_from_rfc3339(text).ok()?;
-    let seconds = time.timestamp().try_into().ok()?;
-    Some(UNIX_EPOCH + Duration::new(seconds, time.timestamp_subsec_nanos()))
 }
 
 /// The flag that says whose transfer ID is meant, since each bank has its own namespace.
@@ -494,39 +480,5 @@ fn refusal(transfer: &Transfer, result: WriteResult) -> Error {
         true => error
             .help("this ID was refused earlier, and that is final; to try again, use a new one"),
         false => error,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn every_spelling_of_a_moment_is_read_as_that_moment() {
-        let moment = UNIX_EPOCH + Duration::from_millis(1_798_887_512_047);
-        for text in [
-            "2027-01-02T10:58:32.047Z",
-            "2027-01-02T10:58:32.047",
-            "2027-01-02 10:58:32.047+00:00",
-            "2027-01-02T11:58:32.047+01:00",
-            "2027-01-02T16:28:32.047000+05:30",
-            "2027-01-01T23:58:32.047-11:00",
-        ] {
-            assert_eq!(parse_time(text), Ok(moment), "{text}");
-        }
-        assert_eq!(
-            parse_time("2027-01-02"),
-            parse_time("2027-01-02T01:00:00+01:00")
-        );
-        for text in [
-            "2027-01-02T11:58:32.047+01",
-            "2027-01-02T11:58:32.047+0100",
-            "2027-01-02T11:58:32.047+01:00[Europe/Paris]",
-            "2027-01-02T11:58:32.047Z+01:00",
-            "2027-02-30",
-            "1969-12-31",
-        ] {
-            assert!(parse_time(text).is_err(), "{text}");
-        }
     }
 }

@@ -8,16 +8,18 @@
 //! values are appended to the command line, so clap validates all three sources alike, and a new
 //! flag needs no code here.
 
+use std::any::TypeId;
 use std::collections::BTreeMap;
+use std::env;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
-use std::{env, fs};
 
 use clap::ArgMatches;
 use clap::parser::ValueSource;
 use clap::{Arg, Command, Parser};
-use toml::{Table, Value};
+use toml::Spanned;
+use toml::de::{DeTable, DeValue};
 
 use crate::error::{Context, Error, Exit, Result};
 
@@ -30,9 +32,13 @@ static FROM_FILE: OnceLock<BTreeMap<String, String>> = OnceLock::new();
 pub fn parse<Cli: Parser>() -> Result<Cli> {
     let command = complete(Cli::command());
     let mut arguments: Vec<OsString> = env::args_os().collect();
+    let lenient = command.clone().ignore_errors(true);
 
-    // This first pass only finds the file, and which flags the command line gives.
-    if let Ok(given) = command.clone().ignore_errors(true).try_get_matches()
+    if let Ok(given) = lenient.clone().try_get_matches_from(&arguments) {
+        tidy_lists(chosen(&command, &given).0, &mut arguments);
+    }
+    // This pass only finds the file, and which flags the command line gives.
+    if let Ok(given) = lenient.try_get_matches_from(&arguments)
         && let Some(path) = given.get_one::<PathBuf>("config")
     {
         let unusable = |error: Error| {
@@ -43,11 +49,8 @@ pub fn parse<Cli: Parser>() -> Result<Cli> {
         let mut settings = read(path, &command).map_err(unusable)?;
         settings.retain(|name, _| env::var_os(name).is_none());
         let flags = flags_from_file(&command, &given, &settings).map_err(unusable)?;
-        let end_of_flags = arguments
-            .iter()
-            .position(|it| it == "--")
-            .unwrap_or(arguments.len());
-        arguments.splice(end_of_flags..end_of_flags, flags);
+        let end = end_of_flags(&arguments);
+        arguments.splice(end..end, flags);
         FROM_FILE.get_or_init(|| settings);
     }
     let matches = command.get_matches_from(arguments);
@@ -66,6 +69,57 @@ pub fn get(name: &str) -> Option<String> {
         .or_else(|| FROM_FILE.get()?.get(name).cloned())
 }
 
+/// The subcommand that will run, and its matches.
+fn chosen<'a>(command: &'a Command, given: &'a ArgMatches) -> (&'a Command, &'a ArgMatches) {
+    match given.subcommand() {
+        Some((name, given)) => {
+            let inner = command.find_subcommand(name).expect("clap has matched it");
+            chosen(inner, given)
+        }
+        None => (command, given),
+    }
+}
+
+fn end_of_flags(arguments: &[OsString]) -> usize {
+    let separator = arguments.iter().position(|it| it == "--");
+    separator.unwrap_or(arguments.len())
+}
+
+/// A list without empty items, and without white space around the others.
+fn tidy(list: &str) -> String {
+    let items = list.split(',').map(str::trim).filter(|it| !it.is_empty());
+    items.collect::<Vec<_>>().join(",")
+}
+
+/// Tidies each list that the command line or the environment gives to `command`. Clap would keep a
+/// space as part of an item, and a replica would then dial a peer that does not exist.
+fn tidy_lists(command: &Command, arguments: &mut Vec<OsString>) {
+    for arg in command.get_arguments() {
+        let (Some(name), Some(_)) = (arg.get_long(), arg.get_value_delimiter()) else {
+            continue;
+        };
+        let flag = format!("--{name}");
+        let with_value = |list: &str| OsString::from(format!("{flag}={}", tidy(list)));
+        let end = end_of_flags(arguments);
+        let mut is_given = false;
+        for index in 1..end {
+            let Some(text) = arguments[index].to_str() else {
+                continue;
+            };
+            arguments[index] = match text.split_once('=') {
+                Some((given, list)) if given == flag => with_value(list),
+                _ if arguments[index - 1] == *flag => tidy(text).into(),
+                _ => continue,
+            };
+            is_given = true;
+        }
+        let inherited = arg.get_env().and_then(|name| env::var(name).ok());
+        if let Some(list) = inherited.filter(|list| !is_given && *list != tidy(list)) {
+            arguments.insert(end, with_value(&list));
+        }
+    }
+}
+
 /// The arguments that apply `settings` to the chosen subcommand, leaving out the flags that the
 /// command line gives.
 fn flags_from_file(
@@ -73,10 +127,7 @@ fn flags_from_file(
     given: &ArgMatches,
     settings: &BTreeMap<String, String>,
 ) -> Result<Vec<OsString>> {
-    if let Some((name, given)) = given.subcommand() {
-        let inner = command.find_subcommand(name).expect("clap has matched it");
-        return flags_from_file(inner, given, settings);
-    }
+    let (command, given) = chosen(command, given);
     let mut flags = Vec::new();
     for arg in command.get_arguments() {
         let value = arg.get_env().and_then(|name| settings.get(name.to_str()?));
@@ -138,66 +189,88 @@ fn variable(prefix: &str, word: &str) -> String {
     format!("{prefix}_{}", word.replace('-', "_").to_uppercase())
 }
 
-fn has_variable(command: &Command, name: &str) -> bool {
-    command
-        .get_arguments()
-        .any(|arg| arg.get_env().is_some_and(|known| known == name))
-        || command
-            .get_subcommands()
-            .any(|inner| has_variable(inner, name))
+/// A flag that takes its value from the variable `name`.
+fn flag_of<'a>(command: &'a Command, name: &str) -> Option<&'a Arg> {
+    let mut own = command.get_arguments();
+    own.find(|arg| arg.get_env().is_some_and(|known| known == name))
+        .or_else(|| command.get_subcommands().find_map(|it| flag_of(it, name)))
 }
 
 fn read(path: &Path, command: &Command) -> Result<BTreeMap<String, String>> {
+    let text = mendlog_text::read(path)?;
+    let text = mendlog_text::lines(&text).collect::<Vec<_>>().join("\n");
+    let table = DeTable::parse(&text)?;
     let mut settings = BTreeMap::new();
-    flatten(
-        &fs::read_to_string(path)?.parse()?,
-        PREFIX,
-        command,
-        &mut settings,
-    )?;
+    flatten(&text, table.get_ref(), PREFIX, command, &mut settings)?;
     Ok(settings)
 }
 
 fn flatten(
-    table: &Table,
+    text: &str,
+    table: &DeTable,
     prefix: &str,
     command: &Command,
     into: &mut BTreeMap<String, String>,
 ) -> Result {
     for (key, value) in table {
+        let key = key.get_ref();
         let name = variable(prefix, key);
-        if let Value::Table(inner) = value {
-            flatten(inner, &name, command, into).context(format!("in [{key}]"))?;
-        } else if !has_variable(command, &name) || key == "config" {
+        if let DeValue::Table(inner) = value.get_ref() {
+            flatten(text, inner, &name, command, into).context(format!("in [{key}]"))?;
+            continue;
+        }
+        let Some(flag) = flag_of(command, &name).filter(|it| it.get_id() != "config") else {
             return Err(Error::new(format!("there is no setting {key:?}"))
                 .help("a flag whose --help shows a variable goes at the top of the file, as in tls-ca = \"ca.pem\"")
                 .help("any other goes in its command's table, as in [bench] and then rate = 1000"));
-        } else {
-            into.insert(
-                name,
-                to_argument(value)
-                    .ok_or_else(|| Error::new(format!("no flag takes a value like {key}'s")))?,
-            );
+        };
+        let mut argument = to_argument(text, value, flag).context(key)?;
+        if flag.get_value_delimiter().is_some() {
+            argument = tidy(&argument);
+        }
+        if into.insert(name, argument).is_some() {
+            return Err(Error::new(format!(
+                "{key} is set twice, under two spellings"
+            )));
         }
     }
     Ok(())
 }
 
-/// Formats a TOML value as it would be written on the command line. Returns `None` for a value that
-/// no flag can take, such as a table.
-fn to_argument(value: &Value) -> Option<String> {
-    match value {
-        Value::String(text) => Some(text.clone()).filter(|text| !text.contains('\0')),
-        Value::Integer(number) => Some(number.to_string()),
-        Value::Float(number) => Some(number.to_string()),
-        Value::Boolean(truth) => Some(truth.to_string()),
-        Value::Array(items) => Some(
-            items
-                .iter()
-                .map(to_argument)
-                .collect::<Option<Vec<_>>>()?
-                .join(","),
-        ),
-        Value::Datetime(_) | Value::Table(_) => None,
+/// Formats a value of the file `text` as it would be written on the command line.
+fn to_argument(text: &str, value: &Spanned<DeValue>, flag: &Arg) -> Result<String> {
+    let written = &text[value.span()];
+    let wanted = flag.get_value_parser().type_id();
+    let wants_text = wanted == TypeId::of::<String>() || wanted == TypeId::of::<PathBuf>();
+    // TOML drops the zeros of 25.00 and the sign of +44. Passing on what was written would be no
+    // safer, because an import that ran as 2027.1 would then be paid again as 2027.10.
+    let unless_changed = |number: String, may_change: bool| {
+        if may_change || number == written {
+            return Ok(number);
+        }
+        let error = format!("{written} is ambiguous, because TOML reads it as {number}");
+        Err(Error::new(error).help(match wants_text {
+            true => format!("put it in quotes; if this file has been used before, its value then was \"{number}\""),
+            false => "write a whole number; an amount is in minor units, such as pence".to_owned(),
+        }))
+    };
+    match value.get_ref() {
+        DeValue::String(string) if !string.contains('\0') => Ok(string.to_string()),
+        DeValue::Integer(integer) => {
+            let number = i128::from_str_radix(integer.as_str(), integer.radix())?;
+            unless_changed(number.to_string(), !wants_text)
+        }
+        DeValue::Float(float) => {
+            let number: f64 = float.as_str().parse()?;
+            unless_changed(number.to_string(), wanted == TypeId::of::<f64>())
+        }
+        DeValue::Boolean(_) | DeValue::Datetime(_) => Ok(written.to_owned()),
+        DeValue::Array(items) => {
+            let items = items.iter().map(|item| to_argument(text, item, flag));
+            Ok(items.collect::<Result<Vec<_>>>()?.join(","))
+        }
+        DeValue::String(_) | DeValue::Table(_) => {
+            Err(Error::new("no flag takes a value like that"))
+        }
     }
 }

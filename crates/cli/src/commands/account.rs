@@ -259,8 +259,16 @@ impl Opened {
                 format!("opened account {id} at position {position}")
             }
             (Outcome::Accepted, None) => format!("account {id} is already open"),
-            (refusal, _) => format!("refused account {id}: {refusal}"),
+            (refusal, _) => format!("refused account {id}: {}", why_not_opened(refusal)),
         }
+    }
+}
+
+/// Why an account was not opened. The usual wording of `NotPermitted` is true only of a transfer.
+pub fn why_not_opened(refusal: Outcome) -> String {
+    match refusal {
+        Outcome::NotPermitted => "its number is outside your range, or its bank, currency or overdraft is not yours to choose".to_owned(),
+        other => other.to_string(),
     }
 }
 

@@ -9,12 +9,12 @@ use std::time::{Duration, SystemTime};
 use mendlog_base::ReplicaId;
 use mendlog_ledger::BankId;
 use mendlog_server::{CertIdentity, Identity};
+use mendlog_text::pem;
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose, SanType,
 };
 use rustls_pki_types::CertificateDer;
-use rustls_pki_types::pem::PemObject;
 
 use crate::data::cluster_name;
 use crate::error::{Context, Error, Exit, Result};
@@ -115,9 +115,8 @@ pub fn run(args: Args) -> Result {
     let mut rows = Vec::new();
     for holder in holders {
         let path = args.dir.join(format!("{holder}.pem"));
-        let old = CertificateDer::from_pem_file(&path)
-            .ok()
-            .and_then(|old| CertIdentity::read(&old, &args.cluster).ok());
+        let old =
+            first_certificate(&path).and_then(|old| CertIdentity::read(&old, &args.cluster).ok());
         let new = args.issue(&ca, holder, &path)?;
         let expires = humantime::format_rfc3339_seconds(new.expires).to_string();
         let replaces = old.map_or("-".into(), |old| old.serial.to_string());
@@ -159,6 +158,11 @@ pub fn provide(dir: &Path, cluster: &str, host: IpAddr, holders: &[Identity]) ->
     Ok(())
 }
 
+fn first_certificate(path: &Path) -> Option<CertificateDer<'static>> {
+    let chain = pem::certificates(&fs::read(path).ok()?).ok()?;
+    chain.into_iter().next()
+}
+
 impl Args {
     fn holders(&self) -> Vec<Identity> {
         let Some(replicas) = self.replicas else {
@@ -179,7 +183,7 @@ impl Args {
     /// would replace a good certificate with one that no replica accepts.
     fn check_cluster(&self) -> Result {
         let path = self.dir.join(format!("{}.pem", Identity::Operator));
-        let Ok(earlier) = CertificateDer::from_pem_file(&path) else {
+        let Some(earlier) = first_certificate(&path) else {
             return Ok(());
         };
         CertIdentity::read(&earlier, &self.cluster)
@@ -215,10 +219,11 @@ impl Args {
 
     fn open_ca(&self) -> Result<Issuer<'static, KeyPair>> {
         let open = || -> Result<_> {
-            let key = KeyPair::from_pem(&fs::read_to_string(self.dir.join("ca.key"))?)?;
-            Ok(Issuer::from_ca_cert_pem(
-                &fs::read_to_string(self.dir.join("ca.pem"))?,
-                key,
+            let key = pem::private_key(&fs::read(self.dir.join("ca.key"))?).context("ca.key")?;
+            let chain = pem::certificates(&fs::read(self.dir.join("ca.pem"))?).context("ca.pem")?;
+            Ok(Issuer::from_ca_cert_der(
+                &chain[0],
+                KeyPair::try_from(&key)?,
             )?)
         };
         open()

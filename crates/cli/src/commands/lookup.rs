@@ -10,7 +10,8 @@ use mendlog_client::{
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::output::{self, Format};
-use crate::payment::{SenderFilter, parse_id, parse_time};
+use crate::payment::{SenderFilter, parse_id};
+use crate::times::parse_time;
 
 /// Show transfers by their IDs, whether they were accepted or refused
 #[derive(clap::Args)]

@@ -7,7 +7,7 @@ use serde_json::json;
 use crate::connect::Cluster;
 use crate::error::Result;
 use crate::output::Format;
-use crate::payment::parse_time;
+use crate::times::parse_time;
 
 /// Print the position of the last entry that was logged at or before a time
 #[derive(clap::Args)]

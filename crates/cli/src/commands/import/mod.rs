@@ -20,7 +20,7 @@ use crate::connect::Cluster;
 use crate::error::{Context, Error, Exit, Result};
 use crate::once::{Item, WriteResult};
 use crate::output::{self, Format};
-use crate::payment::parse_time;
+use crate::times::parse_time;
 
 /// The most lines per request. As an exception, a chain with more lines than this is sent whole, in
 /// a request of its own.

@@ -10,7 +10,7 @@ use mendlog_client::{Account, MAX_ITEMS, Transfer, TransferKind, Uuid};
 
 use crate::error::{Context, Error, Exit, Result};
 use crate::once::Item;
-use crate::payment::parse_time;
+use crate::times::parse_time;
 
 const ACCOUNT_COLUMNS: Columns = Columns {
     needed: &["id", "bank", "currency"],

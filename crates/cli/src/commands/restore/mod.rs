@@ -147,7 +147,7 @@ enum HistoryFlag {
 
 fn parse_time(text: &str) -> Result<Timestamp, String> {
     let time =
-        crate::payment::parse_rfc3339(text).ok_or("a time is like 2027-03-01T09:00:00.250Z")?;
+        crate::times::parse_with_offset(text).ok_or("a time is like 2027-03-01T09:00:00.250Z")?;
     let since_1970 = time.duration_since(UNIX_EPOCH).unwrap_or_default();
     Ok(Timestamp(
         u64::try_from(since_1970.as_nanos()).unwrap_or(u64::MAX),
