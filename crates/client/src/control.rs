@@ -35,6 +35,23 @@ pub enum Control {
         /// How many epochs, counted from the start of the log, may contain the accepted losses.
         epochs: u32,
     },
+    /// Changes the set of the archive's stores. The cluster logs this control itself; clients
+    /// cannot send it.
+    RecordStore {
+        /// How many changes the set had had.
+        revision: u32,
+        /// The record's place in the set.
+        index: u32,
+        /// The new record, or `None` if the record of a dropped store is removed.
+        record: Option<StoreRecord>,
+    },
+    /// Asks the cluster to read its other stores back, and to drop this one if they are whole.
+    DropStore {
+        /// The store's name, as in the status.
+        name: String,
+        /// Whether to keep the store after all, instead.
+        cancel: bool,
+    },
     /// Marks a restore from the archive, and follows the last restored entry. `mendlog restore`
     /// logs this control; clients cannot send it.
     Restored {
@@ -229,6 +246,23 @@ impl Control {
                 ..Default::default()
             }
             .into(),
+            Self::RecordStore {
+                revision,
+                index,
+                ref record,
+            } => api::RecordStore {
+                revision,
+                index,
+                record: record.as_ref().map(StoreRecord::to_wire).into(),
+                ..Default::default()
+            }
+            .into(),
+            Self::DropStore { ref name, cancel } => api::DropStore {
+                name: name.clone(),
+                cancel,
+                ..Default::default()
+            }
+            .into(),
             Self::SetIdWindow { seconds, entries } => api::SetIdWindow {
                 seconds,
                 entries,
@@ -340,6 +374,15 @@ impl Control {
             api::control::KindView::AcceptArchiveLoss(loss) => Self::AcceptArchiveLoss {
                 epochs: loss.epochs,
             },
+            api::control::KindView::RecordStore(change) => Self::RecordStore {
+                revision: change.revision,
+                index: change.index,
+                record: change.record.as_option().map(StoreRecord::from_wire),
+            },
+            api::control::KindView::DropStore(it) => Self::DropStore {
+                name: it.name.to_owned(),
+                cancel: it.cancel,
+            },
             api::control::KindView::Open(open) => Self::Open {
                 incarnation: open.incarnation,
             },
@@ -384,6 +427,60 @@ impl Control {
                 cycle: Some(close.cycle).filter(|&cycle| cycle != 0),
             },
         })
+    }
+}
+
+/// What the log says about one of the archive's stores.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct StoreRecord {
+    /// The random ID in the store's identity object.
+    pub id: u64,
+    /// The store's URL without credentials, cut short if it is long.
+    pub name: String,
+    /// Whether the store is being dropped.
+    pub state: StoreState,
+    /// While it is being dropped, how many epochs have been read back from the stores in use.
+    pub proven_epochs: u32,
+    /// Whether it has been found to lack history, and has not been found whole since.
+    pub incomplete: bool,
+}
+
+/// How far a store is from being dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StoreState {
+    /// The ledger relies on the store.
+    InUse = 1,
+    /// The operator has asked to drop the store, and the stores in use are being read back.
+    Dropping = 2,
+    /// The store may be taken out of the replicas' settings.
+    Dropped = 3,
+}
+
+impl StoreRecord {
+    fn to_wire(&self) -> api::StoreRecord {
+        api::StoreRecord {
+            id: self.id,
+            name: self.name.clone(),
+            state: (self.state as i32).into(),
+            proven_epochs: self.proven_epochs,
+            incomplete: self.incomplete,
+            ..Default::default()
+        }
+    }
+
+    pub(crate) fn from_wire(wire: &api::StoreRecordView) -> Self {
+        Self {
+            id: wire.id,
+            name: wire.name.to_owned(),
+            state: match wire.state.as_known() {
+                Some(api::StoreState::Dropping) => StoreState::Dropping,
+                Some(api::StoreState::Dropped) => StoreState::Dropped,
+                _ => StoreState::InUse,
+            },
+            proven_epochs: wire.proven_epochs,
+            incomplete: wire.incomplete,
+        }
     }
 }
 

@@ -60,7 +60,7 @@ mod validation;
 
 pub use account::{Account, AccountId, AccountState};
 pub use client::{Client, Found, Search, Sender, Statement};
-pub use control::{BankLimits, BankStatus, Control, Limit, LimitValue};
+pub use control::{BankLimits, BankStatus, Control, Limit, LimitValue, StoreRecord, StoreState};
 pub use enquiries::{Hold, HoldState, MAX_LIST_ITEMS};
 pub use entry::{Entry, Operation, Outcome, Receipt, Receipts};
 pub use error::{Error, Result, Unresolved};

@@ -54,6 +54,10 @@ impl Control {
             !matches!(self, Self::Archived { .. }),
             "only the cluster can log that history is archived",
         )?;
+        require(
+            !matches!(self, Self::RecordStore { .. }),
+            "only the cluster can record a store",
+        )?;
         match self {
             Self::Unknown => require(false, "a control of an unknown kind cannot be sent"),
             Self::SetLimit { bank: Some(0), .. }

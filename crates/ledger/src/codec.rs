@@ -5,6 +5,7 @@
 //! no length prefix: the text runs to the end of the entry. Each operation has exactly one
 //! encoding, because a retry is told from a different request with the same ID by comparing bytes.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, Level, Position, Timestamp, varint};
 
 use crate::{
@@ -51,6 +52,8 @@ const CLOSE_CYCLE: u8 = 15;
 const RAISE_LEVEL: u8 = 16;
 const SET_ACCOUNT_RANGE: u8 = 17;
 const ALLOW_DATES: u8 = 18;
+const RECORD_STORE: u8 = 30;
+const DROP_STORE: u8 = 31;
 
 /// Whether `bytes` are the encoding of a hold. This is quicker than decoding them.
 pub(crate) fn is_hold(bytes: &[u8]) -> bool {
@@ -87,6 +90,14 @@ impl Operation {
             Self::Control(Control::AcceptArchiveLoss { epochs }) => {
                 out.extend_from_slice(&[CONTROL, ACCEPT_ARCHIVE_LOSS]);
                 varint::put(out, (*epochs).into());
+            }
+            Self::Control(Control::RecordStore(change)) => {
+                out.extend_from_slice(&[CONTROL, RECORD_STORE]);
+                change.serialize(out).expect("a Vec takes any write");
+            }
+            Self::Control(Control::DropStore { name, cancel }) => {
+                out.extend_from_slice(&[CONTROL, DROP_STORE, (*cancel).into()]);
+                name.serialize(out).expect("a Vec takes any write");
             }
             Self::Control(Control::Restored(restored)) => {
                 let limits = Some(restored.cursors).filter(|it| *it != CursorLimits::NONE);
@@ -196,6 +207,7 @@ impl Operation {
             [CONTROL, SET_BANK_STATUS, status, ..] => BankStatus::from_number(status).is_none(),
             [CONTROL, FREEZE_ACCOUNT..=CLOSE_CYCLE, ..] => false,
             [CONTROL, SET_ACCOUNT_RANGE | ALLOW_DATES, ..] => false,
+            [CONTROL, RECORD_STORE | DROP_STORE, ..] => false,
             [CONTROL, RAISE_LEVEL, level] => Level(level) > Level::NEWEST,
             [CONTROL, RAISE_LEVEL, ..] => false,
             [flags, ..] => !matches!(flags & !TRANSFER_FLAGS, IMMEDIATE..=EXPIRE | RETURN),
@@ -206,6 +218,13 @@ impl Operation {
 impl Control {
     fn take(bytes: &mut &[u8]) -> Option<Self> {
         match *bytes.split_off_first()? {
+            RECORD_STORE => BorshDeserialize::deserialize(bytes)
+                .ok()
+                .map(Self::RecordStore),
+            DROP_STORE => Some(Self::DropStore {
+                cancel: take_flag(bytes)?,
+                name: BorshDeserialize::deserialize(bytes).ok()?,
+            }),
             SET_LIMIT => SetLimit::take(bytes).map(Self::SetLimit),
             ARCHIVED => Some(Self::Archived {
                 epochs: take_u32(bytes)?,

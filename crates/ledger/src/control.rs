@@ -9,7 +9,9 @@
 
 use mendlog_base::{Hash, Level, Position, Timestamp};
 
-use crate::{AccountId, BankId, Currency, Horizon, IdWindow, SetLimit};
+use crate::{
+    AccountId, BankId, Currency, Horizon, IdWindow, RecordStore, SetLimit, StoreName, StoreSet,
+};
 
 /// An instruction to the ledger from the operator, or from the cluster itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +39,17 @@ pub enum Control {
     AcceptArchiveLoss {
         /// How many epochs may have lost entries, counted from the start of the log.
         epochs: u32,
+    },
+    /// Adds, changes or removes the record of one of the archive's stores. The primary logs this
+    /// control; clients cannot submit it.
+    RecordStore(RecordStore),
+    /// Asks the cluster to read its other stores back, and to drop this one if they are whole. It
+    /// is refused if the log records no such store, or no other store is in use.
+    DropStore {
+        /// The store.
+        name: StoreName,
+        /// Whether to keep the store after all, instead.
+        cancel: bool,
     },
     /// Sets the size of the ID window, within which duplicate transfer IDs are detected. After the
     /// log's first entry, the window can only be widened. The primary logs this control; clients
@@ -112,6 +125,7 @@ impl Control {
         match self {
             Self::SetAccountRange { .. } | Self::AllowDates { .. } => Level::SAFEGUARDS,
             Self::Restored(it) if it.cursors != CursorLimits::NONE => Level::SAFEGUARDS,
+            Self::RecordStore(_) | Self::DropStore { .. } => Level::FINALITY,
             _ => Level::FIRST,
         }
     }
@@ -132,10 +146,27 @@ impl Control {
         matches!(
             self,
             Self::Archived { .. }
+                | Self::RecordStore(_)
                 | Self::SetIdWindow(_)
                 | Self::MoveHorizon(_)
                 | Self::AllowDates { .. }
         )
+    }
+}
+
+impl StoreSet {
+    /// Applies a control from the operator or the cluster. Returns false if the control concerns
+    /// the stores and is refused.
+    ///
+    /// A restore empties the set, because the restored cluster may be given other stores.
+    pub fn apply(&mut self, control: &Control) -> bool {
+        match *control {
+            Control::RecordStore(change) => return self.record(change),
+            Control::DropStore { name, cancel } => return self.drop_store(name, cancel),
+            Control::Restored(_) => self.clear(),
+            _ => {}
+        }
+        true
     }
 }
 

@@ -42,6 +42,7 @@ impl Operation {
             Self::Control(
                 Control::SetIdWindow(_) | Control::MoveHorizon(_) | Control::AllowDates { .. },
             ) => None,
+            Self::Control(Control::RecordStore(_) | Control::DropStore { .. }) => None,
             Self::Control(Control::RaiseLevel(level)) => {
                 (level.0 == 0).then_some("raise_level.level must not be 0")
             }

@@ -251,6 +251,23 @@ impl Message<'_> {
             Control::AllowDates { until } => self.nested(18, |m| m.number(1, until.0)),
             Control::Archived { epochs } => self.nested(6, |m| m.number(1, epochs)),
             Control::AcceptArchiveLoss { epochs } => self.nested(7, |m| m.number(1, epochs)),
+            Control::RecordStore(change) => self.nested(30, |m| {
+                m.number(1, change.revision);
+                m.number(2, change.index);
+                if let Some(record) = change.record {
+                    m.nested(3, |m| {
+                        m.fixed(1, record.id);
+                        m.text(2, record.name.as_str().as_bytes());
+                        m.number(3, record.state.number());
+                        m.number(4, record.state.proven_epochs().unwrap_or(0));
+                        m.number(5, record.is_incomplete);
+                    });
+                }
+            }),
+            Control::DropStore { name, cancel } => self.nested(31, |m| {
+                m.text(1, name.as_str().as_bytes());
+                m.number(2, cancel);
+            }),
             Control::Restored(restored) => self.nested(8, |m| {
                 m.number(1, restored.incarnation);
                 m.number(2, restored.parent);

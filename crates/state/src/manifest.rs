@@ -4,8 +4,11 @@
 //! segment's table holds its log blocks' hashes. So the one hash in a [`Checkpoint`] verifies all
 //! the history before it, and replicas that agree on that hash agree on everything.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Head, Level};
+use mendlog_ledger::StoreSet;
 use mendlog_store::{
     Address, BODY_SIZE, Damage, Flaw, Geometry, Store, Table, TableKind, TableName,
 };
@@ -37,6 +40,8 @@ pub struct Manifest {
     pub snapshot: Table,
     /// What the log had recorded about the archive, as of this checkpoint.
     pub archive: ArchiveMarks,
+    /// The stores that the log had recorded, as of this checkpoint.
+    pub stores: Arc<StoreSet>,
     /// The receipt tree, if it had begun by this checkpoint.
     pub(crate) tree: Option<Box<TreeState>>,
 }
@@ -60,6 +65,10 @@ pub(crate) struct Listing {
     /// only from [`Level::RECEIPTS`] on.
     #[borsh(skip)]
     pub tree: Option<TreeState>,
+    /// The stores that the log had recorded. [`Self::encode`] appends this field only from
+    /// [`Level::FINALITY`] on.
+    #[borsh(skip)]
+    pub stores: Arc<StoreSet>,
 }
 
 /// How a manifest lists an [`Epoch`].
@@ -212,13 +221,20 @@ impl Listing {
         } else {
             borsh::to_vec(self)
         };
-        bytes.expect("a Vec takes any write")
+        let mut bytes = bytes.expect("a Vec takes any write");
+        if self.level >= Level::FINALITY {
+            borsh::to_writer(&mut bytes, &*self.stores).expect("a Vec takes any write");
+        }
+        bytes
     }
 
     fn decode(mut bytes: &[u8]) -> Option<Self> {
         let mut listing = Self::deserialize(&mut bytes).ok()?;
         if listing.level >= Level::RECEIPTS {
             listing.tree = BorshDeserialize::deserialize(&mut bytes).ok()?;
+        }
+        if listing.level >= Level::FINALITY {
+            listing.stores = Arc::new(StoreSet::deserialize(&mut bytes).ok()?);
         }
         bytes.is_empty().then_some(listing)
     }
@@ -298,6 +314,7 @@ impl Listing {
             client_tables: self.client_tables,
             snapshot: self.snapshot,
             archive: self.archive,
+            stores: self.stores,
             tree: self.tree.map(Box::new),
         })
     }

@@ -1,7 +1,7 @@
 //! Sends the operator's controls for the commands that freeze accounts, suspend banks and so on, and
 //! reports what became of each.
 
-use mendlog_client::{Control, Limit, Outcome};
+use mendlog_client::{Control, Limit, Outcome, StoreState};
 use serde::Serialize;
 
 use crate::connect::Cluster;
@@ -93,6 +93,23 @@ pub fn describe(control: &Control) -> String {
         Control::Archived { epochs } => format!("the first {epochs} epochs as archived"),
         Control::AcceptArchiveLoss { epochs } => {
             format!("losses in the first {epochs} archived epochs as accepted")
+        }
+        Control::RecordStore { record: None, .. } => "a dropped store as forgotten".to_owned(),
+        Control::RecordStore {
+            record: Some(ref record),
+            ..
+        } => {
+            let state = match record.state {
+                StoreState::InUse if record.incomplete => "incomplete",
+                StoreState::InUse => "in use",
+                StoreState::Dropping => "being dropped",
+                StoreState::Dropped => "dropped",
+            };
+            format!("the store {:?} as {state}", record.name)
+        }
+        Control::DropStore { ref name, cancel } => {
+            let fate = if cancel { "kept" } else { "dropped" };
+            format!("the store {name:?} to be {fate}")
         }
         Control::SetIdWindow { seconds, entries } => {
             format!("the ID window to at least {seconds} s and {entries} entries")

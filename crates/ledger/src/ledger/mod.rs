@@ -92,7 +92,8 @@ impl Ledger {
     /// `taken` has one flag for each operation. For a transfer, true means that an earlier entry
     /// from the same caller, in this request or another, already uses the transfer's ID. For
     /// [`Control::MoveHorizon`], true means that the older history is still needed, so the control
-    /// is refused. Other operations ignore the flag.
+    /// is refused. For a control of the stores, it means that the [`StoreSet`](crate::StoreSet) has
+    /// refused it. Other operations ignore the flag.
     pub fn apply(
         &mut self,
         caller: Caller,
@@ -135,9 +136,13 @@ impl Ledger {
                 [Operation::Transfer(transfer)] => {
                     out.push(self.run_unlinked(context, transfer, taken[done]))
                 }
-                [Operation::Control(Control::MoveHorizon(_))] if taken[done] => {
-                    out.push(Outcome::NotPermitted.into())
-                }
+                [
+                    Operation::Control(
+                        Control::MoveHorizon(_)
+                        | Control::RecordStore(_)
+                        | Control::DropStore { .. },
+                    ),
+                ] if taken[done] => out.push(Outcome::NotPermitted.into()),
                 [Operation::Control(control)] => {
                     out.push(self.run_control(context, *control).into())
                 }

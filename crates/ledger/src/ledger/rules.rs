@@ -53,10 +53,12 @@ impl Ledger {
             Control::Restored(restored) => {
                 Arc::make_mut(&mut self.restores).restore(context.position, restored)
             }
-            // These controls change nothing in the ledger. They concern epochs and the level, which
-            // the enclosing state machine keeps track of.
+            // These controls change nothing in the ledger. They concern the archive and the level,
+            // which the enclosing state machine keeps track of.
             Control::Archived { .. }
             | Control::AcceptArchiveLoss { .. }
+            | Control::RecordStore(_)
+            | Control::DropStore { .. }
             | Control::RaiseLevel(_) => {}
             Control::Open { incarnation } => {
                 return Arc::make_mut(&mut self.restores).open(incarnation);

@@ -10,5 +10,6 @@ mod model;
 mod rules;
 mod scheme;
 mod snapshots;
+mod stores;
 mod transfer_ids;
 mod world;

@@ -5,7 +5,7 @@ use mendlog_api as api;
 use mendlog_base::Level;
 use mendlog_ledger::{
     AccountId, AccountRange, BankId, BankStatus, Control, Currency, Horizon, IdWindow, Limit,
-    Operation, SetLimit,
+    Operation, SetLimit, StoreName, StoreRecord,
 };
 use mendlog_state::BankLimits;
 
@@ -33,6 +33,10 @@ pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
         api::control::KindView::AcceptArchiveLoss(loss) => Control::AcceptArchiveLoss {
             epochs: loss.epochs,
         },
+        api::control::KindView::DropStore(it) => Control::DropStore {
+            name: StoreName::of(it.name),
+            cancel: it.cancel,
+        },
         api::control::KindView::Restored(_) => {
             return Err(".restored must not be sent, as only `mendlog restore` logs it");
         }
@@ -40,6 +44,7 @@ pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
             incarnation: open.incarnation,
         },
         api::control::KindView::SetIdWindow(_)
+        | api::control::KindView::RecordStore(_)
         | api::control::KindView::MoveHorizon(_)
         | api::control::KindView::AllowDates(_) => {
             return Err(".kind must not be one that only the cluster logs");
@@ -92,6 +97,18 @@ pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
     Ok(Operation::Control(control))
 }
 
+/// Encodes the log's record of a store.
+pub fn encode_store(record: &StoreRecord) -> api::StoreRecord {
+    api::StoreRecord {
+        id: record.id,
+        name: record.name.to_string(),
+        state: i32::from(record.state.number()).into(),
+        proven_epochs: record.state.proven_epochs().unwrap_or(0),
+        incomplete: record.is_incomplete,
+        ..Default::default()
+    }
+}
+
 /// Encodes a control that was read from the log.
 pub fn encode(control: Control) -> api::Control {
     let kind = match control {
@@ -109,6 +126,19 @@ pub fn encode(control: Control) -> api::Control {
         .into(),
         Control::AcceptArchiveLoss { epochs } => api::AcceptArchiveLoss {
             epochs,
+            ..Default::default()
+        }
+        .into(),
+        Control::RecordStore(change) => api::RecordStore {
+            revision: change.revision,
+            index: change.index.into(),
+            record: change.record.as_ref().map(encode_store).into(),
+            ..Default::default()
+        }
+        .into(),
+        Control::DropStore { name, cancel } => api::DropStore {
+            name: name.to_string(),
+            cancel,
             ..Default::default()
         }
         .into(),

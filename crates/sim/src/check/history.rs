@@ -401,6 +401,12 @@ impl Replay<'_> {
                     self.run(Caller::Operator, &operations, coverage).len()
                 }
                 (Some(id), Some(_)) => self.run_request(id, coverage),
+                (None, Some((Operation::Control(Control::RecordStore(change)), outcome))) => {
+                    if outcome == Outcome::Accepted {
+                        self.model.record_store(change);
+                    }
+                    1
+                }
                 (None, Some((Operation::Control(control), _))) if control.is_cluster_written() => {
                     if matches!(control, Control::MoveHorizon(_)) {
                         coverage.reach(Mark::HorizonMoved);

@@ -11,7 +11,8 @@ use mendlog_base::{Level, Position, Timestamp};
 use mendlog_ledger::{
     Account, AccountId, AccountRange, AccountState, AccountStatus, BankId, BankPosition, BankState,
     BankStatus, Caller, Control, Currency, Cycle, CycleStart, IncarnationFlags, Limit, MacKey,
-    Operation, Original, Outcome, RequestId, SetLimit, Transfer, TransferId, TransferKind,
+    Operation, Original, Outcome, RecordStore, RequestId, SetLimit, StoreName, StoreState,
+    Transfer, TransferId, TransferKind,
 };
 use mendlog_state::{BankLimits, LimitValue, Returnable};
 
@@ -72,6 +73,8 @@ struct Money {
     /// Whether the ledger has been restored and the operator has not yet reopened it for writes.
     closed: bool,
     scheme: SchemeModel,
+    /// The name of each store that the log records, and whether it is in use.
+    stores: Vec<(StoreName, bool)>,
     level: Level,
 }
 
@@ -81,6 +84,14 @@ impl Model {
         let mut model = Self::default();
         model.money.level = level;
         model
+    }
+
+    /// Takes note of an accepted change that the primary made to the set of stores.
+    pub(crate) fn record_store(&mut self, change: RecordStore) {
+        let index = usize::from(change.index);
+        let old = index..self.money.stores.len().min(index + 1);
+        let new = (change.record).map(|it| (it.name, it.state == StoreState::InUse));
+        self.money.stores.splice(old, new);
     }
 
     pub(crate) fn account(&self, id: AccountId) -> Option<AccountState> {
@@ -538,6 +549,15 @@ impl Money {
         Outcome::Accepted
     }
 
+    fn drop_store(&mut self, name: StoreName, cancel: bool) -> Outcome {
+        let leaves_one = cancel || self.stores.iter().any(|it| it.0 != name && it.1);
+        match self.stores.iter_mut().find(|it| it.0 == name) {
+            Some((_, is_in_use)) if leaves_one => *is_in_use = cancel,
+            _ => return Outcome::NotPermitted,
+        }
+        Outcome::Accepted
+    }
+
     fn control(&mut self, caller: Caller, time: Timestamp, control: Control) -> Outcome {
         if caller != Caller::Operator {
             return Outcome::NotPermitted;
@@ -547,6 +567,7 @@ impl Money {
             Control::Restored(restored) => {
                 self.incarnation = restored.incarnation;
                 self.closed = true;
+                self.stores.clear();
             }
             Control::Open { incarnation } if incarnation == self.incarnation => self.closed = false,
             Control::AcceptArchiveLoss { .. } | Control::CloseCycle { .. } => {}
@@ -585,7 +606,9 @@ impl Money {
                     .caps
                     .extend(cap.map(|cap| ((bank, currency), cap)));
             }
+            Control::DropStore { name, cancel } => return self.drop_store(name, cancel),
             Control::Archived { .. }
+            | Control::RecordStore(_)
             | Control::SetIdWindow(_)
             | Control::MoveHorizon(_)
             | Control::AllowDates { .. } => {

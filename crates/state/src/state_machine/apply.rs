@@ -290,6 +290,7 @@ impl StateMachine {
         let State {
             ledger,
             archive,
+            stores,
             level,
             ..
         } = state;
@@ -344,6 +345,16 @@ impl StateMachine {
             if let [Operation::Control(Control::MoveHorizon(to))] = *operations {
                 taken[0] = !id_window::is_sound(to, catalog, ledger.window(), *archive);
             }
+            let is_controls =
+                caller == Caller::Operator && matches!(operations[0], Operation::Control(_));
+            if is_controls && *level >= Level::FINALITY {
+                for (operation, is_refused) in operations.iter().zip(&mut *taken) {
+                    if let Operation::Control(control) = operation {
+                        *is_refused |= !Arc::make_mut(stores).apply(control);
+                    }
+                }
+                self.0.published.lock().stores = stores.clone();
+            }
             // The request that a restore logs has no seed and a public client ID, so the ledger's
             // secret key must not be derived from that request.
             let is_restore = matches!(operations[0], Operation::Control(Control::Restored(_)));
@@ -352,7 +363,7 @@ impl StateMachine {
             }
             postings.clear();
             ledger.apply(caller, time, group.first, operations, taken, &mut postings);
-            if caller == Caller::Operator && matches!(operations[0], Operation::Control(_)) {
+            if is_controls {
                 operations
                     .iter()
                     .for_each(|operation| archive.apply(operation));
@@ -427,6 +438,7 @@ impl StateMachine {
             state.last_due = now;
         }
         let archive = state.archive;
+        let stores = state.stores.clone();
         let level = state.level;
         let cycle = state.ledger.open_cycle().number;
         drop(state);
@@ -442,7 +454,7 @@ impl StateMachine {
         self.0
             .maintenance
             .lock()
-            .begin_segment(next, scan, archive, level);
+            .begin_segment(next, scan, archive, stores, level);
     }
 }
 

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use mendlog_base::Position;
-use mendlog_ledger::{BankId, Caller, Ledger, Limit, Limits, RequestId, Seen};
+use mendlog_ledger::{BankId, Caller, Ledger, Limit, Limits, RequestId, Seen, StoreSet};
 
 use crate::{BankLimits, LimitValue, StateMachine, WindowUse};
 
@@ -19,6 +19,8 @@ pub type HoldCounts = Arc<[(BankId, u64)]>;
 pub(crate) struct Published {
     /// The limits as of the last batch applied.
     pub limits: Arc<Limits>,
+    /// The archive's stores as of the last batch applied.
+    pub stores: Arc<StoreSet>,
     /// See [`StateMachine::window_use`].
     pub window_use: Arc<WindowUse>,
     /// The hold counts that [`StateMachine::hold_counts`] last computed, and the log position at
@@ -27,6 +29,11 @@ pub(crate) struct Published {
 }
 
 impl StateMachine {
+    /// Returns the archive's stores as of the last batch applied. It does not block.
+    pub fn stores(&self) -> Arc<StoreSet> {
+        self.0.published.lock().stores.clone()
+    }
+
     /// Returns the limits as of the last batch applied. It does not block.
     pub fn limits(&self) -> Arc<Limits> {
         self.0.published.lock().limits.clone()

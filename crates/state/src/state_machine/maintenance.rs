@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use mendlog_base::{Head, Level, Position};
+use mendlog_ledger::StoreSet;
 use mendlog_store::{Geometry, Table, TableKind, TableName};
 
 use super::account_table;
@@ -122,6 +123,7 @@ struct PendingCheckpoint {
     segments: u32,
     account_tables: u32,
     archive: ArchiveMarks,
+    stores: Arc<StoreSet>,
     level: Level,
     /// How many epochs had left the ID window at this checkpoint.
     horizon_epochs: u32,
@@ -467,6 +469,7 @@ impl StateMachine {
             client_tables,
             snapshot,
             archive: pending.archive,
+            stores: pending.stores.clone(),
             tree: pending.tree.take(),
         };
         Some(self.manifest_task(segments, listing))
@@ -640,6 +643,7 @@ impl Maintenance {
         next: OpenSegment,
         scan: Option<Scan>,
         archive: ArchiveMarks,
+        stores: Arc<StoreSet>,
         level: Level,
     ) {
         if scan.is_some() {
@@ -647,6 +651,7 @@ impl Maintenance {
                 segments: next.number,
                 account_tables: self.account_tables_full,
                 archive,
+                stores,
                 level,
                 horizon_epochs: self.catalog.horizon_epochs,
                 client_tables: None,

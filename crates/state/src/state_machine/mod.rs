@@ -31,7 +31,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use mendlog_base::{Hash, Head, Level, Position, Timestamp};
-use mendlog_ledger::{Clients, Ledger, QueueId, RequestId, Seen, Transfer, WindowState};
+use mendlog_ledger::{Clients, Ledger, QueueId, RequestId, Seen, StoreSet, Transfer, WindowState};
 use mendlog_store::{Damage, Flaw, Store};
 use parking_lot::{Mutex, RwLock};
 
@@ -155,6 +155,7 @@ pub(crate) struct State {
     /// that checkpoint or skipped it. The next checkpoint is scheduled from this point.
     pub last_due: CheckpointMark,
     pub archive: ArchiveMarks,
+    pub stores: Arc<StoreSet>,
     pub level: Level,
 }
 
@@ -272,6 +273,10 @@ impl StateMachine {
             .as_ref()
             .map(|manifest| manifest.archive)
             .unwrap_or_default();
+        let stores = manifest
+            .as_ref()
+            .map(|manifest| manifest.stores.clone())
+            .unwrap_or_default();
         let level = manifest
             .as_ref()
             .map_or(store.ledger().founding_level(), |manifest| manifest.level);
@@ -315,6 +320,7 @@ impl StateMachine {
             stats: Mutex::new(Stats::at(&ledger, archive, level)),
             published: Mutex::new(Published {
                 limits: ledger.limits().clone(),
+                stores: stores.clone(),
                 window_use: Arc::new(WindowUse::of(&ledger, head.position)),
                 ..Published::default()
             }),
@@ -323,6 +329,7 @@ impl StateMachine {
                 position: head.position,
                 last_due,
                 archive,
+                stores,
                 level,
             })),
             clients: RwLock::new(clients),
