@@ -143,7 +143,7 @@ impl Member {
         if disk.has_recycled_files() || self.data.join(mendlog_server::RECEIPT_KEY_FILE).exists() {
             return Err(unreadable(&self.data, OpenError::NotEmpty));
         }
-        mendlog_replica::format(&disk, cluster, self.id(), id_window, rand::random())
+        mendlog_offline::format(&disk, cluster, self.id(), id_window, rand::random())
             .map_err(|error| unreadable(&self.data, error))
     }
 

@@ -108,7 +108,7 @@ impl World {
         setup.tuning.relay_blocks = 1;
         let machine = |me| {
             let disk = Arc::new(SimulatedDisk::new(Medium::default(), Rng::new(0)));
-            mendlog_replica::format(&*disk, &setup.cluster(), me, None, me.0.into())
+            mendlog_offline::format(&*disk, &setup.cluster(), me, None, me.0.into())
                 .expect("the disk is blank");
             Machine {
                 disk,

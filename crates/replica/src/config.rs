@@ -13,39 +13,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_archive::{Addresses, Bucket};
 use mendlog_base::{Position, ReplicaId};
+use mendlog_datadir::Cluster;
+use mendlog_datadir::superblock::Startup;
 use mendlog_ledger::{IdWindow, KeySeed};
-use mendlog_store::{ClusterId, Geometry};
 use mendlog_vsr::Timing;
 
 use crate::{KeySource, Scratch, Uptime};
 
 use crate::Release;
-
-/// The settings that all replicas of a cluster must share. They are fixed when the cluster's disks
-/// are formatted.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Cluster {
-    /// The name that the operator gave the cluster.
-    pub name: String,
-    /// How many replicas the cluster has.
-    pub replicas: u8,
-    /// The sizes of the cluster's log files, segments and tables.
-    pub geometry: Geometry,
-}
-
-impl Cluster {
-    /// The longest name, in bytes.
-    pub const MAX_NAME: usize = 63;
-
-    /// A hash of these settings. The hash seeds the checksum of every message between replicas, so
-    /// a replica with other settings cannot be understood.
-    pub fn id(&self) -> ClusterId {
-        ClusterId::new(&self.name, self.replicas, self.geometry)
-    }
-}
 
 /// Everything that a replica is started with, apart from its disk.
 #[derive(Clone, Debug)]
@@ -73,6 +50,18 @@ pub struct Config {
     /// The wire versions and the level that this process offers. It is [`Release::NEWEST`], unless
     /// the process must act as an older release.
     pub release: Release,
+}
+
+impl Config {
+    /// The settings by which the replica's disk is judged at a start.
+    pub fn startup(&self) -> Startup<'_> {
+        Startup {
+            cluster: &self.cluster,
+            me: self.me,
+            offered: self.release.level,
+            window_blocks: self.tuning.window_blocks,
+        }
+    }
 }
 
 /// The secret seed of a replica's in-memory hash tables. A bank that knew it could choose IDs that
@@ -831,8 +820,8 @@ pub(crate) const CLOCK_JUMP_THRESHOLD: Duration = Duration::from_millis(50);
 
 // Limits for startup, and for writing the log and the superblock.
 
-/// How many times a failing flush is tried during startup.
-pub(crate) const FLUSH_ATTEMPTS: u32 = 5;
+pub(crate) use mendlog_datadir::MAX_WRITE_BLOCKS;
+
 /// The pause between two attempts to read an unreadable disk at startup.
 pub(crate) const UNREADABLE_RETRY_PERIOD: Duration = Duration::from_millis(100);
 /// How long sectors must stay unreadable at startup before they are treated as permanently bad.
@@ -858,12 +847,6 @@ pub(crate) const SHORT_REPLAY_ENTRIES: u64 = 1_000_000;
 /// filters load as quickly as the accounts do, and low enough to leave some background threads for
 /// repairs.
 pub(crate) const MAX_LOADING_JOBS: usize = 10;
-/// The most blocks in one write to the log, unless a single batch has more.
-pub(crate) const MAX_WRITE_BLOCKS: usize = 256;
-/// The most log blocks that can have been written but not yet recorded in a superblock when a
-/// replica crashes. It is the size of the largest single log write.
-pub(crate) const UNRECORDED_BLOCKS: u64 =
-    (MAX_WRITE_BLOCKS + mendlog_store::MAX_BATCH_BLOCKS) as u64;
 /// A batch of at least this many blocks is not appended to a log write that has a smaller batch, so
 /// that single payments do not wait for a later bulk request to be written.
 ///
@@ -965,10 +948,6 @@ pub(crate) const BUCKET_PROBE_PERIOD: Duration = Duration::from_secs(3);
 /// The longest that a newly recovered cluster waits for its first probe of a bucket before it logs
 /// anything. That probe shows whether a restore had replaced the disks that were recovered.
 pub(crate) const FIRST_PROBE_WAIT: Duration = Duration::from_secs(2);
-
-/// The most blocks of archived history that a restore's plan reads unasked: 4 GiB, or under a
-/// minute. Years of history would hold up a restore for days, so a plan with more warns instead.
-pub(crate) const PLAN_HISTORY_BLOCKS: u64 = 1 << 20;
 
 /// How long a restore must wait for an answer to its roll call: one [`BUCKET_PROBE_PERIOD`], and
 /// time for the probe itself.

@@ -12,11 +12,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use mendlog_archive::{BucketId, EpochMarker, Fork, Identity, Origin};
 use mendlog_base::{Hash, Head, Level, Position, ReplicaId, ReplicaSet, Timestamp, View};
+use mendlog_datadir::Membership;
+use mendlog_datadir::RecordedLevels;
+use mendlog_datadir::superblock::{Critical, Gap, Hints, Loss, State, Superblock};
 use mendlog_ledger::{
     Account, AccountId, AccountRange, BankId, BankStatus, Caller, CertificateSerial, ClientId,
     Control, Currency, Horizon, IdWindow, KeySeed, Limit, Operation, Original, Outcome, Reason,
     Reference, Request, RequestId, Restored, SetLimit, Transfer, TransferId, TransferKind,
 };
+use mendlog_offline::restore::Target;
 use mendlog_state::{Checkpoint, Receipt, seal_control, seal_with_seed};
 use mendlog_store::{
     Address, Batch, BlockRef, ClusterId, Geometry, LedgerId, PruneFloor, Table, TableKind,
@@ -24,14 +28,11 @@ use mendlog_store::{
 };
 use mendlog_vsr::{self as vsr, BootId, HardState, Progress, ReadId, Report, TrustLevel};
 
-use crate::founding::Membership;
-use crate::levels::{LevelClaim, RecordedLevels};
+use crate::levels::LevelClaim;
 use crate::message::{
     Alarms, Announcement, ArchiveGossip, Blocks, Body, BucketGossip, CallId, Claim, ClockSample,
     CommitHash, Fact, Finding, Gossip, LogEnd, Ping, RequestBlocks, TreeRoot, WantedTimeouts,
 };
-use crate::restore::Target;
-use crate::superblock::{Critical, Gap, Hints, Loss, State, Superblock};
 use crate::{Cluster, Founding, Message, Rejection, Role};
 
 const FILE: &str = concat!(
@@ -787,7 +788,7 @@ fn bodies() -> Vec<Body> {
             last: Some(2),
             known: Default::default(),
         })),
-        Body::EarlierHash(crate::walk::last_block(head(1))),
+        Body::EarlierHash(mendlog_datadir::walk::last_block(head(1))),
         Body::RecordCommit {
             view: VIEW,
             commit: head(1),

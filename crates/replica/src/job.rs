@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use mendlog_base::{Hash, View};
+use mendlog_datadir::walk::Walked;
 use mendlog_ledger::{QueueId, Transfer};
 use mendlog_state::KnownDuplicates;
 use mendlog_state::feed::TailChunk;
@@ -16,7 +17,6 @@ use mendlog_store::superblock::{Reading, Writer};
 use mendlog_store::{BlockRef, Damage, DurableWrite, FileName};
 
 use crate::CallToken;
-use crate::walk::Walked;
 
 /// The class of a job. The host should give each lane its own threads, so that a job never waits
 /// behind those of another lane.

@@ -12,29 +12,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Head, Level};
+use mendlog_datadir::RecordedLevels;
 use mendlog_state::raised_level;
 use mendlog_store::Batch;
-
-/// The levels in a superblock.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct RecordedLevels {
-    /// The level that a process must offer in order to use this disk. It is above `in_force` while
-    /// the log may hold an entry that raises the level, and that has not been applied. It is also
-    /// above it after a recovery that left its `Restored` entry to the primary, until that is applied.
-    pub required: Level,
-    /// The highest level that the replica knows the ledger to have reached.
-    pub in_force: Level,
-}
-
-impl RecordedLevels {
-    /// The levels of a disk whose ledger is at `level`, and whose log has no further raise.
-    pub fn at(level: Level) -> Self {
-        Self {
-            required: level,
-            in_force: level,
-        }
-    }
-}
 
 /// What a replica says about levels in every message.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

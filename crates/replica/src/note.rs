@@ -1,49 +1,15 @@
-//! *Notes*: small files in which a replica keeps what helps to tell its own cluster's disks from a
-//! copy's (rule 17), and what it would otherwise forget when the whole cluster restarts.
-//!
-//! No acknowledged entry depends on a note. One that is missing or damaged is no evidence of
-//! anything, and one that cannot be written holds nothing up. Earlier releases ignore the files.
-//! Each note has two copies, which are written one after the other, so a power cut leaves one.
+//! Keeps a [note](mendlog_datadir::note) up to date while the replica runs.
 
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
-use mendlog_base::{Hash, Instant, Level, ReplicaId};
-use mendlog_store::{BLOCK_SIZE, Disk, FileName, LedgerId, NoteKind};
+use mendlog_base::{Instant, Level};
+use mendlog_datadir::note::{self, Found, KnownEnvironments, Move, Owner};
+use mendlog_store::{Disk, NoteKind};
 
 use crate::Lane;
 use crate::context::Context;
 use crate::job::Finished;
-
-/// The most bytes in a note. It bounds the read that a damaged length could ask for.
-const MAX_SIZE: usize = 8 << 20;
-
-/// The contents of the `environment` note: where each replica last followed a view, by its number.
-pub(crate) type KnownEnvironments = [Option<u64>; ReplicaId::LIMIT as usize];
-
-/// A change of environment, as the superblock records it. It shows up an older `environment` note,
-/// which would make the disk look like one from a copy at the cluster's former addresses.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Move {
-    /// The sequence number of the first note with the new environment.
-    pub sequence: u64,
-    /// The digest of that environment.
-    pub to: u64,
-}
-
-/// Whose note it is: the replica and its ledger.
-type Owner = (ReplicaId, LedgerId);
-
-/// What precedes the contents in each copy.
-#[derive(BorshSerialize, BorshDeserialize)]
-struct Header {
-    /// Covers the contents, the sequence number, the kind of note and its owner, so that a
-    /// misdirected write is not taken for the note.
-    checksum: Hash,
-    sequence: u64,
-    length: u32,
-}
 
 /// Keeps one note on the disk up to date.
 pub(crate) struct Note {
@@ -59,10 +25,15 @@ pub(crate) struct Note {
 impl Note {
     /// A note that is not on the disk.
     pub fn absent(kind: NoteKind) -> Self {
+        Self::resume(kind, Found::default())
+    }
+
+    /// A note whose files were found in this condition.
+    pub fn resume(kind: NoteKind, found: Found) -> Self {
         Self {
             kind,
-            sequence: 0,
-            is_dirty: false,
+            sequence: found.sequence,
+            is_dirty: found.needs_writing,
             is_writing: false,
             has_failed: false,
             not_before: Instant(0),
@@ -75,34 +46,18 @@ impl Note {
         owner: Owner,
         kind: NoteKind,
     ) -> (Self, Option<T>) {
-        let copies = [0, 1].map(|copy| read_copy(disk, owner, kind, copy));
-        let is_dirty = copies[0] != copies[1];
-        let newest = copies.into_iter().flatten().max();
-        let note = Self {
-            sequence: newest.as_ref().map_or(0, |it| it.0),
-            is_dirty,
-            ..Self::absent(kind)
-        };
-        (note, newest.and_then(|it| borsh::from_slice(&it.1).ok()))
+        let (found, contents) = note::read(disk, owner, kind);
+        (Self::resume(kind, found), contents)
     }
 
-    /// Reads the `environment` note, and corrects it if it is older than the superblock's
-    /// `last_move`. A missing note stays missing, since an operator may have deleted it.
+    /// Reads the `environment` note, as [`note::read_environments`] does.
     pub fn read_environments(
         disk: &dyn Disk,
         owner: Owner,
         last_move: Option<Move>,
     ) -> (Self, KnownEnvironments) {
-        let (mut note, mut known) =
-            Self::read::<KnownEnvironments>(disk, owner, NoteKind::Environment);
-        if let Some(last_move) = last_move.filter(|it| it.sequence > note.sequence) {
-            note.sequence = last_move.sequence;
-            if let Some(known) = &mut known {
-                known[owner.0.index()] = Some(last_move.to);
-                note.change();
-            }
-        }
-        (note, known.unwrap_or_default())
+        let (found, known) = note::read_environments(disk, owner, last_move);
+        (Self::resume(NoteKind::Environment, found), known)
     }
 
     /// The sequence number of the last write that was started, or else of the note that was read.
@@ -138,13 +93,10 @@ impl Note {
         let Self { kind, sequence, .. } = *self;
         let owner = (cx.me, cx.store.ledger());
         cx.run(lane, "write note", move |store| {
-            let blocks = encode(owner, kind, sequence, &contents);
-            let write = |copy| {
-                let file = FileName::Note(kind, copy);
-                store.disk().write(file, 0, &blocks)?;
-                store.disk().flush(file)
-            };
-            Finished::NoteWritten(kind, write(0).and_then(|()| write(1)))
+            Finished::NoteWritten(
+                kind,
+                note::write(store.disk(), owner, kind, sequence, &contents),
+            )
         });
     }
 
@@ -157,74 +109,5 @@ impl Note {
             self.is_dirty = true;
             self.not_before = cx.now + cx.tuning.note_period();
         }
-    }
-}
-
-fn checksum(owner: Owner, kind: NoteKind, sequence: u64, contents: &[u8]) -> Hash {
-    let (me, ledger) = owner;
-    let numbers = [ledger.0, sequence].map(u64::to_le_bytes);
-    let covered = [&[me.0, kind as u8], numbers.as_flattened(), contents];
-    Hash::of(&covered.concat())
-}
-
-fn encode(owner: Owner, kind: NoteKind, sequence: u64, contents: &[u8]) -> Vec<Bytes> {
-    let header = Header {
-        checksum: checksum(owner, kind, sequence, contents),
-        sequence,
-        length: contents.len() as u32,
-    };
-    let mut bytes = borsh::to_vec(&header).expect("a header can be encoded");
-    bytes.extend(contents);
-    bytes.resize(bytes.len().next_multiple_of(BLOCK_SIZE), 0);
-    bytes
-        .chunks(BLOCK_SIZE)
-        .map(Bytes::copy_from_slice)
-        .collect()
-}
-
-/// The sequence number and the contents of one copy, if it is intact.
-fn read_copy(disk: &dyn Disk, owner: Owner, kind: NoteKind, copy: u8) -> Option<(u64, Vec<u8>)> {
-    let file = FileName::Note(kind, copy);
-    let mut bytes = disk.read(file, 0, 1).ok()?;
-    let mut rest = &bytes[..];
-    let header = Header::deserialize(&mut rest).ok()?;
-    let start = bytes.len() - rest.len();
-    let end = start + MAX_SIZE.min(header.length as usize);
-    if end > BLOCK_SIZE {
-        bytes = disk.read(file, 0, end.div_ceil(BLOCK_SIZE)).ok()?;
-    }
-    let contents = bytes.get(start..end)?;
-    (checksum(owner, kind, header.sequence, contents) == header.checksum)
-        .then(|| (header.sequence, contents.to_vec()))
-}
-
-#[cfg(test)]
-mod tests {
-    use mendlog_store::MemoryDisk;
-
-    use super::*;
-
-    #[test]
-    fn the_newest_intact_copy_counts_and_only_on_the_replica_that_wrote_it() {
-        let kind = NoteKind::Hashes;
-        let disk = MemoryDisk::default();
-        for (copy, byte) in [(0, 7_u8), (1, 8)] {
-            let contents = borsh::to_vec(&vec![byte; 5000]).unwrap();
-            let blocks = encode(
-                (ReplicaId(1), LedgerId(9)),
-                kind,
-                u64::from(byte),
-                &contents,
-            );
-            disk.write(FileName::Note(kind, copy), 0, &blocks).unwrap();
-        }
-        let read = |me| Note::read::<Vec<u8>>(&disk, (ReplicaId(me), LedgerId(9)), kind).1;
-
-        assert_eq!(read(1), Some(vec![8_u8; 5000]));
-        assert_eq!(read(2), None);
-        disk.edit(FileName::Note(kind, 1), |bytes| bytes[4500] ^= 1);
-        assert_eq!(read(1), Some(vec![7; 5000]));
-        disk.edit(FileName::Note(kind, 0), |bytes| bytes.fill(0xff));
-        assert_eq!(read(1), None);
     }
 }

@@ -13,7 +13,7 @@ use crate::config::{MAX_NEARBY_SCRUB_BLOCKS, MAX_SCRUB_JOBS};
 use crate::context::Context;
 use crate::log::Log;
 use crate::repair::{Repairer, StepId};
-use crate::superblock::SuperblockWriter;
+use crate::superblock_writer::SuperblockWriter;
 use crate::{CallToken, Effect, Reply, ScrubReport};
 
 /// What the superblock has in place of a segment while some blocks have been skipped. The next

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use mendlog_replica::{ReplayRoom, Scratch};
+use mendlog_replica::{EpochReplay, ReplayFailure, ReplayRoom, Scratch};
 use mendlog_store::{Disk, FileName};
 
 use crate::disk::{FileDisk, RecycledFiles};
@@ -29,6 +29,10 @@ impl ScratchDirectory {
 }
 
 impl Scratch for ScratchDirectory {
+    fn recompute(&self, replay: EpochReplay<'_>) -> Result<(), ReplayFailure> {
+        mendlog_offline::restore::recompute_epoch(replay)
+    }
+
     fn room(&self) -> io::Result<ReplayRoom> {
         room(&read_file)
     }

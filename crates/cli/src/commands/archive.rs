@@ -9,7 +9,7 @@ use std::sync::Arc;
 use mendlog_archive::{Bucket, BucketId, Identity};
 use mendlog_base::{Head, Position, ReplicaId};
 use mendlog_client::Control;
-use mendlog_replica::restore::{ArchiveCheck, Checked, Replay, RestoreError, Sources};
+use mendlog_offline::restore::{ArchiveCheck, Checked, Replay, RestoreError, Sources};
 use mendlog_server::FileDisk;
 use mendlog_store::Geometry;
 use serde_json::json;

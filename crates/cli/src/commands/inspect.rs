@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use mendlog_base::Position;
-use mendlog_replica::Place;
+use mendlog_offline::Place;
 use mendlog_server::FileDisk;
 use serde_json::json;
 
@@ -41,7 +41,7 @@ pub fn run(
 ) -> Result {
     let disk =
         FileDisk::peek(&data).map_err(|error| data::unusable(&data, error).exit(Exit::Usage))?;
-    let place = mendlog_replica::inspect(Arc::new(disk), Position(position));
+    let place = mendlog_offline::inspect(Arc::new(disk), Position(position));
     let Some(Place {
         file,
         offset,

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use mendlog_replica::Verification;
+use mendlog_offline::Verification;
 use mendlog_server::{DirectoryError, FileDisk};
 use serde_json::json;
 
@@ -39,7 +39,7 @@ pub fn run(Args { data, format }: Args) -> Result {
     });
     let disk = disk.map_err(|error| error.exit(Exit::Usage))?;
     let found =
-        mendlog_replica::verify(Arc::new(disk)).map_err(|error| data::unreadable(&data, error))?;
+        mendlog_offline::verify(Arc::new(disk)).map_err(|error| data::unreadable(&data, error))?;
 
     let damage = found
         .damage

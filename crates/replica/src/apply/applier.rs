@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use mendlog_base::{Hash, Head, Instant, Position};
+use mendlog_datadir::superblock::Critical;
 use mendlog_state::{Manifest, StateMachine};
 use mendlog_store::{Address, BlockRef, FileName, PruneFloor, TableName};
 
@@ -24,7 +25,6 @@ use crate::context::Context;
 use crate::job::{Finished, Generation};
 use crate::log::Log;
 use crate::repair::{Cause, Repairer, StepId};
-use crate::superblock::Critical;
 use crate::{CallToken, Effect, Event, Lane, Reply, StateTransferProgress};
 
 /// The state machine's life cycle, and the background work on its tables.

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use mendlog_base::Instant;
+use mendlog_datadir::superblock::Critical;
 use mendlog_state::index::schedule;
 use mendlog_store::{FileName, Geometry, PruneFloor, TableKind, TableName};
 
@@ -15,7 +16,6 @@ use super::{CheckpointSet, lists};
 use crate::Lane;
 use crate::context::Context;
 use crate::job::Finished;
-use crate::superblock::Critical;
 
 /// The most log files that one job removes. The disk frees their space slowly, so as not to delay
 /// commits, and the state machine cannot be opened until the job ends. The limit keeps that wait

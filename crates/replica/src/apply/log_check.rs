@@ -6,6 +6,7 @@
 //! as the last `Tuning::window_blocks` blocks are verified.
 
 use mendlog_base::{Hash, Head, Instant};
+use mendlog_datadir::walk::{ReadAhead, Walked, last_block, walk_back};
 use mendlog_store::BlockRef;
 
 use super::{CheckpointSet, StateMachineFinished};
@@ -15,7 +16,6 @@ use crate::context::Context;
 use crate::job::Generation;
 use crate::log::Tail;
 use crate::repair::{Cause, Repairer};
-use crate::walk::{ReadAhead, Walked, last_block, walk_back};
 
 /// The progress of the log check that follows a restart.
 pub(crate) struct Check {

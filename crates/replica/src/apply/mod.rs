@@ -25,21 +25,22 @@ mod sweep;
 use std::ops::Range;
 
 use mendlog_base::{Hash, Head, Position};
+use mendlog_datadir::superblock::{Critical, Gap};
+use mendlog_datadir::walk::Walked;
 use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex, StateMachine};
 use mendlog_store::{Address, Damage, PruneFloor, Store, Table, TableKind, TableName};
 
 pub(crate) use applier::Applier;
+pub(crate) use mendlog_datadir::{ScanRange, Swept, tables_of};
 pub(crate) use pipeline::{Applied, Need, Progress};
 pub(crate) use reload_action::{BaseSearch, ReloadAction, ReloadActions, Situation};
 pub(crate) use stepper::Stepped;
-pub(crate) use sweep::{ScanRange, Sweep, Swept};
+pub(crate) use sweep::Sweep;
 
 use crate::context::Context;
 use crate::job::{Finished, Generation, Payload};
 use crate::log::Log;
 use crate::repair::{Cause, Repairer};
-use crate::superblock::{Critical, Gap};
-use crate::walk::Walked;
 
 /// The manifests of the current and previous checkpoints. A manifest lists a checkpoint's tables.
 #[derive(Default)]
@@ -98,14 +99,6 @@ impl Manifests {
             listing,
         })
     }
-}
-
-/// A checkpoint's tables, except the segment indexes. They are ordered so that a state transfer
-/// first fetches the tables that peers will delete soonest.
-pub(crate) fn tables_of(manifest: &Manifest) -> impl Iterator<Item = Table> {
-    manifest
-        .tables()
-        .chain(manifest.epochs.iter().map(|epoch| epoch.table))
 }
 
 /// Whether a checkpoint includes a table.

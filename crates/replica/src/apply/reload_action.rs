@@ -17,6 +17,7 @@
 //! and the others then copy the table from it.
 
 use mendlog_base::{Head, Instant, ReplicaId, View};
+use mendlog_datadir::superblock::Gap;
 use mendlog_state::Checkpoint;
 use mendlog_store::{Address, BlockRef, PruneFloor, TableKind, TableName};
 
@@ -28,7 +29,6 @@ use crate::context::Context;
 use crate::log::Log;
 use crate::message::Gossip;
 use crate::repair::Repairer;
-use crate::superblock::Gap;
 
 /// A way to restart the state machine from another checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

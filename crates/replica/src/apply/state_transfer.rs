@@ -12,6 +12,7 @@
 //! transfer resumes after a crash.
 
 use mendlog_base::Instant;
+use mendlog_datadir::superblock::Gap;
 use mendlog_state::Manifest;
 use mendlog_store::{PruneFloor, Table, TableKind};
 
@@ -20,7 +21,6 @@ use crate::budget::RateLimit;
 use crate::config::{MAX_GROUPED_TABLE_BLOCKS, MAX_STATE_TRANSFER_JOBS};
 use crate::context::Context;
 use crate::repair::{Repairer, StepId};
-use crate::superblock::Gap;
 use crate::{Event, StateTransferProgress};
 
 /// The progress of a state transfer.

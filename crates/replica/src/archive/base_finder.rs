@@ -6,6 +6,7 @@
 
 use mendlog_archive::{Archive, MetadataError, Miss, Outage, OutageCause};
 use mendlog_base::Instant;
+use mendlog_datadir::walk::{last_block, walk_back};
 use mendlog_state::{Checkpoint, Manifest};
 use mendlog_store::{Address, BlockRef, Damage, Flaw, Store};
 
@@ -15,7 +16,6 @@ use crate::apply::BaseSearch;
 use crate::config::{BASE_SEARCH_ATTEMPTS, BUCKET_PROBE_PERIOD};
 use crate::context::Context;
 use crate::job::{Finished, Payload};
-use crate::walk::{last_block, walk_back};
 
 /// Runs one search at a time, and keeps the last result.
 #[derive(Default)]

@@ -24,8 +24,7 @@ use super::{ArchiveJob, JobResult, ReplicaContext, draw};
 use crate::config::{BUCKET_PROBE_PERIOD, FIRST_RECOMPUTE_RETRY_WAIT, MAX_RECOMPUTE_RETRY_WAIT};
 use crate::context::Context;
 use crate::job::{Finished, Payload};
-use crate::restore::{ArchiveCheck, Replay, RestoreError, Sequential};
-use crate::{ArchiveConfig, Founding, Lane, ReplayRoom, Scratch};
+use crate::{ArchiveConfig, EpochReplay, Founding, Lane, ReplayFailure, ReplayRoom, Scratch};
 
 /// What a replica gossips as [`reading`](crate::message::BucketGossip::reading) while it replays.
 /// No read-back covers zero epochs.
@@ -224,11 +223,9 @@ impl Recompute {
                     }
                     Ok(outcome) => outcome,
                     Err(_) if request.cancel.check().is_err() => Outcome::Failed(NOT_SPARED.into()),
-                    Err(error) => {
-                        if let RestoreError::Missing(address @ Address::Log(_)) = error {
-                            missing = Some(address);
-                        }
-                        Outcome::Failed(error.to_string())
+                    Err(failure) => {
+                        missing = failure.missing.filter(|it| matches!(it, Address::Log(_)));
+                        Outcome::Failed(failure.message)
                     }
                 },
                 (Ok(_), _) => Outcome::Back,
@@ -313,7 +310,7 @@ struct ReplayRequest {
 }
 
 impl ReplayRequest {
-    fn run(&self, epoch: u32) -> Result<Outcome, RestoreError> {
+    fn run(&self, epoch: u32) -> Result<Outcome, ReplayFailure> {
         if !self.has_own_memory && self.scratch.room()? == ReplayRoom::Instead {
             return Ok(Outcome::NeedsOwnMemory);
         }
@@ -324,16 +321,23 @@ impl ReplayRequest {
             })
         };
         let buckets: Vec<_> = self.buckets.iter().map(cancellable).collect();
-        let check = ArchiveCheck::of(&buckets, self.founding, self.geometry, self.epochs.clone())?;
-        let opened = self.scratch.open(self.state_bytes);
-        let repaired = opened.map_err(Into::into).and_then(|disk| {
+        let open_disk = || -> io::Result<Arc<dyn Disk>> {
+            let disk = self.scratch.open(self.state_bytes)?;
             let keep_free = (disk.free_bytes()? / 2).max(self.reserve_bytes.saturating_mul(2));
-            let disk = Arc::new(SharedDisk {
+            Ok(Arc::new(SharedDisk {
                 disk,
                 keep_free,
                 cancel: self.cancel.clone(),
-            });
-            Replay::repair_epoch(&check, epoch as usize, disk, self.seed, &Sequential)
+            }))
+        };
+        let repaired = self.scratch.recompute(EpochReplay {
+            buckets: &buckets,
+            founding: self.founding,
+            geometry: self.geometry,
+            epochs: &self.epochs,
+            epoch,
+            seed: self.seed,
+            open_disk: &open_disk,
         });
         self.scratch.clear();
         repaired.map(|_| Outcome::Back)

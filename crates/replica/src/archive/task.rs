@@ -12,11 +12,11 @@ use std::sync::Arc;
 
 use mendlog_archive::{Archive, BucketId, EpochMarker, Outage, Reader};
 use mendlog_base::ReplicaId;
+use mendlog_datadir::walk::last_block;
 use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex};
 use mendlog_store::{Address, Block, BlockRef, Damage, Flaw, Store, Table};
 
 use super::ReplicaContext;
-use crate::walk::last_block;
 
 /// How many blocks a [`Work::Chain`] step is charged for at most, which is the largest part.
 const CHAIN_STEP_BLOCKS: u64 = 1024;

@@ -23,14 +23,14 @@
 //! replica idle until it may run.
 
 use mendlog_base::{Instant, Level, ReplicaId, ReplicaSet};
+use mendlog_datadir::Membership;
+use mendlog_datadir::superblock::LogOrigin;
 use mendlog_store::LedgerId;
 use mendlog_vsr::BootId;
 
 use crate::cluster::failure_detector::is_recent;
 use crate::context::Context;
-use crate::founding::Membership;
 use crate::message::{Announcement, Body, Claim};
-use crate::superblock::LogOrigin;
 use crate::{Event, Founding, Message, StopReason};
 
 /// The replica that generates the random identity of a new founding.

@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use mendlog_base::{ReplicaId, View};
+use mendlog_datadir::walk::{walk_back, walk_overflow};
 use mendlog_state::SegmentIndex;
 use mendlog_store::{Address, Batch, BlockRef, Damage, MAX_BATCH_BLOCKS, PruneFloor, Store};
 
@@ -21,7 +22,6 @@ use crate::config::{
 use crate::context::Context;
 use crate::job::{Finished, Payload};
 use crate::message::{Blocks, Body, RequestBlocks};
-use crate::walk::{walk_back, walk_overflow};
 
 /// The peers' requests that are waiting or being read from the disk.
 #[derive(Default)]

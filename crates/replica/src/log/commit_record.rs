@@ -16,6 +16,7 @@
 use std::collections::VecDeque;
 
 use mendlog_base::{Head, Instant, Level, ReplicaId, View};
+use mendlog_datadir::superblock::State;
 use mendlog_vsr::{BootId, Node, ReadId, RoleInfo};
 
 use super::Log;
@@ -23,7 +24,6 @@ use crate::Message;
 use crate::context::Context;
 use crate::message::Body;
 use crate::note::Note;
-use crate::superblock::State;
 
 /// A report follows each gossip. A peer that gossips this often without one is an earlier build.
 const SILENT_GOSSIPS: u8 = 8;

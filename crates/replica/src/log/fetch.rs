@@ -10,6 +10,7 @@
 use std::time::Duration;
 
 use mendlog_base::{Head, Instant, View};
+use mendlog_datadir::walk::{ReadAhead, Walked, last_block, walk_back, walk_overflow};
 use mendlog_state::raised_level;
 use mendlog_store::{Address, Batch, Block, BlockRef, Damage, LogBlock};
 
@@ -18,7 +19,6 @@ use crate::cluster::failure_detector::FailureDetector;
 use crate::context::Context;
 use crate::job::Finished;
 use crate::repair::{Cause, Collected, Repairer};
-use crate::walk::{ReadAhead, Walked, last_block, walk_back, walk_overflow};
 
 /// One fetch of a chosen log.
 pub(crate) struct Fetch {

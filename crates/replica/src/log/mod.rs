@@ -27,6 +27,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use mendlog_base::{Hash, Head, Instant, View};
+use mendlog_datadir::superblock::{State, UsedBlocks};
+use mendlog_datadir::walk::{Walked, last_block, walk_durably};
 use mendlog_store::{Batch, BlockRef, Damage};
 use mendlog_vsr::Matched;
 
@@ -41,8 +43,7 @@ pub(crate) use tail::Tail;
 use crate::config::{LARGE_BATCH_BLOCKS, MAX_WRITE_BLOCKS};
 use crate::context::Context;
 use crate::job::{Finished, Purpose};
-use crate::superblock::{LogActivity, State, UsedBlocks};
-use crate::walk::{Walked, last_block, walk_durably};
+use crate::superblock_writer::LogActivity;
 use crate::{Event, Lane};
 
 /// The duration of a log write is averaged over about this many writes, so that one slow write

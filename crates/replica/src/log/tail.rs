@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use mendlog_base::{Hash, Head};
+use mendlog_datadir::walk::{Walked, last_block};
 use mendlog_store::{Address, BlockRef};
-
-use crate::walk::{Walked, last_block};
 
 /// How many hashes are allocated at a time.
 const PAGE: u64 = 512;

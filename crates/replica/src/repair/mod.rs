@@ -25,6 +25,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use mendlog_base::{Hash, Head, Instant, Position, ReplicaId, ReplicaSet};
+use mendlog_datadir::superblock::Loss;
 use mendlog_state::Epoch;
 use mendlog_store::{Address, BLOCK_SIZE, Block, BlockRef, Damage, Flaw};
 use mendlog_vsr::BootId;
@@ -43,7 +44,6 @@ use crate::config::{MAX_LOCAL_REREAD_JOBS, MAX_SEARCHES_FOR_PEERS, RECENT_REPAIR
 use crate::context::Context;
 use crate::job::{Finished, Payload};
 use crate::message::{Blocks, Body};
-use crate::superblock::Loss;
 use crate::{Event, Lane};
 
 /// All the blocks that this replica is looking for, and its requests for them.

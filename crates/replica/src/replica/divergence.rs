@@ -21,6 +21,8 @@
 //! The numbered rules are in `docs/design/protocol.md`.
 
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
+use mendlog_datadir::superblock::State;
+use mendlog_datadir::walk::last_block;
 use mendlog_store::{Address, BlockRef, Damage, Flaw, TableKind};
 use mendlog_vsr::{BootId, TrustLevel};
 
@@ -33,8 +35,6 @@ use crate::job::{Finished, Payload};
 use crate::log::Log;
 use crate::message::{Body, CommitHash, Gossip};
 use crate::note::Note;
-use crate::superblock::State;
-use crate::walk::last_block;
 use crate::{Event, Lane, StopReason};
 
 /// One block of a peer's committed log, to be compared with the local log.

@@ -13,6 +13,7 @@
 use std::io;
 
 use mendlog_base::{Instant, ReplicaId, ReplicaSet};
+use mendlog_datadir::note::{KnownEnvironments, Move};
 use mendlog_store::{LedgerId, NoteKind};
 use mendlog_vsr::BootId;
 
@@ -20,7 +21,7 @@ use crate::Lane;
 use crate::cluster::failure_detector::is_recent;
 use crate::context::Context;
 use crate::message::{Body, EnvironmentClaim};
-use crate::note::{KnownEnvironments, Move, Note};
+use crate::note::Note;
 
 #[derive(Clone, Copy)]
 struct Heard {

@@ -28,7 +28,7 @@ fn the_hash_tables_are_seeded_with_a_secret_and_not_from_the_boot_id() {
     };
     assert!(!format!("{config:?}").contains("987654321"));
     let disk = Arc::new(MemoryDisk::default());
-    crate::format(&*disk, &config.cluster, config.me, None, 1).unwrap();
+    mendlog_offline::format(&*disk, &config.cluster, config.me, None, 1).unwrap();
     for boot in [1, 2] {
         let replica = Replica::open(config.clone(), disk.clone(), boot, Now::default()).unwrap();
         assert_eq!(replica.applier.seed(), config.hash_seed.0);

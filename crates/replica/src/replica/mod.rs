@@ -20,6 +20,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use mendlog_base::{Head, Instant, Level, ReplicaId, ReplicaSet, Timestamp, View};
+use mendlog_datadir::RecordedLevels;
+use mendlog_datadir::superblock::{
+    Critical, Hints, Recovered, Remnants, State, Superblock, UsedBlocks, recover,
+};
 use mendlog_ledger::{IdWindow, WindowState};
 use mendlog_state::Query;
 use mendlog_store::superblock::{DirectoryId, Doubt, Writer};
@@ -44,7 +48,7 @@ use crate::cluster::health::Health;
 use crate::cluster::time_note::TimeNote;
 use crate::config::FETCH_STALL_STEPS;
 use crate::context::Context;
-use crate::levels::{Levels, RecordedLevels};
+use crate::levels::Levels;
 use crate::log::{
     Audience, BlockServer, CommitRecorder, Fetch, Log, LogPuller, Overflow, RelayPicker,
 };
@@ -57,9 +61,7 @@ use crate::request::{
     Sequencer, TailReader, unlogged_recovery,
 };
 use crate::scrub::Scrubber;
-use crate::superblock::{
-    Critical, Hints, Recovered, Remnants, State, Superblock, SuperblockWriter, UsedBlocks, recover,
-};
+use crate::superblock_writer::SuperblockWriter;
 use crate::{
     Call, CallToken, Config, Counters, Effect, Event, Now, OpenError, PruneReason, Rejection, Role,
     StopReason, Unavailability, Uptime,
@@ -150,8 +152,11 @@ impl Replica {
         seed: u64,
         now: Now,
     ) -> Result<Self, OpenError> {
-        config.tuning.validate()?;
-        let cause = match recover(&disk, &config) {
+        config
+            .tuning
+            .validate()
+            .map_err(|it| OpenError::Tuning(it.to_string()))?;
+        let cause = match recover(&disk, &config.startup()) {
             Ok(Recovered {
                 obstacle: Some(cause),
                 ..

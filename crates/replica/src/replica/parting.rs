@@ -13,6 +13,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Head, Instant, ReplicaId};
+use mendlog_datadir::superblock::State;
 use mendlog_store::{BlockRef, NoteKind};
 
 use crate::apply::CheckpointSet;
@@ -20,7 +21,6 @@ use crate::context::Context;
 use crate::job::Finished;
 use crate::log::Log;
 use crate::note::Note;
-use crate::superblock::State;
 use crate::{Founding, Lane};
 
 /// How many views' first blocks are kept.

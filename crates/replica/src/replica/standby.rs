@@ -8,14 +8,14 @@
 use std::io;
 
 use mendlog_base::{Instant, ReplicaId};
+use mendlog_datadir::Membership;
+use mendlog_datadir::superblock::mark_superseded;
 
 use super::Replica;
 use super::divergence::OwnLog;
 use crate::cluster::founder::Decision;
-use crate::founding::Membership;
 use crate::job::Finished;
 use crate::message::Body;
-use crate::superblock::mark_superseded;
 use crate::{
     Call, CallToken, Effect, Event, Founding, Lane, Message, Rejection, StopReason, Unavailability,
 };

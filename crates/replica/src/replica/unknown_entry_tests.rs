@@ -76,7 +76,7 @@ fn a_committed_entry_of_an_unknown_kind_stops_the_replica_at_every_start() {
             release: crate::Release::NEWEST,
         };
         let disk = Arc::new(MemoryDisk::default());
-        crate::format(&*disk, &config.cluster, config.me, None, 1).unwrap();
+        mendlog_offline::format(&*disk, &config.cluster, config.me, None, 1).unwrap();
         let mut replica = open(&disk, &config, 1);
 
         // A malformed entry of a known kind has no effect in any version, so the replica applies it

@@ -22,6 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_base::{Instant, ReplicaId, View};
+use mendlog_datadir::superblock::{Recovered, recover};
 use mendlog_store::{Disk, superblock};
 use mendlog_vsr::{HardState, TrustLevel};
 
@@ -33,7 +34,6 @@ use crate::config::{
 use crate::context::Context;
 use crate::job::{Finished, Payload};
 use crate::message::Body;
-use crate::superblock::{Recovered, recover};
 use crate::{Config, Event, Lane, Message, Now, OpenError, StopReason};
 
 /// The state of a replica that is waiting at startup for its disk to become readable.
@@ -103,7 +103,7 @@ impl Unreadable {
         cx.run(Lane::Superblock, "recover", move |_| {
             let is_final = has_timed_out && superblock::probe(&*disk).is_ok();
             Finished::Recovered(Payload::new(Attempt {
-                found: recover(&disk, &config),
+                found: recover(&disk, &config.startup()),
                 is_final,
             }))
         });

@@ -20,7 +20,7 @@ use mendlog_store::{BLOCK_SIZE, BODY_SIZE, Batch};
 
 use crate::Tuning;
 use crate::log::Log;
-use crate::superblock::SuperblockWriter;
+use crate::superblock_writer::SuperblockWriter;
 
 /// How many batches the moving average of padding covers, approximately. The gap between batches is
 /// computed from that average. Even gaps give shorter waits than gaps that depend on each batch's

@@ -7,7 +7,7 @@ use std::time::Duration;
 use mendlog_archive::MemoryBucket;
 use mendlog_base::{Instant, ReplicaId, Timestamp};
 use mendlog_ledger::{Caller, KeySeed, Request};
-use mendlog_replica::restore::{Destination, History, Plan, Sequential, Settings, Sources};
+use mendlog_offline::restore::{Destination, History, Plan, Sequential, Settings, Sources};
 use mendlog_replica::{
     ArchiveConfig, Call, CallToken, Cluster, Config, Effect, FixedKey, Now, Rejection, Release,
     Replica, Reply, Tuning,

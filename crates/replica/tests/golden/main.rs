@@ -14,9 +14,9 @@ use std::time::Duration;
 use mendlog_archive::MemoryBucket;
 use mendlog_base::{Hash, Level, Position};
 use mendlog_ledger::{AccountId, Operation, Outcome, TransferId, TransferKind};
+use mendlog_offline::recovery::Survey;
+use mendlog_offline::restore::{ArchiveCheck, Replay, Sequential};
 use mendlog_replica::Release;
-use mendlog_replica::recovery::Survey;
-use mendlog_replica::restore::{ArchiveCheck, Replay, Sequential};
 use mendlog_state::{Entry, Found, Query, ReceiptOf};
 use mendlog_store::{Disk, FileName, MemoryDisk};
 
@@ -168,7 +168,7 @@ fn read_log(host: &mut Host) -> Vec<Entry> {
 #[test]
 fn a_golden_directory_verifies_and_starts_in_the_same_state() {
     for golden in Golden::all() {
-        let verification = mendlog_replica::verify(golden.disk.clone()).unwrap();
+        let verification = mendlog_offline::verify(golden.disk.clone()).unwrap();
         assert!(verification.damage.is_empty(), "{verification:?}");
         // Start with the clock at the time when the ledger was created. With a later clock the
         // replica could log a move of the ID window, which would change its state hash.
@@ -203,7 +203,7 @@ fn a_restore_of_a_golden_archive_verifies_and_starts_with_all_that_it_wrote() {
         let (ledger, incarnation) = (plan.founding.ledger, plan.founding.incarnation);
         let record = format!("{ledger}-{incarnation:016x}/filled-0");
         assert!(golden.bucket.with_objects(|it| it.contains_key(&record)));
-        let verification = mendlog_replica::verify(disk.clone()).unwrap();
+        let verification = mendlog_offline::verify(disk.clone()).unwrap();
         assert!(verification.damage.is_empty(), "{verification:?}");
         let mut host = Host::start(&disk, &golden.bucket, Release::NEWEST, FOUNDED_AT);
         golden.expect("restored state:", &host.state());

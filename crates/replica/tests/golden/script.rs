@@ -64,7 +64,7 @@ pub fn run(release: Release) -> (Arc<MemoryDisk>, Arc<MemoryBucket>) {
         seconds: 5,
         entries: 8,
     };
-    mendlog_replica::format(&*disk, &host::cluster(), ReplicaId(0), Some(id_window), 1).unwrap();
+    mendlog_offline::format(&*disk, &host::cluster(), ReplicaId(0), Some(id_window), 1).unwrap();
     let host = Host::start(&disk, &bucket, release, FOUNDED_AT);
     let mut script = Script { host, requests: 0 };
     script.open_accounts();

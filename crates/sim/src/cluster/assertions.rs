@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use mendlog_base::{Position, ReplicaId, ReplicaSet, Timestamp};
 use mendlog_ledger::{AccountId, Caller, Operation, Outcome};
-use mendlog_replica::{Call, Place, Reply, Role, ScrubReport, Status, Verification};
+use mendlog_offline::{Place, Verification};
+use mendlog_replica::{Call, Reply, Role, ScrubReport, Status};
 use mendlog_state::{Found, Query};
 
 use super::{Cluster, Paid};
@@ -247,14 +248,14 @@ impl Cluster {
     /// Runs `mendlog verify` on a copy of a replica's disk.
     #[track_caller]
     pub fn verify(&self, replica: u8) -> Verification {
-        self.offline(replica, |disk| mendlog_replica::verify(disk))
+        self.offline(replica, |disk| mendlog_offline::verify(disk))
             .expect("verify would not open the disk")
     }
 
     /// Runs `mendlog inspect` on a copy of a replica's disk.
     #[track_caller]
     pub fn inspect(&self, replica: u8, position: Position) -> Option<Place> {
-        let place = self.offline(replica, |disk| mendlog_replica::inspect(disk, position));
+        let place = self.offline(replica, |disk| mendlog_offline::inspect(disk, position));
         place.expect("inspect would not open the disk")
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_ledger::{Control, Operation};
-use mendlog_replica::recovery::{
+use mendlog_offline::recovery::{
     Applied, Assignment, Plan, RecoveryError, Report, Survey, Verdict,
 };
 use mendlog_store::{Address, Block, FileName, LogBlock, OVERFLOW_BLOCKS, overflowed_blocks};

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use mendlog_base::{Position, ReplicaId, ReplicaSet, Timestamp};
 use mendlog_ledger::{Control, Operation, Outcome};
-use mendlog_replica::Founding;
-use mendlog_replica::restore::{
+use mendlog_offline::restore::{
     ArchiveCheck, Destination, History, Installed, MissingBlocks, Plan, Replay, RestoreError,
     Sequential, Settings, Sources, Target,
 };
+use mendlog_replica::Founding;
 use mendlog_store::{Disk, LogBlock, MemoryDisk};
 
 use super::Cluster;

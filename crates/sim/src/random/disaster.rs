@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_ledger::{Control, Operation};
-use mendlog_replica::recovery::{Plan, RecoveryError, Report};
+use mendlog_offline::recovery::{Plan, RecoveryError, Report};
 use mendlog_store::{Address, FileName, LogBlock};
 
 use super::nemesis::Nemesis;

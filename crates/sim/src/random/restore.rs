@@ -3,7 +3,7 @@
 //! the old disks. [`Cluster::accept_restore`] checks the plan, and the run then goes on as usual.
 
 use mendlog_base::{Position, ReplicaId, ReplicaSet};
-use mendlog_replica::restore::{
+use mendlog_offline::restore::{
     History, Plan, RestoreError, Sequential, Settings, Sources, Target,
 };
 

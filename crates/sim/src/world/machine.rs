@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use mendlog_base::{Instant, Position, ReplicaId, ReplicaSet};
 use mendlog_replica::{
-    ArchiveConfig, CallToken, Config, Job, Lane, Now, OpenError, Rejection, Release, ReplayRoom,
-    Replica, Status, Unavailability, Uptime,
+    ArchiveConfig, CallToken, Config, EpochReplay, Job, Lane, Now, OpenError, Rejection, Release,
+    ReplayFailure, ReplayRoom, Replica, Status, Unavailability, Uptime,
 };
 use parking_lot::MutexGuard;
 
@@ -228,6 +228,10 @@ struct MemoryScratch {
 }
 
 impl mendlog_replica::Scratch for MemoryScratch {
+    fn recompute(&self, replay: EpochReplay<'_>) -> Result<(), ReplayFailure> {
+        mendlog_offline::restore::recompute_epoch(replay)
+    }
+
     fn room(&self) -> std::io::Result<ReplayRoom> {
         self.room.ok_or(std::io::ErrorKind::OutOfMemory.into())
     }
@@ -531,7 +535,7 @@ impl World {
         self.end(me, CrashKind::PowerCut);
         self.inject(Fault::MistakenFormat, format_args!("r{me}"));
         let disk = SimulatedDisk::new(Medium::default(), Rng::new(0));
-        mendlog_replica::format(
+        mendlog_offline::format(
             &disk,
             &self.setup.cluster(),
             me,

@@ -143,7 +143,7 @@ impl World {
             .collect();
         for (machine, me) in machines.iter().zip(setup.everyone().iter()) {
             let directory = setup.seed.rotate_left(8) ^ u64::from(me.0);
-            mendlog_replica::format(&*machine.disk, &cluster, me, setup.id_window, directory)
+            mendlog_offline::format(&*machine.disk, &cluster, me, setup.id_window, directory)
                 .expect("a blank disk can be formatted");
         }
         Self {

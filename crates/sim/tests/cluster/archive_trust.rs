@@ -8,7 +8,7 @@ use bytes::Bytes;
 use mendlog_archive::OutageCause;
 use mendlog_base::{Hash, Position};
 use mendlog_ledger::{Control, Operation};
-use mendlog_replica::restore::{
+use mendlog_offline::restore::{
     ArchiveCheck, History, Plan, Replay, RestoreError, Sequential, Settings, Warning,
 };
 use mendlog_replica::{Event, Lane, Rejection, ReplayRoom, Role};

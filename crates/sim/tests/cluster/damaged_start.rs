@@ -3,7 +3,7 @@
 //! `docs/design/start.md`. The test `start_enumeration` tries many more combinations on one disk.
 
 use mendlog_base::ReplicaId;
-use mendlog_replica::recovery::{Assignment, Survey, Verdict};
+use mendlog_offline::recovery::{Assignment, Survey, Verdict};
 use mendlog_replica::{Call, Event, Lane, StopReason};
 use mendlog_sim::{Cluster, Corruption, Files, Messages, Outage, Paid, Rng, Setup, is_superblock};
 use mendlog_sim::{millis, seconds, transfer};

@@ -4,7 +4,7 @@
 //! A world has one machine for each replica number, so each test runs two worlds with the same
 //! history.
 
-use mendlog_replica::recovery::RecoveryError;
+use mendlog_offline::recovery::RecoveryError;
 use mendlog_sim::{Cluster, Messages, Setup, millis, seconds, transfer};
 
 use crate::fixtures::*;

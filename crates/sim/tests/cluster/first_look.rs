@@ -7,7 +7,7 @@ use std::time::Duration;
 use mendlog_archive::{MemoryBucket, OutageCause};
 use mendlog_base::Position;
 use mendlog_ledger::{AccountId, Caller};
-use mendlog_replica::restore::{History, Plan, Sequential, Settings};
+use mendlog_offline::restore::{History, Plan, Sequential, Settings};
 use mendlog_replica::{Call, Rejection, StopReason};
 use mendlog_sim::{Cluster, Messages, Setup, millis, replicas, seconds, transfer};
 use mendlog_state::Query;

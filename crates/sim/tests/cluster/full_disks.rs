@@ -6,8 +6,8 @@ use std::time::Duration;
 use mendlog_archive::OutageCause;
 use mendlog_base::{Level, ReplicaId};
 use mendlog_ledger::{AccountId, Caller, Control, Operation};
-use mendlog_replica::recovery::{Plan, RecoveryError, Verdict};
-use mendlog_replica::restore::{self, Sequential, Settings};
+use mendlog_offline::recovery::{Plan, RecoveryError, Verdict};
+use mendlog_offline::restore::{self, Sequential, Settings};
 use mendlog_replica::{Call, Event, Lane, RecordedLog, Rejection};
 use mendlog_sim::{
     Cluster, Corruption, Image, Messages, Paid, Rng, Setup, SimulatedDisk, account,

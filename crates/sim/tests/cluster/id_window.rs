@@ -539,7 +539,7 @@ fn a_payment_is_not_refused_for_its_date_while_the_clocks_disagree() {
 
 #[test]
 fn a_ledger_restored_with_all_its_history_answers_late_retries_without_an_archive() {
-    use mendlog_replica::restore::{History, Plan, Sequential, Settings};
+    use mendlog_offline::restore::{History, Plan, Sequential, Settings};
 
     let mut cluster = Cluster::led_by(A, with_window());
     let request = cluster.request(transfer(1, 2, 1));
@@ -574,7 +574,7 @@ fn a_ledger_restored_with_all_its_history_answers_late_retries_without_an_archiv
 
 #[test]
 fn a_ledger_restored_with_all_its_history_can_drop_its_archive_later() {
-    use mendlog_replica::restore::{History, Plan, Sequential, Settings};
+    use mendlog_offline::restore::{History, Plan, Sequential, Settings};
 
     let mut cluster = Cluster::led_by(A, with_window());
     let request = cluster.request(transfer(1, 2, 1));

@@ -14,11 +14,11 @@ use std::sync::Arc;
 
 use mendlog_archive::OutageCause;
 use mendlog_base::{Position, ReplicaId};
-use mendlog_replica::Reply;
-use mendlog_replica::recovery::Report;
-use mendlog_replica::restore::{
+use mendlog_offline::recovery::Report;
+use mendlog_offline::restore::{
     Destination, History, Lost, Plan, RestoreError, Sequential, Settings, Sources, Target,
 };
+use mendlog_replica::Reply;
 use mendlog_sim::{Cluster, Image, Rng, Setup, millis, replicas, seconds, transfer};
 use mendlog_store::{FileName, MemoryDisk};
 

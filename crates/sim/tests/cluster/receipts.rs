@@ -8,8 +8,8 @@ use mendlog_ledger::{
     Account, AccountId, BankId, Caller, ClientId, Control, Operation, Outcome, Request, RequestId,
     Transfer, TransferId,
 };
+use mendlog_offline::restore::{Settings, Target};
 use mendlog_receipt::{Checkpoint, Keys, Origin, Receipt};
-use mendlog_replica::restore::{Settings, Target};
 use mendlog_replica::{Call, Event, Lane, Rejection, Reply, Unavailability};
 use mendlog_sim::{Cluster, Messages, Setup, account, millis, public_keys, seconds, transfer};
 use mendlog_state::{Found, NoProof, Query, ReceiptOf};

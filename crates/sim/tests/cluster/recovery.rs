@@ -9,10 +9,11 @@ use std::time::Duration;
 use mendlog_archive::{Archive, OutageCause, Roster};
 use mendlog_base::{Position, ReplicaId};
 use mendlog_ledger::Operation;
-use mendlog_replica::recovery::{
+use mendlog_offline::recovery::{
     Applied, Assignment, Plan, RecoveryError, SuperblockStatus, Survey, Verdict,
 };
-use mendlog_replica::{Call, Event, OpenError, restore};
+use mendlog_offline::restore;
+use mendlog_replica::{Call, Event, OpenError};
 use mendlog_sim::{
     Cluster, Corruption, Coverage, CrashKind, Files, Mark, Messages, Outage, Paid, Setup, Trace,
     millis, replicas, seconds, simulate_disaster, transfer,

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use mendlog_archive::{Bucket, BucketError, Outage, OutageCause, PutMode};
 use mendlog_base::ReplicaId;
 use mendlog_ledger::{Control, Operation, Outcome};
-use mendlog_replica::restore::{History, Plan, RestoreError, Sequential, Settings, Target};
+use mendlog_offline::restore::{History, Plan, RestoreError, Sequential, Settings, Target};
 use mendlog_replica::{Call, Event, Lane, Rejection, StopReason, Unavailability};
 use mendlog_sim::{
     BucketLie, Cluster, CrashKind, Paid, Setup, hold, millis, replicas, seconds, transfer,

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use mendlog_archive::{Bucket, BucketError, Identity, OutageCause, PutMode};
 use mendlog_base::{Position, ReplicaId, Timestamp};
 use mendlog_ledger::Operation;
-use mendlog_replica::restore::{
+use mendlog_offline::restore::{
     ArchiveCheck, Assessment, Destination, History, Installed, Lost, Plan, RestoreError, RollCall,
     Sequential, Settings, Sources, Target, Warning,
 };

@@ -2,8 +2,8 @@
 
 use mendlog_archive::OutageCause;
 use mendlog_base::Position;
-use mendlog_replica::recovery::RecoveryError;
-use mendlog_replica::restore::{History, Plan, RollCall, Sequential, Settings, Target, Warning};
+use mendlog_offline::recovery::RecoveryError;
+use mendlog_offline::restore::{History, Plan, RollCall, Sequential, Settings, Target, Warning};
 use mendlog_replica::{Call, OpenError, ROLL_CALL_WAIT, StopReason};
 use mendlog_sim::{Cluster, Fault, Files, Setup, millis, replicas, seconds, transfer};
 

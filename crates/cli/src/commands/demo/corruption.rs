@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use mendlog_base::Position;
-use mendlog_replica::Place;
+use mendlog_offline::Place;
 use mendlog_server::FileDisk;
 use mendlog_store::BLOCK_SIZE;
 
@@ -48,7 +48,7 @@ impl Corruption {
     }
 
     fn locate(data: &Path, position: u64) -> Result<Self> {
-        let place = mendlog_replica::inspect(Arc::new(FileDisk::peek(data)?), Position(position))?
+        let place = mendlog_offline::inspect(Arc::new(FileDisk::peek(data)?), Position(position))?
             .ok_or_else(|| {
                 Error::new(format!(
                     "{} does not hold position {position}",

@@ -1,7 +1,7 @@
 //! `mendlog recover`: offline recovery of a cluster that can no longer complete a view change, from
 //! its stopped disks.
 //!
-//! `mendlog_replica::recovery` makes all the decisions. This module opens the disks and their
+//! `mendlog_offline::recovery` makes all the decisions. This module opens the disks and their
 //! surveys (saved summaries of disks on other machines), asks for confirmation, and explains
 //! errors. `report` formats the plan.
 
@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use mendlog_base::{Hash, ReplicaId};
-use mendlog_replica::recovery::{Assignment, Pending, Plan, RecoveryError, Survey, Verdict};
+use mendlog_offline::recovery::{Assignment, Pending, Plan, RecoveryError, Survey, Verdict};
 use mendlog_replica::{Cluster, OpenError};
 use mendlog_server::{DirectoryError, FileDisk};
 use mendlog_store::Disk;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use mendlog_base::{Head, ReplicaId, ReplicaSet};
-use mendlog_replica::recovery::{
+use mendlog_offline::recovery::{
     Applied, DiskReport, Dropped, Pending, Plan, Report, SuperblockStatus, Verdict,
 };
 use mendlog_store::{Address, FileName};

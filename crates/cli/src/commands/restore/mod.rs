@@ -1,7 +1,7 @@
 //! `mendlog restore`: creates a new cluster's directories from the archive and from surviving
 //! disks.
 //!
-//! `mendlog_replica::restore` makes all the decisions. This module finds or makes the plan, asks
+//! `mendlog_offline::restore` makes all the decisions. This module finds or makes the plan, asks
 //! for confirmation, and explains errors. `report` formats the plan, and `old_cluster` looks for
 //! old replicas that are still running.
 
@@ -14,11 +14,11 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use mendlog_base::{Hash, Position, ReplicaId, Timestamp};
-use mendlog_replica::ROLL_CALL_WAIT;
-use mendlog_replica::restore::{
+use mendlog_offline::restore::{
     Assessment, Destination, History, Plan, RestoreError, RollCall, Settings, Sources, Target,
     Warning,
 };
+use mendlog_replica::ROLL_CALL_WAIT;
 use mendlog_server::{DirectoryError, FileDisk};
 use mendlog_store::Disk;
 

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use mendlog_base::ReplicaId;
-use mendlog_replica::restore::{Installed, Lost, Plan};
+use mendlog_offline::restore::{Installed, Lost, Plan};
 use mendlog_store::Geometry;
 use serde_json::{Value, json};
 

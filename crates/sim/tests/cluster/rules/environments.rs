@@ -3,8 +3,9 @@
 //!
 //! The numbered rules are in `docs/design/protocol.md`.
 
-use mendlog_replica::recovery::{RecoveryError, Verdict};
-use mendlog_replica::{Lane, Release, restore};
+use mendlog_offline::recovery::{RecoveryError, Verdict};
+use mendlog_offline::restore;
+use mendlog_replica::{Lane, Release};
 use mendlog_sim::{Cluster, Corruption, Image, Messages, Paid, Setup, millis, seconds, transfer};
 use mendlog_store::{FileName, NoteKind};
 

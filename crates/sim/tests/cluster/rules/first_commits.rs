@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use mendlog_base::ReplicaId;
 use mendlog_ledger::{AccountId, Caller, Control, Operation};
-use mendlog_replica::recovery::{Plan, RecoveryError};
+use mendlog_offline::recovery::{Plan, RecoveryError};
 use mendlog_replica::{Call, Lane, Rejection, Release, Role};
 use mendlog_sim::{Cluster, Image, Messages, Paid, Setup, millis, replicas, seconds, transfer};
 use mendlog_state::Query;

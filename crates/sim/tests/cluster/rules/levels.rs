@@ -3,7 +3,7 @@
 
 use mendlog_base::{Level, ReplicaId};
 use mendlog_ledger::{Account, AccountRange, BankId, Control, Operation, Outcome};
-use mendlog_replica::restore::{Settings, Target};
+use mendlog_offline::restore::{Settings, Target};
 use mendlog_replica::{Call, Event, Lane, Rejection, Release, Reply, StopReason};
 use mendlog_sim::{
     Cluster, Fault, Files, Messages, Setup, account, hold, is_superblock, millis, replicas,

@@ -1,0 +1,171 @@
+//! *Notes*: small files in which a replica keeps what helps to tell its own cluster's disks from a
+//! copy's (rule 17), and what it would otherwise forget when the whole cluster restarts.
+//!
+//! No acknowledged entry depends on a note. One that is missing or damaged is no evidence of
+//! anything, and one that cannot be written holds nothing up.
+//! Each note has two copies, which are written one after the other, so a power cut leaves one.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use mendlog_base::{Hash, ReplicaId};
+use mendlog_store::{BLOCK_SIZE, Disk, FileName, LedgerId, NoteKind};
+
+/// The most bytes in a note. It bounds the read that a damaged length could ask for.
+const MAX_SIZE: usize = 8 << 20;
+
+/// The contents of the `environment` note: where each replica last followed a view, by its number.
+pub type KnownEnvironments = [Option<u64>; ReplicaId::LIMIT as usize];
+
+/// A change of environment, as the superblock records it. It shows up an older `environment` note,
+/// which would make the disk look like one from a copy at the cluster's former addresses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Move {
+    /// The sequence number of the first note with the new environment.
+    pub sequence: u64,
+    /// The digest of that environment.
+    pub to: u64,
+}
+
+/// Whose note it is: the replica and its ledger.
+pub type Owner = (ReplicaId, LedgerId);
+
+/// What precedes the contents in each copy.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Header {
+    /// Covers the contents, the sequence number, the kind of note and its owner, so that a
+    /// misdirected write is not taken for the note.
+    checksum: Hash,
+    sequence: u64,
+    length: u32,
+}
+
+/// The condition in which a note's files were found.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Found {
+    /// The sequence number of the newest intact copy, or 0 if there is none.
+    pub sequence: u64,
+    /// Whether the note is due to be written again.
+    pub needs_writing: bool,
+}
+
+/// Reads the newest intact copy. If the other differs, the note is due to be written again.
+pub fn read<T: BorshDeserialize>(
+    disk: &dyn Disk,
+    owner: Owner,
+    kind: NoteKind,
+) -> (Found, Option<T>) {
+    let copies = [0, 1].map(|copy| read_copy(disk, owner, kind, copy));
+    let needs_writing = copies[0] != copies[1];
+    let newest = copies.into_iter().flatten().max();
+    let found = Found {
+        sequence: newest.as_ref().map_or(0, |it| it.0),
+        needs_writing,
+    };
+    (found, newest.and_then(|it| borsh::from_slice(&it.1).ok()))
+}
+
+/// Reads the `environment` note, and corrects it if it is older than the superblock's
+/// `last_move`. A missing note stays missing, since an operator may have deleted it.
+pub fn read_environments(
+    disk: &dyn Disk,
+    owner: Owner,
+    last_move: Option<Move>,
+) -> (Found, KnownEnvironments) {
+    let (mut found, mut known) = read::<KnownEnvironments>(disk, owner, NoteKind::Environment);
+    if let Some(last_move) = last_move.filter(|it| it.sequence > found.sequence) {
+        found.sequence = last_move.sequence;
+        if let Some(known) = &mut known {
+            known[owner.0.index()] = Some(last_move.to);
+            found.needs_writing = true;
+        }
+    }
+    (found, known.unwrap_or_default())
+}
+
+/// Writes and flushes both copies of a note, one after the other.
+pub fn write(
+    disk: &dyn Disk,
+    owner: Owner,
+    kind: NoteKind,
+    sequence: u64,
+    contents: &[u8],
+) -> io::Result<()> {
+    let blocks = encode(owner, kind, sequence, contents);
+    for copy in [0, 1] {
+        let file = FileName::Note(kind, copy);
+        disk.write(file, 0, &blocks)?;
+        disk.flush(file)?;
+    }
+    Ok(())
+}
+
+fn checksum(owner: Owner, kind: NoteKind, sequence: u64, contents: &[u8]) -> Hash {
+    let (me, ledger) = owner;
+    let numbers = [ledger.0, sequence].map(u64::to_le_bytes);
+    let covered = [&[me.0, kind as u8], numbers.as_flattened(), contents];
+    Hash::of(&covered.concat())
+}
+
+fn encode(owner: Owner, kind: NoteKind, sequence: u64, contents: &[u8]) -> Vec<Bytes> {
+    let header = Header {
+        checksum: checksum(owner, kind, sequence, contents),
+        sequence,
+        length: contents.len() as u32,
+    };
+    let mut bytes = borsh::to_vec(&header).expect("a header can be encoded");
+    bytes.extend(contents);
+    bytes.resize(bytes.len().next_multiple_of(BLOCK_SIZE), 0);
+    bytes
+        .chunks(BLOCK_SIZE)
+        .map(Bytes::copy_from_slice)
+        .collect()
+}
+
+/// The sequence number and the contents of one copy, if it is intact.
+fn read_copy(disk: &dyn Disk, owner: Owner, kind: NoteKind, copy: u8) -> Option<(u64, Vec<u8>)> {
+    let file = FileName::Note(kind, copy);
+    let mut bytes = disk.read(file, 0, 1).ok()?;
+    let mut rest = &bytes[..];
+    let header = Header::deserialize(&mut rest).ok()?;
+    let start = bytes.len() - rest.len();
+    let end = start + MAX_SIZE.min(header.length as usize);
+    if end > BLOCK_SIZE {
+        bytes = disk.read(file, 0, end.div_ceil(BLOCK_SIZE)).ok()?;
+    }
+    let contents = bytes.get(start..end)?;
+    (checksum(owner, kind, header.sequence, contents) == header.checksum)
+        .then(|| (header.sequence, contents.to_vec()))
+}
+
+#[cfg(test)]
+mod tests {
+    use mendlog_store::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn the_newest_intact_copy_counts_and_only_on_the_replica_that_wrote_it() {
+        let kind = NoteKind::Hashes;
+        let disk = MemoryDisk::default();
+        for (copy, byte) in [(0, 7_u8), (1, 8)] {
+            let contents = borsh::to_vec(&vec![byte; 5000]).unwrap();
+            let blocks = encode(
+                (ReplicaId(1), LedgerId(9)),
+                kind,
+                u64::from(byte),
+                &contents,
+            );
+            disk.write(FileName::Note(kind, copy), 0, &blocks).unwrap();
+        }
+        let read = |me| read::<Vec<u8>>(&disk, (ReplicaId(me), LedgerId(9)), kind).1;
+
+        assert_eq!(read(1), Some(vec![8_u8; 5000]));
+        assert_eq!(read(2), None);
+        disk.edit(FileName::Note(kind, 1), |bytes| bytes[4500] ^= 1);
+        assert_eq!(read(1), Some(vec![7; 5000]));
+        disk.edit(FileName::Note(kind, 0), |bytes| bytes.fill(0xff));
+        assert_eq!(read(1), None);
+    }
+}

@@ -1,0 +1,619 @@
+//! The superblock: the small record from which a replica starts. It holds the view, the head of the
+//! log, the checkpoint, and which cluster the disk belongs to.
+//!
+//! This module defines the superblock's contents. A running replica keeps it up to date, and
+//! `recovery` reads it at startup. [`mendlog_store::superblock`] stores it in six slots, four in a main file
+//! and two in a spare file, so that it survives damage and torn writes. That module defines the
+//! terms *slot*, *copy*, *pair* and *version*.
+//!
+//! Log blocks are flushed first, then a superblock with the new head, and only then are the blocks
+//! acked (rule 13). This order lets a replica distinguish a torn write from corruption, as in
+//! Protocol-Aware Recovery. A bad block beyond the superblock's head was never acknowledged, and is
+//! ignored. A bad block before the head is damage, and must be repaired.
+//!
+//! The numbered rules are in `docs/design/protocol.md`.
+
+mod claim;
+mod directory_mark;
+mod log_end;
+mod misplaced;
+mod origin;
+mod owner;
+mod pruned;
+mod recovery;
+mod remnant;
+mod superseded;
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::{Head, Level, ReplicaId, View};
+use mendlog_ledger::IdWindow;
+use mendlog_state::{Checkpoint, SegmentIndex};
+use mendlog_store::superblock::{self, CONTENTS_SIZE, Change, Reading, Writer};
+use mendlog_store::{BlockRef, Disk, FORMAT_VERSION, PruneFloor};
+use mendlog_vsr::{HardState, Vouched};
+
+use crate::Cluster;
+use crate::founding::Membership;
+use crate::levels::RecordedLevels;
+use crate::note::Move;
+
+pub use claim::Claim;
+pub use directory_mark::mark_directory;
+pub use log_end::UsedBlocks;
+pub use origin::{LogOrigin, checkpoints_on_disk, record_incarnation};
+pub use owner::{first_error, read_own_superblock};
+pub use pruned::floor_on_disk;
+pub use recovery::{Recovered, Startup, recover, resolve};
+pub use remnant::Remnants;
+pub use superseded::{expect_not_superseded, mark_superseded};
+
+/// The contents of a superblock: whose disk this is, and its state.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Superblock {
+    /// The cluster that the disk belongs to.
+    pub cluster: Cluster,
+    /// The replica that the disk belongs to.
+    pub me: ReplicaId,
+    /// All that changes.
+    pub state: State,
+}
+
+/// The part of a superblock that changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct State {
+    /// What could not be worked out from the log.
+    pub critical: Critical,
+    /// The end of the flushed log.
+    pub head: Head,
+    /// What may be written late.
+    pub hints: Hints,
+    /// The index of a pruned log block that has no copy left anywhere, so that writes stay halted
+    /// after a restart. A change is written like a change to `critical`. It is stored at
+    /// [`LOST_IN_ARCHIVE_AT`], where earlier releases leave zeros.
+    #[borsh(skip)]
+    pub lost_in_archive: Option<u64>,
+    /// The length of the log at a cold start that the archive continues with other entries. It is
+    /// written in the same way, at [`CONTINUED_FROM_AT`].
+    #[borsh(skip)]
+    pub continued_from: Option<u64>,
+    /// The disk's last change of environment. It is at [`LAST_MOVE_AT`], and needs no write of its
+    /// own, since it matters only once the log has changed.
+    #[borsh(skip)]
+    pub last_move: Option<Move>,
+}
+
+/// Where in a superblock's contents [`State::lost_in_archive`] is kept, as the index plus one.
+const LOST_IN_ARCHIVE_AT: usize = CONTENTS_SIZE - 1 - size_of::<u64>();
+
+/// Where [`State::continued_from`] is kept, as the length plus one.
+const CONTINUED_FROM_AT: usize = LOST_IN_ARCHIVE_AT - size_of::<u64>();
+
+/// Where [`State::last_move`] is kept. Zeros mean that there has been none.
+const LAST_MOVE_AT: usize = CONTINUED_FROM_AT - 2 * size_of::<u64>();
+
+/// The most bytes that the encoded [`Superblock`] takes, with or without the [`Vouched`] log that
+/// may follow it.
+const FIELDS_SIZE: usize = 437;
+
+/// The superblock's fields that could not be worked out from the log if the superblock were lost.
+/// Whenever one of them changes, the superblock is written to the spare file as well as the main
+/// file ([`Change::Critical`]).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Critical {
+    /// The level that this disk requires, and the ledger's level. This field must stay first, so
+    /// that any build can find it in a superblock of any level.
+    pub levels: RecordedLevels,
+    /// The protocol's durable state: the view, the log view, and whether the replica has lost its
+    /// earlier state.
+    pub hard_state: HardState,
+    /// How many times the log's head has been truncated, or moved forward by a state transfer. The
+    /// log is not written again until the superblock has the new count.
+    pub truncations: u64,
+    /// The newest checkpoint, or `None` if the state machine starts from the empty log.
+    pub checkpoint: Option<Checkpoint>,
+    /// The checkpoint before the newest. It is kept for peers that are fetching it, and for
+    /// recomputing lost tables.
+    pub previous: Option<Checkpoint>,
+    /// What state transfer has yet to fetch, if one is under way.
+    pub gap: Option<Gap>,
+    /// The prune floor. History before it has been deleted from this disk, or is about to be.
+    pub floor: PruneFloor,
+    /// A committed log block that no replica could supply. Writes are halted while it is set.
+    pub loss: Option<Loss>,
+    /// Which founding (ledger ID and incarnation) this disk belongs to, or how far the replica has
+    /// got in joining one.
+    pub membership: Membership,
+    /// The ID window that was given to `mendlog format`. The replica proposes it when it leads, but
+    /// only the window recorded in the log takes effect.
+    pub id_window: Option<IdWindow>,
+}
+
+/// What state transfer has yet to fetch, after the replica has moved its head to a peer's
+/// checkpoint. Blocks in the gap are neither reported as damaged nor treated as never written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Gap {
+    /// Whether the checkpoint's own tables are incomplete: its manifest, snapshot, index runs and
+    /// account tables.
+    pub lacks_checkpoint_tables: bool,
+    /// The first segment that is missing. Segments `from..until` lack both their indexes and their
+    /// log blocks.
+    pub from: u32,
+    /// The segment after the last one that is missing.
+    pub until: u32,
+    /// If nonzero, the log is also missing from the checkpoint up to this block index. That happens
+    /// when a replica goes back to an older checkpoint to recompute a table, and does not have all
+    /// the log after that checkpoint.
+    pub tail: u64,
+}
+
+impl Gap {
+    /// The gap of a replica that may lack any part of `checkpoint`, and any of its history above
+    /// the prune floor.
+    pub fn all_of(checkpoint: Checkpoint, floor: PruneFloor) -> Self {
+        Self {
+            lacks_checkpoint_tables: true,
+            from: floor.segments,
+            until: checkpoint.manifest.name.end,
+            tail: 0,
+        }
+    }
+
+    /// Removes from the gap the history that is below the prune floor.
+    pub fn above(self, floor: PruneFloor) -> Self {
+        Self {
+            from: self.from.max(floor.segments).min(self.until),
+            ..self
+        }
+    }
+
+    /// Whether a segment has yet to be fetched.
+    pub fn has_segment(&self, segment: &SegmentIndex) -> bool {
+        (self.from..self.until).contains(&segment.table.name.first)
+    }
+}
+
+/// The fields that only save work after a restart, and so may be written late.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Hints {
+    /// At least this much of the log is committed. It is never before the checkpoint.
+    pub commit: Head,
+    /// The segment that the background scrubber has reached, or all ones to ask for a full scrub.
+    pub scrubbed: u32,
+}
+
+/// A committed log block of which no intact copy could be found. It is recorded so that writes stay
+/// halted after a restart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Loss {
+    /// The lost block.
+    pub block: BlockRef,
+    /// Whether other blocks are lost too. Their addresses are not recorded, so after a restart the
+    /// replica runs a scrub to find them again.
+    pub more: bool,
+}
+
+/// What one superblock says about the log. The simulator's durability checker reads this from each
+/// flushed superblock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RecordedLog {
+    /// The highest view promised or followed.
+    pub view: View,
+    /// The log view: the latest view that the replica has installed, by storing the whole log that
+    /// the view started from.
+    pub log_view: View,
+    /// The end of the log.
+    pub head: Head,
+    /// The log that the replica reports in place of its own, if its disk had no room for a view.
+    pub vouched: Option<Vouched>,
+    /// Where the local log begins, after pruning.
+    pub floor: PruneFloor,
+    /// The level that a process must offer in order to start on the disk.
+    pub required_level: Level,
+}
+
+impl RecordedLog {
+    /// Decodes a block of the superblock file. Returns `None` if the first copy of the superblock
+    /// in that block is not intact.
+    pub fn decode(block: &[u8]) -> Option<Self> {
+        Self::from_contents(&superblock::decode_first_copy(block)?.contents)
+    }
+
+    /// Decodes the contents of one copy of a superblock.
+    pub fn from_contents(contents: &[u8]) -> Option<Self> {
+        let state = Superblock::decode_fields(contents)?.state;
+        Some(Self {
+            view: state.critical.hard_state.view,
+            log_view: state.critical.hard_state.log_view,
+            head: state.head,
+            vouched: state.critical.hard_state.vouched_log(),
+            floor: state.critical.floor,
+            required_level: state.critical.levels.required,
+        })
+    }
+}
+
+/// Why a disk could not be opened or formatted.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// The disk belongs to another replica or cluster.
+    #[error("it belongs to replica {replica} of {:?}, a cluster of {}", cluster.name, cluster.replicas)]
+    Mismatch {
+        /// The cluster that the disk's superblock names.
+        cluster: Cluster,
+        /// The replica that the disk's superblock names.
+        replica: ReplicaId,
+    },
+    /// The disk has this format version, which is not the current one.
+    #[error("it has format version {0}, and this mendlog reads only version {FORMAT_VERSION}")]
+    Version(u8),
+    /// The disk holds data of a level that this process does not offer.
+    #[error(
+        "it needs a mendlog that offers level {required}, and this one offers only level {offered}"
+    )]
+    Level {
+        /// The level that the disk requires.
+        required: Level,
+        /// The highest level that this process offers.
+        offered: Level,
+    },
+    /// A restore has replaced the disk's cluster. The value is the new incarnation's number.
+    #[error("its ledger has been restored elsewhere, as incarnation {0}")]
+    Superseded(u64),
+    /// The disk has no intact superblock.
+    #[error("it holds no readable superblock")]
+    NoSuperblock,
+    /// The disk cannot be formatted, because it already has a replica's files.
+    #[error("it already holds a replica's files")]
+    NotEmpty,
+    /// The settings are unusable, so the disk was not read.
+    #[error("{0}")]
+    Tuning(String),
+    /// The disk could not be read or written.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Fails if a disk requires a higher level than this process offers (rule 18).
+pub fn expect_offered(required: Level, offered: Level) -> Result<(), OpenError> {
+    if required > offered {
+        return Err(OpenError::Level { required, offered });
+    }
+    Ok(())
+}
+
+impl Superblock {
+    /// Writes and flushes this superblock, and blocks until it is durable.
+    pub fn write(&self, disk: &dyn Disk, writer: &mut Writer, change: Change) -> io::Result<()> {
+        directory_mark::mark_directory(disk, writer.directory())?;
+        writer.write(disk, &self.encode(false), change)
+    }
+
+    /// The contents that a running replica writes. Their last byte says whether end marks follow
+    /// the head. An earlier release, or an offline tool, leaves that byte 0.
+    pub fn encode(&self, is_end_marked: bool) -> Vec<u8> {
+        let mut contents = self.encode_fields();
+        assert!(contents.len() <= LAST_MOVE_AT);
+        contents.resize(LAST_MOVE_AT, 0);
+        let last_move = self.state.last_move.unwrap_or_default();
+        contents.extend(borsh::to_vec(&last_move).expect("a move can be encoded"));
+        for number in [self.state.continued_from, self.state.lost_in_archive] {
+            contents.extend(number.map_or(0, |it| it + 1).to_le_bytes());
+        }
+        contents.push(is_end_marked.into());
+        contents
+    }
+
+    /// Encodes the fields, and then the vouched log and its commit point if there are any. The
+    /// primary counts on those (rule 17), so if they do not fit, other fields are left out.
+    fn encode_fields(&self) -> Vec<u8> {
+        let mut fields = borsh::to_vec(self).expect("a superblock can be encoded");
+        let Some(vouched) = self.state.critical.hard_state.vouched else {
+            return fields;
+        };
+        fields.extend(borsh::to_vec(&vouched).expect("a head can be encoded"));
+        if vouched.commit.blocks > 0 {
+            fields.extend(borsh::to_vec(&vouched.commit).expect("a head can be encoded"));
+        }
+        if fields.len() > FIELDS_SIZE
+            && let Some(shorter) = self.shortened()
+        {
+            return shorter.encode_fields();
+        }
+        fields
+    }
+
+    /// This superblock without the next of the fields that a replica can start without. Together
+    /// they make enough room for a vouched log and its commit point.
+    fn shortened(&self) -> Option<Self> {
+        let mut shorter = self.clone();
+        let critical = &mut shorter.state.critical;
+        if critical.previous.is_some() {
+            critical.previous = None;
+        } else if critical.id_window.is_some() {
+            // This takes a long name, a lost entry and a checkpoint, so the log has its window.
+            critical.id_window = None;
+        } else {
+            // The replica would then start as an empty one, which is trusted less.
+            critical.hard_state.max_acked_blocks.take()?;
+        }
+        Some(shorter)
+    }
+
+    /// The inverse of [`encode_fields`](Self::encode_fields). `contents` are padded with zeros.
+    fn decode_fields(contents: &[u8]) -> Option<Self> {
+        let mut fields = contents.get(..FIELDS_SIZE).unwrap_or(contents);
+        let mut superblock = Self::deserialize(&mut fields).ok()?;
+        let vouched = Vouched::deserialize(&mut fields).ok();
+        let commit = Head::deserialize(&mut fields)
+            .ok()
+            .filter(|it| it.blocks > 0);
+        let commit = commit.unwrap_or(Head::GENESIS);
+        let vouched = vouched.map(|it| Vouched { commit, ..it });
+        superblock.state.critical.hard_state.vouched = vouched.filter(|it| it.view != View(0));
+        Some(superblock)
+    }
+
+    /// Whether end marks followed the head when the newest superblock that was read was written.
+    pub fn was_end_marked(reading: &Reading) -> bool {
+        let contents = reading.newest.as_ref().map(|copy| &copy.contents);
+        contents.is_some_and(|it| it.last() == Some(&1))
+    }
+
+    /// Fails if this superblock belongs to another replica or cluster.
+    fn expect_owner(self, cluster: &Cluster, me: ReplicaId) -> Result<Self, OpenError> {
+        if (&self.cluster, self.me) == (cluster, me) {
+            Ok(self)
+        } else {
+            Err(OpenError::Mismatch {
+                cluster: self.cluster,
+                replica: self.me,
+            })
+        }
+    }
+
+    /// Decodes the newest superblock that was read, and returns it with its sequence number.
+    pub fn decode(reading: &Reading) -> Result<(Self, u64), OpenError> {
+        let copy = reading.newest.as_ref().ok_or(OpenError::NoSuperblock)?;
+        if copy.format_version != FORMAT_VERSION {
+            return Err(OpenError::Version(copy.format_version));
+        }
+        // Parse the level alone first, because a higher level may have changed what follows it.
+        let prefix = <(Cluster, ReplicaId, RecordedLevels)>::deserialize(&mut &copy.contents[..]);
+        if let Ok((_, _, levels)) = prefix {
+            expect_offered(levels.required, Level::NEWEST)?;
+        }
+        let superblock = Self::decode_fields(&copy.contents).filter(Self::is_sane);
+        let mut superblock = superblock.ok_or(OpenError::NoSuperblock)?;
+        let number_at = |offset: usize| {
+            u64::from_le_bytes(*copy.contents.get(offset..)?.first_chunk()?).checked_sub(1)
+        };
+        superblock.state.continued_from = number_at(CONTINUED_FROM_AT);
+        superblock.state.lost_in_archive = number_at(LOST_IN_ARCHIVE_AT);
+        let last_move = copy.contents.get(LAST_MOVE_AT..CONTINUED_FROM_AT);
+        let last_move = last_move.and_then(|it| Move::try_from_slice(it).ok());
+        superblock.state.last_move = last_move.filter(|it| it.sequence != 0);
+        Ok((superblock, copy.sequence))
+    }
+
+    /// Whether the fields are consistent with each other. At startup, an inconsistent superblock is
+    /// treated as missing.
+    pub fn is_sane(&self) -> bool {
+        let State {
+            critical,
+            head,
+            hints,
+            ..
+        } = self.state;
+        let mut checkpoints = critical.checkpoint.iter().chain(&critical.previous);
+        self.cluster.geometry.is_sane()
+            && self.me.0 < self.cluster.replicas
+            && self.cluster.replicas <= ReplicaId::LIMIT
+            && critical.levels.in_force <= critical.levels.required
+            && critical.hard_state.log_view <= critical.hard_state.view
+            && critical
+                .hard_state
+                .vouched
+                .is_none_or(|it| it.view <= critical.hard_state.view)
+            && checkpoints.all(|checkpoint| checkpoint.head.blocks <= hints.commit.blocks)
+            && critical.floor.blocks
+                <= critical
+                    .checkpoint
+                    .map_or(0, |checkpoint| checkpoint.head.blocks)
+            && hints.commit.blocks <= head.blocks
+            && (critical.membership.founding().is_some() || head == Head::GENESIS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mendlog_base::Hash;
+    use mendlog_store::superblock::DirectoryId;
+    use mendlog_store::{Geometry, MemoryDisk, Table, TableKind, TableName};
+
+    use super::*;
+
+    #[test]
+    fn a_superblock_that_contradicts_itself_is_no_superblock_however_good_its_checksum() {
+        let reads_back = |change: fn(&mut Superblock)| {
+            let cluster = Cluster {
+                name: "test".into(),
+                replicas: 6,
+                geometry: Geometry::default(),
+            };
+            let mut superblock = Superblock {
+                cluster,
+                me: ReplicaId(5),
+                state: State::default(),
+            };
+            change(&mut superblock);
+            let disk = MemoryDisk::default();
+            superblock
+                .write(&disk, &mut Writer::new(DirectoryId(1)), Change::Critical)
+                .unwrap();
+            Superblock::decode(&superblock::read(&disk)).is_ok()
+        };
+        assert!(reads_back(|_| {}));
+        assert!(!reads_back(|superblock| superblock.me = ReplicaId(6)));
+        assert!(!reads_back(|superblock| superblock.state.head = one_block()));
+        assert!(!reads_back(
+            |superblock| superblock.cluster.replicas = ReplicaId::LIMIT + 1
+        ));
+        assert!(!reads_back(|superblock| superblock
+            .cluster
+            .geometry
+            .log_file_blocks = 0));
+        assert!(!reads_back(|superblock| superblock
+            .state
+            .critical
+            .hard_state
+            .log_view = View(1)));
+        assert!(!reads_back(
+            |superblock| superblock.state.hints.commit = one_block()
+        ));
+        assert!(!reads_back(|superblock| {
+            let name = TableName {
+                kind: TableKind::Manifest,
+                first: 0,
+                end: 1,
+            };
+            let manifest = Table {
+                name,
+                leaves: 1,
+                root: Hash::ZERO,
+            };
+            superblock.state.critical.previous = Some(Checkpoint {
+                head: one_block(),
+                manifest,
+            });
+        }));
+    }
+
+    #[test]
+    fn a_vouched_log_is_kept_even_beside_the_longest_name_and_every_other_field() {
+        let mut superblock = with_every_field();
+        superblock.cluster.name = "n".repeat(63);
+        let decode = |it: &Superblock| Superblock::decode_fields(&it.encode(true)).unwrap();
+        assert_eq!(superblock.encode_fields().len(), FIELDS_SIZE);
+        assert_eq!(decode(&superblock), superblock);
+
+        superblock.state.critical.hard_state.vouched = Some(Vouched {
+            view: View(3),
+            head: one_block(),
+            commit: Head::GENESIS,
+        });
+        let decoded = decode(&superblock);
+        superblock.state.critical.previous = None;
+        assert_eq!(decoded, superblock);
+
+        let critical = &mut superblock.state.critical;
+        critical.hard_state.vouched.as_mut().unwrap().commit = one_block();
+        superblock.state.critical.loss = None;
+        assert_eq!(decode(&superblock), superblock);
+    }
+
+    #[test]
+    fn a_vouched_commit_point_is_kept_beside_the_longest_name_and_a_lost_entry() {
+        let mut superblock = with_every_field();
+        superblock.cluster.name = "n".repeat(63);
+        let vouched = Some(Vouched {
+            view: View(3),
+            head: one_block(),
+            commit: one_block(),
+        });
+        superblock.state.critical.hard_state.vouched = vouched;
+
+        let decoded = Superblock::decode_fields(&superblock.encode(true)).unwrap();
+        assert!(
+            decoded.state.critical.hard_state.vouched == vouched,
+            "the vouched commit point was left out"
+        );
+    }
+
+    #[test]
+    fn only_what_a_replica_can_start_without_makes_room_for_a_vouched_commit_point() {
+        for length in 1..=Cluster::MAX_NAME {
+            let mut superblock = with_every_field();
+            superblock.cluster.name = "n".repeat(length);
+            superblock.state.critical.hard_state.vouched = Some(Vouched {
+                view: View(3),
+                head: superblock.state.head,
+                commit: one_block(),
+            });
+            let decoded = Superblock::decode_fields(&superblock.encode(true)).unwrap();
+
+            let critical = &mut superblock.state.critical;
+            critical.previous = None;
+            critical.id_window.take_if(|_| length > 44);
+            critical
+                .hard_state
+                .max_acked_blocks
+                .take_if(|_| length > 56);
+            assert_eq!(decoded, superblock);
+        }
+    }
+
+    /// A superblock in which every optional field but the vouched log is present.
+    fn with_every_field() -> Superblock {
+        let name = TableName {
+            kind: TableKind::Manifest,
+            first: 0,
+            end: 1,
+        };
+        let checkpoint = Checkpoint {
+            head: one_block(),
+            manifest: Table {
+                name,
+                leaves: 1,
+                root: Hash::ZERO,
+            },
+        };
+        let block = BlockRef {
+            address: mendlog_store::Address::Table(name, 0),
+            hash: Hash::ZERO,
+        };
+        let founding = crate::Founding {
+            ledger: mendlog_store::LedgerId(1),
+            incarnation: 2,
+        };
+        let critical = Critical {
+            hard_state: HardState {
+                max_acked_blocks: Some(3),
+                ..HardState::default()
+            },
+            checkpoint: Some(checkpoint),
+            previous: Some(checkpoint),
+            gap: Some(Gap::all_of(checkpoint, PruneFloor::default())),
+            loss: Some(Loss { block, more: true }),
+            membership: Membership::Member(founding),
+            id_window: Some(IdWindow {
+                seconds: 10,
+                entries: 11,
+            }),
+            ..Critical::default()
+        };
+        Superblock {
+            cluster: Cluster {
+                name: "test".into(),
+                replicas: 6,
+                geometry: Geometry::default(),
+            },
+            me: ReplicaId(5),
+            state: State {
+                critical,
+                head: one_block(),
+                ..State::default()
+            },
+        }
+    }
+
+    fn one_block() -> Head {
+        Head {
+            blocks: 1,
+            position: mendlog_base::Position(1),
+            hash: Hash::of(b"block"),
+            ..Head::GENESIS
+        }
+    }
+}

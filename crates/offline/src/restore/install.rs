@@ -1,0 +1,475 @@
+//! Carries out a restore plan on new disks.
+//!
+//! The first file written to a disk is its *marker*, which holds the plan and the replica's number.
+//! The blocks are written next, then the superblock, and last a flag in the marker that says that
+//! the restore is finished. An interrupted restore can do no harm, because a replica that is
+//! started on a disk without a superblock counts as empty. Nothing is ever written to a disk that
+//! has other files and no marker for this plan.
+//!
+//! A disk that is filled after the new cluster has run would be an old disk. That cluster may have
+//! been unable to tell the archive, so the restore itself records there each disk that it finishes.
+//! Once those are enough for a view, a further disk counts as empty until it has caught up.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use mendlog_base::{Hash, ReplicaId};
+use mendlog_datadir::Membership;
+use mendlog_datadir::RecordedLevels;
+use mendlog_datadir::superblock::{State, Superblock, read_own_superblock};
+use mendlog_state::Manifest;
+use mendlog_store::superblock::{Change, DirectoryId, Writer};
+use mendlog_store::{
+    Address, BLOCK_SIZE, Block, BlockRef, Disk, FORMAT_VERSION, FileName, PruneFloor, Store,
+};
+use mendlog_vsr::{HardState, Quorums};
+
+use super::chain::Run;
+use super::extent::{Extent, Needed};
+use super::source::{Source, Sources};
+use super::{History, Host, Plan, RestoreError, Stage, map_in_waves};
+
+/// The first bytes of the plan in the marker file, which is the first file that a restore writes to
+/// a disk. The same bytes are written to [`FLAG_BLOCK`] when the restore is finished.
+const MAGIC: &[u8] = b"mendlog restore\n";
+/// What [`FLAG_BLOCK`] holds from just before the archive is told of the disk, until it is finished.
+const FINISHING: &[u8] = b"finishing\n";
+/// The index of the block in the marker file that says that the restore is finished. The plan is in
+/// the blocks after it.
+const FLAG_BLOCK: u64 = 0;
+/// The most blocks that are read from a marker, which is more than any plan needs.
+const MAX_MARKER_BLOCKS: usize = 2048;
+
+/// A disk to restore to.
+#[derive(Clone)]
+pub struct Destination {
+    /// The disk. It must be empty, or hold a partial or finished run of this same restore for this
+    /// same replica.
+    pub disk: Arc<dyn Disk>,
+    /// The replica that will run on the disk.
+    pub replica: ReplicaId,
+    /// A fresh random number, which becomes the ID of the data directory.
+    pub seed: u64,
+    /// The operator's word that no replica of the new cluster has ever been started.
+    pub is_never_started: bool,
+}
+
+/// What [`Plan::install`] did.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Installed {
+    /// The replicas whose disks an earlier run had finished, and which were left alone.
+    pub already: Vec<ReplicaId>,
+    /// The replicas that will count as empty until they have caught up, because the new cluster
+    /// could have run without them.
+    pub late: Vec<ReplicaId>,
+    /// The indexes of log blocks before the base checkpoint of which no source has an intact copy.
+    /// The restore continues without them, since the checkpoint already has the balances. The new
+    /// cluster treats their entries as lost.
+    pub lost_blocks: Vec<u64>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Marker {
+    replica: ReplicaId,
+    plan: Plan,
+}
+
+impl Marker {
+    /// Reads a marker. Returns `None` if it is absent or damaged, or if the file is from
+    /// `mendlog recover`.
+    fn read(disk: &dyn Disk, file: FileName) -> io::Result<Option<Self>> {
+        disk.check_access(file)?;
+        let bytes = disk
+            .read(file, FLAG_BLOCK + 1, MAX_MARKER_BLOCKS)
+            .unwrap_or_default();
+        let parse = || {
+            let mut rest = bytes.strip_prefix(MAGIC)?.strip_prefix(&[FORMAT_VERSION])?;
+            let (hash, body) = <(Hash, Vec<u8>)>::deserialize(&mut rest).ok()?;
+            Self::try_from_slice(&body)
+                .ok()
+                .filter(|_| hash == Hash::of(&body))
+        };
+        Ok(parse())
+    }
+
+    fn write(&self, disk: &dyn Disk, file: FileName) -> io::Result<()> {
+        let body = borsh::to_vec(self)?;
+        let sealed = borsh::to_vec(&(Hash::of(&body), body))?;
+        write_padded(
+            disk,
+            file,
+            FLAG_BLOCK + 1,
+            &[MAGIC, &[FORMAT_VERSION], &sealed].concat(),
+        )
+    }
+}
+
+fn write_padded(disk: &dyn Disk, file: FileName, first_block: u64, bytes: &[u8]) -> io::Result<()> {
+    let pad = |chunk: &[u8]| Bytes::from([chunk, &vec![0; BLOCK_SIZE - chunk.len()]].concat());
+    disk.write(
+        file,
+        first_block,
+        &bytes.chunks(BLOCK_SIZE).map(pad).collect::<Vec<_>>(),
+    )?;
+    disk.flush(file)
+}
+
+/// How far a restore has got on one disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Progress {
+    /// The disk is empty, apart perhaps from a partly written or damaged marker file.
+    Empty,
+    Begun,
+    /// The restore has finished on this disk.
+    Finished,
+    /// A replica has installed a view on this disk, so the restored cluster has run.
+    Used,
+}
+
+impl Plan {
+    /// The restore plan that has been begun or finished on a disk, if any.
+    pub fn on_disk(disk: &dyn Disk) -> Result<Option<Self>, RestoreError> {
+        for file in disk.list()? {
+            if matches!(file, FileName::Recovery(_))
+                && let Some(marker) = Marker::read(disk, file)?
+            {
+                return Ok(Some(marker.plan));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Reserves the disks for this plan, by writing a marker to each. If any disk holds something
+    /// else, no disk is written to.
+    pub fn claim(
+        &self,
+        sources: &Sources,
+        destinations: &[Destination],
+    ) -> Result<(), RestoreError> {
+        let mut unclaimed = Vec::new();
+        let mut is_any_used = false;
+        let mut is_any_begun = false;
+        for destination in destinations {
+            match self.progress_on(destination)? {
+                Progress::Empty => unclaimed.push(destination),
+                Progress::Begun => is_any_begun = true,
+                Progress::Finished => {}
+                Progress::Used => is_any_used = true,
+            }
+        }
+        // Once the restored cluster has run, refuse to restore another disk for it. That replica
+        // may since have acknowledged entries on a disk that was then lost. A freshly restored disk
+        // would not show them, so it would be as dangerous as an old copy of a disk.
+        // The same goes for a disk that was claimed and not finished: its replica may have been
+        // started on another directory meanwhile.
+        let makes_disks = !unclaimed.is_empty() || is_any_begun;
+        if makes_disks && (is_any_used || self.has_run(sources)?) {
+            return Err(RestoreError::HasRun);
+        }
+        if !unclaimed.is_empty() {
+            self.find_late(sources, &unclaimed)?;
+        }
+        for &Destination {
+            ref disk, replica, ..
+        } in unclaimed
+        {
+            Marker {
+                replica,
+                plan: self.clone(),
+            }
+            .write(&**disk, self.marker_file())?;
+        }
+        // Flush every marker, including existing ones. An earlier run may have been killed between
+        // writing a marker and flushing it.
+        for destination in destinations {
+            destination.disk.flush(self.marker_file())?;
+        }
+        Ok(())
+    }
+
+    /// Copies the checkpoint and the log to disks that have been [claimed](Self::claim), and makes
+    /// them members of the new cluster. Blocks that an interrupted run copied are not fetched
+    /// again.
+    pub fn install(
+        &self,
+        sources: &Sources,
+        destinations: &[Destination],
+        history: History,
+        host: &dyn Host,
+    ) -> Result<Installed, RestoreError> {
+        let mut installed = Installed::default();
+        let mut unfinished = Vec::new();
+        for destination in destinations {
+            match self.progress_on(destination)? {
+                Progress::Empty => {
+                    return Err(io::Error::other("the directory has been emptied").into());
+                }
+                Progress::Begun => unfinished.push(destination),
+                Progress::Finished | Progress::Used => installed.already.push(destination.replica),
+            }
+        }
+        if unfinished.is_empty() {
+            return Ok(installed);
+        }
+        let disks: Vec<_> = unfinished.iter().map(|it| it.disk.clone()).collect();
+        let open = |disk| Store::new(disk, self.founding.ledger, self.cluster.geometry, 0);
+        let stores: Vec<Store> = disks.iter().cloned().map(open).collect();
+        let disks = disks
+            .into_iter()
+            .take(1)
+            .chain(sources.disks.iter().cloned())
+            .collect();
+        let source = self.source(&Sources {
+            disks,
+            ..sources.clone()
+        })?;
+
+        let mut floor = PruneFloor::default();
+        if let Some(base) = self.base {
+            let manifest =
+                Manifest::read_listing(source.store(), base).map_err(|it| source.explain(it))?;
+            let history = if self.has_archive {
+                history
+            } else {
+                History::All
+            };
+            let first_epoch = history.first_epoch(&manifest);
+            floor = manifest.epochs[..first_epoch]
+                .last()
+                .map_or(floor, |epoch| epoch.floor_after());
+            let needed = Needed::of(&source, &manifest, first_epoch)?;
+            installed.lost_blocks = copy_checkpoint(&source, host, &stores, needed)?;
+        }
+        map_in_waves(host, Stage::CopyingLog, &self.runs(0), Run::blocks, |run| {
+            Ok(write_missing(&stores, &run.read(&source)?)?)
+        })?;
+        let new_blocks: Vec<Block> = self.new_blocks().map(|it| it.block().clone()).collect();
+        write_missing(&stores, &new_blocks)?;
+
+        installed.late = self.find_late(sources, &unfinished)?;
+        for destination in unfinished {
+            let is_late = installed.late.contains(&destination.replica);
+            if !is_late {
+                self.record_filled(sources, destination)?;
+            }
+            self.write_superblock(destination, floor, is_late)?;
+            write_padded(&*destination.disk, self.marker_file(), FLAG_BLOCK, MAGIC)?;
+        }
+        Ok(installed)
+    }
+
+    /// Those of these unfinished disks that must count as empty, because enough other disks have
+    /// been filled for the new cluster to have run. Fails if one of those was for the same replica.
+    ///
+    /// Restores that ran at once may each have been recorded, and then cut short. If each counted as
+    /// empty because of the others, no view could form. So the lowest-numbered majority of the
+    /// recorded disks never do, and this fails instead.
+    fn find_late(
+        &self,
+        sources: &Sources,
+        unfinished: &[&Destination],
+    ) -> Result<Vec<ReplicaId>, RestoreError> {
+        let mut doubtful = unfinished.to_vec();
+        doubtful.retain(|it| !it.is_never_started && !self.is_rehearsal);
+        if doubtful.is_empty() {
+            return Ok(Vec::new());
+        }
+        let archives = self.archives(sources, self.founding.incarnation);
+        let (mut here, mut elsewhere) = (Vec::new(), Vec::new());
+        for replica in (0..self.cluster.replicas).map(ReplicaId) {
+            let is_here = |it: &&Destination| it.replica == replica && self.has_flag(it, FINISHING);
+            let mut is_filled = false;
+            for archive in &archives {
+                is_filled = is_filled || archive.is_filled(replica.0)?;
+            }
+            if is_filled && unfinished.iter().any(is_here) {
+                here.push(replica);
+            } else if is_filled {
+                elsewhere.push(replica);
+            }
+        }
+        let majority = Quorums::of(self.cluster.replicas).majority();
+        let Some(&last_needed) = elsewhere.get(majority - 1) else {
+            return Ok(Vec::new());
+        };
+        if let Some(&replica) = here.iter().find(|&&it| it < last_needed) {
+            return Err(RestoreError::LeftUnfinished(replica));
+        }
+        let late: Vec<_> = doubtful.iter().map(|it| it.replica).collect();
+        match late.iter().find(|it| elsewhere.contains(it)) {
+            Some(&replica) => Err(RestoreError::FilledBefore(replica)),
+            None => Ok(late),
+        }
+    }
+
+    /// Tells the archive that a disk is about to be finished. The disk is flagged first, so that an
+    /// interrupted run knows the record for its own.
+    fn record_filled(
+        &self,
+        sources: &Sources,
+        destination: &Destination,
+    ) -> Result<(), RestoreError> {
+        if self.has_archive && !self.is_rehearsal {
+            write_padded(
+                &*destination.disk,
+                self.marker_file(),
+                FLAG_BLOCK,
+                FINISHING,
+            )?;
+            for archive in self.archives(sources, self.founding.incarnation) {
+                archive.record_filled(destination.replica.0)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn has_flag(&self, destination: &Destination, flag: &[u8]) -> bool {
+        let block = destination.disk.read(self.marker_file(), FLAG_BLOCK, 1);
+        block.is_ok_and(|it| it.starts_with(flag))
+    }
+
+    /// Whether the cluster that this plan makes has run on any of these disks.
+    pub fn has_run_on(&self, destinations: &[Destination]) -> Result<bool, RestoreError> {
+        let mut has_run = false;
+        for destination in destinations {
+            has_run |= self.progress_on(destination)? == Progress::Used;
+        }
+        Ok(has_run)
+    }
+
+    /// The name of the restore's marker file. `mendlog recover` uses the same name for its backup
+    /// file. The name includes the incarnation, so a disk that later loses its superblock can still
+    /// show which incarnation it belongs to, and rejoin.
+    fn marker_file(&self) -> FileName {
+        FileName::Recovery(self.founding.incarnation)
+    }
+
+    /// How far this plan has got on a disk. Fails if the disk holds anything else.
+    fn progress_on(&self, destination: &Destination) -> Result<Progress, RestoreError> {
+        let Destination { disk, replica, .. } = destination;
+        let file = self.marker_file();
+        let marker = Marker::read(&**disk, file)?;
+        if marker.is_none() && disk.list()?.iter().all(|&other| other == file) {
+            return Ok(Progress::Empty);
+        }
+        if marker.is_none_or(|marker| marker.replica != *replica) {
+            return Err(RestoreError::NotEmpty(*replica));
+        }
+        let is_marked_finished = self.has_flag(destination, MAGIC);
+        let reading = read_own_superblock(&**disk, Some((&self.cluster, *replica)))?;
+        let Ok((Superblock { state, .. }, _)) = Superblock::decode(&reading) else {
+            // The disk has no superblock. If its restore had finished, refuse to restore over it,
+            // because its replica may have acknowledged entries since the restore.
+            return if is_marked_finished {
+                Err(RestoreError::NotEmpty(*replica))
+            } else {
+                Ok(Progress::Begun)
+            };
+        };
+        if state.critical.membership != Membership::Member(self.founding) {
+            return Err(RestoreError::NotEmpty(*replica));
+        }
+        let hard_state = state.critical.hard_state;
+        let first = self.first_state(PruneFloor::default(), hard_state.lost_state);
+        let is_unused = hard_state == first.critical.hard_state;
+        Ok(if is_unused && !is_marked_finished {
+            Progress::Begun
+        } else if state.critical.hard_state.log_view > self.founding.first_view() {
+            Progress::Used
+        } else {
+            Progress::Finished
+        })
+    }
+
+    /// The superblock state for a restored disk. It is the state that the replica would have if a
+    /// view had started from the restored log and committed all of it.
+    fn first_state(&self, floor: PruneFloor, is_late: bool) -> State {
+        let view = self.founding.first_view();
+        let mut state = State {
+            head: self.head(),
+            ..State::default()
+        };
+        state.hints.commit = self.head();
+        state.critical.hard_state = HardState {
+            view,
+            log_view: view,
+            lost_state: is_late,
+            max_acked_blocks: None,
+            vouched: None,
+        };
+        state.critical.membership = Membership::Member(self.founding);
+        state.critical.levels = RecordedLevels::at(self.level);
+        state.critical.checkpoint = self.base;
+        state.critical.floor = floor;
+        state
+    }
+
+    fn write_superblock(
+        &self,
+        destination: &Destination,
+        floor: PruneFloor,
+        is_late: bool,
+    ) -> io::Result<()> {
+        let &Destination {
+            ref disk,
+            replica: me,
+            seed,
+            ..
+        } = destination;
+        let superblock = Superblock {
+            cluster: self.cluster.clone(),
+            me,
+            state: self.first_state(floor, is_late),
+        };
+        let reading = read_own_superblock(&**disk, Some((&self.cluster, me)))?;
+        let mut writer = Writer::resume(&reading, DirectoryId(seed));
+        superblock.write(&**disk, &mut writer, Change::Critical)?;
+        superblock.write(&**disk, &mut writer, Change::AppendOnly)
+    }
+}
+
+/// Copies a checkpoint's tables and history to each of `stores`, and returns the indexes of the log
+/// blocks that could not be found.
+fn copy_checkpoint(
+    source: &Source,
+    host: &dyn Host,
+    stores: &[Store],
+    needed: Needed,
+) -> Result<Vec<u64>, RestoreError> {
+    let mut extents = Extent::of_tables(source, needed.tables);
+    extents.extend(Extent::of_log(source, &needed.segments));
+    let lost = map_in_waves(
+        host,
+        Stage::CopyingCheckpoint,
+        &extents,
+        Extent::blocks,
+        |extent| {
+            let mut blocks = Vec::new();
+            let mut lost = Vec::new();
+            for result in source.store().read_each(&extent.names(source)?) {
+                match result.map_err(|damage| source.explain(damage)) {
+                    Ok(block) => blocks.push(block),
+                    Err(RestoreError::Missing(Address::Log(index))) => lost.push(index),
+                    Err(error) => return Err(error),
+                }
+            }
+            write_missing(stores, &blocks)?;
+            Ok(lost)
+        },
+    )?;
+    Ok(lost.concat())
+}
+
+/// Makes the blocks durable on each disk, writing only the blocks that the disk does not already
+/// have.
+fn write_missing(stores: &[Store], blocks: &[Block]) -> io::Result<()> {
+    let names: Vec<BlockRef> = blocks.iter().map(Block::name).collect();
+    for store in stores {
+        let found = store.check_durable(&names);
+        let missing = blocks.iter().zip(found).filter(|(_, found)| found.is_err());
+        store.write(&missing.map(|(block, _)| block.clone()).collect::<Vec<_>>())?;
+    }
+    Ok(())
+}

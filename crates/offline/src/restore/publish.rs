@@ -1,0 +1,220 @@
+//! Publishes a restore plan in the archive, and reads it back from there.
+//!
+//! An incarnation exists only once it has an *origin* object, so the new incarnation's origin is
+//! written last. By then the bucket has everything that another machine needs to carry out the
+//! plan, and the old cluster has been told to stop.
+
+use mendlog_archive::{Archive, BucketId, Fork, Identity, MetadataError, Origin};
+use mendlog_base::Hash;
+use mendlog_datadir::Founding;
+use mendlog_store::{Block, Geometry};
+
+use super::chain::Run;
+use super::source::{Contents, Sources};
+use super::{Host, Plan, RestoreError, Stage, history, map_in_waves};
+
+impl Plan {
+    /// Reads the published plan that made an incarnation, if there is one.
+    pub fn published(sources: &Sources, incarnation: u64) -> Result<Option<Self>, RestoreError> {
+        if sources.buckets.is_empty() {
+            return Ok(None);
+        }
+        let identity = Contents::read(&sources.buckets)?.identity;
+        Self::read(
+            sources,
+            Founding {
+                ledger: identity.ledger,
+                incarnation,
+            },
+            identity.geometry,
+        )
+    }
+
+    /// Reads an incarnation's plan from the archive.
+    pub(super) fn read(
+        sources: &Sources,
+        founding: Founding,
+        geometry: Geometry,
+    ) -> Result<Option<Self>, RestoreError> {
+        for bucket in &sources.buckets {
+            let archive = Archive::new(
+                bucket.clone(),
+                founding.ledger,
+                founding.incarnation,
+                geometry,
+            );
+            match archive.plan::<Self>() {
+                Ok(plan) if plan.founding == founding => {
+                    RestoreError::expect_level(plan.level)?;
+                    return Ok(Some(plan));
+                }
+                Ok(_) | Err(MetadataError::Absent | MetadataError::Damaged) => {}
+                Err(other) => return Err(other.into()),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether some bucket has the new incarnation's origin, which is written last.
+    pub(super) fn is_published(&self, sources: &Sources) -> Result<bool, RestoreError> {
+        for archive in self.archives(sources, self.founding.incarnation) {
+            match archive.origin() {
+                Ok(_) | Err(MetadataError::Damaged) => return Ok(true),
+                Err(MetadataError::Absent) => {}
+                Err(other) => return Err(other.into()),
+            }
+        }
+        self.has_run(sources)
+    }
+
+    /// Whether the archive shows that the restored cluster has formed a view, or has logged any
+    /// block after the `Restored` entry.
+    pub fn has_run(&self, sources: &Sources) -> Result<bool, RestoreError> {
+        let end = self.head().blocks;
+        for archive in self.archives(sources, self.founding.incarnation) {
+            if archive.has_started()? || archive.last_listed(end..end + 1)? > end {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Makes the new incarnation the ledger's newest in every bucket, and tells the earlier
+    /// incarnations to stop. For a rehearsal, or without an archive, it does nothing.
+    pub fn publish(&self, sources: &Sources, host: &dyn Host) -> Result<(), RestoreError> {
+        if self.is_rehearsal || !self.has_archive {
+            return Ok(());
+        }
+        let earlier = self.check_rivals(sources)?;
+        let mut unpublished = Vec::new();
+        for archive in self.archives(sources, self.founding.incarnation) {
+            self.identity(&archive).claim(archive.bucket())?;
+            if MetadataError::allow_lost(archive.origin())?.is_none() {
+                unpublished.push(archive);
+            }
+        }
+        if !unpublished.is_empty() {
+            self.upload(sources, host, &unpublished)?;
+        }
+        for incarnation in earlier {
+            for archive in self.archives(sources, incarnation) {
+                archive.supersede(self.founding.incarnation)?;
+            }
+        }
+        let fork = Fork {
+            incarnation: self.parent,
+            head: self.fork,
+        };
+        for archive in &unpublished {
+            archive.put_origin(Origin {
+                parent: Some(fork),
+                identity: Identity::read(archive.bucket())?,
+            })?;
+        }
+        // Check again whether another restore has been published. If two are published at the same
+        // time, at least one of them sees the other here.
+        self.check_rivals(sources).map(drop)
+    }
+
+    /// Whether the salvaged disks may hold history that a published plan leaves to the archive.
+    pub fn leaves_history_behind(&self, sources: &Sources) -> bool {
+        self.has_archive && !self.is_rehearsal && self.base.is_some() && !sources.disks.is_empty()
+    }
+
+    /// Reads back from the archive all the history that the salvaged disks hold, and uploads what
+    /// has no intact copy there. Only then may those disks be erased. It can take long, so it comes
+    /// after [`install`](Self::install), while the new cluster is already running.
+    pub fn secure_history(&self, sources: &Sources, host: &dyn Host) -> Result<(), RestoreError> {
+        let Some(base) = self.base.filter(|_| self.leaves_history_behind(sources)) else {
+            return Ok(());
+        };
+        let own = self.archives(sources, self.founding.incarnation);
+        history::upload_lacking(
+            &self.source(sources)?,
+            host,
+            base,
+            &own,
+            &own,
+            Archive::intact,
+        )
+    }
+
+    /// Fails if the archive has another incarnation that is at least as new as this one. Otherwise
+    /// returns the earlier incarnations, which must be told to stop. A rehearsal and a real
+    /// incarnation are never compared with each other.
+    fn check_rivals(&self, sources: &Sources) -> Result<Vec<u64>, RestoreError> {
+        let contents = Contents::read(&sources.buckets)?;
+        if contents.identity.ledger != self.founding.ledger {
+            return Err(RestoreError::MixedLedgers);
+        }
+        let mut earlier = vec![self.parent];
+        for (other, _) in contents.foundings() {
+            if other == self.founding || other.is_rehearsal() != self.founding.is_rehearsal() {
+                continue;
+            }
+            if other.generation() >= self.founding.generation() {
+                return Err(RestoreError::Overtaken(other.incarnation));
+            }
+            earlier.extend(Some(other.incarnation).filter(|&it| it != self.parent));
+        }
+        Ok(earlier)
+    }
+
+    /// Uploads the blocks that the parent incarnation's archive lacks (from `self.fork` on, and any
+    /// older history that it has lost), and then the plan.
+    fn upload(
+        &self,
+        sources: &Sources,
+        host: &dyn Host,
+        archives: &[Archive],
+    ) -> Result<(), RestoreError> {
+        let source = self.source(sources)?;
+        let put = |blocks: &[Block]| -> Result<(), RestoreError> {
+            Ok(archives
+                .iter()
+                .try_for_each(|archive| archive.put_and_verify(blocks))?)
+        };
+        if let Some(base) = self.base.filter(|_| !sources.disks.is_empty()) {
+            let used = sources.without_unused_stores()?;
+            let parents = self.archives(&used, self.parent);
+            // Compare only keys here, since the disks may hold days of history.
+            let source = self.source(&used)?;
+            history::upload_lacking(&source, host, base, &parents, archives, Archive::listed)?;
+        }
+        let salvaged = self.runs(self.fork.blocks);
+        map_in_waves(host, Stage::Publishing, &salvaged, Run::blocks, |run| {
+            put(&run.read(&source)?)
+        })?;
+
+        let new_blocks: Vec<Block> = self.new_blocks().map(|it| it.block().clone()).collect();
+        let part_of = |block: &Block| block.address().index() / source.part_blocks();
+        new_blocks
+            .chunk_by(|a, b| part_of(a) == part_of(b))
+            .try_for_each(put)?;
+        Ok(archives
+            .iter()
+            .try_for_each(|archive| archive.put_plan(self))?)
+    }
+
+    pub(super) fn archives(&self, sources: &Sources, incarnation: u64) -> Vec<Archive> {
+        let ledger = self.founding.ledger;
+        let geometry = self.cluster.geometry;
+        let buckets = sources.buckets.iter().cloned();
+        buckets
+            .map(|bucket| Archive::new(bucket, ledger, incarnation, geometry))
+            .collect()
+    }
+
+    /// The identity object to write to a bucket that has none, such as one that replaces a lost
+    /// bucket.
+    fn identity(&self, archive: &Archive) -> Identity {
+        let unique = format!("{} {}", self.founding, archive.bucket().name());
+        Identity {
+            ledger: self.founding.ledger,
+            bucket: BucketId(Hash::of(unique.as_bytes()).short()),
+            cluster: self.cluster.name.clone(),
+            replicas: self.cluster.replicas,
+            geometry: self.cluster.geometry,
+        }
+    }
+}

@@ -1,0 +1,328 @@
+//! Applies the archived log again, to check that it gives the archived outcomes.
+//!
+//! The state machine is deterministic, so the replay writes the same tables as the replicas did.
+//! Comparing root hashes is therefore enough. A segment index's root hash covers all of that
+//! segment's outcomes, and a base checkpoint's root hash covers every balance, hold and client.
+
+use std::sync::Arc;
+
+use mendlog_base::{Hash, Head, Position};
+use mendlog_datadir::{EpochReplay, ReplayFailure};
+use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex, StateMachine};
+use mendlog_store::{
+    Address, Batch, Block, Disk, Fault, FileName, Store, Table, TableKind, TableName,
+};
+
+use super::chain::{Chain, Run, Target};
+use super::extent::{Extent, parts};
+use super::plan::newest_usable;
+use super::source::Source;
+use super::{
+    ArchiveCheck, Host, PARTS_AT_ONCE, RestoreError, Sequential, Stage, map_all, map_in_waves,
+};
+
+/// Does the work of [`Scratch::recompute`](mendlog_datadir::Scratch::recompute), on this thread.
+pub fn recompute_epoch(replay: EpochReplay<'_>) -> Result<(), ReplayFailure> {
+    let repair = || {
+        let epochs = replay.epochs.to_vec();
+        let check = ArchiveCheck::of(replay.buckets, replay.founding, replay.geometry, epochs)?;
+        let disk = (replay.open_disk)()?;
+        Replay::repair_epoch(
+            &check,
+            replay.epoch as usize,
+            disk,
+            replay.seed,
+            &Sequential,
+        )
+    };
+    repair().map(drop).map_err(|error| ReplayFailure {
+        missing: match error {
+            RestoreError::Missing(address) => Some(address),
+            _ => None,
+        },
+        message: error.to_string(),
+    })
+}
+
+/// A replay that has reached the end of some epoch.
+pub struct Replay<'a> {
+    check: &'a ArchiveCheck,
+    /// A block store on the scratch disk, which reads any block that it lacks from the archive.
+    store: Store,
+    state: StateMachine,
+    applied: Head,
+    /// Blocks of a batch whose end has yet to be read.
+    unapplied: Vec<Block>,
+    /// The newest checkpoint that the replay has made.
+    checkpoint: Option<Checkpoint>,
+}
+
+/// Where a replay ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Replayed {
+    /// The last entry that was applied.
+    pub position: Position,
+    /// The state hash at that position, which a replica at the same position would also report.
+    pub state_hash: Hash,
+}
+
+impl<'a> Replay<'a> {
+    /// Loads the state at the start of epoch `first`. `scratch` must be empty, and needs room for a
+    /// checkpoint or two. `seed` seeds the in-memory hash tables, and has no effect on any result.
+    pub fn start(
+        check: &'a ArchiveCheck,
+        first: usize,
+        scratch: Arc<dyn Disk>,
+        seed: u64,
+        host: &dyn Host,
+    ) -> Result<Self, RestoreError> {
+        let source = &check.source;
+        let store = source.as_fallback_for(scratch);
+        let mut manifest = None;
+        if let Some(before) = check.epochs()[..first].last() {
+            store.set_floor(before.floor_after());
+            let base = Manifest::read(&store, before.base).map_err(|it| source.explain(it))?;
+            let extents = Extent::of_tables(source, base.tables());
+            map_in_waves(
+                host,
+                Stage::CopyingCheckpoint,
+                &extents,
+                Extent::blocks,
+                |extent| Ok(store.write(&extent.read(source)?)?),
+            )?;
+            manifest = Some(base);
+        }
+        let applied = manifest
+            .as_ref()
+            .map_or(Head::GENESIS, |it| it.checkpoint.head);
+        let state = StateMachine::open(&store, manifest, seed)
+            .finish()
+            .map_err(|it| explain(source, it))?;
+        Ok(Self {
+            check,
+            store,
+            state,
+            applied,
+            unapplied: Vec::new(),
+            checkpoint: None,
+        })
+    }
+
+    /// Replays `epoch`, which must be the next one, and compares its outcomes and its base
+    /// checkpoint with the archive's.
+    pub fn replay_epoch(&mut self, epoch: &Epoch, host: &dyn Host) -> Result<(), RestoreError> {
+        assert_eq!(epoch.start, self.applied, "epochs are replayed in order");
+        let source = &self.check.source;
+        for segment in epoch
+            .segments(source.store())
+            .map_err(|it| source.explain(it))?
+        {
+            for wave in Extent::of_log(source, &[segment]).chunks(PARTS_AT_ONCE) {
+                self.apply(map_all(host, wave, |extent| extent.read(source))?.concat())?;
+                let done = self.applied.blocks - epoch.start.blocks;
+                host.progress(
+                    Stage::Replaying,
+                    done,
+                    epoch.end.blocks - epoch.start.blocks,
+                );
+            }
+            self.compare(segment)?;
+            self.remove_unneeded()?;
+        }
+        if self.checkpoint != Some(epoch.base) {
+            return Err(RestoreError::Diverged(epoch.end.position));
+        }
+        self.store.set_floor(epoch.floor_after());
+        Ok(())
+    }
+
+    /// Recomputes the table, the segment indexes and the index run of the epoch numbered `number`,
+    /// and uploads the blocks of them that any bucket lacks. Returns how many blocks were uploaded.
+    /// `scratch` must be empty, and also needs room for those tables.
+    pub fn repair_epoch(
+        check: &'a ArchiveCheck,
+        number: usize,
+        scratch: Arc<dyn Disk>,
+        seed: u64,
+        host: &dyn Host,
+    ) -> Result<u64, RestoreError> {
+        let epochs = check.epochs();
+        // The run is written some epochs later, so the replay goes that far only if it is lost.
+        let mut lost_run = epochs[number].run;
+        if let Some(run) = lost_run
+            && check.is_intact(run, host)?
+        {
+            lost_run = None;
+        }
+        let bases: Vec<Checkpoint> = epochs[..number].iter().map(|it| it.base).collect();
+        // Not every base checkpoint is in the archive, and those that are may be damaged too.
+        let base = newest_usable(&check.source, host, &bases)?;
+        let first = bases.iter().position(|&it| Some(it) == base);
+        let first = first.map_or(0, |nth| nth + 1);
+        let mut replay = Self::start(check, first, scratch, seed, host)?;
+        let mut uploaded = 0;
+        for epoch in &epochs[first..] {
+            if epoch.number as usize > number && lost_run.is_none() {
+                break;
+            }
+            replay.replay_without_tables(epoch, host)?;
+            let segments = epoch.segments(&replay.store);
+            let segments = segments.map_err(|it| check.source.explain(it))?;
+            for table in segments.iter().map(|it| it.table).chain([epoch.table]) {
+                uploaded += replay.upload_lacking(table)?;
+            }
+            if let Some(run) = lost_run.take_if(|run| replay.state.tables().1.contains(run)) {
+                uploaded += replay.upload_lacking(run)?;
+            }
+            replay.store.set_floor(epoch.floor_after());
+            replay.remove_unneeded()?;
+        }
+        Ok(uploaded)
+    }
+
+    /// Replays `epoch`, following its log by the blocks' own hashes, and keeps the tables that this
+    /// writes. The base checkpoint's hash covers them all, so it shows that they are right.
+    fn replay_without_tables(
+        &mut self,
+        epoch: &Epoch,
+        host: &dyn Host,
+    ) -> Result<(), RestoreError> {
+        let source = &self.check.source;
+        let (chain, _) = Chain::follow(source, host, epoch.start, Target::End, epoch.end.blocks)?;
+        if chain.end().blocks < epoch.end.blocks {
+            return Err(RestoreError::Missing(Address::Log(chain.end().blocks)));
+        }
+        for wave in chain.runs(0).chunks(PARTS_AT_ONCE) {
+            let mut blocks = map_all(host, wave, |run: &Run| run.read(source))?.concat();
+            blocks.retain(|block| block.address().index() < epoch.end.blocks);
+            self.apply(blocks)?;
+            self.remove_tables(|name| {
+                !matches!(name.kind, TableKind::SegmentIndex | TableKind::Epoch)
+                    && !self.state.needs(name)
+            })?;
+            let done = self.applied.blocks - epoch.start.blocks;
+            host.progress(
+                Stage::Replaying,
+                done,
+                epoch.end.blocks - epoch.start.blocks,
+            );
+        }
+        if self.checkpoint != Some(epoch.base) {
+            return Err(RestoreError::Diverged(epoch.end.position));
+        }
+        Ok(())
+    }
+
+    /// Uploads each part of a table that is not intact in some bucket. Returns how many blocks.
+    fn upload_lacking(&self, table: Table) -> Result<u64, RestoreError> {
+        let source = &self.check.source;
+        let mut uploaded = 0;
+        for part in parts(0..table.blocks(), source.part_blocks()) {
+            let names = table
+                .names(&self.store, part)
+                .map_err(|it| source.explain(it))?;
+            for archive in source.archives() {
+                if archive.intact(&names)?.contains(&false) {
+                    let blocks = self
+                        .store
+                        .read_all(&names)
+                        .map_err(|it| source.explain(it))?;
+                    archive.put_and_verify(&blocks)?;
+                    uploaded += blocks.len() as u64;
+                }
+            }
+        }
+        Ok(uploaded)
+    }
+
+    /// Replays the log after the last epoch. The archive has no outcomes for that part of the log
+    /// yet, so nothing is compared here. The operator can compare the returned hash with a
+    /// replica's state hash.
+    pub fn finish(mut self, host: &dyn Host) -> Result<Replayed, RestoreError> {
+        let source = &self.check.source;
+        let (chain, _) = self.check.follow_tail(host)?;
+        assert_eq!(chain.start(), self.applied, "every epoch is replayed first");
+        for wave in chain.runs(0).chunks(PARTS_AT_ONCE) {
+            self.apply(map_all(host, wave, |run: &Run| run.read(source))?.concat())?;
+            self.remove_unneeded()?;
+            let start = chain.start().blocks;
+            host.progress(
+                Stage::Replaying,
+                self.applied.blocks - start,
+                chain.end().blocks - start,
+            );
+        }
+        let (position, state_hash) = self
+            .state
+            .state_hash()
+            .finish()
+            .map_err(|it| explain(source, it))?;
+        Ok(Replayed {
+            position,
+            state_hash,
+        })
+    }
+
+    /// Applies the whole batches that these blocks complete, and does all the maintenance that is
+    /// due.
+    fn apply(&mut self, blocks: Vec<Block>) -> Result<(), RestoreError> {
+        let source = &self.check.source;
+        self.unapplied.extend(blocks);
+        let start = self.applied.blocks;
+        for batch in Batch::split(self.unapplied.iter().cloned()) {
+            if !batch.follows(self.applied) {
+                return Err(RestoreError::Diverged(batch.stamp().first));
+            }
+            let resolved = self.state.resolve(batch).map_err(|it| source.explain(it))?;
+            if let Some(position) = resolved.unknown_entry() {
+                return Err(RestoreError::UnknownEntry(position));
+            }
+            self.state
+                .apply(&resolved)
+                .map_err(|it| source.explain(it))?;
+            self.applied = resolved.batch().head();
+            while let Some(mut task) = self.state.next_maintenance_task() {
+                let manifest = task.work.finish().map_err(|it| explain(source, it))?;
+                self.checkpoint = manifest.map(|it| it.checkpoint).or(self.checkpoint);
+            }
+        }
+        self.unapplied
+            .drain(..(self.applied.blocks - start) as usize);
+        Ok(())
+    }
+
+    /// Fails unless the segment index that the replay has just written equals the `archived` one.
+    fn compare(&self, archived: SegmentIndex) -> Result<(), RestoreError> {
+        let (segments, _) = self.state.tables();
+        if segments.last() == Some(&archived) {
+            Ok(())
+        } else {
+            Err(RestoreError::Diverged(archived.end.position))
+        }
+    }
+
+    /// Deletes the tables that the replay no longer needs, so that the scratch disk's usage does
+    /// not grow with the log. Segment indexes are always deleted, since applying the log never
+    /// reads them.
+    fn remove_unneeded(&self) -> Result<(), RestoreError> {
+        self.remove_tables(|name| name.kind == TableKind::SegmentIndex || !self.state.needs(name))
+    }
+
+    fn remove_tables(&self, is_unneeded: impl Fn(TableName) -> bool) -> Result<(), RestoreError> {
+        for file in self.store.disk().list()? {
+            if let FileName::Table(name) = file
+                && is_unneeded(name)
+            {
+                self.store.disk().remove(file)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn explain(source: &Source, fault: Fault) -> RestoreError {
+    match fault {
+        Fault::Damage(damage) => source.explain(damage),
+        Fault::Write(error) => error.into(),
+    }
+}

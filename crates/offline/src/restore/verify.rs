@@ -1,0 +1,308 @@
+//! Reads back and verifies everything in an archive, using only read access.
+//!
+//! The newest base checkpoint has the hashes of every epoch before it. So each epoch can be checked
+//! on its own, and an interrupted check can resume at any epoch. The log after that checkpoint is
+//! followed forward by its hashes, as in a restore.
+
+use std::sync::Arc;
+
+use mendlog_archive::Bucket;
+use mendlog_base::Head;
+use mendlog_datadir::Founding;
+use mendlog_state::{Epoch, Manifest};
+use mendlog_store::{Address, Geometry, Table};
+
+use super::chain::{Chain, Target};
+use super::extent::Extent;
+use super::history::other_log_before;
+use super::search::{OtherLog, other_logs, stores_differ_at};
+use super::source::{Contents, Epochs, Rival, Source, Sources, expect_no_later_log};
+use super::{Host, Plan, RestoreError, Stage, map_in_waves};
+
+/// One incarnation's history in some buckets, ready to be checked.
+pub struct ArchiveCheck {
+    pub(super) source: Source,
+    founding: Founding,
+    epochs: Epochs,
+    sources: Sources,
+    /// The other incarnations that could be the ledger, if the operator has named none.
+    rivals: Vec<Rival>,
+}
+
+/// The result of checking one epoch in the archive, or the newest base checkpoint and the log after
+/// it.
+#[derive(Clone, Debug, Default)]
+pub struct Checked {
+    /// How many blocks were read and had the right hashes.
+    pub intact_blocks: u64,
+    /// The ranges of blocks that are absent or damaged.
+    pub missing: Vec<MissingBlocks>,
+    /// The segment counts of the newest epoch markers, if those cannot be read.
+    pub unreadable_markers: Vec<u32>,
+    /// The incarnations, not superseded, that have later entries than the one that was checked.
+    pub later_logs: Vec<OtherLog>,
+}
+
+/// Consecutive blocks of which the buckets have no intact copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MissingBlocks {
+    /// The address of the first missing block.
+    pub first: Address,
+    /// How many consecutive blocks are missing.
+    pub count: u64,
+}
+
+impl Checked {
+    /// Whether nothing wrong was found.
+    pub fn is_intact(&self) -> bool {
+        self.missing.is_empty() && self.unreadable_markers.is_empty() && self.later_logs.is_empty()
+    }
+
+    fn add_missing(&mut self, missing: MissingBlocks) {
+        match self.missing.last_mut() {
+            Some(last) if last.first.at(last.first.index() + last.count) == missing.first => {
+                last.count += missing.count
+            }
+            _ => self.missing.push(missing),
+        }
+    }
+
+    /// Unwraps `result`. If its error is a missing block, records the block and returns `None`
+    /// instead of failing.
+    fn note<T>(&mut self, result: Result<T, RestoreError>) -> Result<Option<T>, RestoreError> {
+        if let Err(RestoreError::Missing(first)) = result {
+            self.add_missing(MissingBlocks { first, count: 1 });
+            return Ok(None);
+        }
+        result.map(Some)
+    }
+}
+
+impl ArchiveCheck {
+    /// Finds an incarnation, by default the newest, and its epochs. A block counts as intact if any
+    /// of the `buckets` has it, so to check one bucket on its own, pass only that bucket.
+    pub fn open(
+        buckets: &[Arc<dyn Bucket>],
+        incarnation: Option<u64>,
+    ) -> Result<Self, RestoreError> {
+        let contents = Contents::read(buckets)?;
+        let founding = contents.choose(incarnation)?;
+        let sources = Sources {
+            buckets: buckets.to_vec(),
+            ..Sources::default()
+        };
+        let geometry = contents.identity.geometry;
+        if incarnation.is_none() {
+            expect_no_later_log(buckets, founding, geometry)?;
+        }
+        let source = Source::new(&sources, founding.ledger, geometry, &[founding.incarnation])?;
+        Ok(Self {
+            epochs: source.epochs()?,
+            source,
+            founding,
+            sources,
+            rivals: incarnation.map_or_else(|| contents.rivals(buckets, founding), |_| Vec::new()),
+        })
+    }
+
+    /// Like [`open`](Self::open), for a replica, which knows its own incarnation and epochs.
+    pub(crate) fn of(
+        buckets: &[Arc<dyn Bucket>],
+        founding: Founding,
+        geometry: Geometry,
+        epochs: Vec<Epoch>,
+    ) -> Result<Self, RestoreError> {
+        let sources = Sources {
+            buckets: buckets.to_vec(),
+            ..Sources::default()
+        };
+        Ok(Self {
+            source: Source::new(&sources, founding.ledger, geometry, &[founding.incarnation])?,
+            founding,
+            epochs: Epochs {
+                readable: epochs,
+                ..Epochs::default()
+            },
+            sources,
+            rivals: Vec::new(),
+        })
+    }
+
+    /// The ledger and incarnation that are being checked.
+    pub fn founding(&self) -> Founding {
+        self.founding
+    }
+
+    /// The epochs up to the newest base checkpoint.
+    pub fn epochs(&self) -> &[Epoch] {
+        &self.epochs.readable
+    }
+
+    /// Reads and verifies an epoch's log, its segment indexes (which hold the outcomes) and its
+    /// index run.
+    pub fn check_epoch(&self, epoch: &Epoch, host: &dyn Host) -> Result<Checked, RestoreError> {
+        let source = &self.source;
+        let mut checked = Checked::default();
+        let segments = epoch
+            .segments(source.store())
+            .map_err(|it| source.explain(it));
+        let segments = checked.note(segments)?.unwrap_or_default();
+        let tables = segments.iter().map(|it| it.table).chain(epoch.run);
+        let mut extents = Extent::of_tables(source, tables);
+        extents.extend(Extent::of_log(source, &segments));
+        self.read(&extents, host, &mut checked)?;
+        Ok(checked)
+    }
+
+    /// Verifies the newest base checkpoint and the log after it, which a restore to the end of the
+    /// log would use. Also returns where that log ends.
+    pub fn check_newest(&self, host: &dyn Host) -> Result<(Checked, Head), RestoreError> {
+        let source = &self.source;
+        let mut checked = Checked {
+            unreadable_markers: self.epochs.unreadable_markers.clone(),
+            ..Checked::default()
+        };
+        for &(_, first) in self.epochs.lost.iter().rev() {
+            checked.add_missing(MissingBlocks { first, count: 1 });
+        }
+        if let Some(epoch) = self.epochs().last() {
+            let manifest =
+                Manifest::read_listing(source.store(), epoch.base).map_err(|it| source.explain(it));
+            let manifest = checked.note(manifest)?;
+            let extents = Extent::of_tables(source, manifest.iter().flat_map(Manifest::tables));
+            self.read(&extents, host, &mut checked)?;
+        }
+        let (chain, listed_end) = self.follow_tail(host)?;
+        if source.forked_from()?.is_some() {
+            return Err(RestoreError::TwoLogs(Vec::new()));
+        }
+        RestoreError::expect_level(chain.raised_level().unwrap_or_default())?;
+        let end = chain.end();
+        checked.intact_blocks += end.blocks - chain.start().blocks;
+        checked.later_logs = self.later_logs(&chain, &self.rivals, host)?;
+        let listed_end = listed_end.max(self.epochs.marked_end());
+        if listed_end > end.blocks {
+            let first = Address::Log(end.blocks);
+            checked.add_missing(MissingBlocks {
+                first,
+                count: listed_end - end.blocks,
+            });
+        }
+        Ok((checked, end))
+    }
+
+    /// Those of `rivals` that have later entries than the log that ends with `chain`.
+    fn later_logs(
+        &self,
+        chain: &Chain,
+        rivals: &[Rival],
+        host: &dyn Host,
+    ) -> Result<Vec<OtherLog>, RestoreError> {
+        let geometry = self.source.store().geometry();
+        let added = |other| Plan::blocks_added_by(&self.sources, other, geometry);
+        let (source, base) = (&self.source, self.epochs().last().map(|it| it.base));
+        let differs_at = |it: &_| Ok(other_log_before(source, it, host, base, None)?.differs_at);
+        let mut logs = other_logs(
+            &self.sources,
+            source,
+            chain,
+            None,
+            rivals,
+            added,
+            differs_at,
+        )?;
+        if logs.iter().any(|it| it.has_two_logs) {
+            return Err(RestoreError::TwoLogs(Vec::new()));
+        }
+        logs.retain(|it| it.end.is_some_and(|theirs| theirs.time > chain.end().time));
+        Ok(logs)
+    }
+
+    /// Fails if the buckets hold different logs, or if one of them has later entries under another
+    /// incarnation. Each may still be intact on its own.
+    pub fn compare_stores(&self, host: &dyn Host) -> Result<(), RestoreError> {
+        if stores_differ_at(&self.source)?.is_some() {
+            return Err(RestoreError::TwoLogs(Vec::new()));
+        }
+        if self.rivals.is_empty() {
+            return Ok(());
+        }
+        let (chain, _) = self.follow_tail(host)?;
+        for rival in &self.rivals {
+            for bucket in &rival.standing_in {
+                let in_one = Rival {
+                    standing_in: vec![bucket.clone()],
+                    ..rival.clone()
+                };
+                if let Some(later) = self.later_logs(&chain, &[in_one], host)?.first() {
+                    let both = vec![self.founding.incarnation, later.incarnation];
+                    return Err(RestoreError::Ambiguous(both));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether every block of `table` is intact in some bucket.
+    pub(super) fn is_intact(&self, table: Table, host: &dyn Host) -> Result<bool, RestoreError> {
+        let mut checked = Checked::default();
+        let extents = Extent::of_tables(&self.source, [table]);
+        self.read(&extents, host, &mut checked)?;
+        Ok(checked.is_intact())
+    }
+
+    /// Follows the log after the newest base checkpoint. Returns the same pair as
+    /// [`Chain::follow`].
+    pub(super) fn follow_tail(&self, host: &dyn Host) -> Result<(Chain, u64), RestoreError> {
+        let start = self
+            .epochs()
+            .last()
+            .map_or(Head::GENESIS, |epoch| epoch.end);
+        Chain::follow(&self.source, host, start, Target::End, u64::MAX)
+    }
+
+    fn read(
+        &self,
+        extents: &[Extent],
+        host: &dyn Host,
+        checked: &mut Checked,
+    ) -> Result<(), RestoreError> {
+        let results = map_in_waves(host, Stage::Verifying, extents, Extent::blocks, |it| {
+            self.read_extent(it)
+        })?;
+        for result in results {
+            checked.intact_blocks += result.intact_blocks;
+            result
+                .missing
+                .into_iter()
+                .for_each(|missing| checked.add_missing(missing));
+        }
+        Ok(())
+    }
+
+    fn read_extent(&self, extent: &Extent) -> Result<Checked, RestoreError> {
+        let mut checked = Checked::default();
+        let names = match extent.names(&self.source) {
+            // Count the whole extent as missing if the index block with its hashes is missing.
+            // Without their hashes the blocks cannot be verified, so they are useless even if they
+            // exist.
+            Err(RestoreError::Missing(_)) => {
+                checked.add_missing(MissingBlocks {
+                    first: extent.start(),
+                    count: extent.blocks(),
+                });
+                return Ok(checked);
+            }
+            names => names?,
+        };
+        for result in self.source.store().check(&names) {
+            let block = checked.note(result.map_err(|it| self.source.explain(it)))?;
+            checked.intact_blocks += u64::from(block.is_some());
+        }
+        // A fork that has been recorded is reported last, after any damage.
+        if self.source.other_log_within(&names)?.is_some() && self.source.forked_from()?.is_none() {
+            return Err(RestoreError::TwoLogs(Vec::new()));
+        }
+        Ok(checked)
+    }
+}
