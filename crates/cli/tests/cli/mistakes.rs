@@ -201,8 +201,8 @@ fn a_mistyped_payment_is_explained_before_any_replica_is_asked() {
             .assert_fails(2, "ID is a UUID, such as");
     }
     for (header, hint) in [
-        ("from;to;amount", "commas"),
-        ("From,To", "lower case"),
+        ("from;to;amout", "\"amout\" is unknown"),
+        ("From,To", "no column \"amount\""),
         ("to,to", "twice"),
     ] {
         fs::write(cluster.root().join("payments.csv"), header).unwrap();

@@ -17,7 +17,9 @@ use mendlog_client::{AccountId, Client, Entry, Outcome, Search, Sender, Transfer
 use tokio::time::{Instant, timeout_at};
 
 use super::LINES_PER_REQUEST;
-use super::sheet::{DerivedId, Fault, Lines, report};
+use super::derived_id::DerivedId;
+use super::records::Fault;
+use super::sheet::{Lines, report};
 use crate::error::{Error, Result};
 use crate::output;
 

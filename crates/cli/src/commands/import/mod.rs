@@ -4,10 +4,12 @@
 //! It keeps no progress file, which could be lost or stale. Each line has an ID that is the same on
 //! every run, and the ledger knows which IDs it has seen (see [`crate::once`]).
 
+mod derived_id;
 mod earlier;
+mod records;
 mod sheet;
 
-use std::fs::File;
+use std::io::Read;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
@@ -85,14 +87,13 @@ struct Refusal {
 /// Runs `mendlog import`.
 pub async fn run(args: Args) -> Result {
     let name = args.name.as_deref();
-    let sheet = match args.file.to_str() {
-        Some("-") => Sheet::read(std::io::stdin().lock(), name)?,
-        _ => Sheet::read(
-            File::open(&args.file).context(format!("cannot read {}", args.file.display()))?,
-            name,
-        )?,
+    let mut bytes = Vec::new();
+    let read = match args.file.to_str() {
+        Some("-") => std::io::stdin().read_to_end(&mut bytes),
+        _ => std::fs::File::open(&args.file).and_then(|mut it| it.read_to_end(&mut bytes)),
     };
-    match sheet {
+    read.context(format!("cannot read {}", args.file.display()))?;
+    match Sheet::read(&bytes, name)? {
         Sheet::Accounts(lines) => import(&args, &lines, None).await,
         Sheet::Transfers(mut lines, derived) => {
             let has_own_date: Vec<bool> = lines

@@ -2,13 +2,13 @@
 //! moves.
 
 use std::collections::HashMap;
-use std::io::Read;
 use std::str::FromStr;
 
-use csv::StringRecord;
 use mendlog_client::{Account, MAX_ITEMS, Transfer, TransferKind, Uuid};
 
-use crate::error::{Context, Error, Exit, Result};
+use super::derived_id::{DerivedId, Ids};
+use super::records::{Fault, Field, Records};
+use crate::error::{Error, Exit, Result};
 use crate::once::Item;
 use crate::times::parse_time;
 
@@ -29,10 +29,8 @@ const TRANSFER_COLUMNS: Columns = Columns {
     ],
 };
 const MOST_FAULTS_SHOWN: usize = 50;
-const OPEN_QUOTE: &str = "it opens a quote and does not close it";
-
-/// A description of what is wrong with one line.
-pub type Fault = String;
+/// How many records are searched for a header that is not the first, to say where it is.
+const MOST_TITLE_LINES: usize = 20;
 
 /// The parsed contents of a CSV file.
 pub enum Sheet {
@@ -53,61 +51,41 @@ pub struct Lines<T> {
 impl Sheet {
     /// Reads a file. Its header says whether it holds accounts or transfers. `name` is used to
     /// derive IDs for transfers that have none.
-    pub fn read(mut file: impl Read, name: Option<&str>) -> Result<Self> {
-        let mut bytes = Vec::new();
-        file.read_to_end(&mut bytes)
-            .context("cannot read the file")?;
-        let header = reader(&bytes)
-            .headers()
-            .cloned()
-            .map_err(|error| malformed(error.to_string()))?;
-
-        if header.iter().any(|column| column == "currency") {
-            ACCOUNT_COLUMNS.check(&header)?;
-            return Lines::read(&bytes, &header, account).map(Self::Accounts);
+    pub fn read(bytes: &[u8], name: Option<&str>) -> Result<Self> {
+        let text = mendlog_text::decode(bytes).map_err(|cause| {
+            malformed(format!("the file cannot be read as text: {cause}"))
+                .help("in a spreadsheet, save it as \"CSV UTF-8\"")
+        })?;
+        let mut records = Records::new(&text);
+        let header = Header::read(&mut records)?;
+        if !text.trim_end_matches(' ').ends_with(['\r', '\n']) {
+            return Err(malformed(
+                "nothing was imported, because the last line has no line ending, so the file may have been cut short",
+            )
+            .help("if the file is whole, add a line ending to it, which changes no line's ID"));
         }
-        TRANSFER_COLUMNS.check(&header)?;
-        if name.is_none() && header.iter().all(|column| column != "id") {
+        if header.is_for_accounts() {
+            return Lines::read(records, &header, account).map(Self::Accounts);
+        }
+        if name.is_none() && header.index_of("id").is_none() {
             return Err(malformed(
                 "the file has no id column, so a second run could pay its lines again",
             )
             .help("add a column of UUIDs, or name this import, as in --name payroll-2027-01"));
         }
-        let mut ids = name.map(|name| Ids {
-            name,
-            seen: HashMap::new(),
-        });
+        let has_commas = records.delimiter() == ',';
+        let mut ids = name.map(Ids::new);
         let mut derived = Vec::new();
-        let lines = Lines::read(&bytes, &header, |row| {
+        let lines = Lines::read(records, &header, |row| {
+            if has_commas {
+                check_amount_is_whole(row)?;
+            }
             let (transfer, id) = transfer(row, ids.as_mut())?;
             derived.push(id);
             Ok(transfer)
         })?;
         Ok(Self::Transfers(lines, derived))
     }
-}
-
-fn reader(bytes: &[u8]) -> csv::Reader<&[u8]> {
-    csv::ReaderBuilder::new()
-        .trim(csv::Trim::Headers)
-        .flexible(true)
-        .from_reader(bytes)
-}
-
-/// Whether a quote is still open at the end of `last_record`, which ends with a line ending. The
-/// CSV reader accepts that, and takes all the lines that follow the quote for one field.
-fn leaves_quote_open(last_record: &[u8]) -> bool {
-    let reader = csv::ReaderBuilder::new()
-        .has_headers(false)
-        .flexible(true)
-        .from_reader(last_record.chain(&b"one more line\n"[..]));
-    reader.into_byte_records().count() == 1
-}
-
-/// Whether a field seems to run from a stray quote on one line to another on a later line. It then
-/// has a line break, and the commas of a whole line.
-fn swallows_a_line(field: &str, columns: usize) -> bool {
-    field.contains(['\r', '\n']) && field.matches(',').count() >= columns - 1
 }
 
 fn malformed(message: impl std::fmt::Display) -> Error {
@@ -120,93 +98,132 @@ struct Columns {
 }
 
 impl Columns {
-    /// Checks the header. An unknown column is an error, because ignoring a misspelled `linked`
-    /// would move money wrongly.
-    fn check(&self, header: &StringRecord) -> Result {
-        let count = |name: &str| header.iter().filter(|&column| column == name).count();
-        let known = |column: &&str| self.needed.contains(column) || self.optional.contains(column);
-        let fault = if let Some(column) = header.iter().find(|column| !known(column)) {
-            let hint = match column {
-                _ if column.contains([';', '\t']) => "; columns must be separated by commas",
-                _ if known(&column.to_lowercase().as_str()) => "; columns are named in lower case",
-                _ => "",
-            };
-            format!("line 1: the column {column:?} is unknown{hint}")
-        } else if let Some(column) = header.iter().find(|column| count(column) > 1) {
-            format!("line 1: the column {column:?} is there twice")
-        } else if let Some(column) = self.needed.iter().find(|column| count(column) == 0) {
-            format!("line 1: there is no column {column:?}")
-        } else {
-            return Ok(());
+    fn knows(&self, name: &str) -> bool {
+        self.needed.contains(&name) || self.optional.contains(&name)
+    }
+}
+
+/// The names of a file's columns, in lower case and with `_` between words. A column with no name
+/// must be empty.
+struct Header(Vec<String>);
+
+impl Header {
+    fn new(fields: &[Field]) -> Self {
+        let name = |field: &Field| field.text.trim().to_lowercase().replace([' ', '-'], "_");
+        Self(fields.iter().map(name).collect())
+    }
+
+    /// Reads and checks the first record.
+    fn read(records: &mut Records) -> Result<Self> {
+        let first = records
+            .next()
+            .ok_or_else(|| malformed("the file is empty"))?;
+        let header = Self::new(
+            &first
+                .fields
+                .map_err(|fault| report(&[(first.line, fault)]))?,
+        );
+        let Some(fault) = header.fault() else {
+            return Ok(header);
         };
-        let needed = self.needed.join(",");
-        let optional = self.optional.join(",");
-        Err(malformed(fault).help(format!(
-            "the first line must name {needed}, and may name {optional}"
-        )))
+        let is_header = |fields: &[Field]| Self::new(fields).fault().is_none();
+        let mut following = records.take(MOST_TITLE_LINES);
+        if let Some(found) = following.find(|it| it.fields.as_deref().is_ok_and(is_header)) {
+            let cause = format!(
+                "the columns are named on line {}, and not at the top",
+                found.line
+            );
+            return Err(malformed(cause).help("move that line to the top, and take out any title"));
+        }
+        let needed = header.columns().needed.join(",");
+        let optional = header.columns().optional.join(",");
+        Err(
+            malformed(format!("line {}: {fault}", first.line)).help(format!(
+                "the first line must name {needed}, and may name {optional}"
+            )),
+        )
+    }
+
+    fn index_of(&self, name: &str) -> Option<usize> {
+        self.0.iter().position(|it| it == name)
+    }
+
+    fn is_for_accounts(&self) -> bool {
+        let known = |columns: Columns| self.0.iter().filter(|it| columns.knows(it)).count();
+        known(ACCOUNT_COLUMNS) > known(TRANSFER_COLUMNS)
+    }
+
+    fn columns(&self) -> Columns {
+        match self.is_for_accounts() {
+            true => ACCOUNT_COLUMNS,
+            false => TRANSFER_COLUMNS,
+        }
+    }
+
+    /// An unknown column is a fault, because ignoring a misspelled `linked` would move money wrongly.
+    fn fault(&self) -> Option<Fault> {
+        let columns = self.columns();
+        let named = || self.0.iter().filter(|it| !it.is_empty());
+        let count = |name: &str| named().filter(|&it| it == name).count();
+        if let Some(column) = named().find(|it| !columns.knows(it)) {
+            return Some(format!("the column {column:?} is unknown"));
+        }
+        if let Some(column) = named().find(|it| count(it) > 1) {
+            return Some(format!("the column {column:?} is there twice"));
+        }
+        let missing = columns.needed.iter().find(|it| count(it) == 0)?;
+        Some(format!("there is no column {missing:?}"))
+    }
+
+    fn row<'a>(&'a self, fields: &'a [Field]) -> Result<Row<'a>, Fault> {
+        if fields.len() != self.0.len() {
+            let hint = match fields.len() > self.0.len() {
+                true => "; an amount has only digits, and text with a separator in it needs quotes",
+                false => "",
+            };
+            return Err(format!(
+                "it has {} fields, not {}{hint}",
+                fields.len(),
+                self.0.len()
+            ));
+        }
+        let mut columns = self.0.iter().zip(fields);
+        match columns.find(|(name, field)| name.is_empty() && !field.text.is_empty()) {
+            Some((_, field)) => Err(format!("{:?} is in a column that has no name", field.text)),
+            None => Ok(Row {
+                header: self,
+                fields,
+            }),
+        }
     }
 }
 
 impl<T: Item> Lines<T> {
     fn read(
-        bytes: &[u8],
-        header: &StringRecord,
+        records: Records,
+        header: &Header,
         mut parse: impl FnMut(Row) -> Result<T, Fault>,
     ) -> Result<Self> {
-        if bytes.last().is_some_and(|byte| !b"\r\n".contains(byte)) {
-            return Err(malformed(
-                "nothing was imported, because the last line has no line ending, so the file may have been cut short",
-            )
-            .help("if the file is whole, add a line ending to it, which changes no line's ID"));
-        }
         let mut lines = Self {
             items: Vec::new(),
             numbers: Vec::new(),
         };
         let mut faults = Vec::new();
         let mut owners = HashMap::new();
-        let mut counter = LineCounter {
-            bytes,
-            offset: 0,
-            line: 1,
-        };
-        for record in reader(bytes).into_byte_records() {
-            let record = record?;
-            let number = counter.line_at(
-                record
-                    .position()
-                    .map_or(0, |position| position.byte() as usize),
-            );
-            let item = match StringRecord::from_byte_record(record) {
-                Err(_) => Err("it is not UTF-8".to_owned()),
-                Ok(record) if record.iter().any(|it| swallows_a_line(it, header.len())) => {
-                    Err(OPEN_QUOTE.to_owned())
+        for record in records {
+            let number = record.line;
+            let item = match record.fields.and_then(|it| parse(header.row(&it)?)) {
+                Ok(item) => item,
+                Err(fault) => {
+                    faults.push((number, fault));
+                    continue;
                 }
-                Ok(record) if record.len() == header.len() => {
-                    // Trim as the reader would have: ASCII white space only.
-                    let record = record.iter().map(str::trim_ascii).collect();
-                    parse(Row {
-                        header,
-                        record: &record,
-                    })
-                }
-                Ok(record) => Err(format!(
-                    "it has {} fields, not {}",
-                    record.len(),
-                    header.len()
-                )),
             };
-            match item.map(|item| (*owners.entry(item.id()).or_insert(number), item)) {
-                Ok((owner, item)) if owner == number => {
-                    lines.items.push(item);
-                    lines.numbers.push(number);
-                }
-                Ok((owner, _)) => faults.push((number, format!("its id is also on line {owner}"))),
-                Err(fault) => faults.push((number, fault)),
+            if let Some(owner) = owners.insert(item.id(), number) {
+                faults.push((number, format!("its id is also on line {owner}")));
             }
-        }
-        if faults.is_empty() && leaves_quote_open(&bytes[counter.offset..]) {
-            faults.push((counter.line, OPEN_QUOTE.to_owned()));
+            lines.items.push(item);
+            lines.numbers.push(number);
         }
         if faults.is_empty() {
             faults.extend(lines.broken_chain());
@@ -246,48 +263,31 @@ pub fn report(faults: &[(u64, Fault)]) -> Error {
     malformed(text)
 }
 
-/// Computes line numbers. The CSV reader reports a record as starting where the previous one ended,
-/// which is a line too early after CRLF or a blank line.
-struct LineCounter<'a> {
-    bytes: &'a [u8],
-    offset: usize,
-    line: u64,
-}
-
-impl LineCounter<'_> {
-    fn line_at(&mut self, offset: usize) -> u64 {
-        let start = offset
-            + self.bytes[offset..]
-                .iter()
-                .take_while(|byte| b"\r\n".contains(byte))
-                .count();
-        self.line += self.bytes[self.offset..start]
-            .iter()
-            .filter(|&&byte| byte == b'\n')
-            .count() as u64;
-        self.offset = start;
-        self.line
-    }
-}
-
+#[derive(Clone, Copy)]
 struct Row<'a> {
-    header: &'a StringRecord,
-    record: &'a StringRecord,
+    header: &'a Header,
+    fields: &'a [Field],
 }
 
 impl Row<'_> {
     /// Parses a field. `None` if the column is absent or the field is empty.
     fn optional<T: FromStr>(&self, column: &str, should_be: &str) -> Result<Option<T>, Fault> {
-        let field = self
+        let text = self
             .header
-            .iter()
-            .zip(self.record)
-            .find(|&(name, text)| name == column && !text.is_empty());
-        let parse = |(_, text): (_, &str)| {
-            text.parse()
-                .map_err(|_| format!("{column} {text:?} is not {should_be}"))
+            .index_of(column)
+            .map(|it| &*self.fields[it].text);
+        let parse = |text: &str| {
+            text.parse().map_err(|_| {
+                if should_be != UUID && is_digits(text) {
+                    format!("{column} {text} is too large")
+                } else if text.contains("E+") {
+                    format!("{column} {text:?} has lost digits in a spreadsheet; format the column as text, and enter it again")
+                } else {
+                    format!("{column} {text:?} is not {should_be}")
+                }
+            })
         };
-        field.map(parse).transpose()
+        text.filter(|it| !it.is_empty()).map(parse).transpose()
     }
 
     fn needed<T: FromStr>(&self, column: &str, should_be: &str) -> Result<T, Fault> {
@@ -306,6 +306,45 @@ impl Row<'_> {
 const NUMBER: &str = "a whole number";
 const AMOUNT: &str = "a whole number of minor units";
 const UUID: &str = "a UUID";
+
+fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit())
+}
+
+/// Fails if the comma after the amount may belong to it, as in `25,000` or `25,50`. That is so if
+/// the line would also be well formed with those two fields as one, and its last field left out.
+fn check_amount_is_whole(row: Row) -> Result<(), Fault> {
+    let index = row
+        .header
+        .index_of("amount")
+        .expect("the header is checked");
+    let [amount, next, ..] = &row.fields[index..] else {
+        return Ok(());
+    };
+    let group = next.text.split_once('.').map_or(&*next.text, |it| it.0);
+    let is_thousands = amount.text.len() <= 3 && group.len() == 3;
+    let is_decimal = next.text.len() == 2;
+    let is_one_number = is_digits(&amount.text) && is_digits(group) && (is_thousands || is_decimal);
+    if !is_one_number || amount.is_quoted || next.is_quoted {
+        return Ok(());
+    }
+    let mut fields = row.fields.to_vec();
+    fields.remove(index + 1);
+    fields.push(Field::default());
+    let other_reading = Row {
+        fields: &fields,
+        ..row
+    };
+    if transfer(other_reading, Some(&mut Ids::new(""))).is_err() {
+        return Ok(());
+    }
+    Err(format!(
+        "{0},{1} may be one number; write the amount in minor units with no comma, or put the {2} in quotes, as \"{1}\"",
+        amount.text,
+        next.text,
+        row.header.0[index + 1]
+    ))
+}
 
 fn account(row: Row) -> Result<Account, Fault> {
     let account = Account {
@@ -356,70 +395,6 @@ fn transfer(row: Row, ids: Option<&mut Ids>) -> Result<(Transfer, Option<Derived
     }
     transfer.check().map_err(|error| error.to_string())?;
     Ok((transfer, derived))
-}
-
-/// What a derived ID is made from.
-#[derive(Clone, Copy)]
-pub struct DerivedId {
-    /// The hash of the import's name and the line's contents. Identical lines share it.
-    pub contents: blake3::Hash,
-    /// Which of the identical lines this is, from 1.
-    pub repeat: u64,
-}
-
-impl DerivedId {
-    /// The transfer ID.
-    pub fn id(self) -> Uuid {
-        let hash = blake3::keyed_hash(self.contents.as_bytes(), &self.repeat.to_le_bytes());
-        uuid::Builder::from_custom_bytes(
-            *hash.as_bytes().first_chunk().expect("a hash is 32 bytes"),
-        )
-        .into_uuid()
-    }
-}
-
-/// Derives a transfer's ID from the import's name, the line's contents, and the number of identical
-/// lines before it.
-///
-/// The line number and the file's hash are not used, because adding or correcting one line would
-/// then give the others new IDs, and pay them again. For the same reason this derivation must never
-/// change.
-struct Ids<'a> {
-    name: &'a str,
-    seen: HashMap<blake3::Hash, u64>,
-}
-
-impl Ids<'_> {
-    fn next(&mut self, transfer: &Transfer) -> DerivedId {
-        let (kind, detail) = match transfer.kind {
-            TransferKind::Immediate => (0, 0),
-            TransferKind::Hold { timeout_seconds } => (1, timeout_seconds.into()),
-            TransferKind::Post { hold_id } => (2, hold_id.as_u128()),
-            TransferKind::Void { hold_id } | TransferKind::Expire { hold_id } => {
-                (3, hold_id.as_u128())
-            }
-            TransferKind::Return { original } => (4, original.position.into()),
-        };
-        let Transfer {
-            debit,
-            credit,
-            amount,
-            reference,
-            ..
-        } = transfer;
-        let name = self.name;
-        let length = self.name.len();
-        let contents = blake3::hash(
-            format!("{length},{name},{kind},{detail},{debit},{credit},{amount},{reference}")
-                .as_bytes(),
-        );
-        let repeats = self.seen.entry(contents).or_default();
-        *repeats += 1;
-        DerivedId {
-            contents,
-            repeat: *repeats,
-        }
-    }
 }
 
 #[cfg(test)]
@@ -487,6 +462,9 @@ mod tests {
             ("1,2,5,Rent\n1,2,250000,", "no line ending"),
             ("1,2,5,\"Rent\n1,2,700,Gas\n", "line 2: it opens a quote"),
             ("1,2,5,\"Rent\n1,2,7,\"Gas\n", "line 2: it opens a quote"),
+            ("1, 2, 5, \"Invoice 7\"\n", "line 2: it has quotes"),
+            ("1,2,5,\"Big\" order\n", "line 2: it has quotes"),
+            ("1,2,5,Invoice 7\"\n", "line 2: it has quotes"),
             ("1,2,5,\"\n1,2,7,\"\n", "line 2: it opens a quote"),
             ("1,2,5,Gas\n1,2,5,\"Rent for\n", "line 3: it opens a quote"),
         ] {
@@ -495,7 +473,74 @@ mod tests {
         }
         assert!(error_of("id,bank,currency,overdraft_limit\n1,1,GBP,10", None).contains("ending"));
         assert_eq!(ids(header, "may"), [] as [Uuid; 0]);
-        assert_eq!(ids(&format!("{header}1,2,5,6\" pipe\n\n"), "may").len(), 1);
+        assert_eq!(
+            ids(&format!("{header}1,2,5,\"6\"\" pipe\" \n\n"), "may").len(),
+            1
+        );
+    }
+
+    #[test]
+    fn every_form_with_one_meaning_gives_the_ids_of_the_clean_file() {
+        let clean = "from,to,amount,reference,hold_id\n1,2,5,Zoë,\n1,3,7,Gas,\n";
+        let expected = ids(clean, "may");
+        for form in [
+            clean.replace(',', ";"),
+            clean.replace(',', "\t"),
+            clean.replace(',', "\t, "),
+            clean.replace('\n', "\r"),
+            clean.replace('\n', ",,\r\n"),
+            clean.replace('\n', "\n,,,,\n  \n"),
+            clean.replace("from", "FROM").replace("hold_id", "Hold ID"),
+            format!("sep=;\r\n;;\r\n{}", clean.replace(',', ";")),
+        ] {
+            assert_eq!(ids(&form, "may"), expected, "{form:?}");
+        }
+        let marked = format!("\u{feff}{clean}");
+        let utf16: Vec<u8> = marked.encode_utf16().flat_map(u16::to_le_bytes).collect();
+        let Ok(Sheet::Transfers(lines, _)) = Sheet::read(&utf16, Some("may")) else {
+            panic!("UTF-16 is refused")
+        };
+        assert_eq!(lines.items[0].id, expected[0]);
+    }
+
+    #[test]
+    fn a_comma_that_may_belong_to_the_amount_is_refused() {
+        let header = "from,to,amount,reference";
+        for text in [
+            format!("{header}\n1,3,25,000\n"),
+            format!("{header}\n1,3,1,250.00\n"),
+            format!("{header}\n1,3,1250,50\n"),
+            format!("{header},linked\n1,3,25,000,\n"),
+            "amount,from,to,reference\n1,250,1,3\n".to_owned(),
+        ] {
+            let error = error_of(&text, Some("may"));
+            assert!(error.contains("may be one number"), "{text}: {error}");
+        }
+        for text in [
+            format!("{header}\n1,3,25,\"000\"\n"),
+            format!("{header}\n1,3,2500,417\n"),
+            format!("{header}\n1,3,25,0417\n"),
+            format!("{header}\n1,3,25,000\n").replace(',', ";"),
+            "amount,from,to,reference\n1,250,251,Rent\n".to_owned(),
+        ] {
+            assert_eq!(ids(&text, "may").len(), 1);
+        }
+    }
+
+    #[test]
+    fn a_refusal_names_its_cause() {
+        for (text, cause) in [
+            ("\r\n", "the file is empty"),
+            ("id,bank\n7,1\n", "no column \\\"currency"),
+            ("Payroll\n\nfrom;to;amount\n", "named on line 3"),
+            ("from,to,amount\n1,4001234567890123456789,5\n", "too large"),
+            ("from,to,amount\n1,4.00123E+15,5\n", "lost digits"),
+            ("from,to,amount,\n1,3,25,000\n", "column that has no name"),
+            ("PK\u{3}\u{4}\0", "binary file"),
+        ] {
+            let error = error_of(text, Some("may"));
+            assert!(error.contains(cause), "{text:?}: {error}");
+        }
     }
 
     #[test]
@@ -521,6 +566,12 @@ mod tests {
                 .contains("line 2: the last")
         );
         let twice = format!("id,from,to,amount\n{id},1,2,5\n{id},1,2,5\n");
-        assert!(error_of(&twice, None).contains("line 3: its id is also on line 2"));
+        for ending in ["\n", "\r\n", "\r"] {
+            let error = error_of(&twice.replace('\n', ending), None);
+            assert!(
+                error.contains("line 3: its id is also on line 2"),
+                "{error}"
+            );
+        }
     }
 }

@@ -1,0 +1,133 @@
+//! Splits the text of a CSV file into records, numbered as an editor numbers its lines.
+//!
+//! The `csv` crate never fails: it makes something of any quote, wherever it stands. That would
+//! change a reference, or swallow the lines that follow, so each record's quotes are checked here.
+
+/// A description of what is wrong with one line.
+pub type Fault = String;
+
+/// What may separate fields. No column's name has any of these, so the header shows which it is.
+const DELIMITERS: [char; 4] = [',', ';', '|', '\t'];
+
+const OPEN_QUOTE: &str = "it opens a quote and does not close it";
+const STRAY_QUOTE: &str = "it has quotes that do not enclose a whole field; put no space before an opening quote, and double a quote inside, as in \"6\"\" pipe\"";
+
+/// One field of a record.
+#[derive(Clone, Default)]
+pub struct Field {
+    /// The text, without ASCII white space around it. Derived IDs depend on exactly this trimming.
+    pub text: String,
+    /// Whether the file has the field in quotes.
+    pub is_quoted: bool,
+}
+
+/// A line of the file, or several if a quoted field has line breaks.
+pub struct Record {
+    /// The number of its first line.
+    pub line: u64,
+    /// Its fields, unless its quotes are wrong.
+    pub fields: Result<Vec<Field>, Fault>,
+}
+
+/// The records of a file, without those in which every field is empty.
+pub struct Records<'a> {
+    text: &'a str,
+    delimiter: char,
+    reader: csv::Reader<&'a [u8]>,
+    buffer: csv::StringRecord,
+    /// Where the last record began.
+    offset: usize,
+    /// The number of the line at `offset`.
+    line: u64,
+}
+
+impl<'a> Records<'a> {
+    /// Starts to read `text`.
+    pub fn new(text: &'a str) -> Self {
+        let header = mendlog_text::lines(text).find(|it| it.trim().contains(DELIMITERS));
+        let is_used = |delimiter: &char| header.is_some_and(|it| it.contains(*delimiter));
+        let delimiter = DELIMITERS.into_iter().find(is_used).unwrap_or(',');
+        let reader = csv::ReaderBuilder::new()
+            .delimiter(delimiter as u8)
+            .has_headers(false)
+            .flexible(true)
+            .from_reader(text.as_bytes());
+        Self {
+            text,
+            delimiter,
+            reader,
+            buffer: csv::StringRecord::new(),
+            offset: 0,
+            line: 1,
+        }
+    }
+
+    /// What separates this file's fields.
+    pub fn delimiter(&self) -> char {
+        self.delimiter
+    }
+
+    /// Reads the next record into the buffer, and returns it as the file has it.
+    fn advance(&mut self) -> Option<&'a str> {
+        let after_last = self.reader.position().byte() as usize;
+        let read = self.reader.read_record(&mut self.buffer);
+        if !read.expect("the text is UTF-8 in memory, and records may have any length") {
+            return None;
+        }
+        let end = self.reader.position().byte() as usize;
+        let written = self.text[after_last..end].trim_start_matches(['\r', '\n']);
+        let start = end - written.len();
+        self.line += mendlog_text::lines(&self.text[self.offset..start]).count() as u64;
+        self.offset = start;
+        Some(written)
+    }
+
+    fn fields(&self, written: &str) -> Result<Vec<Field>, Fault> {
+        if self.buffer.iter().any(|it| self.swallows_a_line(it)) {
+            return Err(OPEN_QUOTE.to_owned());
+        }
+        let mut fields = Vec::with_capacity(self.buffer.len());
+        let mut rest = written;
+        for text in &self.buffer {
+            let is_quoted = rest.starts_with('"');
+            // A doubled quote closes one quoted run and opens the next.
+            while let Some(inside) = rest.strip_prefix('"') {
+                rest = inside.split_once('"').ok_or(OPEN_QUOTE)?.1;
+            }
+            let (bare, following) = rest.split_once(self.delimiter).unwrap_or((rest, ""));
+            if bare.contains('"') || (is_quoted && !bare.trim_ascii().is_empty()) {
+                return Err(STRAY_QUOTE.to_owned());
+            }
+            rest = following;
+            let text = text.trim_ascii().to_owned();
+            fields.push(Field { text, is_quoted });
+        }
+        Ok(fields)
+    }
+
+    /// Whether a field seems to run from a stray quote on one line to another on a later line. It
+    /// then has a line break, and the delimiters of a whole line.
+    fn swallows_a_line(&self, field: &str) -> bool {
+        field.contains(['\r', '\n'])
+            && field.matches(self.delimiter).count() + 1 >= self.buffer.len()
+    }
+}
+
+impl Iterator for Records<'_> {
+    type Item = Record;
+
+    fn next(&mut self) -> Option<Record> {
+        loop {
+            let written = self.advance()?;
+            // Exports meant for Excel name their delimiter on a first line of its own.
+            let names_delimiter = self.line == 1
+                && written.trim_end_matches(['\r', '\n']) == format!("sep={}", self.delimiter);
+            let fields = self.fields(written);
+            let is_empty = |fields: &Vec<Field>| fields.iter().all(|it| it.text.trim().is_empty());
+            if !names_delimiter && !fields.as_ref().is_ok_and(is_empty) {
+                let line = self.line;
+                return Some(Record { line, fields });
+            }
+        }
+    }
+}
