@@ -63,6 +63,27 @@ pub enum Control {
         /// restored entry.
         parent_hash: String,
     },
+    /// Records a loss that the operator has accepted, after a restore or a recovery. Clients cannot
+    /// send this control.
+    GaveUp {
+        /// The token, in hex, with which the operator confirmed the whole list of losses.
+        token: String,
+        /// The hash, in hex, of the last block of a log that a store holds and this log lacks. It
+        /// is all zeros if there is none.
+        last_block_hash: String,
+        /// The first position that was given up, in that other log, or 0 if it is not known.
+        first_position: u64,
+        /// The last such position, or 0 if it is not known.
+        last_position: u64,
+    },
+    /// Like [`Self::Open`], but gives up the entries for which that was refused. It is logged as an
+    /// `Open`.
+    OpenGivingUp {
+        /// The restored ledger's incarnation.
+        incarnation: u64,
+        /// The token from the refusal.
+        token: String,
+    },
     /// Lets a restored ledger accept writes and expire holds again.
     Open {
         /// The restored ledger's incarnation, from a replica's status. With any other value the
@@ -231,6 +252,25 @@ impl Control {
                 ..Default::default()
             }
             .into(),
+            Self::GaveUp {
+                token,
+                last_block_hash,
+                first_position,
+                last_position,
+            } => api::GaveUp {
+                token,
+                last_block_hash,
+                first_position,
+                last_position,
+                ..Default::default()
+            }
+            .into(),
+            Self::OpenGivingUp { incarnation, token } => api::Open {
+                incarnation,
+                confirm: token,
+                ..Default::default()
+            }
+            .into(),
             Self::Archived { epochs } => api::Archived {
                 epochs,
                 ..Default::default()
@@ -367,6 +407,12 @@ impl Control {
                 incarnation: restored.incarnation,
                 parent_incarnation: restored.parent_incarnation,
                 parent_hash: restored.parent_hash.to_owned(),
+            },
+            api::control::KindView::GaveUp(record) => Self::GaveUp {
+                token: record.token.to_owned(),
+                last_block_hash: record.last_block_hash.to_owned(),
+                first_position: record.first_position,
+                last_position: record.last_position,
             },
             api::control::KindView::Archived(archived) => Self::Archived {
                 epochs: archived.epochs,

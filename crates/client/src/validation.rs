@@ -47,7 +47,7 @@ impl Control {
             "only the cluster can change the ID window",
         )?;
         require(
-            !matches!(self, Self::Restored { .. }),
+            !matches!(self, Self::Restored { .. } | Self::GaveUp { .. }),
             "only `mendlog restore` can log a restore",
         )?;
         require(

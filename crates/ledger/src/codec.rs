@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, Level, Position, Timestamp, varint};
 
 use crate::{
-    Account, AccountId, AccountRange, BankId, BankStatus, Control, Currency, CursorLimits, Horizon,
-    IdWindow, Limit, Operation, Original, Reason, Reference, Restored, SetLimit, Transfer,
+    Account, AccountId, AccountRange, BankId, BankStatus, Control, Currency, CursorLimits, GaveUp,
+    Horizon, IdWindow, Limit, Operation, Original, Reason, Reference, Restored, SetLimit, Transfer,
     TransferId, TransferKind,
 };
 
@@ -43,6 +43,7 @@ const ACCEPT_ARCHIVE_LOSS: u8 = 7;
 const RESTORED: u8 = 8;
 const OPEN: u8 = 9;
 const RESTORED_WITH_LIMITS: u8 = 22;
+const GAVE_UP: u8 = 50;
 const FREEZE_ACCOUNT: u8 = 10;
 const CLOSE_ACCOUNT: u8 = 11;
 const SET_OVERDRAFT_LIMIT: u8 = 12;
@@ -116,6 +117,13 @@ impl Operation {
                         varint::put(out, shared_through.0);
                     }
                 }
+            }
+            Self::Control(Control::GaveUp(record)) => {
+                out.extend_from_slice(&[CONTROL, GAVE_UP]);
+                out.extend_from_slice(&record.token.0);
+                out.extend_from_slice(&record.loss.0);
+                varint::put(out, record.first.0);
+                varint::put(out, record.last.0);
             }
             Self::Control(Control::Open { incarnation }) => {
                 out.extend_from_slice(&[CONTROL, OPEN]);
@@ -208,6 +216,7 @@ impl Operation {
             [CONTROL, FREEZE_ACCOUNT..=CLOSE_CYCLE, ..] => false,
             [CONTROL, SET_ACCOUNT_RANGE | ALLOW_DATES, ..] => false,
             [CONTROL, RECORD_STORE | DROP_STORE, ..] => false,
+            [CONTROL, GAVE_UP, ..] => false,
             [CONTROL, RAISE_LEVEL, level] => Level(level) > Level::NEWEST,
             [CONTROL, RAISE_LEVEL, ..] => false,
             [flags, ..] => !matches!(flags & !TRANSFER_FLAGS, IMMEDIATE..=EXPIRE | RETURN),
@@ -240,6 +249,12 @@ impl Control {
                     RESTORED => CursorLimits::NONE,
                     _ => take_cursor_limits(bytes)?,
                 },
+            })),
+            GAVE_UP => Some(Self::GaveUp(GaveUp {
+                token: Hash(take_array(bytes)?),
+                loss: Hash(take_array(bytes)?),
+                first: Position(varint::take(bytes)?),
+                last: Position(varint::take(bytes)?),
             })),
             OPEN => Some(Self::Open {
                 incarnation: varint::take(bytes)?,

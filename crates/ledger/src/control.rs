@@ -21,6 +21,9 @@ pub enum Control {
     /// Marks a restore from the archive, which begins a new incarnation of the log. The ledger then
     /// refuses writes until [`Self::Open`]. Only `mendlog restore` logs this control.
     Restored(Restored),
+    /// Records a loss that the operator has accepted. It changes no state. It follows
+    /// [`Self::Restored`] in the same request, or a replica logs it just before [`Self::Open`].
+    GaveUp(GaveUp),
     /// Lets a restored ledger accept writes and expire holds again. It is refused unless
     /// `incarnation` is the log's current incarnation.
     Open {
@@ -124,6 +127,7 @@ impl Control {
     pub fn level(&self) -> Level {
         match self {
             Self::SetAccountRange { .. } | Self::AllowDates { .. } => Level::SAFEGUARDS,
+            Self::GaveUp(_) => Level::FINALITY,
             Self::Restored(it) if it.cursors != CursorLimits::NONE => Level::SAFEGUARDS,
             Self::RecordStore(_) | Self::DropStore { .. } => Level::FINALITY,
             _ => Level::FIRST,
@@ -218,6 +222,20 @@ pub struct Restored {
     pub parent_hash: Hash,
     /// What the position of this entry does not say about which feed cursors remain valid.
     pub cursors: CursorLimits,
+}
+
+/// One item of a list of losses that the operator has confirmed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GaveUp {
+    /// The hash of the whole list.
+    pub token: Hash,
+    /// The hash of the last block of a log that a store holds and this log lacks. It is zero if the
+    /// list has no such item.
+    pub loss: Hash,
+    /// The first position that was given up, in that other log, or 0 if it is not known.
+    pub first: Position,
+    /// The last such position, or 0 if it is not known.
+    pub last: Position,
 }
 
 /// How far other incarnations' logs are known to be the same as a restored log.

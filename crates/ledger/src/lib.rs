@@ -38,7 +38,7 @@ mod window_shares;
 pub use banks::{BankPosition, BankState, Cycle, CycleStart, Totals};
 pub use chunks::BadSnapshot;
 pub use clients::{Activity, ClientLimits, Clients, ClientsLoader, ClientsScan, Seen, TrackedBy};
-pub use control::{AccountRange, BankStatus, Control, CursorLimits, Restored};
+pub use control::{AccountRange, BankStatus, Control, CursorLimits, GaveUp, Restored};
 pub use expiry::QueueId;
 pub use ids::{AccountId, BankId, Caller, Currency, TransferId};
 pub use incarnation::IncarnationFlags;

@@ -33,6 +33,7 @@ impl Operation {
             Self::Account(account) => account.flaw(),
             Self::Transfer(transfer) => transfer.flaw(),
             Self::Control(Control::SetLimit(change)) => change.flaw(),
+            Self::Control(Control::GaveUp(_)) => None,
             Self::Control(Control::Restored(restored)) => {
                 (restored.incarnation == 0).then_some("restored.incarnation must not be 0")
             }

@@ -273,6 +273,12 @@ impl Message<'_> {
                 m.number(2, restored.parent);
                 m.text(3, restored.parent_hash.to_string().as_bytes());
             }),
+            Control::GaveUp(record) => self.nested(50, |m| {
+                m.text(1, record.token.to_string().as_bytes());
+                m.text(2, record.loss.to_string().as_bytes());
+                m.number(3, record.first.0);
+                m.number(4, record.last.0);
+            }),
             Control::Open { incarnation } => self.nested(9, |m| m.number(1, incarnation)),
             Control::FreezeAccount {
                 account,

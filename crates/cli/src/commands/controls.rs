@@ -90,6 +90,19 @@ pub fn describe(control: &Control) -> String {
                 "the ledger closed: restored from incarnation {parent_incarnation} as {incarnation}"
             )
         }
+        Control::GaveUp {
+            ref token,
+            last_position: 0,
+            ..
+        } => format!("the plan {token} as confirmed"),
+        Control::GaveUp {
+            ref token,
+            first_position,
+            last_position,
+            ..
+        } => format!(
+            "positions {first_position} to {last_position} of another log as given up, by the plan {token}"
+        ),
         Control::Archived { epochs } => format!("the first {epochs} epochs as archived"),
         Control::AcceptArchiveLoss { epochs } => {
             format!("losses in the first {epochs} archived epochs as accepted")
@@ -124,7 +137,9 @@ pub fn describe(control: &Control) -> String {
             format!("the latest allowed date to {}", output::time(until))
         }
         Control::RaiseLevel { level } => format!("the level to at least {level}"),
-        Control::Open { incarnation } => format!("the ledger open, in incarnation {incarnation}"),
+        Control::Open { incarnation } | Control::OpenGivingUp { incarnation, .. } => {
+            format!("the ledger open, in incarnation {incarnation}")
+        }
         Control::FreezeAccount {
             account,
             debits,

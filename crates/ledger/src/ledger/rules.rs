@@ -53,6 +53,7 @@ impl Ledger {
             Control::Restored(restored) => {
                 Arc::make_mut(&mut self.restores).restore(context.position, restored)
             }
+            Control::GaveUp(_) => {}
             // These controls change nothing in the ledger. They concern the archive and the level,
             // which the enclosing state machine keeps track of.
             Control::Archived { .. }

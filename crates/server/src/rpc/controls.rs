@@ -40,6 +40,9 @@ pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
         api::control::KindView::Restored(_) => {
             return Err(".restored must not be sent, as only `mendlog restore` logs it");
         }
+        api::control::KindView::GaveUp(_) => {
+            return Err(".gave_up must not be sent; give its token in `open.confirm`");
+        }
         api::control::KindView::Open(open) => Control::Open {
             incarnation: open.incarnation,
         },
@@ -146,6 +149,14 @@ pub fn encode(control: Control) -> api::Control {
             incarnation: restored.incarnation,
             parent_incarnation: restored.parent,
             parent_hash: restored.parent_hash.to_string(),
+            ..Default::default()
+        }
+        .into(),
+        Control::GaveUp(record) => api::GaveUp {
+            token: record.token.to_string(),
+            last_block_hash: record.loss.to_string(),
+            first_position: record.first.0,
+            last_position: record.last.0,
             ..Default::default()
         }
         .into(),

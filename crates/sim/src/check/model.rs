@@ -569,6 +569,10 @@ impl Money {
                 self.closed = true;
                 self.stores.clear();
             }
+            Control::GaveUp(_) => assert!(
+                self.level >= Level::FINALITY,
+                "{control:?} was logged too soon"
+            ),
             Control::Open { incarnation } if incarnation == self.incarnation => self.closed = false,
             Control::AcceptArchiveLoss { .. } | Control::CloseCycle { .. } => {}
             Control::RaiseLevel(level) => self.level = self.level.max(level),

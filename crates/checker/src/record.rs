@@ -1,0 +1,136 @@
+//! Which losses an operator has accepted.
+//!
+//! Each recovery or restore lists all that its sources hold, including what earlier ones gave up.
+//! So only the present incarnation's record counts. It is in the `GaveUp` entries between that
+//! incarnation's first block and its `Open`.
+//!
+//! An incarnation that began below level 4 has no such entries. But whatever made it marked the
+//! earlier incarnations as superseded in each store that it read, and in no other.
+
+use std::collections::BTreeSet;
+
+use mendlog_archive::MetadataError;
+use mendlog_base::{Hash, Level, View};
+use mendlog_ledger::{Control, Operation};
+use mendlog_state::operations;
+
+use crate::kept::Kept;
+use crate::list::{self, Loss, Token};
+use crate::sources::CheckError;
+
+/// What the sources hold that a ledger in use lacks.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Review {
+    /// The losses that an operator has accepted.
+    pub recorded: Vec<Loss>,
+    /// The losses that nobody has accepted.
+    pub unrecorded: Vec<Loss>,
+}
+
+impl Review {
+    /// Sorts losses by the record of the incarnation whose views begin at `first_view`.
+    pub(crate) fn of(
+        losses: Vec<Loss>,
+        kept: &Kept,
+        incarnation: u64,
+        first_view: View,
+    ) -> Result<Self, CheckError> {
+        if losses.is_empty() {
+            return Ok(Self::default());
+        }
+        let record = Record::read(kept, incarnation, first_view)?;
+        let (recorded, unrecorded) = losses.into_iter().partition(|it| record.covers(it));
+        Ok(Self {
+            recorded,
+            unrecorded,
+        })
+    }
+
+    /// The token that accepts the unrecorded losses. It does not change as the log grows.
+    pub fn token(&self, incarnation: u64) -> Token {
+        let ids = BTreeSet::from_iter(self.unrecorded.iter().map(|it| it.id));
+        Token::of(&(incarnation, ids))
+    }
+
+    /// The controls that record those losses. There are none below [`Level::FINALITY`].
+    pub fn controls(&self, incarnation: u64, level: Level) -> Vec<Control> {
+        list::controls(&self.unrecorded, self.token(incarnation), level)
+    }
+}
+
+/// The accepted losses.
+#[derive(Default)]
+struct Record {
+    /// Those that the log names.
+    ids: BTreeSet<Hash>,
+    /// The prefixes that are given up whole, by store and incarnation.
+    superseded: Vec<(String, u64)>,
+}
+
+impl Record {
+    /// Reads the record of the incarnation whose views begin at `first_view`.
+    fn read(kept: &Kept, incarnation: u64, first_view: View) -> Result<Self, CheckError> {
+        let mut record = Self::default();
+        if incarnation == 0 {
+            return Ok(record);
+        }
+        let first = first_block_since(kept, first_view)?;
+        let mut has_token = false;
+        for index in first..kept.head.blocks {
+            let Some(block) = kept.block(index)? else {
+                break;
+            };
+            let mut is_open = false;
+            for operation in operations(&block) {
+                match operation {
+                    Operation::Control(Control::GaveUp(it)) => {
+                        record.ids.insert(it.loss);
+                        has_token |= index == first;
+                    }
+                    Operation::Control(it) => is_open |= it == Control::Open { incarnation },
+                    _ => is_open = true,
+                }
+            }
+            if is_open {
+                break;
+            }
+        }
+        for prefix in kept.prefixes().iter().filter(|_| !has_token) {
+            match prefix.archive.superseded_by() {
+                // A later restore's mark says nothing of what this incarnation's was given.
+                Ok(Some(by)) if by <= incarnation => {
+                    let store = prefix.store().to_owned();
+                    record.superseded.push((store, prefix.incarnation));
+                }
+                Err(MetadataError::Unavailable(outage)) => prefix.allow_damage(outage)?,
+                _ => {}
+            }
+        }
+        Ok(record)
+    }
+
+    /// Whether a loss has been accepted.
+    fn covers(&self, loss: &Loss) -> bool {
+        let mut superseded = self.superseded.iter();
+        self.ids.contains(&loss.id)
+            || superseded.any(|it| it.0 == loss.source && Some(it.1) == loss.incarnation)
+    }
+}
+
+/// Bisects the log for its first block of `view` or later. A block that cannot be read counts as
+/// earlier, since old history is the likeliest to be lost.
+fn first_block_since(kept: &Kept, view: View) -> Result<u64, CheckError> {
+    let mut open = 0..kept.head.blocks;
+    while !open.is_empty() {
+        let middle = open.start.midpoint(open.end);
+        if kept
+            .block(middle)?
+            .is_some_and(|it| it.stamp().view >= view)
+        {
+            open.end = middle;
+        } else {
+            open.start = middle + 1;
+        }
+    }
+    Ok(open.start)
+}

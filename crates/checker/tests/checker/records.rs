@@ -1,0 +1,106 @@
+//! Tokens, and how a deliberate loss is told from any other.
+
+use mendlog_archive::Archive;
+use mendlog_base::{Level, View};
+use mendlog_checker::LossKind::{Branch, Gone};
+use mendlog_checker::{KeptLog, Review, Sources, Token};
+use mendlog_ledger::{Control, CursorLimits, Restored};
+
+use crate::rig::{GEOMETRY, LEDGER, Log, check, losses, outline, sources};
+
+const INCARNATION: u64 = 1 << 48;
+const FIRST_VIEW: View = View(1000);
+
+/// Appends the entries that a restore from `sources` would.
+fn restore(sources: &Sources, kept: Log, level: Level) -> Log {
+    let list = check(sources, &kept);
+    let mut controls = vec![Control::Restored(Restored {
+        incarnation: INCARNATION,
+        parent: 0,
+        parent_hash: kept.head().hash,
+        cursors: CursorLimits::NONE,
+    })];
+    controls.extend(list.controls(list.token(&[]), level));
+    kept.with_controls(FIRST_VIEW, &controls)
+}
+
+fn review(sources: &Sources, log: &Log) -> Review {
+    let kept = KeptLog {
+        disks: vec![log.disk()],
+        ..log.kept()
+    };
+    mendlog_checker::review(sources, &kept, INCARNATION, FIRST_VIEW).unwrap()
+}
+
+#[test]
+fn the_token_changes_with_the_list_but_not_with_the_order_of_the_sources() {
+    let log = Log::of(30);
+    let kept = log.cut(25);
+    let a = log.store_named("a");
+    let b = log.cut(28).store_named("b");
+    let token = |sources: &Sources| check(sources, &kept).token(&[]);
+    let mut both = sources(&[], &[&a, &b]);
+    let first = token(&both);
+    assert_eq!(first, token(&sources(&[], &[&b, &a])));
+    assert_eq!(first.to_string().parse::<Token>(), Ok(first));
+
+    log.upload(&b, 0, 28..29);
+    let second = token(&both);
+    assert_ne!(second, first);
+    both.gone.push("replica 3".into());
+    assert_ne!(token(&both), second);
+    assert_eq!(losses(&both, &kept).last(), Some(&(Gone, 0..0)));
+}
+
+#[test]
+fn a_store_that_the_restore_was_not_given_has_unrecorded_losses_at_every_level() {
+    for level in [Level::SAFEGUARDS, Level::FINALITY] {
+        let old = Log::of(50);
+        let given = old.cut(35).store_named("a");
+        let other = old.store_named("b");
+        let new = restore(&sources(&[], &[&given]), old.cut(30), level).fork(31..70, 1001);
+        Archive::new(given.clone(), LEDGER, 0, GEOMETRY)
+            .supersede(INCARNATION)
+            .unwrap();
+        new.upload(&given, INCARNATION, 30..70);
+
+        let review = review(&sources(&[], &[&given, &other]), &new.cut(66));
+        assert_eq!(outline(&review.recorded), [(Branch, 30..35)]);
+        assert_eq!(outline(&review.unrecorded), [(Branch, 30..50)]);
+    }
+}
+
+#[test]
+fn a_late_upload_is_unrecorded_until_the_operator_accepts_it() {
+    let old = Log::of(50);
+    let store = old.cut(35).store();
+    let sources = sources(&[], &[&store]);
+    let new = restore(&sources, old.cut(30), Level::FINALITY);
+    Archive::new(store.clone(), LEDGER, 0, GEOMETRY)
+        .supersede(INCARNATION)
+        .unwrap();
+    assert_eq!(review(&sources, &new).unrecorded, []);
+
+    old.upload(&store, 0, 35..36);
+    let late = review(&sources, &new);
+    assert_eq!(outline(&late.unrecorded), [(Branch, 30..36)]);
+
+    let new = new.with_controls(View(1001), &late.controls(INCARNATION, Level::FINALITY));
+    let accepted = review(&sources, &new);
+    assert_eq!(
+        (accepted.recorded, accepted.unrecorded),
+        (late.unrecorded, vec![])
+    );
+}
+
+#[test]
+fn losses_that_do_not_fit_in_the_restores_block_stay_unrecorded() {
+    let old = Log::of(30);
+    let store = old.store();
+    for view in 2..102 {
+        old.fork(30..31, view).upload(&store, 0, 30..31);
+    }
+    let sources = sources(&[], &[&store]);
+    let review = review(&sources, &restore(&sources, old, Level::FINALITY));
+    assert_eq!((review.recorded.len(), review.unrecorded.len()), (64, 36));
+}
