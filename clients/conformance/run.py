@@ -268,12 +268,19 @@ class Scenario:
         self._use(Cluster(tls=True, replicas=len(old.addresses), restore=flags))
 
 
+def moved_money(entry: dict[str, Any]) -> bool:
+    kind = (entry.get("transfer") or {}).get("kind")
+    return entry["outcome"] == "accepted" and kind in ("immediate", "post", "return")
+
+
 def run_vectors(runner: Runner) -> None:
     """Has a client verify each vector of receipts.json, and each changed copy of those marked `every_byte`."""
 
-    def verify(name: str, given: dict[str, str], expected: Any) -> None:
+    def verify(name: str, given: dict[str, str], expected: Any) -> Any:
         runner.send({"client": "", "call": "verify", "with": given})
-        check(expected, runner.receive(), f"{name}: the answer")
+        answer = runner.receive()
+        check(expected, answer, f"{name}: the answer")
+        return answer
 
     listed = json.loads(VECTORS.read_text(encoding="utf-8"))
     refused = {"error": "not_verified"}
@@ -281,7 +288,12 @@ def run_vectors(runner: Runner) -> None:
         field = "receipt" if "receipt" in vector else "proof"
         given = {"keys": listed["keys"]} | {key: vector[key] for key in ("keys", "trusted", field) if key in vector}
         expected = vector.get("expect") or refused | {"message": {"matching": vector["refused"]}}
-        verify(vector["name"], given, expected)
+        answer = verify(vector["name"], given, expected)
+        if field == "receipt":
+            is_no_payment = "expect" in vector and not moved_money(answer["entry"])
+            no_payment = refused | {"message": {"matching": "moved no money"}}
+            as_payment = given | {"payment": "required"}
+            verify(f"{vector['name']}, as proof of payment", as_payment, no_payment if is_no_payment else expected)
         for at in range(len(given[field].encode()) if vector.get("every_byte") else 0):
             changed = bytearray(given[field].encode())
             changed[at] ^= 1

@@ -141,8 +141,10 @@ class Runner:
                     self.clients.popitem()[1].close()
             case "verify":
                 keys = mendlog.ReceiptKeys(given["keys"])
-                if "receipt" in given:
+                if "payment" in given:
                     return keys.verify_receipt(given["receipt"])
+                if "receipt" in given:
+                    return keys.verify_entry(given["receipt"])
                 return keys.verify_consistency(given.get("trusted"), given["proof"])
             case "follow":
                 self.followed = self.clients[name].read_log(**given, follow=True)

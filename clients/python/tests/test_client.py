@@ -116,4 +116,4 @@ class ClientTest(unittest.TestCase):
             )
             [receipt] = bank.create_accounts([Account(id=3, bank=2, currency="GBP")])
             self.assertEqual(receipt.outcome, api.OUTCOME_NOT_PERMITTED)
-            self.assertRaises(mendlog.Denied, bank.apply_controls, [mendlog.close_cycle()])
+            self.assertRaises(mendlog.Denied, bank.apply_controls, [mendlog.close_cycle(1)])

@@ -292,7 +292,8 @@ fn control(with: &Value) -> Control {
 fn verify(with: &Value) -> Result<Value, VerifyError> {
     let keys: ReceiptKeys = text(&with["keys"]).parse()?;
     Ok(match with["receipt"].as_str() {
-        Some(receipt) => json!(keys.verify_receipt(receipt)?),
+        Some(receipt) if with.get("payment").is_some() => json!(keys.verify_receipt(receipt)?),
+        Some(receipt) => json!(keys.verify_entry(receipt)?),
         None => json!(keys.verify_consistency(with["trusted"].as_str(), text(&with["proof"]))?),
     })
 }

@@ -73,8 +73,7 @@ impl From<VerifiedCheckpoint> for Checkpoint {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[non_exhaustive]
 pub struct VerifiedReceipt {
-    /// The entry, decoded from the signed bytes. Refusals have receipts too, so check the outcome,
-    /// and check that this is the payment that you expect.
+    /// The entry, decoded from the signed bytes. Check that it is the one that you expect.
     pub entry: Entry,
     /// The checkpoint whose tree includes the entry.
     pub checkpoint: Checkpoint,
@@ -93,8 +92,19 @@ impl FromStr for ReceiptKeys {
 }
 
 impl ReceiptKeys {
-    /// Verifies a receipt, and returns what it proves.
+    /// Verifies that a receipt proves that money moved, and returns what it proves. The receipt of
+    /// a refusal, a hold or any other entry gives [`VerifyError::NoPayment`].
     pub fn verify_receipt(&self, receipt: &str) -> Result<VerifiedReceipt, VerifyError> {
+        let verified = self.verify_entry(receipt)?;
+        match verified.entry.payment() {
+            Some(_) => Ok(verified),
+            None => Err(VerifyError::NoPayment),
+        }
+    }
+
+    /// Verifies the receipt of any entry, such as a refusal, a hold or a new account. Success is
+    /// not proof of payment: for that, call [`Self::verify_receipt`].
+    pub fn verify_entry(&self, receipt: &str) -> Result<VerifiedReceipt, VerifyError> {
         let leaf = self.0.verify_receipt(receipt)?;
         Ok(VerifiedReceipt {
             entry: decode_entry(&leaf).ok_or(VerifyError::UnknownEntry)?,

@@ -38,6 +38,9 @@ pub enum Error {
     /// The receipt is authentic, but its entry is of a kind that was added after this version.
     #[error("the entry is of a kind that this version does not know")]
     UnknownEntry,
+    /// The receipt is authentic, but its entry is not an accepted payment, post or return.
+    #[error("the receipt is authentic, but its entry moved no money")]
+    NoPayment,
     /// The proof does not show that the new checkpoint extends the trusted one.
     #[error("the signed log does not extend the trusted checkpoint")]
     Inconsistent,

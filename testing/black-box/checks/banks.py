@@ -111,9 +111,8 @@ for kind, item in (
     check("P140", f"10,000 {kind} are taken as JSON", len(answer.get("outcomes", [])) == 10_000, answer.get("message"))
 
 
-def verifies(text, keys, trusted=None):
-    more = ["--trusted", save("trusted", trusted)] if trusted else []
-    return c.cli("receipt", "verify", save("receipt", text), "--keys", save("keys", keys), *more)[0] == 0
+def verifies(text, keys):
+    return c.cli("receipt", "verify-entry", save("receipt", text), "--keys", save("keys", keys))[0] == 0
 
 
 def save(name, text):

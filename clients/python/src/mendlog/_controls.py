@@ -52,6 +52,6 @@ def set_account_range(bank: int, first: int, last: int) -> api.Control:
     return api.Control(set_account_range=api.SetAccountRange(bank=bank, first=first, last=last))
 
 
-def close_cycle(cycle: int | None = None) -> api.Control:
-    """Ends the open settlement cycle. Give its number, and sending this twice cannot close two."""
+def close_cycle(cycle: int) -> api.Control:
+    """Ends a settlement cycle. It is refused unless that cycle is open, so sending it twice cannot close two."""
     return api.Control(close_cycle=api.CloseCycle(cycle=cycle))

@@ -16,6 +16,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from google.protobuf.message import DecodeError
 
 from mendlog._errors import NotVerified
+from mendlog._transfers import payment_in
 from mendlog.v1 import ledger_pb2 as api
 
 MAX_TEXT_SIZE = 1 << 16
@@ -54,7 +55,7 @@ class Checkpoint(NamedTuple):
 
 
 class VerifiedReceipt(NamedTuple):
-    """What a receipt proves. Refusals, holds and voids have receipts too, so check `payment_in(entry)`."""
+    """What a receipt proves. Check that the entry is the one that you expect."""
 
     entry: api.Entry
     checkpoint: Checkpoint
@@ -179,7 +180,17 @@ class ReceiptKeys:
                 raise NotVerified(f"the list of keys {conflict}")
 
     def verify_receipt(self, receipt: str) -> VerifiedReceipt:
-        """Verifies a receipt, and returns its entry, decoded from the signed bytes."""
+        """Verifies that a receipt proves that money moved, and returns its entry, decoded from the signed bytes.
+
+        The receipt of a refusal, a hold or any other entry raises `NotVerified`.
+        """
+        verified = self.verify_entry(receipt)
+        if payment_in(verified.entry) is None:
+            raise NotVerified("the receipt is authentic, but its entry moved no money")
+        return verified
+
+    def verify_entry(self, receipt: str) -> VerifiedReceipt:
+        """Verifies the receipt of any entry, such as a refusal or a hold. Success is not proof of payment."""
         found = _match(RECEIPT, receipt, "the receipt")
         extra = _decode(found["extra"])
         if extra[0] not in (0, OPENING_SIZE) or len(extra) <= extra[0]:

@@ -25,16 +25,15 @@ enum Action {
 /// Close the open cycle, and show its totals; only the operator may
 #[derive(clap::Args)]
 #[command(after_help = "\
-Payments do not pause. With a cycle's number, the command can be run again and
-never closes a second cycle.
+Payments do not pause. The command can be run again, and never closes a second
+cycle. `mendlog bank show` gives the open cycle's number.
 
 Examples:
-  mendlog cycle close
   mendlog cycle close 12")]
 struct Close {
-    /// The cycle to close [default: the open one]
+    /// The number of the cycle to close
     #[arg(value_parser = clap::value_parser!(u64).range(1..))]
-    cycle: Option<u64>,
+    cycle: u64,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -78,7 +77,7 @@ pub async fn run(args: Args) -> Result {
 async fn close(args: Close) -> Result {
     let client = args.cluster.client()?;
     let open = client.positions(None).await?.cycle;
-    let number = args.cycle.unwrap_or(open);
+    let number = args.cycle;
     if number > open {
         return Err(Error::new(format!("cycle {number} has not begun"))
             .help(format!("the open cycle is {open}"))

@@ -31,6 +31,8 @@ pub struct Args {
 enum Action {
     Get(Get),
     Verify(Verify),
+    VerifyEntry(VerifyEntry),
+    VerifyCheckpoint(VerifyCheckpoint),
     Checkpoint(GetCheckpoint),
     Keys(GetKeys),
 }
@@ -67,18 +69,49 @@ struct Get {
     cluster: Cluster,
 }
 
-/// Verify a receipt or a consistency proof, with no cluster, and show what it proves
+/// Verify, with no cluster, that a receipt proves that money moved, and show the payment
 #[derive(clap::Args)]
 #[command(after_help = "\
-Refusals, holds and voids have receipts too, so read the outcome and the kind.
-Only an accepted pay, post or return moved money.
+It exits with 0 only for an accepted pay, post or return, and with 3 for the
+authentic receipt of any other entry. Check that it is the payment that you expect.
 
 Examples:
   mendlog receipt verify invoice-88.tlog-proof --keys keys.txt
-  mendlog receipt verify invoice-88.tlog-proof --keys keys.txt --json | jq .entry
-  mendlog receipt verify tuesday.txt --trusted monday.txt --keys keys.txt")]
+  mendlog receipt verify invoice-88.tlog-proof --keys keys.txt --json | jq .entry")]
 struct Verify {
-    /// A file that `mendlog receipt get` or `mendlog receipt checkpoint` saved
+    #[command(flatten)]
+    saved: SavedReceipt,
+}
+
+/// Verify the receipt of any entry, such as a refusal or a hold. This is no proof of payment
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  mendlog receipt verify-entry refusal.tlog-proof --keys keys.txt")]
+struct VerifyEntry {
+    #[command(flatten)]
+    saved: SavedReceipt,
+}
+
+#[derive(clap::Args)]
+struct SavedReceipt {
+    /// A file that `mendlog receipt get` saved
+    file: PathBuf,
+    /// The replicas' public keys, as `mendlog receipt keys` prints them
+    #[arg(long, value_name = "FILE", env = "MENDLOG_KEYS")]
+    keys: PathBuf,
+    #[command(flatten)]
+    format: Format,
+}
+
+/// Verify a saved checkpoint or consistency proof, with no cluster
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  mendlog receipt verify-checkpoint monday.txt --keys keys.txt
+  mendlog receipt verify-checkpoint tuesday.txt --trusted monday.txt --keys keys.txt")]
+struct VerifyCheckpoint {
+    /// A file that `mendlog receipt checkpoint` saved
     file: PathBuf,
     #[command(flatten)]
     trust: Trust,
@@ -111,8 +144,9 @@ struct GetCheckpoint {
 /// Print the public key of each replica in --addresses
 #[derive(clap::Args)]
 #[command(after_help = "\
-A receipt is only as trustworthy as these keys. Keep the old keys in the file
-when a replica is replaced or the ledger is restored, for the old receipts.
+A receipt is only as trustworthy as these keys. When a replica is replaced,
+keep its old key in the file, for old receipts. After a restore, begin a new
+file, since the old keys also verify payments that the restore gave up.
 
 Examples:
   mendlog receipt keys >> keys.txt")]
@@ -163,7 +197,9 @@ impl Trust {
 pub async fn run(args: Args) -> Result {
     match args.action {
         Action::Get(args) => get(args).await,
-        Action::Verify(args) => verify(args),
+        Action::Verify(args) => verify(args.saved, ReceiptKeys::verify_receipt),
+        Action::VerifyEntry(args) => verify(args.saved, ReceiptKeys::verify_entry),
+        Action::VerifyCheckpoint(args) => verify_checkpoint(args),
         Action::Checkpoint(args) => checkpoint(args).await,
         Action::Keys(args) => keys(args).await,
     }
@@ -187,7 +223,7 @@ async fn get(args: Get) -> Result {
         receipt => receipt?,
     };
     if let Some(keys) = keys {
-        let verified = keys.verify_receipt(&receipt).map_err(not_verified)?;
+        let verified = keys.verify_entry(&receipt).map_err(not_verified)?;
         if !args.names(&verified.entry) {
             return Err(Error::new("the replica sent the receipt of another entry")
                 .help("tell the operator; another replica in --addresses may send the right one"));
@@ -218,20 +254,34 @@ impl Get {
     }
 }
 
-fn verify(args: Verify) -> Result {
+type Verifier = fn(&ReceiptKeys, &str) -> Result<VerifiedReceipt, VerifyError>;
+
+fn verify(args: SavedReceipt, verifier: Verifier) -> Result {
+    let keys = read_keys(&args.keys)?;
+    let text = read(&args.file)?;
+    if text.parse::<Consistency>().is_ok() {
+        let file = args.file.display();
+        return Err(
+            Error::new(format!("{file} is a checkpoint, and not a receipt"))
+                .help("it proves no payment; `mendlog receipt verify-checkpoint` verifies it")
+                .exit(Exit::Usage),
+        );
+    }
+    let verified = verifier(&keys, &text).map_err(not_verified)?;
+    args.format.print_one(&verified, || describe(&verified))
+}
+
+fn verify_checkpoint(args: VerifyCheckpoint) -> Result {
     let keys = read_keys(&args.trust.keys)?;
     let trusted = args.trust.checkpoint()?;
     let text = read(&args.file)?;
     let old_size = text.parse().ok().map(|proof: Consistency| proof.old_size);
     match (old_size, trusted) {
-        (None, None) => {
-            let verified = keys.verify_receipt(&text).map_err(not_verified)?;
-            args.format.print_one(&verified, || describe(&verified))
-        }
-        (None, Some(_)) if text.parse::<Receipt>().is_ok() => Err(Error::new(
-            "--trusted is for a consistency proof, but this is a receipt",
-        )
-        .help("verify the receipt without --trusted, and then give it to `mendlog receipt checkpoint --trusted`")
+        (None, _) if text.parse::<Receipt>().is_ok() => Err(Error::new(format!(
+            "{} is a receipt, and not a checkpoint",
+            args.file.display()
+        ))
+        .help("run `mendlog receipt verify` on it, and then give it to `mendlog receipt checkpoint --trusted`")
         .exit(Exit::Usage)),
         (Some(size @ 1..), None) => Err(Error::new(format!(
             "{} is a consistency proof from a checkpoint of size {size}",
@@ -410,7 +460,7 @@ fn signature_lines(checkpoint: &Checkpoint) -> [(&'static str, String); 2] {
 fn not_verified(error: VerifyError) -> Error {
     let help = match error {
         VerifyError::UnknownOrigin(_) => {
-            "if the ledger has been restored, add the operator's new keys to --keys; otherwise this is from another ledger, or from a drill"
+            "if the ledger has been restored, use the operator's new keys, and ask for a new receipt of an earlier payment; otherwise this is from another ledger, or from a drill"
         }
         VerifyError::TooFewSigners { .. } => {
             "if a replica has been replaced, --keys must have both its old key and its new key"
@@ -419,13 +469,18 @@ fn not_verified(error: VerifyError) -> Error {
             "check that the proof was made for --trusted; if it was, a restore has lost entries or history has been changed, so keep both and tell the operator"
         }
         VerifyError::UnknownEntry => "verify it with a newer version of mendlog",
+        VerifyError::NoPayment => {
+            return Error::new(error)
+                .help("do not take it as proof of payment; `mendlog receipt verify-entry` shows what it proves")
+                .exit(Exit::Refused);
+        }
         _ => "the file is damaged or forged; even a change to its line endings makes it invalid",
     };
     Error::new(format!("not verified: {error}")).help(help)
 }
 
 fn read_keys(path: &Path) -> Result<ReceiptKeys> {
-    let text = std::fs::read_to_string(path).context(format!("cannot read {}", path.display()))?;
+    let text = mendlog_text::read(path).context(format!("cannot read {}", path.display()))?;
     let keys = text.parse().context(format!("--keys {}", path.display()));
     keys.map_err(|error| error.exit(Exit::Usage))
 }
@@ -433,14 +488,15 @@ fn read_keys(path: &Path) -> Result<ReceiptKeys> {
 /// Reads a receipt, a proof or a checkpoint. The file may be from anyone, so this stops at the
 /// first byte beyond the size that verifiers accept.
 fn read(path: &Path) -> Result<String> {
-    let mut text = String::new();
+    let mut bytes = Vec::new();
+    let failure = format!("cannot read {}", path.display());
     File::open(path)
-        .and_then(|file| {
-            file.take(MAX_TEXT_SIZE as u64 + 1)
-                .read_to_string(&mut text)
-        })
-        .context(format!("cannot read {}", path.display()))?;
-    Ok(text)
+        .and_then(|file| file.take(MAX_TEXT_SIZE as u64 + 1).read_to_end(&mut bytes))
+        .context(&failure)?;
+    if bytes.len() > MAX_TEXT_SIZE {
+        return Err(not_verified(VerifyError::Malformed("so long a file")));
+    }
+    Ok(mendlog_text::decode(&bytes).context(failure)?.into_owned())
 }
 
 /// Writes the file of `--output`. An ordinary file is replaced atomically, so that a crash cannot

@@ -237,7 +237,7 @@ async fn a_write_whose_result_cannot_be_printed_does_not_say_that_nothing_ran() 
             "opened account 9",
         ),
         ("account freeze 9", "set account 9 frozen"),
-        ("cycle close", "cycle 1, from position 1"),
+        ("cycle close 1", "cycle 1, from position 1"),
     ] {
         let full = std::fs::File::create("/dev/full").unwrap();
         Ran::of(cluster.command().args(line.split(' ')).stdout(full)).assert_fails(5, result);

@@ -72,7 +72,11 @@ async fn a_trusted_checkpoint_is_replaced_only_by_one_that_extends_it() {
     cluster.run("pay --from 2 --to 1 --amount 5").assert_ok();
     let second = "receipt checkpoint --keys keys --trusted first --output second";
     cluster.run(second).assert_ok();
-    let verify = |flags: &str| cluster.run(&format!("receipt verify second --keys keys{flags}"));
+    let verify = |flags: &str| {
+        cluster.run(&format!(
+            "receipt verify-checkpoint second --keys keys{flags}"
+        ))
+    };
     verify(" --trusted first").assert_ok();
     verify("").assert_fails(2, "--trusted");
     verify(" --trusted second").assert_fails(1, "does not extend");
@@ -102,6 +106,47 @@ async fn a_trusted_receipt_whose_entry_was_changed_is_refused() {
 }
 
 #[tokio::test]
+async fn only_a_receipt_of_moved_money_verifies_as_a_payment() {
+    let cluster = with_a_payment(1).await;
+    let hold = || {
+        let placed = cluster.run("hold --from 1 --to 2 --amount 10 --json");
+        let placed: Value = serde_json::from_str(&placed.assert_ok()).unwrap();
+        placed["id"].as_str().unwrap().to_owned()
+    };
+    cluster.run(&format!("void {}", hold())).assert_ok();
+    cluster.run(&format!("post {}", hold())).assert_ok();
+    let refused = cluster.run("pay --from 1 --to 2 --amount 5000");
+    refused.assert_fails(3, "insufficient funds");
+    cluster.run("cycle close 1").assert_ok();
+
+    let mut moved = Vec::new();
+    for line in cluster.run("log --json").assert_ok().lines() {
+        let entry: Value = serde_json::from_str(line).unwrap();
+        if entry["request_number"] == 0 {
+            continue;
+        }
+        let get = format!("receipt get --position {} -o receipt", entry["position"]);
+        cluster.run(&get).assert_ok();
+        cluster
+            .run("receipt verify-entry receipt --keys keys")
+            .assert_ok();
+        let ran = cluster.run("receipt verify receipt --keys keys");
+        if ran.code == Some(0) {
+            moved.push(entry["transfer"]["amount"].clone());
+        } else {
+            assert_eq!(ran.assert_fails(3, "moved no money").stdout, "");
+        }
+    }
+    assert_eq!(moved, [70, 10]);
+
+    cluster
+        .run("receipt checkpoint --keys keys -o checkpoint")
+        .assert_ok();
+    let ran = cluster.run("receipt verify checkpoint --keys keys");
+    ran.assert_fails(2, "not a receipt");
+}
+
+#[tokio::test]
 async fn verifying_a_hold_or_a_void_says_that_no_money_moved() {
     const HOLD: &str = "0b6e3a52-8d1c-4f0e-b1d7-5c2a9e7f4d13";
     const VOID: &str = "c2a4e8f0-31d7-4b9e-8c15-6e0f7a9d3b24";
@@ -114,7 +159,7 @@ async fn verifying_a_hold_or_a_void_says_that_no_money_moved() {
         let get = format!("receipt get {id} --output receipt");
         cluster.run(&get).assert_ok();
         let shown = cluster
-            .run("receipt verify receipt --keys keys")
+            .run("receipt verify-entry receipt --keys keys")
             .assert_ok();
         let line = shown.lines().find_map(|line| line.strip_prefix("moved"));
         assert_eq!(line.map(str::trim), Some(moved), "{shown}");

@@ -21,7 +21,8 @@ fn json_as(cluster: &Cluster, holder: &str, line: &str) -> Value {
 #[tokio::test]
 async fn caps_returns_and_cycles_outlast_a_restart_and_each_bank_sees_only_its_own() {
     let mut cluster = Cluster::secure(3).await;
-    run_as(&cluster, "operator", "cycle close").assert_ok();
+    run_as(&cluster, "operator", "cycle close").assert_fails(2, "<CYCLE>");
+    run_as(&cluster, "operator", "cycle close 1").assert_ok();
     run_as(
         &cluster,
         "operator",
@@ -71,7 +72,7 @@ async fn caps_returns_and_cycles_outlast_a_restart_and_each_bank_sees_only_its_o
         json!([closed["totals"][1]])
     );
     run_as(&cluster, "bank-2", "cycle show 3").assert_fails(4, "has not been closed");
-    run_as(&cluster, "bank-2", "cycle close").assert_fails(1, "only the operator");
+    run_as(&cluster, "bank-2", "cycle close 3").assert_fails(1, "only the operator");
 
     // The payee sees that a payment was refused, but not that its sender is at its cap.
     let mut feed = cluster.client_as("certs/bank-2").read_log(0);

@@ -61,8 +61,23 @@ public final class ReceiptKeys {
     return new ReceiptKeys(keys);
   }
 
-  /** Verifies a receipt, and returns what it proves. */
+  /**
+   * Verifies that a receipt proves that money moved, and returns what it proves. The receipt of a
+   * refusal, a hold or any other entry is refused.
+   */
   public VerifiedReceipt verifyReceipt(String receipt) {
+    VerifiedReceipt verified = verifyEntry(receipt);
+    require(
+        verified.entry().payment().isPresent(),
+        "the receipt is authentic, but its entry moved no money");
+    return verified;
+  }
+
+  /**
+   * Verifies the receipt of any entry, such as a refusal, a hold or a new account. Success is not
+   * proof of payment: for that, call {@link #verifyReceipt}.
+   */
+  public VerifiedReceipt verifyEntry(String receipt) {
     Matcher found = ProofText.match(RECEIPT, receipt, "the receipt");
     byte[] extra = ProofText.base64(found.group("extra"));
     int openingSize = extra[0];

@@ -1,8 +1,7 @@
 package io.mendlog.client;
 
 /**
- * What a signed receipt proves. Refusals, holds and voids have receipts too, so check that {@link
- * Entry#payment} is the payment that you expect.
+ * What a signed receipt proves. Check that the entry is the one that you expect.
  *
  * @param entry the entry, decoded from the signed bytes
  * @param checkpoint the checkpoint whose tree includes the entry

@@ -152,8 +152,11 @@ public final class ConformanceRunner {
       }
       case "verify" -> {
         var keys = ReceiptKeys.parse(with.get("keys").text());
+        if (with.find("payment").isPresent()) {
+          return keys.verifyReceipt(with.get("receipt").text());
+        }
         return with.find("receipt").isPresent()
-            ? keys.verifyReceipt(with.get("receipt").text())
+            ? keys.verifyEntry(with.get("receipt").text())
             : keys.verifyConsistency(
                 with.find("trusted").map(Given::text), with.get("proof").text());
       }
