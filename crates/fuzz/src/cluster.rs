@@ -65,9 +65,8 @@ pub const MESSAGE_KINDS: [&str; 28] = [
 
 /// Runs the target on one input.
 pub fn run(input: &mut Input) {
-    // Backups count acks only if commits are not recorded first, as in the previous release.
-    let &(replicas, records_commits) = input.of(&[(3, true), (3, false), (6, true), (1, true)]);
-    let mut world = World::new(replicas, records_commits);
+    let &replicas = input.of(&[3, 3, 6, 1]);
+    let mut world = World::new(replicas);
     for _ in 0..STEPS {
         if input.is_empty() {
             break;
@@ -101,9 +100,8 @@ struct Machine {
 }
 
 impl World {
-    fn new(replicas: u8, records_commits: bool) -> Self {
+    fn new(replicas: u8) -> Self {
         let mut setup = Setup::of(replicas).tiny();
-        setup.tuning.records_commits = records_commits;
         setup.tuning.grace = millis(50);
         setup.tuning.relay_blocks = 1;
         let machine = |me| {
@@ -182,7 +180,7 @@ impl World {
 
     fn start(&mut self, me: ReplicaId) {
         let config = Config {
-            release: mendlog_replica::Release::NEWEST,
+            offered: mendlog_base::Level::NEWEST,
             environment: 0,
             cluster: self.setup.cluster(),
             me,

@@ -14,15 +14,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_archive::{Addresses, Bucket};
-use mendlog_base::{Position, ReplicaId};
+use mendlog_base::{Level, Position, ReplicaId};
 use mendlog_datadir::Cluster;
 use mendlog_datadir::superblock::Startup;
 use mendlog_ledger::{IdWindow, KeySeed};
 use mendlog_vsr::Timing;
 
 use crate::{KeySource, Scratch, Uptime};
-
-use crate::Release;
 
 /// Everything that a replica is started with, apart from its disk.
 #[derive(Clone, Debug)]
@@ -47,9 +45,9 @@ pub struct Config {
     pub hash_seed: HashSeed,
     /// The key with which the replica signs receipts.
     pub receipt_key: Arc<dyn KeySource>,
-    /// The wire versions and the level that this process offers. It is [`Release::NEWEST`], unless
-    /// the process must act as an older release.
-    pub release: Release,
+    /// The highest level that this process offers. It is [`Level::NEWEST`], unless the operator
+    /// holds the ledger at a lower one.
+    pub offered: Level,
 }
 
 impl Config {
@@ -58,7 +56,7 @@ impl Config {
         Startup {
             cluster: &self.cluster,
             me: self.me,
-            offered: self.release.level,
+            offered: self.offered,
             window_blocks: self.tuning.window_blocks,
         }
     }
@@ -140,10 +138,6 @@ pub struct Tuning {
     /// How many blocks on each side of a peer's last known commit point keep their hashes when they
     /// are pruned, so that the peer can rejoin without the archive.
     pub parting_blocks: u64,
-    /// Whether a batch takes effect only once a majority's superblocks say that it is committed, so
-    /// that no copy of the cluster can replace it (rule 17). The server always sets this. Tests clear
-    /// it to commit as the previous release does.
-    pub records_commits: bool,
     /// The usual minimum size, in transfers, of the primary's replication window and of each
     /// replica's admission limit. So an idle cluster accepts at least this many transfers in the
     /// first round trip of a burst. The exception is the slow start that follows an overload,
@@ -202,7 +196,6 @@ impl Default for Tuning {
             relay_blocks: 16,
             window_blocks: 4096,
             parting_blocks: 4096,
-            records_commits: true,
             min_window_transfers: 16_000,
             max_queue_delay: Duration::from_millis(750),
             old_read_jobs: 64,

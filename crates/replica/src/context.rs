@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use mendlog_base::{Instant, ReplicaId, ReplicaSet};
+use mendlog_base::{Instant, Level, ReplicaId, ReplicaSet};
 use mendlog_ledger::KeySeed;
 use mendlog_state::WindowUse;
 use mendlog_store::{DurableWrite, Store};
@@ -15,9 +15,7 @@ use crate::job::{Finished, Purpose};
 use crate::levels::Levels;
 use crate::message::Body;
 use crate::message::Division;
-use crate::{
-    Counters, Effect, Event, Founding, HashSeed, Job, Lane, Message, Release, Tuning, Write,
-};
+use crate::{Counters, Effect, Event, Founding, HashSeed, Job, Lane, Message, Tuning, Write};
 
 /// The room that is kept for each bank while the ID window is nearly full. `WindowRoom` decides it.
 #[derive(Default)]
@@ -37,8 +35,8 @@ pub(crate) struct Context {
     /// The founding (ledger ID and incarnation) that this replica belongs to, according to its
     /// superblock.
     pub founding: Option<Founding>,
-    /// The wire versions and the level that this process offers to its peers.
-    pub release: Release,
+    /// The highest level that this process offers to its peers.
+    pub offered: Level,
     pub levels: Levels,
     pub quorums: Quorums,
     pub tuning: Tuning,

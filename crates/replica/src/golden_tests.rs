@@ -128,6 +128,7 @@ impl Samples {
     fn add_messages(&mut self) {
         let cluster = ClusterId::new("golden", 6, GEOMETRY);
         self.add("cluster-id", &cluster.0);
+        let golden = std::fs::read_to_string(FILE).unwrap();
         let bodies = bodies();
         assert_has_every_variant("message", &bodies);
         for body in bodies {
@@ -147,8 +148,16 @@ impl Samples {
                 .unwrap()
                 .encode(cluster, &mut again);
             assert_eq!(again, bytes);
+            // A sample is named after the version that added its kind, which may no longer be spoken.
+            let suffix = format!("/{}", message.kind());
+            let mut names = golden
+                .split_whitespace()
+                .filter(|it| it.starts_with("wire-"));
+            let pinned = names
+                .find(|it| it.ends_with(&suffix))
+                .filter(|_| message.since() == crate::WireVersion::OLDEST);
             self.add_bytes(
-                format!("wire-{}/{}", message.since(), message.kind()),
+                pinned.map_or(format!("wire-{}{suffix}", message.since()), String::from),
                 &bytes,
             );
         }

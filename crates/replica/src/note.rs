@@ -3,7 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Instant, Level};
+use mendlog_base::Instant;
 use mendlog_datadir::note::{self, Found, KnownEnvironments, Move, Owner};
 use mendlog_store::{Disk, NoteKind};
 
@@ -65,9 +65,9 @@ impl Note {
         self.sequence
     }
 
-    /// Whether this process keeps notes. One that acts as an earlier release does not.
+    /// Whether this process keeps notes. A lone replica needs none.
     pub fn are_kept(cx: &Context) -> bool {
-        cx.release.level >= Level::SAFEGUARDS && !cx.peers().is_empty()
+        !cx.peers().is_empty()
     }
 
     /// Records that the contents have changed.

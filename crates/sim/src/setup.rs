@@ -59,8 +59,8 @@ thread_local! {
     pub(crate) static ALWAYS_RECORDS: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Runs tests again as this release commits, although they ask for the previous release's way with
-/// [`Setup::without_commit_records`] or [`Cluster::commit_and_crash`](crate::Cluster).
+/// Runs tests again, with [`Cluster::commit_and_crash`](crate::Cluster) cutting the power later:
+/// once a majority has recorded the commit, and the client has its answer.
 pub fn with_commit_records(tests: &[fn()]) {
     ALWAYS_RECORDS.set(true);
     tests.iter().for_each(|test| test());
@@ -91,14 +91,6 @@ impl Setup {
             encoded: 1.0,
             trace: Trace::OnFailure,
         }
-    }
-
-    /// Has batches take effect as soon as they have their acks, as they do under a primary of the
-    /// previous release. Only then do distant backups count acks, or does a client know of a commit
-    /// that no superblock has recorded.
-    pub fn without_commit_records(mut self) -> Self {
-        self.tuning.records_commits = ALWAYS_RECORDS.get();
-        self
     }
 
     /// Shrinks the sizes so that a few payments fill a log file, end a segment and cause a
@@ -157,8 +149,6 @@ impl Setup {
             relay_blocks: [1, 2, 16][(seed % 3) as usize],
             window_blocks: rng.of(&[4, 16, 4096]),
             parting_blocks: Tuning::default().parting_blocks,
-            // Derived from the seed too. The previous release's primaries do not wait for records.
-            records_commits: !(seed / 7).is_multiple_of(4),
             min_window_transfers: rng.of(&[2, 64, 16_000]),
             max_queue_delay: Tuning::default().max_queue_delay,
             // Few enough that random runs fill them.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_base::Level;
-use mendlog_replica::{ArchiveConfig, Cluster, Config, Release};
+use mendlog_replica::{ArchiveConfig, Cluster, Config};
 use mendlog_server::{
     IfAbsent, Options, ReceiptKeyFile, ScratchDirectory, Security, Server, StartError, TlsFiles,
 };
@@ -65,10 +65,10 @@ pub struct Args {
     /// replica needs its own [default: a key that the replica makes, and keeps in --data]
     #[arg(long, value_name = "FILE", env = "MENDLOG_RECEIPT_KEY")]
     receipt_key: Option<PathBuf>,
-    /// Act as the release that offered only this level, so that the ledger stays at it or is
-    /// founded at it [default: the newest level]
-    #[arg(long, value_name = "LEVEL", env = "MENDLOG_MAX_LEVEL", value_parser = release)]
-    max_level: Option<Release>,
+    /// Offer no level above this one, so that the ledger stays at it or is founded at it
+    /// [default: the newest level]
+    #[arg(long, value_name = "LEVEL", env = "MENDLOG_MAX_LEVEL", value_parser = level)]
+    max_level: Option<Level>,
     #[command(flatten)]
     security: SecurityFlags,
     #[command(flatten)]
@@ -204,7 +204,7 @@ impl Args {
                 uptime: None,
                 hash_seed: mendlog_replica::HashSeed(rand::random()),
                 receipt_key: receipt_key.clone(),
-                release: self.max_level.unwrap_or(Release::NEWEST),
+                offered: self.max_level.unwrap_or(Level::NEWEST),
             },
             data: self.member.data.clone(),
             receipt_key,
@@ -250,9 +250,11 @@ impl SecurityFlags {
     }
 }
 
-fn release(text: &str) -> Result<Release, String> {
-    let release = text.parse().ok().map(Level).and_then(Release::offering);
-    release.ok_or_else(|| format!("this mendlog has the levels from 1 to {}", Level::NEWEST))
+fn level(text: &str) -> Result<Level, String> {
+    let level = text.parse().ok().map(Level);
+    level
+        .filter(|it| (Level::FIRST..=Level::NEWEST).contains(it))
+        .ok_or_else(|| format!("this mendlog has the levels from 1 to {}", Level::NEWEST))
 }
 
 fn address(text: &str) -> Result<String, &'static str> {

@@ -106,7 +106,7 @@ fn pose_as_peer(cluster: &Cluster, holder: &str, claim: u8) {
     let mut wire = dial(cluster, holder, &cluster.peer_address(0));
     let hello = [
         &b"mendlog"[..],
-        &[mendlog_replica::Release::NEWEST.wire.0],
+        &[mendlog_replica::WireVersion::NEWEST.0],
         &id.0.to_le_bytes(),
         &[claim, 0, 0],
         &[0],

@@ -368,7 +368,7 @@ async fn garbage_and_silence_on_every_port_keep_neither_banks_nor_peers_out() {
 #[tokio::test]
 async fn invalid_frames_after_a_good_hello_harm_nobody() {
     const HELLO_SIZE: usize = 19;
-    const WIRE: u8 = mendlog_replica::Release::NEWEST.wire.0;
+    const WIRE: u8 = mendlog_replica::WireVersion::NEWEST.0;
     let mut cluster = Cluster::formatted(3);
     cluster.start(cluster.all()).settle().await;
     cluster.stop([2]).settle().await;

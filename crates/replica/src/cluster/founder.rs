@@ -165,7 +165,7 @@ impl Founder {
         let was_foreign = self.is_foreign(cx, from);
         // A peer at a level that this process does not offer must not count towards joining a
         // founding or leaving standby, because either step writes to the disk.
-        let is_newer = message.levels.in_force > cx.release.level
+        let is_newer = message.levels.in_force > cx.offered
             && message.founding.is_some_and(|it| !self.excludes(it));
         let peer = &mut self.peers[from.index()];
         if let Body::Announce(announcement) = message.body {
@@ -282,11 +282,11 @@ impl Founder {
             // Check that this process still offers the level of the proposed founding. The replica
             // may have been restarted with an older release since it accepted the proposal.
             if let Membership::Proposed(proposal) = self.membership
-                && proposal.ledger.founding_level() > cx.release.level
+                && proposal.ledger.founding_level() > cx.offered
             {
                 return Some(Decision::Stop(StopReason::LevelNotOffered {
                     level: proposal.ledger.founding_level(),
-                    offered: cx.release.level,
+                    offered: cx.offered,
                 }));
             }
             if let Some((founding, empty)) = self.founding_to_join(cx) {
@@ -402,10 +402,7 @@ impl Founder {
         match (self.membership, self.peers[PROPOSER.index()].claim) {
             (Membership::None, _) if cx.me == PROPOSER => {
                 let offers = cx.peers().iter().map(|it| self.peers[it.index()].offered);
-                Some(Founding::draw(
-                    cx.boot,
-                    offers.fold(cx.release.level, Level::min),
-                ))
+                Some(Founding::draw(cx.boot, offers.fold(cx.offered, Level::min)))
             }
             (_, Some((Claim::Proposed(founding), _))) => Some(founding),
             _ => None,
@@ -465,7 +462,7 @@ impl Founder {
         if let Some((_, level)) = self.newer_peers(cx).nth(cx.quorums.witnesses() - 1) {
             return Some(StopReason::LevelNotOffered {
                 level,
-                offered: cx.release.level,
+                offered: cx.offered,
             });
         }
         let majority = self

@@ -51,11 +51,6 @@ impl Peers {
         self.detector.hear(cx, from);
     }
 
-    /// The level that a peer offered in its latest message.
-    pub fn offered(&self, peer: ReplicaId) -> Level {
-        self.peers[peer.index()].offered
-    }
-
     /// The replicas that are not known to offer `level`. An unreachable peer is one of them,
     /// because it may have been rolled back since its last message.
     pub fn not_offering(&self, cx: &Context, level: Level) -> ReplicaSet {
@@ -64,7 +59,7 @@ impl Peers {
             .filter(|peer| self.peers[peer.index()].offered >= level)
             .collect();
         let lacking = cx.peers().minus(offering);
-        if cx.release.level < level {
+        if cx.offered < level {
             lacking.with(cx.me)
         } else {
             lacking

@@ -15,7 +15,7 @@
 
 use std::collections::VecDeque;
 
-use mendlog_base::{Head, Instant, Level, ReplicaId, View};
+use mendlog_base::{Head, Instant, ReplicaId, View};
 use mendlog_datadir::superblock::State;
 use mendlog_vsr::{BootId, Node, ReadId, RoleInfo};
 
@@ -23,10 +23,6 @@ use super::Log;
 use crate::Message;
 use crate::context::Context;
 use crate::message::Body;
-use crate::note::Note;
-
-/// A report follows each gossip. A peer that gossips this often without one is an earlier build.
-const SILENT_GOSSIPS: u8 = 8;
 
 /// This replica's part in recording commit points, as the primary or as a backup.
 #[derive(Default)]
@@ -60,10 +56,8 @@ pub(crate) struct CommitRecorder {
 #[derive(Clone, Copy)]
 struct Peer {
     boot: BootId,
-    /// How many blocks it has reported as recorded, if it has ever reported.
-    recorded: Option<u64>,
-    /// How often it has gossiped, or the most if it runs an earlier release.
-    gossips: u8,
+    /// How many blocks it has reported as recorded.
+    recorded: u64,
 }
 
 impl CommitRecorder {
@@ -79,23 +73,13 @@ impl CommitRecorder {
     pub fn hear(&mut self, from: ReplicaId, message: &Message) {
         let peer = &mut self.peers[from.index()];
         peer.take_if(|it| it.boot != message.boot);
-        let is_earlier = message.levels.offered < Level::SAFEGUARDS;
-        let peer = peer.get_or_insert(Peer {
-            boot: message.boot,
-            recorded: None,
-            gossips: if is_earlier { u8::MAX } else { 0 },
-        });
-        match message.body {
-            Body::CommitRecorded { blocks } => peer.recorded = peer.recorded.max(Some(blocks)),
-            Body::Gossip(_) => peer.gossips = peer.gossips.saturating_add(1),
-            _ => {}
+        if let Body::CommitRecorded { blocks } = message.body {
+            let recorded = peer.map_or(blocks, |it| it.recorded.max(blocks));
+            *peer = Some(Peer {
+                boot: message.boot,
+                recorded,
+            });
         }
-    }
-
-    /// Whether a peer has shown that it runs an earlier release or build, which reports nothing.
-    pub fn is_earlier(&self, peer: ReplicaId) -> bool {
-        self.peers[peer.index()]
-            .is_some_and(|it| it.recorded.is_none() && it.gossips >= SILENT_GOSSIPS)
     }
 
     /// Handles the request of this replica's primary.
@@ -232,14 +216,12 @@ impl CommitRecorder {
         }
     }
 
-    /// How many blocks a majority of the view's replicas have recorded as committed. A peer that
-    /// runs an earlier release is taken to have recorded all that it has acked.
+    /// How many blocks a majority of the view's replicas have recorded as committed.
     fn recorded_by_majority(&self, cx: &Context, node: &Node, own: u64) -> u64 {
         let mut recorded = [0; ReplicaId::LIMIT as usize];
         for id in cx.peers().iter() {
-            if let Some((ack, peer)) = node.ack_of(id).zip(self.peers[id.index()]) {
-                let assumed = (peer.gossips >= SILENT_GOSSIPS).then_some(ack.blocks);
-                recorded[id.index()] = peer.recorded.or(assumed).unwrap_or(0);
+            if let Some(peer) = node.ack_of(id).and(self.peers[id.index()]) {
+                recorded[id.index()] = peer.recorded;
             }
         }
         recorded[cx.me.index()] = own;
@@ -256,5 +238,5 @@ fn recorded(durable: &State) -> u64 {
 
 /// Whether commits wait to be recorded. A lone replica has no peers to be mixed with a copy's.
 fn is_on(cx: &Context) -> bool {
-    cx.tuning.records_commits && Note::are_kept(cx)
+    !cx.peers().is_empty()
 }

@@ -8,7 +8,6 @@
 use std::io;
 
 use mendlog_base::{Head, Instant, Level, View};
-use mendlog_state::raised_level;
 use mendlog_store::{Batch, OVERFLOW_BLOCKS};
 
 use super::Fetch;
@@ -29,8 +28,6 @@ pub(crate) struct Overflow {
     not_before: Instant,
     /// The last view whose blocks this process has stored.
     stored: Option<View>,
-    /// The last view whose uncommitted blocks were found not to raise the level.
-    without_raise: Option<View>,
 }
 
 impl Overflow {
@@ -45,26 +42,23 @@ impl Overflow {
     }
 
     /// Fetches and stores the blocks between `commit` and the start of the view. Call it only while
-    /// this replica is in that view. Unless the ledger `is_raised` to the level that allows vouching,
-    /// they are stored only if they hold that raise, which may have been acknowledged.
+    /// this replica is in that view.
     pub fn poll(
         &mut self,
         cx: &mut Context,
         repairer: &mut Repairer,
         commit: Head,
-        is_raised: bool,
         required_on_disk: Level,
     ) {
         let Some((view, start)) = self.wanted.filter(|it| Some(it.0) != self.stored) else {
             return;
         };
-        let is_barred = !is_raised && self.without_raise == Some(view);
-        if is_barred || self.is_writing || !cx.due(self.not_before) {
+        if self.is_writing || !cx.due(self.not_before) {
             return;
         }
         if self.fetch.is_none() {
             match start.blocks.saturating_sub(commit.blocks) {
-                0 if is_raised => return self.stored = Some(view),
+                0 => return self.stored = Some(view),
                 1..=OVERFLOW_BLOCKS => self.fetch = Some(Fetch::new(start, commit, cx.now)),
                 _ => return,
             }
@@ -81,10 +75,6 @@ impl Overflow {
             repairer.forget_unobtainable();
             self.not_before = cx.now + cx.tuning.heartbeat;
             return cx.wake_by(Some(self.not_before));
-        }
-        let raises = |it: &Batch| raised_level(&it.blocks()[0]) >= Some(Level::SAFEGUARDS);
-        if !is_raised && !batches.iter().flatten().any(raises) {
-            return self.without_raise = Some(view);
         }
         // The superblock must require a raise's level before the raise is written (rule 18).
         let is_admitted = batches.iter().flatten().all(|it| cx.levels.admit(it));

@@ -9,6 +9,7 @@
 
 mod finding;
 mod gossip;
+mod version;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -29,7 +30,9 @@ pub(crate) use gossip::{
 };
 
 use crate::levels::LevelClaim;
-use crate::{Founding, Rejection, WireVersion};
+use crate::{Founding, Rejection};
+
+pub use version::WireVersion;
 
 /// A message from one replica to another.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -165,7 +168,7 @@ pub(crate) enum Body {
 }
 
 impl Body {
-    /// The first wire version that has this kind of message.
+    /// The oldest wire version that this build speaks, and that has this kind of message.
     fn since(&self) -> WireVersion {
         match self {
             Self::Protocol(_)
@@ -181,15 +184,19 @@ impl Body {
             | Self::Blocks(_)
             | Self::BatchSlots { .. }
             | Self::Announce(_)
-            | Self::CommitHash(_) => WireVersion::FIRST,
-            Self::KnownTime { .. } | Self::ServingSince { .. } => WireVersion::SAFEGUARDS,
-            Self::FirstLook(_) | Self::WindowDivision { .. } => WireVersion::SAFEGUARDS,
-            Self::RecordCommit { .. } | Self::CommitRecorded { .. } => WireVersion::SAFEGUARDS,
-            Self::TreeRoot(_) => WireVersion::RECEIPTS,
-            Self::Environment(_) | Self::EarlierHash(_) => WireVersion::SAFEGUARDS,
-            Self::Clock { .. } | Self::Archived { .. } | Self::WindowCapacity { .. } => {
-                WireVersion::SAFEGUARDS
-            }
+            | Self::CommitHash(_)
+            | Self::KnownTime { .. }
+            | Self::ServingSince { .. }
+            | Self::FirstLook(_)
+            | Self::WindowDivision { .. }
+            | Self::RecordCommit { .. }
+            | Self::CommitRecorded { .. }
+            | Self::TreeRoot(_)
+            | Self::Environment(_)
+            | Self::EarlierHash(_)
+            | Self::Clock { .. }
+            | Self::Archived { .. }
+            | Self::WindowCapacity { .. } => WireVersion::SAFEGUARDS,
         }
     }
 
@@ -326,16 +333,6 @@ impl Message {
     /// has negotiated an older version, because the peer could not decode it.
     pub fn since(&self) -> WireVersion {
         self.body.since()
-    }
-
-    /// Whether this kind was added to its wire version after the first builds that speak it. Those
-    /// builds cannot decode it, and can do without it.
-    pub fn is_late_addition(&self) -> bool {
-        let was_first = matches!(
-            self.body,
-            Body::Archived { .. } | Body::Clock { .. } | Body::WindowCapacity { .. }
-        );
-        self.since() == WireVersion::SAFEGUARDS && !was_first
     }
 
     /// Appends the message's encoding to `out`. It ends with a checksum that is keyed by the

@@ -162,8 +162,8 @@ impl Environments {
         }
     }
 
-    /// Which of the processes in a view change are doubted. `voters` are those, apart from this
-    /// one, whose release says where it runs. What one has yet to say is assumed to be the worst.
+    /// Which of the processes in a view change are doubted. `voters` are those apart from this
+    /// one. What one has yet to say is assumed to be the worst.
     pub fn doubted_voters(&self, cx: &Context, voters: &[(ReplicaId, BootId)]) -> Vec<BootId> {
         let has_said = |&(voter, boot): &(ReplicaId, BootId)| {
             self.peers[voter.index()].is_some_and(|it| it.boot == boot)

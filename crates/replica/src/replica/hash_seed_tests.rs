@@ -24,7 +24,7 @@ fn the_hash_tables_are_seeded_with_a_secret_and_not_from_the_boot_id() {
         uptime: None,
         hash_seed: HashSeed(987_654_321),
         receipt_key: Arc::new(crate::FixedKey([1; 32])),
-        release: crate::Release::NEWEST,
+        offered: mendlog_base::Level::NEWEST,
     };
     assert!(!format!("{config:?}").contains("987654321"));
     let disk = Arc::new(MemoryDisk::default());

@@ -195,7 +195,7 @@ impl Replica {
             key_seed,
             hash_seed,
             receipt_key,
-            release,
+            offered,
         } = config;
         let archiver = Archiver::new(archive, cluster.clone());
         found.doubt_pruning(|epoch| {
@@ -223,8 +223,8 @@ impl Replica {
             me,
             boot: BootId(seed),
             founding: membership.founding(),
-            release,
-            levels: Levels::new(release.level, state.critical.levels, state.head),
+            offered,
+            levels: Levels::new(offered, state.critical.levels, state.head),
             quorums: Quorums::of(cluster.replicas),
             tuning,
             window_capacities: Default::default(),
@@ -431,12 +431,6 @@ impl Replica {
         self.log.commit()
     }
 
-    /// For tests: has this process commit from now on as the previous release does (rule 17).
-    pub fn stop_recording_commits(&mut self) {
-        self.cx.tuning.records_commits = false;
-        self.node.set_commit_limit(None);
-    }
-
     /// The end of the log that this replica has durably vouched for, if its disk had no room for it.
     pub fn vouched(&self) -> Option<Head> {
         let hard_state = self.superblock_writer.durable().hard_state;
@@ -617,10 +611,11 @@ impl Replica {
         let is_too_far = self.log.short_of_start() > cx.tuning.window_blocks;
         let lacks_room = self.log.is_out_of_room() || is_too_far && self.health.must_not_grow(cx);
         let hard_state = self.node.hard_state();
-        // An older release would not report the vouched log, and so could let a view drop it.
-        let is_raised = self.is_raised_for_vouching(view);
-        let may_vouch = cx.release.level >= Level::SAFEGUARDS && !hard_state.lost_state;
-        if !lacks_room || !may_vouch || hard_state.log_view == view || !self.is_prefix_of(view) {
+        if !lacks_room
+            || hard_state.lost_state
+            || hard_state.log_view == view
+            || !self.is_prefix_of(view)
+        {
             return self.abandon_overflow();
         }
         // The disk is about to hold entries, so it must first say where it got them (rule 17).
@@ -628,23 +623,9 @@ impl Replica {
         if self.environments.is_noted() {
             let commit = self.log.heard_commit();
             let required = self.superblock_writer.state().critical.levels.required;
-            self.overflow.poll(
-                &mut self.cx,
-                &mut self.repairer,
-                commit,
-                is_raised,
-                required,
-            );
+            self.overflow
+                .poll(&mut self.cx, &mut self.repairer, commit, required);
         }
-    }
-
-    /// Whether the ledger is known to be at the level that allows vouching. A full disk may have had
-    /// no room for the raise, so the word of the primary of `view` counts too.
-    fn is_raised_for_vouching(&self, view: View) -> bool {
-        let primary = self.cx.quorums.owner(view);
-        let claim = self.peers.gossip(&self.cx).find(|it| it.0 == primary);
-        let claimed = claim.map_or(Level::FIRST, |(_, gossip)| gossip.level);
-        self.cx.levels.in_force().max(claimed) >= Level::SAFEGUARDS
     }
 
     /// The levels that the superblock should record. A disk that vouches for a view requires the
@@ -743,8 +724,7 @@ impl Replica {
     /// (rule 17).
     fn doubt_voters(&mut self) {
         if self.node.role_info() == RoleInfo::Candidate && Note::are_kept(&self.cx) {
-            let mut voters = self.node.voters_boots();
-            voters.retain(|&(voter, _)| self.peers.offered(voter) >= Level::SAFEGUARDS);
+            let voters = self.node.voters_boots();
             let doubted = self.environments.doubted_voters(&self.cx, &voters);
             self.node.set_doubted_voters(doubted);
         }
@@ -898,9 +878,7 @@ impl Replica {
         } else {
             self.peers.gossip(cx).map(|it| it.0).collect()
         };
-        let awaited = in_touch
-            .iter()
-            .filter(|&peer| peer != cx.me && !self.commit_recorder.is_earlier(peer));
+        let awaited = in_touch.iter().filter(|&peer| peer != cx.me);
         !self.environments.has_noted(awaited.collect())
     }
 

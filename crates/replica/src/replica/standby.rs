@@ -46,7 +46,7 @@ impl Replica {
         if let Some(level) = self.cx.levels.refused().filter(|_| self.stopped.is_none()) {
             self.stop(StopReason::LevelNotOffered {
                 level,
-                offered: self.cx.release.level,
+                offered: self.cx.offered,
             });
         }
         if self.stopped.is_none()
@@ -127,7 +127,7 @@ impl Replica {
         if !self.founder.is_verified(from, message.boot) {
             return false;
         }
-        if message.levels.in_force > self.cx.release.level {
+        if message.levels.in_force > self.cx.offered {
             self.peers.detector.disconnected(from);
             return false;
         }

@@ -73,7 +73,7 @@ fn a_committed_entry_of_an_unknown_kind_stops_the_replica_at_every_start() {
             uptime: None,
             hash_seed: crate::HashSeed(1),
             receipt_key: Arc::new(crate::FixedKey([1; 32])),
-            release: crate::Release::NEWEST,
+            offered: mendlog_base::Level::NEWEST,
         };
         let disk = Arc::new(MemoryDisk::default());
         mendlog_offline::format(&*disk, &config.cluster, config.me, None, 1).unwrap();

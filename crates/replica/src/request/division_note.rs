@@ -7,7 +7,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Level, Position};
+use mendlog_base::Position;
 use mendlog_state::StateMachine;
 use mendlog_store::NoteKind;
 
@@ -42,7 +42,7 @@ pub(crate) struct DivisionNote {
 impl DivisionNote {
     /// Reads the note.
     pub fn open(cx: &Context) -> Self {
-        let (note, recalled) = if cx.release.level >= Level::SAFEGUARDS && cx.founding.is_some() {
+        let (note, recalled) = if cx.founding.is_some() {
             let owner = (cx.me, cx.store.ledger());
             Note::read::<Contents>(cx.store.disk(), owner, NoteKind::Division)
         } else {

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_archive::MemoryBucket;
-use mendlog_base::{Instant, ReplicaId, Timestamp};
+use mendlog_base::{Instant, Level, ReplicaId, Timestamp};
 use mendlog_ledger::{Caller, KeySeed, Request};
 use mendlog_offline::restore::{Destination, History, Plan, Sequential, Settings, Sources};
 use mendlog_replica::{
-    ArchiveConfig, Call, CallToken, Cluster, Config, Effect, FixedKey, Now, Rejection, Release,
-    Replica, Reply, Tuning,
+    ArchiveConfig, Call, CallToken, Cluster, Config, Effect, FixedKey, Now, Rejection, Replica,
+    Reply, Tuning,
 };
 use mendlog_state::{Found, Query, Receipt};
 use mendlog_store::{Geometry, MemoryDisk};
@@ -53,10 +53,10 @@ impl Host {
     pub fn start(
         disk: &Arc<MemoryDisk>,
         bucket: &Arc<MemoryBucket>,
-        release: Release,
+        offered: Level,
         wall: Timestamp,
     ) -> Self {
-        Self::start_in(cluster(), disk, bucket, release, wall)
+        Self::start_in(cluster(), disk, bucket, offered, wall)
     }
 
     /// Like [`start`](Self::start), for a disk of another cluster than the golden one.
@@ -64,7 +64,7 @@ impl Host {
         cluster: Cluster,
         disk: &Arc<MemoryDisk>,
         bucket: &Arc<MemoryBucket>,
-        release: Release,
+        offered: Level,
         wall: Timestamp,
     ) -> Self {
         let config = Config {
@@ -82,7 +82,7 @@ impl Host {
             uptime: None,
             hash_seed: mendlog_replica::HashSeed(1),
             receipt_key: Arc::new(FixedKey([8; 32])),
-            release,
+            offered,
         };
         let now = Now {
             instant: Instant(0),

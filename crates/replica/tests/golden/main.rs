@@ -16,7 +16,6 @@ use mendlog_base::{Hash, Level, Position};
 use mendlog_ledger::{AccountId, Operation, Outcome, TransferId, TransferKind};
 use mendlog_offline::recovery::Survey;
 use mendlog_offline::restore::{ArchiveCheck, Replay, Sequential};
-use mendlog_replica::Release;
 use mendlog_state::{Entry, Found, Query, ReceiptOf};
 use mendlog_store::{Disk, FileName, MemoryDisk};
 
@@ -45,9 +44,9 @@ impl Golden {
         text.unwrap_or_else(|_| panic!("level {level} has no {file}; see testing/golden/README.md"))
     }
 
-    /// Loads the golden ledger of each compatibility level.
+    /// Loads the golden ledger of each released level.
     fn all() -> impl Iterator<Item = Self> {
-        (Level::FIRST.0..=Level::NEWEST.0)
+        (Level::FIRST.0..=Level::SAFEGUARDS.0)
             .map(Level)
             .map(|level| Self {
                 level,
@@ -59,7 +58,7 @@ impl Golden {
     /// Starts this build on the ledger, with its wall clock an hour after the ledger's founding.
     fn start(&self) -> Host {
         let wall = FOUNDED_AT + Duration::from_secs(3600);
-        Host::start(&self.disk, &self.bucket, Release::NEWEST, wall)
+        Host::start(&self.disk, &self.bucket, Level::NEWEST, wall)
     }
 
     /// Asserts that the line of this ledger's `facts.txt` that starts with `name` continues with
@@ -92,7 +91,7 @@ impl Golden {
 
     /// A hash of every entry's receipt, and of the consistency proof from every size of the tree.
     fn proofs(&self) -> String {
-        let mut host = Host::start(&self.disk, &self.bucket, Release::NEWEST, FOUNDED_AT);
+        let mut host = Host::start(&self.disk, &self.bucket, Level::NEWEST, FOUNDED_AT);
         let status = host.replica.status();
         let first = status.receipts.first.unwrap();
         let mut text = String::new();
@@ -172,7 +171,7 @@ fn a_golden_directory_verifies_and_starts_in_the_same_state() {
         assert!(verification.damage.is_empty(), "{verification:?}");
         // Start with the clock at the time when the ledger was created. With a later clock the
         // replica could log a move of the ID window, which would change its state hash.
-        let mut host = Host::start(&golden.disk, &golden.bucket, Release::NEWEST, FOUNDED_AT);
+        let mut host = Host::start(&golden.disk, &golden.bucket, Level::NEWEST, FOUNDED_AT);
         golden.expect("state:", &host.state());
         assert_eq!(host.replica.status().level, golden.level);
     }
@@ -190,7 +189,7 @@ fn a_restore_of_a_golden_archive_writes_the_same_bytes_and_starts() {
     for mut golden in Golden::all() {
         let written = golden.restore();
         golden.expect("restore:", &written);
-        let mut host = Host::start(&golden.disk, &golden.bucket, Release::NEWEST, FOUNDED_AT);
+        let mut host = Host::start(&golden.disk, &golden.bucket, Level::NEWEST, FOUNDED_AT);
         golden.expect("restored state:", &host.state());
     }
 }
@@ -205,7 +204,7 @@ fn a_restore_of_a_golden_archive_verifies_and_starts_with_all_that_it_wrote() {
         assert!(golden.bucket.with_objects(|it| it.contains_key(&record)));
         let verification = mendlog_offline::verify(disk.clone()).unwrap();
         assert!(verification.damage.is_empty(), "{verification:?}");
-        let mut host = Host::start(&disk, &golden.bucket, Release::NEWEST, FOUNDED_AT);
+        let mut host = Host::start(&disk, &golden.bucket, Level::NEWEST, FOUNDED_AT);
         golden.expect("restored state:", &host.state());
     }
 }
@@ -273,7 +272,7 @@ fn a_disk_that_was_recovered_without_its_restored_entry_gets_it_when_it_starts()
 
         let cluster = survey.cluster().clone();
         let bucket = Arc::default();
-        let mut host = Host::start_in(cluster, &disk, &bucket, Release::NEWEST, FOUNDED_AT);
+        let mut host = Host::start_in(cluster, &disk, &bucket, Level::NEWEST, FOUNDED_AT);
         host.run_for(Duration::from_secs(5));
         let Found::Restores(restores) = host.read(Query::Restores) else {
             panic!("that is not the list of restores");
@@ -328,7 +327,7 @@ fn write_the_golden_ledger_of_the_newest_level() {
         .expect("this level already has golden files, which must not change");
     let write = |file, text: String| std::fs::write(Golden::path(level, file), text).unwrap();
 
-    let (disk, bucket) = script::run(Release::NEWEST);
+    let (disk, bucket) = script::run(Level::NEWEST);
     write("directory.txt", dump::of_disk(&disk));
     write("archive.txt", dump::of_bucket(&bucket));
     let mut golden = Golden {
@@ -344,7 +343,7 @@ fn write_the_golden_ledger_of_the_newest_level() {
     };
     let proofs = copy.proofs();
     let written = golden.restore();
-    let restored = Host::start(&golden.disk, &golden.bucket, Release::NEWEST, FOUNDED_AT).state();
+    let restored = Host::start(&golden.disk, &golden.bucket, Level::NEWEST, FOUNDED_AT).state();
     write(
         "facts.txt",
         format!(

@@ -11,7 +11,6 @@ use mendlog_ledger::{
     Control, Currency, IdWindow, Limit, Operation, Outcome, Reason, Reference, Request, RequestId,
     SetLimit, Transfer, TransferId, TransferKind,
 };
-use mendlog_replica::Release;
 use mendlog_state::{Found, Query, Receipt};
 use mendlog_store::MemoryDisk;
 
@@ -57,7 +56,7 @@ struct Script {
 }
 
 /// Founds a ledger as `release`, and returns its disk and its archive at the end of the script.
-pub fn run(release: Release) -> (Arc<MemoryDisk>, Arc<MemoryBucket>) {
+pub fn run(offered: Level) -> (Arc<MemoryDisk>, Arc<MemoryBucket>) {
     let disk = Arc::new(MemoryDisk::default());
     let bucket = Arc::new(MemoryBucket::default());
     let id_window = IdWindow {
@@ -65,21 +64,21 @@ pub fn run(release: Release) -> (Arc<MemoryDisk>, Arc<MemoryBucket>) {
         entries: 8,
     };
     mendlog_offline::format(&*disk, &host::cluster(), ReplicaId(0), Some(id_window), 1).unwrap();
-    let host = Host::start(&disk, &bucket, release, FOUNDED_AT);
+    let host = Host::start(&disk, &bucket, offered, FOUNDED_AT);
     let mut script = Script { host, requests: 0 };
     script.open_accounts();
     script.pay();
-    script.send_controls(release);
-    if release.level >= Level::RECEIPTS {
+    script.send_controls(offered);
+    if offered >= Level::RECEIPTS {
         script.fill_receipt_tree();
     }
-    if release.level >= Level::SAFEGUARDS {
+    if offered >= Level::SAFEGUARDS {
         script.meet_safeguards();
     }
     script.fill(100..104);
 
     let (plan, disk) = host::restore(&bucket);
-    script.host = Host::start(&disk, &bucket, release, script.host.now.wall);
+    script.host = Host::start(&disk, &bucket, offered, script.host.now.wall);
     script.control(&[Control::Open {
         incarnation: plan.founding.incarnation,
     }]);
@@ -187,7 +186,7 @@ impl Script {
         self.host.run_for(Duration::from_secs(3));
     }
 
-    fn send_controls(&mut self, release: Release) {
+    fn send_controls(&mut self, offered: Level) {
         self.control(&[
             Control::SetLimit(SetLimit {
                 bank: Some(BankId(2)),
@@ -216,7 +215,7 @@ impl Script {
             Control::CloseCycle { cycle: 0 },
             Control::AcceptArchiveLoss { epochs: 0 },
         ]);
-        self.control(&[Control::RaiseLevel(release.level)]);
+        self.control(&[Control::RaiseLevel(offered)]);
     }
 
     /// Has bank 1 open accounts inside and outside its range, and place a hold that only what it has

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use mendlog_base::ReplicaId;
-use mendlog_replica::{Config, Status};
+use mendlog_replica::{Config, Status, WireVersion};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -140,14 +140,14 @@ impl Monitor {
     fn sample(&self, status: &Status, latencies: Vec<(u64, u64)>) -> ConsoleSample {
         let disk_seconds_left = self.metrics.disk_seconds_left(status, &self.config);
         let system = rustix::system::uname();
-        let release = self.config.release;
+        let offered = self.config.offered;
         ConsoleSample {
             reserve_bytes: self.config.tuning.reserve_bytes,
             host: system.nodename().to_string_lossy().into_owned(),
             address: self.address.to_string(),
             version: self.version.to_owned(),
-            wire_versions: (release.wire.oldest_compatible().0, release.wire.0),
-            offered_level: release.level.0,
+            wire_versions: (WireVersion::OLDEST.0, WireVersion::NEWEST.0),
+            offered_level: offered.0,
             uptime_seconds: self.started.elapsed().as_secs(),
             ..ConsoleSample::new(status, disk_seconds_left, latencies)
         }

@@ -9,6 +9,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use mendlog_replica::{
     BucketCounters, BucketHealth, BucketStatus, DurationHistogram, ReasonCounts, Role, Status,
+    WireVersion,
 };
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
@@ -183,7 +184,7 @@ fn replication(page: &mut Page, monitor: &Monitor, status: &Status) {
         "1 for the version that is running",
         [(monitor.version, true)],
     );
-    let release = monitor.config.release;
+    let offered = monitor.config.offered;
     page.level(
         "level",
         "The ledger's level, as far as this replica knows",
@@ -192,17 +193,17 @@ fn replication(page: &mut Page, monitor: &Monitor, status: &Status) {
     page.level(
         "offered_level",
         "The highest level that this replica can run at",
-        release.level.0,
+        offered.0,
     );
     page.level(
         "oldest_wire_version",
         "The oldest wire version that this replica speaks",
-        release.wire.oldest_compatible().0,
+        WireVersion::OLDEST.0,
     );
     page.level(
         "newest_wire_version",
         "The newest wire version that this replica speaks",
-        release.wire.0,
+        WireVersion::NEWEST.0,
     );
     page.labelled(
         "role",

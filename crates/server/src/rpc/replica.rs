@@ -13,7 +13,7 @@ use connectrpc::{ConnectError, RequestContext, Response, ServiceRequest, Service
 use mendlog_api as api;
 use mendlog_replica::{
     ArchiveStatus, BucketHealth, BucketStatus, Call, PeerStatus, Reply, Role,
-    StateTransferProgress, Status,
+    StateTransferProgress, Status, WireVersion,
 };
 
 use super::dispatch::Dispatcher;
@@ -164,9 +164,9 @@ fn status(shared: &Shared, status: Status) -> api::GetStatusResponse {
         receipt_key_error: status.receipts.key_error.unwrap_or_default(),
         first_receipt_position: status.receipts.first.unwrap_or_default().0,
         signed_position: status.receipts.signed.0,
-        oldest_wire_version: config.release.wire.oldest_compatible().0.into(),
-        newest_wire_version: config.release.wire.0.into(),
-        offered_level: config.release.level.0.into(),
+        oldest_wire_version: WireVersion::OLDEST.0.into(),
+        newest_wire_version: WireVersion::NEWEST.0.into(),
+        offered_level: config.offered.0.into(),
         level: status.level.0.into(),
         required_level: status.required_level.0.into(),
         catch_up: status.catch_up.map(catch_up).into(),

@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use mendlog_base::{Position, ReplicaId};
-use mendlog_replica::{Lane, Release};
+use mendlog_base::{Level, Position, ReplicaId};
+use mendlog_replica::Lane;
 use mendlog_store::{BLOCK_SIZE, FileName};
 
 use super::Cluster;
@@ -105,9 +105,9 @@ impl Cluster {
     }
 
     /// Installs a release on these machines. Each runs it from its replica's next start.
-    pub fn install(&mut self, whom: impl IntoIterator<Item = u8>, release: Release) -> &mut Self {
+    pub fn install(&mut self, whom: impl IntoIterator<Item = u8>, offered: Level) -> &mut Self {
         self.each(whom, |world, replica| {
-            world.machine(replica).release = release
+            world.machine(replica).offered = offered
         })
     }
 

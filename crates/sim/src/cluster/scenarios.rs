@@ -73,13 +73,13 @@ impl Cluster {
     }
 
     /// Commits a transfer, and cuts the primary's power before any backup learns of the commit.
-    /// Heartbeats, which would carry that news, are dropped meanwhile. The client has its
-    /// acknowledgment, but the backups do not know that the transfer is committed. For that, the
-    /// primary commits it as the previous release does, without having it recorded.
+    /// No disk has recorded the commit, as after [`ack_and_crash`](Self::ack_and_crash). Within
+    /// [`with_commit_records`](crate::with_commit_records) a majority has, and the client has its
+    /// answer. Heartbeats, which would carry the news, are then dropped.
     #[track_caller]
     pub fn commit_and_crash(&mut self, primary: u8, transfer: Transfer) -> Paid {
         if !crate::setup::ALWAYS_RECORDS.get() {
-            self.world.stop_recording_commits(ReplicaId(primary));
+            return self.ack_and_crash(primary, transfer);
         }
         let request = self.request(transfer);
         let response = self
@@ -96,8 +96,7 @@ impl Cluster {
     }
 
     /// Has every running replica flush and ack a transfer, and cuts the primary's power before it hears
-    /// of that. The disks are then as [`commit_and_crash`](Self::commit_and_crash) leaves them, although
-    /// this release has given the client no answer yet.
+    /// of that. The client has no answer yet, but every later view must keep the transfer.
     #[track_caller]
     pub fn ack_and_crash(&mut self, primary: u8, transfer: Transfer) -> Paid {
         let request = self.request(transfer);

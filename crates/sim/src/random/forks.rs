@@ -39,7 +39,7 @@ pub fn simulate_fork(seed: u64, replicas: u8, trace: Trace) -> Coverage {
     };
     let mut cluster = Cluster::with(traced.clone());
     // Some seeds first run another story, on clusters of its own and without drawing from `rng`.
-    if seed % 7 == 3 && cluster.world.setup.tuning.records_commits {
+    if seed % 7 == 3 {
         let (mut copy, mut cluster) = (Cluster::with(setup), Cluster::with(traced));
         cut_power_after_first_payment(&mut copy, &mut cluster, &mut rng.clone());
     }

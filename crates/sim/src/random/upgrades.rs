@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_base::{Level, ReplicaId, ReplicaSet};
 use mendlog_ledger::{Caller, ClientId, Control, Operation, Request, RequestId};
-use mendlog_replica::{Call, Release};
+use mendlog_replica::Call;
 
 use crate::{CrashKind, Mark, Rng, World, millis};
 
@@ -18,7 +18,7 @@ const CLIENT: ClientId = ClientId(0x0075_7067_7261_6465);
 /// release before the newest.
 pub(super) struct Upgrades {
     rng: Rng,
-    previous: Release,
+    previous: Level,
     /// The mean time between the operator's steps.
     gap: Duration,
     next_at: Duration,
@@ -34,7 +34,7 @@ impl Upgrades {
     /// that the regression tests that use those seeds keep their workloads.
     pub(super) fn draw(seed: u64, world: &mut World) -> Option<Self> {
         let mut rng = Rng::new(seed.rotate_left(23));
-        let previous = *Release::ALL.iter().rev().nth(1)?;
+        let previous = Level::SAFEGUARDS;
         if seed < 1000 || !rng.one_in(3) {
             return None;
         }
@@ -42,7 +42,7 @@ impl Upgrades {
         let share_of_old = rng.of(&[0.0, 0.2, 0.2, 0.5, 1.0]);
         for machine in &mut world.machines {
             if rng.chance(share_of_old) {
-                machine.release = previous;
+                machine.offered = previous;
             }
         }
         Some(Self {
@@ -69,22 +69,22 @@ impl Upgrades {
         let anyone = ReplicaId(self.rng.below(world.machines.len()) as u8);
         let old = self
             .rng
-            .pick(world.those(|it| it.release != Release::NEWEST).iter());
+            .pick(world.those(|it| it.offered != Level::NEWEST).iter());
         if std::mem::take(&mut self.is_racing) || self.rng.one_in(6) {
             world.coverage.reach(Mark::ReleaseRolledBack);
             self.restart(world, anyone, self.previous);
         } else if let Some(old) = old.filter(|_| !self.rng.one_in(4)) {
-            self.restart(world, old, Release::NEWEST);
+            self.restart(world, old, Level::NEWEST);
         } else {
             self.raise(world, anyone);
         }
     }
 
-    fn restart(&mut self, world: &mut World, replica: ReplicaId, release: Release) {
-        world.trace(format_args!("r{replica} gets {release:?}"));
+    fn restart(&mut self, world: &mut World, replica: ReplicaId, offered: Level) {
+        world.trace(format_args!("r{replica} gets {offered:?}"));
         let crash_kind = self.rng.of(&[CrashKind::Kill, CrashKind::PowerCut]);
         world.end(replica, crash_kind);
-        world.machine(replica).release = release;
+        world.machine(replica).offered = offered;
         world.start(replica);
     }
 
@@ -95,7 +95,7 @@ impl Upgrades {
             client: CLIENT,
             number: self.requests,
         };
-        let raise = Operation::Control(Control::RaiseLevel(Release::NEWEST.level));
+        let raise = Operation::Control(Control::RaiseLevel(Level::NEWEST));
         world.call(
             via,
             Call::Write(Request::new(id, &[raise]).expect("a raise is well-formed")),
@@ -112,8 +112,8 @@ impl Upgrades {
     /// gets upgraded, only if it hears enough newer replicas. Otherwise it would stay up without
     /// serving.
     pub(super) fn prepare_core(&self, world: &mut World, core: ReplicaSet) {
-        if world.levels.highest_required > self.previous.level {
-            let old = world.those(|it| it.release != Release::NEWEST);
+        if world.levels.highest_required > self.previous {
+            let old = world.those(|it| it.offered != Level::NEWEST);
             for replica in core.iter().filter(|&it| old.contains(it)) {
                 world.roll_forward(replica);
             }

@@ -12,7 +12,7 @@
 
 use bytes::Bytes;
 use mendlog_base::{Level, ReplicaId};
-use mendlog_replica::{Message, RecordedLog, Release};
+use mendlog_replica::{Message, RecordedLog, WireVersion};
 use mendlog_state::raised_level;
 use mendlog_store::superblock;
 
@@ -49,10 +49,10 @@ pub(crate) struct LevelChecker {
 }
 
 impl World {
-    /// Records that a process of `release` has started on machine `me`.
-    pub(super) fn observe_release(&mut self, me: ReplicaId, release: Release) {
+    /// Records that a process that offers this level has started on machine `me`.
+    pub(super) fn observe_release(&mut self, me: ReplicaId, offered: Level) {
         let seen = &mut self.levels.machines[me.index()];
-        seen.offered = seen.offered.max(release.level);
+        seen.offered = seen.offered.max(offered);
         seen.claimed = Level::FIRST;
         seen.is_outdated = false;
         // Do not rely on the last flush that was seen. The disk may have been rolled back or
@@ -61,10 +61,12 @@ impl World {
     }
 
     /// Whether a link to the replica `to` would carry this message. A real link drops the kinds of
-    /// message that the receiver's wire version lacks.
+    /// message that the receiver's wire version lacks. A process that does not offer the newest level
+    /// stands for one of the previous release.
     pub(super) fn can_carry(&self, to: ReplicaId, message: &Message) -> bool {
         let receiver = self.machines[to.index()].process.as_ref();
-        receiver.is_none_or(|process| message.since() <= process.release.wire)
+        message.since() == WireVersion::OLDEST
+            || receiver.is_none_or(|process| process.offered == Level::NEWEST)
     }
 
     /// After a replica has been polled, checks the compatibility level that its data requires and
@@ -77,7 +79,7 @@ impl World {
         let required = process.replica.required_level();
         let claimed = process.replica.level();
         ensure!(
-            required <= process.release.level,
+            required <= process.offered,
             Guarantee::Compatible,
             "replica {me} holds data of level {required}, which it does not offer"
         );
@@ -171,7 +173,7 @@ impl World {
     /// Restarts a replica with the newest release.
     pub(crate) fn roll_forward(&mut self, me: ReplicaId) {
         self.end(me, CrashKind::Kill);
-        self.machine(me).release = Release::NEWEST;
+        self.machine(me).offered = Level::NEWEST;
         self.start(me);
     }
 }

@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use mendlog_base::{Instant, Position, ReplicaId, ReplicaSet};
+use mendlog_base::{Instant, Level, Position, ReplicaId, ReplicaSet};
 use mendlog_replica::{
-    ArchiveConfig, CallToken, Config, EpochReplay, Job, Lane, Now, OpenError, Rejection, Release,
+    ArchiveConfig, CallToken, Config, EpochReplay, Job, Lane, Now, OpenError, Rejection,
     ReplayFailure, ReplayRoom, Replica, Status, Unavailability, Uptime,
 };
 use parking_lot::MutexGuard;
@@ -40,7 +40,7 @@ pub struct Machine {
     /// A digest of the addresses with which the replica runs from its next start.
     pub environment: u64,
     /// The release that is installed, which the replica runs from its next start.
-    pub release: Release,
+    pub offered: Level,
     pub(super) stalled_lanes: Vec<Lane>,
     pub(super) process: Option<Process>,
     pub(super) boots: u64,
@@ -90,7 +90,7 @@ pub struct Image {
 /// A running replica, and the state that the server would keep around it.
 pub(super) struct Process {
     pub(super) replica: Replica,
-    pub(super) release: Release,
+    pub(super) offered: Level,
     pub(super) started: Duration,
     /// What the replica's monotonic clock read when the process started.
     pub(super) origin: Instant,
@@ -138,7 +138,7 @@ impl Machine {
             forged: false,
             foreign: false,
             environment: 0,
-            release: Release::NEWEST,
+            offered: Level::NEWEST,
             stalled_lanes: Vec::new(),
             process: None,
             boots: 0,
@@ -300,7 +300,7 @@ impl World {
             })),
             addresses: None,
         };
-        let release = self.machine(me).release;
+        let offered = self.machine(me).offered;
         let seed = self.rng.any();
         let origin = Instant(self.rng.scale(0..=1 << 50));
         let machine = &mut self.machines[me.index()];
@@ -322,7 +322,7 @@ impl World {
             archive,
             key_seed: KEY_SEED,
             hash_seed: mendlog_replica::HashSeed(!seed),
-            release,
+            offered,
             receipt_key: Arc::new(crate::check::key_of(me)),
         };
         let machine = &mut self.machines[me.index()];
@@ -349,7 +349,7 @@ impl World {
         machine.boots += 1;
         machine.process = Some(Process {
             replica,
-            release,
+            offered,
             started: self.now,
             origin,
             committed_at_start: self.truth.commit_position(),
@@ -360,7 +360,7 @@ impl World {
             calls: BTreeMap::new(),
             pause: None,
         });
-        self.observe_release(me, release);
+        self.observe_release(me, offered);
         let machine = self.machine(me);
         if machine.disk.drive().dead {
             let crash_kind = machine.crash_kind;

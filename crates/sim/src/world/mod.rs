@@ -266,12 +266,6 @@ impl World {
         );
     }
 
-    /// Has a running replica commit as the previous release does, until its process ends.
-    pub fn stop_recording_commits(&mut self, me: ReplicaId) {
-        let process = self.machines[me.index()].process.as_mut();
-        process.expect("it is up").replica.stop_recording_commits();
-    }
-
     /// How long a replica may take to answer a call: its own call timeout, plus an eighth and 100
     /// ms in case its clock runs slow.
     fn time_limit(&self) -> Duration {

@@ -1,9 +1,9 @@
 //! The cluster clock: holds must expire on time although some clocks are wrong.
 //! `assert_guarantees_hold` checks each expiry against real time.
 
-use mendlog_base::{ReplicaId, Timestamp};
+use mendlog_base::{Level, ReplicaId, Timestamp};
 use mendlog_ledger::{Operation, Outcome, Transfer};
-use mendlog_replica::{Call, Event, Rejection, Release, Reply, Unavailability};
+use mendlog_replica::{Call, Event, Rejection, Reply, Unavailability};
 use mendlog_sim::{
     Clock, Cluster, CrashKind, Messages, RuleAction, Setup, account, hold, millis, seconds,
     transfer,
@@ -507,11 +507,11 @@ fn the_status_says_that_the_logs_time_is_ahead_of_the_clocks() {
 #[test]
 fn a_hold_that_reaches_a_suspended_primary_as_it_wakes_lasts_its_timeout() {
     // Peers of the previous release send their clocks only in gossip.
-    let previous = Release::ALL[Release::ALL.len() - 2];
-    for (phase, release) in (0..10).flat_map(|it| [(it, Release::NEWEST), (it, previous)]) {
+    let previous = Level::RECEIPTS;
+    for (phase, offered) in (0..10).flat_map(|it| [(it, Level::NEWEST), (it, previous)]) {
         let mut cluster = Cluster::formatted(Setup::of(6));
         for replica in [B, C, D] {
-            cluster.world.machine(ReplicaId(replica)).release = release;
+            cluster.world.machine(ReplicaId(replica)).offered = offered;
         }
         cluster.nominate(A).start(ALL).run_until_leading(A).heal();
         cluster.commit_all([1, 2].map(|id| Operation::Account(account(id))));

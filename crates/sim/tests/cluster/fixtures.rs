@@ -1,7 +1,7 @@
 //! Names and starting points that many test files share.
 
+use mendlog_base::Level;
 use mendlog_ledger::{Operation, Transfer};
-use mendlog_replica::Release;
 use mendlog_sim::{Cluster, Paid, Setup, account, seconds, transfer};
 use mendlog_store::{FileName, TableKind};
 
@@ -20,14 +20,7 @@ pub fn six() -> Cluster {
     Cluster::led_by(A, Setup::of(6))
 }
 
-/// Starts six replicas that commit as they do under a primary of the previous release, so that a
-/// client can know of a commit that no superblock has recorded.
-pub fn six_without_commit_records() -> Cluster {
-    Cluster::led_by(A, Setup::of(6).without_commit_records())
-}
-
-/// [`Cluster::commit_and_crash`] or [`Cluster::ack_and_crash`]. They leave the same disks, under the
-/// previous release's primary and under this one's.
+/// A way to have a primary commit a payment, such as [`Cluster::ack_and_crash`].
 pub type PayAndCrash = fn(&mut Cluster, u8, Transfer) -> Paid;
 
 /// Starts six replicas that take a checkpoint every few payments.
@@ -104,16 +97,16 @@ pub fn newest(cluster: &Cluster, replica: u8, kind: TableKind) -> FileName {
     )
 }
 
-/// Starts replicas of the newest release, on a ledger that is still at the level before.
+/// Starts replicas of the newest release, on a ledger that is still at level 2.
 pub fn before_the_raise(setup: Setup) -> Cluster {
     let mut cluster = Cluster::formatted(setup);
     let all = cluster.all();
-    cluster.install(all.clone(), Release::ALL[Release::ALL.len() - 2]);
+    cluster.install(all.clone(), Level::RECEIPTS);
     let accounts = (1..=4).map(|id| Operation::Account(account(id)));
     cluster.start(all.clone()).commit_all(accounts);
     cluster.assert_converges().stop(all.clone());
     cluster
-        .install(all.clone(), Release::NEWEST)
+        .install(all.clone(), Level::NEWEST)
         .nominate(A)
         .start(all);
     cluster.run_until_leading(A).heal().assert_converges();

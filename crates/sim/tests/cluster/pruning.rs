@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use mendlog_base::{Position, ReplicaId};
-use mendlog_replica::{Call, Event, Lane, PruneReason, Rejection, Release};
+use mendlog_base::{Level, Position, ReplicaId};
+use mendlog_replica::{Call, Event, Lane, PruneReason, Rejection};
 use mendlog_sim::{
     BlockLocation, Cluster, Corruption, Messages, Paid, Setup, is_superblock, millis, replicas,
     scrub_despite_bucket_faults, seconds, transfer,
@@ -428,14 +428,14 @@ fn a_replica_that_nobody_remembers_says_that_it_needs_the_archive_and_then_rejoi
 
 /// Requires four replicas to serve with the archive down, although one of them was away while the
 /// rest pruned with `release`. By then all run the newest release.
-fn assert_four_serve_after_pruning_with(release: Release) {
+fn assert_four_serve_after_pruning_with(offered: Level) {
     let mut cluster = before_the_raise(archived(6, Duration::ZERO));
-    cluster.stop(ALL).install(ALL, release).start(ALL);
+    cluster.stop(ALL).install(ALL, offered).start(ALL);
     let paid = cluster.commit(transfer(1, 2, 100));
     let left_at = cluster.commit_blocks(8).assert_converges().status(F).commit;
     let position = left_at + 2 * EPOCH_BLOCKS as u64;
     prune(cluster.crash([F]), A..=E, position).stop(A..=E);
-    cluster.install(ALL, Release::NEWEST).start(A..=E);
+    cluster.install(ALL, Level::NEWEST).start(A..=E);
     cluster.assert_converges();
 
     cut_off_from_archive(&mut cluster, ALL).crash([A, B]);
@@ -453,13 +453,13 @@ fn assert_four_serve_after_pruning_with(release: Release) {
 
 #[test]
 fn four_serve_without_the_archive_at_level_2_if_this_release_did_the_pruning() {
-    assert_four_serve_after_pruning_with(Release::NEWEST);
+    assert_four_serve_after_pruning_with(Level::NEWEST);
 }
 
 #[test]
 #[should_panic(expected = "payments waited for the archive")]
 fn known_bug_e117_four_serve_without_the_archive_if_the_previous_release_did_the_pruning() {
-    assert_four_serve_after_pruning_with(Release::ALL[Release::ALL.len() - 2]);
+    assert_four_serve_after_pruning_with(Level::RECEIPTS);
 }
 
 #[test]

@@ -198,7 +198,6 @@ fn a_disk_whose_uncommitted_tail_ends_in_damage_is_not_a_witness() {
 
 #[test]
 fn a_damaged_tail_that_four_held_is_said_to_be_at_risk_and_its_bytes_are_saved() {
-    recover_a_damaged_tail_that_four_held(Cluster::commit_and_crash);
     recover_a_damaged_tail_that_four_held(Cluster::ack_and_crash);
 }
 
@@ -243,7 +242,7 @@ fn recover_a_damaged_tail_that_four_held(pay: PayAndCrash) {
 
 #[test]
 fn a_tail_that_is_damaged_everywhere_in_different_entries_is_spliced_and_kept() {
-    let mut cluster = six_without_commit_records();
+    let mut cluster = six();
     let transfers = [1, 2].map(|amount| Operation::Transfer(transfer(1, 2, amount)));
     let first = cluster
         .lose(Messages::of("heartbeat"))
@@ -272,7 +271,7 @@ fn a_tail_that_is_damaged_everywhere_in_different_entries_is_spliced_and_kept() 
 #[test]
 fn consecutive_blocks_of_the_tail_with_no_header_left_are_spliced_and_kept() {
     for intact_blocks in [0, 1] {
-        let mut cluster = six_without_commit_records();
+        let mut cluster = six();
         let transfers = (1..=600).map(|amount| Operation::Transfer(transfer(1, 2, amount)));
         cluster
             .run_for(seconds(1))
@@ -1039,15 +1038,11 @@ fn a_recovery_is_refused_if_the_longest_log_has_pruned_the_others_commit_points(
 
 #[test]
 fn a_recovery_is_refused_on_the_machine_of_any_holder_that_has_pruned_the_others_commit_points() {
-    let mut copy = Cluster::led_by(A, archived(6, Duration::ZERO).without_commit_records());
+    let mut copy = Cluster::led_by(A, archived(6, Duration::ZERO));
     copy.commit(transfer(2, 1, 7));
     prune(&mut copy, ALL, Position(32)).run_for(seconds(10));
     // E gets one more entry, but stops before its disk says that the entry is committed.
-    if copy.world.setup.tuning.records_commits {
-        copy.hide_commits_from([E]).crash([B]);
-    } else {
-        copy.crash([B, C]);
-    }
+    copy.hide_commits_from([E]).crash([B]);
     let last = copy.commit(transfer(2, 1, 7)).position;
     copy.run_until("E has the entry", |it| it.status(E).durable == last);
     copy.crash([E]).run_for(seconds(1)).crash(ALL);
@@ -1187,7 +1182,7 @@ fn a_recovery_that_gives_up_entries_refuses_cursors_from_beyond_the_kept_log() {
 /// A stopped cluster of which only B and C have their disks. Each has damaged another entry of the
 /// last block, whose last position is returned, and neither knows it to be committed.
 fn with_a_tail_that_takes_two_disks() -> (Cluster, Position) {
-    let mut cluster = six_without_commit_records();
+    let mut cluster = six();
     let transfers = [1, 2].map(|amount| Operation::Transfer(transfer(1, 2, amount)));
     cluster
         .run_for(seconds(1))

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use mendlog_sim::{Coverage, Mark, Run, Setup, Trace, simulate, simulate_disaster, simulate_with};
+use mendlog_sim::{Coverage, Mark, Run, Trace, simulate, simulate_disaster};
 
 fn run(seeds: Range<u64>, replicas: u8) -> Vec<Run> {
     let mut runs = Vec::new();
@@ -71,24 +71,6 @@ fn clusters_of_six_keep_every_guarantee_through_every_kind_of_fault() {
         .filter(|&(_, count)| count == 0)
         .collect();
     assert!(unseen.is_empty(), "never came up: {unseen:?}");
-}
-
-/// Backups count acks only under such a primary. To replay a seed, use `simulate_with`.
-#[test]
-fn clusters_of_six_keep_every_guarantee_if_they_commit_as_the_previous_release_does() {
-    let run = |seed| {
-        let run = || simulate_with(seed, 6, Trace::Off, Setup::without_commit_records);
-        std::panic::catch_unwind(run).unwrap_or_else(|_| panic!("seed {seed} failed"))
-    };
-    let runs: Vec<_> = (0..200).map(run).collect();
-    let cross_site = runs
-        .iter()
-        .filter(|run| run.committed_across_sites())
-        .count();
-    assert!(
-        cross_site * 3 >= runs.len(),
-        "only {cross_site} took the cross-site commit path"
-    );
 }
 
 #[test]

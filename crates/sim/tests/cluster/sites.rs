@@ -2,7 +2,6 @@
 //! writes from their own state. They do so only under a primary of the previous release, which does
 //! not wait for commits to be recorded (rule 17). Each test runs under this release's primary too.
 
-use mendlog_base::ReplicaId;
 use mendlog_ledger::{AccountId, Caller, Operation, Request, Transfer, TransferId};
 use mendlog_replica::{Call, Lane, Rejection, Reply};
 use mendlog_sim::{Cluster, Messages, millis, seconds, transfer};
@@ -13,20 +12,13 @@ use crate::fixtures::*;
 /// Starts six replicas in three sites (A and B, C and D, E and F), with a round trip of 10 ms
 /// between any two sites.
 fn three_sites() -> Cluster {
-    spread(six_without_commit_records())
-}
-
-fn spread(mut cluster: Cluster) -> Cluster {
+    let mut cluster = six();
     for site in [[A, B], [C, D], [E, F]] {
         let others = cluster.all_but(site);
         cluster.delay(site, others, millis(5));
     }
     cluster.run_for(seconds(2));
     cluster
-}
-
-fn records_commits(cluster: &Cluster) -> bool {
-    cluster.world.setup.tuning.records_commits
 }
 
 fn early_answers(cluster: &Cluster) -> u64 {
@@ -36,7 +28,8 @@ fn early_answers(cluster: &Cluster) -> u64 {
 }
 
 #[test]
-fn a_payment_through_any_site_takes_one_round_trip_and_not_two() {
+#[should_panic(expected = "through 0")]
+fn known_bug_a180_a_recorded_payment_through_any_site_takes_one_round_trip_and_not_two() {
     let mut cluster = three_sites();
     for frontend in ALL {
         let token = cluster.submit(frontend, transfer(1, 2, 1));
@@ -50,16 +43,8 @@ fn a_payment_through_any_site_takes_one_round_trip_and_not_two() {
 }
 
 #[test]
-#[should_panic(expected = "through 0")]
-fn known_bug_a180_a_recorded_payment_through_any_site_takes_one_round_trip_and_not_two() {
-    mendlog_sim::with_commit_records(&[
-        a_payment_through_any_site_takes_one_round_trip_and_not_two,
-    ]);
-}
-
-#[test]
 fn recording_a_payment_takes_one_more_round_trip_even_while_others_are_being_recorded() {
-    let mut cluster = spread(six());
+    let mut cluster = three_sites();
     for (frontend, limit) in [(A, 32), (C, 42)] {
         let mut tokens = Vec::new();
         for elapsed in 0..100 {
@@ -74,7 +59,7 @@ fn recording_a_payment_takes_one_more_round_trip_even_while_others_are_being_rec
 
 #[test]
 fn a_medium_batch_skips_the_relay_between_sites_and_a_full_request_does_not() {
-    let mut cluster = spread(six());
+    let mut cluster = three_sites();
     let mut is_relayed = |transfers| {
         let relayed = |cluster: &Cluster| {
             let pushed = |backup| cluster.status(backup).counters.pushed_blocks;
@@ -90,7 +75,7 @@ fn a_medium_batch_skips_the_relay_between_sites_and_a_full_request_does_not() {
 
 #[test]
 fn replicas_that_are_close_leave_the_counting_to_the_primary() {
-    let mut cluster = six_without_commit_records();
+    let mut cluster = six();
     cluster
         .run_for(seconds(2))
         .tap(Messages::of("ack"))
@@ -100,8 +85,10 @@ fn replicas_that_are_close_leave_the_counting_to_the_primary() {
     assert_eq!(cluster.held(&Messages::all()), 0);
 }
 
+/// The frontend does answer nothing on three acks, but then it needs the primary's answer.
 #[test]
-fn a_frontend_that_has_heard_three_acks_answers_nothing() {
+#[should_panic(expected = "Unavailable(Deadline)")]
+fn known_bug_a180_a_frontend_answers_a_recorded_payment_from_its_own_state() {
     let mut cluster = three_sites();
     cluster.stall([B, E, F], Lane::Superblock);
     let token = cluster.submit(C, transfer(1, 2, 1));
@@ -116,7 +103,7 @@ fn a_frontend_that_has_heard_three_acks_answers_nothing() {
 
 #[test]
 fn a_frontend_answers_nothing_until_four_have_acked_and_four_have_recorded() {
-    let mut cluster = spread(six());
+    let mut cluster = three_sites();
     cluster.stall([B, E, F], Lane::Superblock);
     let token = cluster.submit(C, transfer(1, 2, 1));
     cluster.assert_unanswered(token, millis(100));
@@ -127,13 +114,6 @@ fn a_frontend_answers_nothing_until_four_have_acked_and_four_have_recorded() {
     cluster.release(Messages::of("record-commit"));
     cluster.response(token).unwrap();
     assert_eq!(early_answers(&cluster), 0);
-}
-
-/// The frontend does answer nothing on three acks, but then it needs the primary's answer.
-#[test]
-#[should_panic(expected = "Unavailable(Deadline)")]
-fn known_bug_a180_a_frontend_answers_a_recorded_payment_from_its_own_state() {
-    mendlog_sim::with_commit_records(&[a_frontend_that_has_heard_three_acks_answers_nothing]);
 }
 
 #[test]
@@ -161,14 +141,8 @@ fn a_backup_commits_no_further_than_the_primary_has_acked_to_it() {
 #[test]
 fn rule_12_a_read_waits_for_what_a_backup_may_have_answered_before_the_primary_knew() {
     let mut cluster = three_sites();
-    // E and F answer heartbeats but never ack. What C and D say to commit the payment does not reach
-    // the primary: their acks, which reach every other replica, or else their records.
-    let is_recorded = records_commits(&cluster);
-    let kind = if is_recorded {
-        "commit-recorded"
-    } else {
-        "prepare-ok"
-    };
+    // E and F answer heartbeats but never ack. C's and D's records do not reach the primary.
+    let kind = "commit-recorded";
     cluster
         .stall([E, F], Lane::Superblock)
         .hold(Messages::of(kind).from([C, D]));
@@ -177,12 +151,8 @@ fn rule_12_a_read_waits_for_what_a_backup_may_have_answered_before_the_primary_k
         ..transfer(1, 2, 1)
     };
     let write = cluster.submit(C, payment);
-    if is_recorded {
-        // C has recorded the commit by then, and would apply it if it restarted.
-        cluster.assert_unanswered(write, millis(30));
-    } else {
-        assert!(cluster.run_for(millis(20)).is_answered(write));
-    }
+    // C has recorded the commit by then, and would apply it if it restarted.
+    cluster.assert_unanswered(write, millis(30));
 
     let read = cluster.call(
         A,
@@ -217,16 +187,10 @@ fn reads_go_on_when_full_disks_block_a_batch_whose_ack_the_primary_has_shared() 
     assert_eq!(cluster.status(A).view, view);
 }
 
-#[test]
-fn an_uncommitted_batch_that_a_silent_replica_may_have_acked_is_settled_by_a_new_view() {
-    let mut cluster = three_sites();
-    assert_eq!(read_beside_a_batch_that_full_disks_block(&mut cluster), 1);
-}
-
 /// The primary has asked nobody to record the batch, so nobody can have shown it.
 #[test]
 fn an_unrecorded_batch_that_a_silent_replica_may_have_acked_holds_up_no_read() {
-    let mut cluster = spread(six());
+    let mut cluster = three_sites();
     let view = cluster.status(A).view;
     assert_eq!(read_beside_a_batch_that_full_disks_block(&mut cluster), 0);
     assert_eq!(cluster.status(A).view, view);
@@ -277,56 +241,12 @@ fn a_number_that_two_frontends_use_at_once_for_other_contents_is_refused_to_one(
 }
 
 #[test]
-fn rule_12_a_backup_counts_no_ack_from_an_earlier_view() {
-    count_no_ack_from_an_earlier_view(three_sites());
-    // Only the previous release's primary has acks sent to backups. The others run this one.
-    let mut cluster = six();
-    cluster.world.stop_recording_commits(ReplicaId(A));
-    count_no_ack_from_an_earlier_view(spread(cluster));
-}
-
-#[test]
 fn rule_12_no_ack_is_sent_to_a_distant_backup_if_commits_are_recorded() {
-    let mut cluster = spread(six());
+    let mut cluster = three_sites();
     cluster.tap(Messages::of("ack"));
     cluster.commit(transfer(1, 2, 1));
     cluster.write_uncommitted(A, [B], transfer(1, 2, 7));
     assert_eq!(cluster.run_for(millis(20)).held(&Messages::all()), 0);
-}
-
-fn count_no_ack_from_an_earlier_view(mut cluster: Cluster) {
-    // A and B ack two batches that no other replica gets. Their acks to F are held back.
-    cluster.hold(Messages::of("ack").from([A, B]).to([F]));
-    cluster.write_uncommitted(A, [B], transfer(1, 2, 7));
-    cluster.write_uncommitted(A, [B], transfer(1, 2, 7));
-    let old_acks = cluster.run_for(millis(20)).take_held(Messages::of("ack"));
-    assert!(
-        [A, B]
-            .iter()
-            .all(|&sender| old_acks.iter().any(|ack| ack.from.0 == sender))
-    );
-
-    // The next view leaves those batches out. Run it for long enough that its backups count acks.
-    cluster
-        .crash([A, B])
-        .clear_rules_for("prepare")
-        .clear_rules_for("pulled")
-        .nominate(C)
-        .run_until_leading(C)
-        .run_for(seconds(2));
-    let write = cluster
-        .stall([D, E], Lane::Superblock)
-        .submit(F, transfer(1, 2, 1));
-
-    // F has only its own ack and C's. The acks from the old view are for longer logs, so if F
-    // wrongly counted them, it would have a quorum of four.
-    cluster
-        .run_for(millis(30))
-        .deliver(old_acks)
-        .assert_unanswered(write, millis(60));
-    cluster.unstall([D, E], Lane::Superblock);
-    assert!(cluster.response(write).is_ok());
-    assert_eq!(cluster.balance(2), 1);
 }
 
 #[test]
@@ -336,17 +256,11 @@ fn a_frontend_does_not_answer_from_another_views_batch_of_the_same_length() {
     // with the only copy of that batch.
     cluster
         .lose(Messages::of("prepare"))
-        .lose(Messages::of("pulled"))
-        .tap(Messages::of("batch-slots").to([C]));
+        .lose(Messages::of("pulled"));
     let write = cluster.submit(C, transfer(1, 2, 7));
-    if records_commits(&cluster) {
-        // This release's primary does not tell C, but puts the write in a batch all the same.
-        cluster.run_until("A has the batch", |it| {
-            it.status(A).durable > it.status(B).durable
-        });
-    } else {
-        cluster.run_until_held(Messages::of("batch-slots"));
-    }
+    cluster.run_until("A has the batch", |it| {
+        it.status(A).durable > it.status(B).durable
+    });
     cluster.run_for(millis(30)).crash([A]);
 
     // The new primary B puts another payment at the position that A gave to C's write, and C
@@ -365,17 +279,4 @@ fn a_frontend_does_not_answer_from_another_views_batch_of_the_same_length() {
 
     assert!(cluster.heal().response(write).is_ok());
     assert_eq!(cluster.assert_guarantees_hold().balance(2), 7);
-}
-
-#[test]
-fn the_same_holds_if_every_commit_is_recorded() {
-    mendlog_sim::with_commit_records(&[
-        a_backup_commits_nothing_that_the_primary_has_not_acked_to_it,
-        a_backup_commits_no_further_than_the_primary_has_acked_to_it,
-        reads_go_on_when_full_disks_block_a_batch_whose_ack_the_primary_has_shared,
-        a_number_that_two_frontends_use_at_once_for_other_contents_is_refused_to_one,
-        replicas_that_are_close_leave_the_counting_to_the_primary,
-        rule_12_a_read_waits_for_what_a_backup_may_have_answered_before_the_primary_knew,
-        a_frontend_does_not_answer_from_another_views_batch_of_the_same_length,
-    ]);
 }

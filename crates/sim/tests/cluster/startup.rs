@@ -685,7 +685,7 @@ fn a_peers_directory_is_refused_even_with_some_sectors_of_our_own_in_it() {
     let setup = &cluster.world.setup;
     let before = contents(&cluster, F);
     let config = Config {
-        release: mendlog_replica::Release::NEWEST,
+        offered: mendlog_base::Level::NEWEST,
         environment: 0,
         cluster: setup.cluster(),
         me: ReplicaId(F),

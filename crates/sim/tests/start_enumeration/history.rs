@@ -4,9 +4,9 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use mendlog_base::{Head, ReplicaId, View};
+use mendlog_base::{Head, Level, ReplicaId, View};
 use mendlog_ledger::{KeySeed, Operation};
-use mendlog_replica::{Config, FixedKey, HashSeed, RecordedLog, Release};
+use mendlog_replica::{Config, FixedKey, HashSeed, RecordedLog};
 use mendlog_sim::{Cluster, Setup, account, is_superblock, millis, transfer};
 use mendlog_store::{BLOCK_SIZE, Block, EndMark, FileName, LogBlock, superblock};
 
@@ -159,7 +159,7 @@ impl History {
             uptime: None,
             hash_seed: HashSeed(1),
             receipt_key: Arc::new(FixedKey([0; 32])),
-            release: Release::NEWEST,
+            offered: Level::NEWEST,
         };
         let mut steps = cluster.world.drive(config.me).journal.clone().unwrap();
         for step in &mut steps {

@@ -97,8 +97,7 @@ async fn dial(
         let wire = hello::offer(&mut transport, peer_links.speaker, peer, class).await?;
         // Send the deny list before any message. A peer that has lost its own list then has this
         // one before it has heard enough to serve a call.
-        if wire >= WireVersion::SAFEGUARDS
-            && let Some(list) = peer_links.security.deny_list_text()
+        if let Some(list) = peer_links.security.deny_list_text()
             && (1..=Message::MAX_SIZE).contains(&list.len())
         {
             let frame = frame(&mut Vec::new(), DENY_LIST, |it| it.extend(list.as_bytes()));

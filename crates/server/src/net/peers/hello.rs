@@ -138,7 +138,7 @@ pub async fn offer(
 pub async fn answers_hello(mut transport: impl Transport) -> bool {
     let hello = Hello {
         magic: MAGIC,
-        version: WireVersion::FIRST.0,
+        version: WireVersion::OLDEST.0,
         ..Hello::new_zeroed()
     };
     send(&mut transport, hello.as_bytes()).await.is_ok()
@@ -172,7 +172,7 @@ mod tests {
         Speaker {
             cluster,
             me: ReplicaId(me),
-            wire: WireVersion::FIRST,
+            wire: WireVersion::OLDEST,
         }
     }
 
@@ -196,7 +196,7 @@ mod tests {
     async fn both_ends_learn_what_is_wrong() {
         assert!(matches!(
             dial(OURS, 2).await,
-            (Ok(WireVersion::FIRST), Ok((ReplicaId(1), Class::Bulk)))
+            (Ok(WireVersion::OLDEST), Ok((ReplicaId(1), Class::Bulk)))
         ));
         assert!(matches!(
             dial(ClusterId(8), 2).await,
@@ -219,13 +219,13 @@ mod tests {
         let hello = Hello::new(replica(OURS, 1), 2, Class::Bulk as u8);
         assert_eq!(
             hello.as_bytes(),
-            b"mendlog\x09\x07\0\0\0\0\0\0\0\x01\x02\x01"
+            b"mendlog\x0b\x07\0\0\0\0\0\0\0\x01\x02\x01"
         );
     }
 
     #[tokio::test]
     async fn neighbouring_releases_use_the_older_wire_version_whichever_dials() {
-        for (dialer, listener) in [(9, 10), (10, 9)] {
+        for (dialer, listener) in [(11, 12), (12, 11)] {
             let speaking = |me, wire| Speaker {
                 wire: WireVersion(wire),
                 ..replica(OURS, me)
@@ -235,7 +235,7 @@ mod tests {
                 offer(&mut near, speaking(1, dialer), ReplicaId(2), Class::Live),
                 answer(&mut far, speaking(2, listener))
             );
-            assert_eq!(offered.unwrap(), WireVersion(9));
+            assert_eq!(offered.unwrap(), WireVersion(11));
             assert!(answered.is_ok());
         }
     }

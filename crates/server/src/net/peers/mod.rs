@@ -43,7 +43,7 @@ const LENGTH_SIZE: usize = 4;
 const MESSAGE: u8 = 0;
 const CONSOLE_SAMPLE: u8 = 1;
 const DENY_LIST: u8 = 2;
-/// A message that some builds of its wire version would close the connection for.
+/// Wire version 11 sends some kinds of message in this frame. It means the same as [`MESSAGE`].
 const LATE_MESSAGE: u8 = 3;
 
 /// Which of the two links to a peer: `Live` for latency-sensitive messages, and `Bulk` for repair,
@@ -127,7 +127,7 @@ impl Links {
             speaker: Speaker {
                 cluster: config.cluster.id(),
                 me: config.me,
-                wire: config.release.wire,
+                wire: WireVersion::NEWEST,
             },
             security,
             metrics,
@@ -180,7 +180,7 @@ impl Links {
                 .iter()
                 .filter(|((_, class), _)| *class == wanted)
             {
-                link.outbox.push(frame.clone(), WireVersion::FIRST);
+                link.outbox.push(frame.clone(), WireVersion::OLDEST);
             }
         }
     }
@@ -213,7 +213,7 @@ async fn encode(peer_links: Arc<PeerLinks>, class: Class, mut batches: mpsc::Rec
     let mut buffer = Vec::new();
     while let Some(batch) = batches.recv().await {
         for (to, message) in batch {
-            let frame = frame(&mut buffer, frame_kind(&message), |buffer| {
+            let frame = frame(&mut buffer, MESSAGE, |buffer| {
                 message.encode(peer_links.speaker.cluster, buffer)
             });
             for link in to
@@ -223,14 +223,6 @@ async fn encode(peer_links: Arc<PeerLinks>, class: Class, mut batches: mpsc::Rec
                 link.outbox.push(frame.clone(), message.since());
             }
         }
-    }
-}
-
-fn frame_kind(message: &Message) -> u8 {
-    if message.is_late_addition() {
-        LATE_MESSAGE
-    } else {
-        MESSAGE
     }
 }
 

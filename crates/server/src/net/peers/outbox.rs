@@ -101,7 +101,7 @@ mod tests {
 
     use super::*;
 
-    const WIRE: WireVersion = WireVersion::FIRST;
+    const WIRE: WireVersion = WireVersion::OLDEST;
 
     #[tokio::test]
     async fn a_frame_is_not_sent_to_a_peer_that_could_not_decode_it() {

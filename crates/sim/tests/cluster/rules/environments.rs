@@ -3,9 +3,10 @@
 //!
 //! The numbered rules are in `docs/design/protocol.md`.
 
+use mendlog_base::Level;
 use mendlog_offline::recovery::{RecoveryError, Verdict};
 use mendlog_offline::restore;
-use mendlog_replica::{Lane, Release};
+use mendlog_replica::Lane;
 use mendlog_sim::{Cluster, Corruption, Image, Messages, Paid, Setup, millis, seconds, transfer};
 use mendlog_store::{FileName, NoteKind};
 
@@ -77,7 +78,6 @@ fn rule_17_a_copy_does_not_win_a_cold_start_of_three_or_five() {
 
 #[test]
 fn rule_17_a_copy_that_has_lost_its_superblock_does_not_replace_a_payment() {
-    wait_for_a_copy_that_has_lost_its_superblock(Cluster::commit_and_crash);
     wait_for_a_copy_that_has_lost_its_superblock(Cluster::ack_and_crash);
 }
 
@@ -230,7 +230,7 @@ fn rule_17_three_old_disks_are_survived_whenever_the_addresses_change() {
 /// These disks are the same as those of a copy beside an idle cluster.
 #[test]
 fn rule_17_a_last_holder_from_addresses_that_no_other_disk_knows_is_waited_for() {
-    let mut cluster = six_without_commit_records();
+    let mut cluster = six();
     let old = images(&cluster);
     cluster.crash(ALL).readdress(ALL, SECOND);
     cluster.start([A, B, C, E]).assert_converges();
@@ -398,7 +398,7 @@ fn rule_17_addresses_change_on_full_disks_and_beside_the_previous_release() {
         let old = images(cluster.run_for(seconds(3)));
         cluster.crash(ALL).readdress(ALL, SECOND);
         if is_mixed {
-            cluster.install([B, D, E], Release::ALL[Release::ALL.len() - 2]);
+            cluster.install([B, D, E], Level::RECEIPTS);
         }
         cluster.start(ALL).assert_converges().run_for(seconds(3));
         let x = leave_only_e_with_a_payment(&mut cluster, &old);
@@ -406,7 +406,7 @@ fn rule_17_addresses_change_on_full_disks_and_beside_the_previous_release() {
         if is_full {
             forget(&mut cluster, [D, F], &NoteKind::ALL).leave_room([D, F], 0);
         }
-        cluster.install(ALL, Release::NEWEST).start(ALL);
+        cluster.install(ALL, Level::NEWEST).start(ALL);
         cluster.assert_served_by([A, B, C, E]);
         cluster.stop([D, F]).assert_holds(x);
     }
@@ -499,7 +499,7 @@ fn rule_17_a_dropped_tail_that_is_damaged_on_its_three_holders_needs_a_recovery(
 /// Cuts the power before any disk says that a payment is committed, and replaces B's disk with that
 /// of a copy at the same addresses, which has a later view and no payment.
 fn with_a_payment_that_a_copy_lacks() -> (Cluster, Paid) {
-    let [mut copy, mut cluster] = [(); 2].map(|()| six_without_commit_records());
+    let [mut copy, mut cluster] = [(); 2].map(|()| six());
     change_views(&mut copy, 3).crash(ALL);
     let x = cluster.settle().stop([B]).commit(transfer(1, 2, 100));
     cluster.crash(ALL).roll_back(B, &copy.disk_image(B));
@@ -586,7 +586,7 @@ fn a_recovery_keeps_a_payment_on_two_disks_that_a_copys_later_view_lacks() {
 
 #[test]
 fn rule_17_a_copy_with_nothing_of_its_own_drops_no_payment_when_four_start() {
-    let [mut copy, mut cluster] = [(); 2].map(|()| six_without_commit_records());
+    let [mut copy, mut cluster] = [(); 2].map(|()| six());
     change_views(&mut copy, 3).crash(ALL);
     let x = cluster.settle().stop([B, F]).commit(transfer(1, 2, 100));
     cluster.crash(ALL).roll_back(B, &copy.disk_image(B));
@@ -612,8 +612,8 @@ fn rule_17_a_change_of_addresses_is_remembered_across_an_earlier_release() {
     let mut cluster = before_the_raise(Setup::of(6));
     let before = cluster.run_for(seconds(3)).disk_image(E);
     move_to(&mut cluster, SECOND);
-    for release in [Release::ALL[Release::ALL.len() - 2], Release::NEWEST] {
-        cluster.crash(ALL).install(ALL, release).start(ALL);
+    for offered in [Level::RECEIPTS, Level::NEWEST] {
+        cluster.crash(ALL).install(ALL, offered).start(ALL);
         cluster.assert_converges().run_for(seconds(1));
     }
     let old = images(&cluster);

@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use mendlog_base::ReplicaId;
+use mendlog_base::{Level, ReplicaId};
 use mendlog_ledger::{AccountId, Caller, Control, Operation};
 use mendlog_offline::recovery::{Plan, RecoveryError};
-use mendlog_replica::{Call, Lane, Rejection, Release, Role};
+use mendlog_replica::{Call, Lane, Rejection, Role};
 use mendlog_sim::{Cluster, Image, Messages, Paid, Setup, millis, replicas, seconds, transfer};
 use mendlog_state::Query;
 
@@ -294,7 +294,7 @@ fn on_the_previous_release(replicas: u8) -> Cluster {
 fn previous_release_with(setup: Setup) -> Cluster {
     let mut cluster = before_the_raise(setup);
     let all = cluster.all();
-    let older = Release::ALL[Release::ALL.len() - 2];
+    let older = Level::RECEIPTS;
     cluster.stop(all.clone()).install(all.clone(), older);
     cluster.nominate(A).start(all).run_until_leading(A).heal();
     cluster
@@ -305,7 +305,7 @@ fn rule_17_a_copy_replaces_no_payment_of_the_previous_release_that_a_majority_ho
     let start = || on_the_previous_release(6);
     let mut cluster = start();
     let x = cluster.run_for(seconds(1)).commit(transfer(1, 2, 100));
-    cluster.crash(ALL).install(ALL, Release::NEWEST);
+    cluster.crash(ALL).install(ALL, Level::NEWEST);
     assert_survives(&mut cluster, x, &staging(start()), &ALL);
 }
 
@@ -326,7 +326,7 @@ fn rule_17_the_status_names_a_copy_that_lacks_what_a_majority_holds() {
             cluster.run_until("A commits", |it| it.status(A).applied == x.position);
             cluster.crash(all.clone()).heal();
 
-            cluster.install(all.clone(), Release::NEWEST);
+            cluster.install(all.clone(), Level::NEWEST);
             cluster.mount_foreign([B], &staging(copy));
             cluster.nominate(candidate).start(all).run_for(seconds(3));
             assert_eq!(cluster.heal().run_for(seconds(10)).leader(), None);
@@ -353,7 +353,7 @@ fn assert_is_refused(mut cluster: Cluster, more: usize, copy: &[Image], candidat
     cluster.run_until("A commits", |it| it.status(A).applied >= x.position);
     cluster.crash(all.clone()).heal();
 
-    cluster.install(all.clone(), Release::NEWEST);
+    cluster.install(all.clone(), Level::NEWEST);
     cluster.mount_foreign([B], copy);
     cluster.nominate(candidate).start(all).run_for(seconds(3));
     assert_eq!(cluster.heal().run_for(seconds(5)).leader(), None);
@@ -406,7 +406,7 @@ fn known_bug_a163_a_copy_replaces_no_payment_that_the_previous_release_acknowled
     let start = || on_the_previous_release(6);
     let mut cluster = start();
     let x = cluster.run_for(seconds(1)).commit(transfer(1, 2, 100));
-    cluster.crash(ALL).install(ALL, Release::NEWEST);
+    cluster.crash(ALL).install(ALL, Level::NEWEST);
     assert_survives(&mut cluster, x, &staging(start()), &[A, B, C, F]);
 }
 
@@ -474,7 +474,7 @@ fn known_bug_a181_one_holder_serves_a_recorded_payment_beside_a_copy() {
 /// its acks or, if `is_answered`, its answer. A, E and F then start with the copy's disk in B.
 fn start_one_holder_beside_a_copy(candidate: u8, is_answered: bool) -> (Cluster, Paid) {
     let start = || {
-        let mut cluster = six_without_commit_records();
+        let mut cluster = six();
         cluster.settle().stop([E, F]);
         cluster.hold(Messages::of("prepare-ok"));
         cluster.submit(A, transfer(3, 4, 1));
@@ -558,16 +558,14 @@ fn rule_18_a_dropped_raise_does_not_come_back_to_stop_a_replica_that_has_gone_ba
     cluster
         .lose(Messages::of("prepare"))
         .lose(Messages::of("pulled"));
-    let raise = Control::RaiseLevel(Release::NEWEST.level);
+    let raise = Control::RaiseLevel(Level::NEWEST);
     let request = cluster.request_all([Operation::Control(raise)]);
     cluster.call(primary, Call::Write(request));
     cluster.settle().crash([primary, others[0]]).heal();
     cluster.balance(1);
 
     let started = [primary, others[0], others[1], others[2]];
-    cluster
-        .crash(ALL)
-        .install([others[1]], Release::ALL[Release::ALL.len() - 2]);
+    cluster.crash(ALL).install([others[1]], Level::RECEIPTS);
     cluster.nominate(primary).start(started);
     cluster.assert_served_by(started);
 }
@@ -576,7 +574,7 @@ fn rule_18_a_dropped_raise_does_not_come_back_to_stop_a_replica_that_has_gone_ba
 /// has dropped it and refused its retry. The operator has then taken E and F back a release.
 fn with_a_refused_raise() -> Cluster {
     let mut cluster = before_the_raise(Setup::of(6));
-    let raise = Control::RaiseLevel(Release::NEWEST.level);
+    let raise = Control::RaiseLevel(Level::NEWEST);
     let raise = Call::Write(cluster.request_all([Operation::Control(raise)]));
     cluster.commit(transfer(1, 2, 1));
     cluster.run_for(seconds(1)).partition([A]);
@@ -584,7 +582,7 @@ fn with_a_refused_raise() -> Cluster {
     cluster.settle().crash([A, B]).heal().run_for(seconds(3));
     let refusal = Rejection::LevelNotOffered(replicas([A, B]));
     assert_eq!(cluster.ask(C, raise), Err(refusal));
-    let older = Release::ALL[Release::ALL.len() - 2];
+    let older = Level::RECEIPTS;
     cluster.crash(ALL).install([E, F], older);
     cluster
 }
@@ -597,7 +595,7 @@ fn rule_18_a_refused_raise_does_not_come_back_while_the_replicas_that_went_back_
         cluster.assert_served_by([A, B, C, D]).start([E, F]);
         let status = cluster.run_for(seconds(3)).status(E);
         assert_eq!(status.stopped, None);
-        assert!(cluster.status(C).level < Release::NEWEST.level);
+        assert!(cluster.status(C).level < Level::NEWEST);
     }
 }
 
@@ -732,7 +730,7 @@ fn rule_12_a_read_misses_nothing_that_a_backup_has_shown_after_going_back_a_rele
     cluster.submit(A, payment);
 
     // That release applies its superblock's commit point when it starts, and does not hold it back.
-    let older = Release::ALL[Release::ALL.len() - 2];
+    let older = Level::RECEIPTS;
     cluster.settle().crash([B]).install([B], older);
     cluster.start([B]).run_until_caught_up(B).settle();
     assert!(cluster.status(A).applied < cluster.status(B).applied);
@@ -843,8 +841,8 @@ fn known_bug_a193_a_replica_that_went_back_and_lost_its_superblock_starts_after_
 #[test]
 fn a_disk_that_a_dropped_raise_has_marked_can_go_back_once_the_newer_release_has_run_on_it() {
     let mut cluster = recovered_from_a_damaged_raise_and_a_lost_superblock();
-    let older = Release::ALL[Release::ALL.len() - 2];
-    cluster.install([F], Release::NEWEST).start(ALL);
+    let older = Level::RECEIPTS;
+    cluster.install([F], Level::NEWEST).start(ALL);
     cluster.assert_served_by([F]).run_for(seconds(1));
     cluster.stop([F]).install([F], older).start([F]);
     cluster.assert_served_by([F]);

@@ -4,18 +4,18 @@
 use mendlog_base::{Level, ReplicaId};
 use mendlog_ledger::{Account, AccountRange, BankId, Control, Operation, Outcome};
 use mendlog_offline::restore::{Settings, Target};
-use mendlog_replica::{Call, Event, Lane, Rejection, Release, Reply, StopReason};
+use mendlog_replica::{Call, Event, Lane, Rejection, Reply, StopReason};
 use mendlog_sim::{
     Cluster, Fault, Files, Messages, Setup, account, hold, is_superblock, millis, replicas,
     seconds, transfer,
 };
 use mendlog_store::FileName;
 
-const OLD: Release = Release::ALL[Release::ALL.len() - 2];
-const NEW: Release = Release::NEWEST;
+const OLD: Level = Level::SAFEGUARDS;
+const NEW: Level = Level::NEWEST;
 const OUTDATED: StopReason = StopReason::LevelNotOffered {
-    level: NEW.level,
-    offered: OLD.level,
+    level: NEW,
+    offered: OLD,
 };
 
 /// Starts a new cluster in which the replicas in `old` run the old release, and the others run the
@@ -29,11 +29,11 @@ fn founded_with_old(old: impl IntoIterator<Item = u8>, setup: Setup) -> Cluster 
 }
 
 /// Restarts replicas with a release, one at a time, and makes a payment after each.
-fn roll(cluster: &mut Cluster, whom: impl IntoIterator<Item = u8>, release: Release) {
+fn roll(cluster: &mut Cluster, whom: impl IntoIterator<Item = u8>, offered: Level) {
     for replica in whom {
         cluster
             .stop([replica])
-            .install([replica], release)
+            .install([replica], offered)
             .start([replica]);
         cluster
             .run_until_caught_up(replica)
@@ -51,7 +51,7 @@ fn ready_to_raise(setup: Setup) -> Cluster {
 }
 
 fn raise_call(cluster: &mut Cluster) -> Call {
-    Call::Write(cluster.request_all([Operation::Control(Control::RaiseLevel(NEW.level))]))
+    Call::Write(cluster.request_all([Operation::Control(Control::RaiseLevel(NEW))]))
 }
 
 /// Asks the primary, once, to raise the level.
@@ -100,27 +100,23 @@ fn run_until_outdated(cluster: &mut Cluster, replica: u8) {
 #[test]
 fn rule_18_replicas_roll_forward_and_back_until_the_level_is_raised() {
     let mut cluster = founded_with_old(0..6, Setup::of(6).tiny());
-    for release in [NEW, OLD, NEW] {
-        roll(&mut cluster, 0..6, release);
-        assert_eq!(levels(&mut cluster), [OLD.level; 6]);
+    for offered in [NEW, OLD, NEW] {
+        roll(&mut cluster, 0..6, offered);
+        assert_eq!(levels(&mut cluster), [OLD; 6]);
     }
     raise(&mut cluster).unwrap();
-    assert_eq!(levels(&mut cluster), [NEW.level; 6]);
+    assert_eq!(levels(&mut cluster), [NEW; 6]);
     for replica in 0..6 {
         assert_old_is_refused(cluster.commit_blocks(5).crash([replica]), replica);
         cluster.start([replica]).run_until_caught_up(replica);
     }
-    assert_eq!(levels(&mut cluster), [NEW.level; 6]);
+    assert_eq!(levels(&mut cluster), [NEW; 6]);
     cluster.assert_guarantees_hold();
 }
 
 #[test]
 fn rule_18_a_cluster_is_founded_at_the_highest_level_that_all_its_replicas_offer() {
-    for (old, level) in [
-        (None, NEW.level),
-        (Some(0), OLD.level),
-        (Some(4), OLD.level),
-    ] {
+    for (old, level) in [(None, NEW), (Some(0), OLD), (Some(4), OLD)] {
         let mut cluster = founded_with_old(old, Setup::of(6));
         assert_eq!(levels(&mut cluster), [level; 6]);
         assert_eq!(cluster.read_log().len(), 4, "the level takes no position");
@@ -142,7 +138,7 @@ fn rule_18_a_replica_that_is_rolled_back_during_the_founding_stops() {
     run_until_outdated(&mut cluster, 3);
     cluster.stop([3]).install([3], NEW).start([3]);
     cluster.commit_all([Operation::Account(account(1))]);
-    assert_eq!(levels(&mut cluster), [NEW.level; 6]);
+    assert_eq!(levels(&mut cluster), [NEW; 6]);
 }
 
 #[test]
@@ -167,9 +163,9 @@ fn rule_18_a_raise_is_refused_while_a_replica_is_old_or_out_of_reach() {
         .wipe([backup])
         .start([backup])
         .run_until_caught_up(backup);
-    assert_eq!(levels(&mut cluster), [OLD.level; 6]);
+    assert_eq!(levels(&mut cluster), [OLD; 6]);
     raise(&mut cluster).unwrap();
-    assert_eq!(levels(&mut cluster), [NEW.level; 6]);
+    assert_eq!(levels(&mut cluster), [NEW; 6]);
 }
 
 #[test]
@@ -194,7 +190,7 @@ fn rule_18_a_raise_that_is_in_the_log_is_not_refused_when_a_replica_goes_away() 
         let answer = cluster.response(retry);
         assert!(matches!(answer, Ok(Reply::Written(_))), "{answer:?}");
         cluster.unstall([lost], Lane::Apply).start([lost]);
-        assert_eq!(levels(&mut cluster), [NEW.level; 6]);
+        assert_eq!(levels(&mut cluster), [NEW; 6]);
     }
 }
 
@@ -220,7 +216,7 @@ fn rule_18_an_earlier_primarys_refusal_of_a_raise_is_not_passed_on() {
     let answer = cluster.release(forwards).heal().response(token);
 
     assert!(matches!(answer, Ok(Reply::Written(_))), "{answer:?}");
-    assert_eq!(levels(&mut cluster), [NEW.level; 6]);
+    assert_eq!(levels(&mut cluster), [NEW; 6]);
 }
 
 #[test]
@@ -254,7 +250,7 @@ fn rule_18_replicas_that_are_rolled_back_after_their_offer_stop_and_never_ack_th
         .start(rolled_back.clone());
     run_until_outdated(&mut cluster, rolled_back[0]);
     assert!(cluster.response(token).is_err());
-    assert_eq!(cluster.status(primary).level, OLD.level);
+    assert_eq!(cluster.status(primary).level, OLD);
 
     // The primary has the raise in its log, so it cannot be downgraded to the old release, although
     // the raise is uncommitted.
@@ -265,7 +261,7 @@ fn rule_18_replicas_that_are_rolled_back_after_their_offer_stop_and_never_ack_th
         .start(0..6)
         .assert_serves();
     raise(&mut cluster).unwrap();
-    assert_eq!(levels(&mut cluster), [NEW.level; 6]);
+    assert_eq!(levels(&mut cluster), [NEW; 6]);
 }
 
 #[test]
@@ -274,7 +270,7 @@ fn rule_18_a_raise_that_is_truncated_stops_nobody_and_its_primary_can_go_back() 
     let primary = cluster.primary();
     let call = raise_call(&mut cluster);
     cluster.partition([primary]).call(primary, call);
-    assert_eq!(cluster.settle().status(primary).required_level, NEW.level);
+    assert_eq!(cluster.settle().status(primary).required_level, NEW);
 
     let others = cluster.all_but([primary]);
     cluster
@@ -282,7 +278,7 @@ fn rule_18_a_raise_that_is_truncated_stops_nobody_and_its_primary_can_go_back() 
         .install(others.clone(), OLD)
         .start(others.clone());
     cluster.assert_served_by(others).heal();
-    assert_eq!(levels(&mut cluster), [OLD.level; 6]);
+    assert_eq!(levels(&mut cluster), [OLD; 6]);
     cluster.run_for(seconds(1));
     roll(&mut cluster, [primary], OLD);
     assert!(!cluster.has_event(|event| matches!(event, Event::Stopped(_))));
@@ -298,10 +294,7 @@ fn rule_18_a_disk_with_an_uncommitted_raise_requires_its_level_through_restarts(
     for _ in 0..2 {
         cluster.crash([primary]).start([primary]);
         let status = cluster.run_for(seconds(5)).status(primary);
-        assert_eq!(
-            (status.level, status.required_level),
-            (OLD.level, NEW.level)
-        );
+        assert_eq!((status.level, status.required_level), (OLD, NEW));
     }
     assert_old_is_refused(cluster.crash([primary]), primary);
 }
@@ -355,13 +348,13 @@ fn rule_18_an_unflushed_raise_in_a_disk_image_is_checked_against_that_images_sup
     for image in &images {
         // The last superblock that the machine flushes requires only the old level.
         cluster.roll_back(backup, &before).start([backup]).settle();
-        assert_eq!(cluster.status(backup).required_level, OLD.level);
+        assert_eq!(cluster.status(backup).required_level, OLD);
 
         // This start flushes the raise before it writes any superblock.
         cluster.roll_back(backup, image).start([backup]).settle();
         let status = cluster.status(backup);
         if status.durable > end {
-            assert_eq!(status.required_level, NEW.level);
+            assert_eq!(status.required_level, NEW);
             has_found_raise = true;
         }
     }
@@ -383,7 +376,7 @@ fn rule_18_an_old_release_does_not_apply_a_raise_that_its_superblock_has_forgott
     });
     cluster.unstall([backup], Lane::Apply);
     run_until_outdated(cluster.install([backup], OLD).start([backup]), backup);
-    assert_eq!(cluster.status(backup).level, OLD.level);
+    assert_eq!(cluster.status(backup).level, OLD);
 }
 
 #[test]
@@ -403,7 +396,7 @@ fn rule_18_an_old_release_on_an_empty_or_old_disk_stops_without_writing() {
         assert!(contents(&cluster, backup) == before, "the disk was changed");
         roll(&mut cluster, [backup], NEW);
     }
-    assert_eq!(levels(&mut cluster), [NEW.level; 6]);
+    assert_eq!(levels(&mut cluster), [NEW; 6]);
 }
 
 #[test]
@@ -476,7 +469,7 @@ fn a_restore_to_before_a_raise_gives_a_ledger_that_the_old_release_runs() {
         }
         cluster.start(0..6).open(&plan).assert_holds(paid);
         assert_eq!(levels(&mut cluster), [plan.level; 6]);
-        assert_eq!(plan.level == NEW.level, keeps_raise);
+        assert_eq!(plan.level == NEW, keeps_raise);
     }
 }
 
@@ -550,13 +543,13 @@ fn rule_18_an_old_release_may_be_the_first_to_lead_after_a_recovery_that_gave_up
         let lost = cluster.commit(transfer(1, 2, 5000));
         cluster.crash(0..6).wipe(0..4).recover(0..6);
         let required = |cluster: &Cluster, replica| cluster.survey(replica).unwrap().level();
-        assert!((0..6).all(|it| required(&cluster, it) == Some(OLD.level)));
+        assert!((0..6).all(|it| required(&cluster, it) == Some(OLD)));
 
         cluster.install(old, OLD).nominate(0).start(0..6);
         cluster.assert_serves().heal().assert_converges();
         assert!((0..6).all(|it| cluster.status(it).restored_at == Some(lost.position)));
         roll(&mut cluster, 0..6, NEW);
         roll(&mut cluster, 0..6, OLD);
-        assert_eq!(levels(&mut cluster), [OLD.level; 6]);
+        assert_eq!(levels(&mut cluster), [OLD; 6]);
     }
 }

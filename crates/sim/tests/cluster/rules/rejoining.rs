@@ -171,7 +171,7 @@ fn rule_11_a_recovery_response_from_a_later_view_does_not_count() {
 
 #[test]
 fn rule_11_a_rejoiner_counts_only_once_it_holds_the_log_that_the_primary_reported() {
-    let mut cluster = six_without_commit_records();
+    let mut cluster = six();
     let before = cluster.disk_image(C);
     cluster
         .lose(Messages::of("prepare").to([E, F]))

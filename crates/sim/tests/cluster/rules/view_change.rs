@@ -375,7 +375,7 @@ fn rule_9_hearing_the_start_of_a_view_again_erases_nothing() {
 
 #[test]
 fn rule_9_a_delayed_heartbeat_from_a_running_primary_erases_nothing_after_a_restart() {
-    let mut cluster = six_without_commit_records();
+    let mut cluster = six();
     let heartbeats = Messages::of("heartbeat");
     cluster
         .tap(heartbeats.clone())
