@@ -206,6 +206,9 @@ pub enum Limit {
     /// How many different payments a bank may pay back with returns, in part or in full. Only
     /// payments made in the last 30 days count toward the limit.
     ReturnedPayments,
+    /// How many undated transfer IDs a bank may use, on a ledger with an archive. They are kept for
+    /// good. The default applies to the operator too.
+    UndatedIds,
 }
 
 /// The limits of one bank, or the default limits for all banks.
@@ -217,6 +220,8 @@ pub struct BankLimits {
     pub limits: Vec<LimitValue>,
     /// How many holds the bank has open. For the defaults, this is the total of all banks.
     pub open_holds: u64,
+    /// How many undated IDs the bank has used. For the defaults, how many the operator has used.
+    pub undated_ids: u64,
 }
 
 /// The value of a limit, and whether the operator set it explicitly.
@@ -532,7 +537,7 @@ impl StoreRecord {
 
 impl Limit {
     /// Every kind of limit.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::OpenHolds,
         Self::ReservedHolds,
         Self::TotalOpenHolds,
@@ -540,6 +545,7 @@ impl Limit {
         Self::NewClientsPerHour,
         Self::OwnAccounts,
         Self::ReturnedPayments,
+        Self::UndatedIds,
     ];
 
     fn to_wire(self) -> api::Limit {
@@ -551,6 +557,7 @@ impl Limit {
             Self::NewClientsPerHour => api::Limit::NewClientsPerHour,
             Self::OwnAccounts => api::Limit::OwnAccounts,
             Self::ReturnedPayments => api::Limit::ReturnedPayments,
+            Self::UndatedIds => api::Limit::UndatedIds,
         }
     }
 
@@ -569,6 +576,7 @@ impl fmt::Display for Limit {
             Self::NewClientsPerHour => "new clients an hour",
             Self::OwnAccounts => "own accounts",
             Self::ReturnedPayments => "returned payments",
+            Self::UndatedIds => "undated IDs",
         })
     }
 }
@@ -596,6 +604,7 @@ impl BankLimits {
             bank: wire.bank,
             limits: limits.collect(),
             open_holds: wire.open_holds,
+            undated_ids: wire.undated_ids,
         }
     }
 }

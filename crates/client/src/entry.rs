@@ -49,6 +49,9 @@ pub enum Outcome {
     TooManyAccounts,
     AccountNotEmpty,
     ReleaseInProgress,
+    /// The transfer has no date, and the sender has reached its limit of undated IDs. This is not
+    /// final: the ID is still unused, so send the transfer again with the same ID and a date.
+    TooManyUndatedIds,
     /// A refusal that is newer than this client. Only an [`Entry`] has this outcome.
     Unknown,
 }
@@ -83,6 +86,9 @@ impl fmt::Display for Outcome {
             Self::TooManyAccounts => "the bank has reached its limit of accounts",
             Self::AccountNotEmpty => "the account has a balance or an open hold",
             Self::ReleaseInProgress => "the bank's holds are still being released",
+            Self::TooManyUndatedIds => {
+                "the sender has reached its limit of undated IDs, so the transfer needs a date"
+            }
             Self::Unknown => "a reason that is newer than this client",
         })
     }
@@ -117,6 +123,7 @@ impl Outcome {
             api::Outcome::TooManyAccounts => Self::TooManyAccounts,
             api::Outcome::AccountNotEmpty => Self::AccountNotEmpty,
             api::Outcome::ReleaseInProgress => Self::ReleaseInProgress,
+            api::Outcome::TooManyUndatedIds => Self::TooManyUndatedIds,
         })
     }
 }

@@ -10,7 +10,8 @@
 use mendlog_base::{Hash, Level, Position, Timestamp};
 
 use crate::{
-    AccountId, BankId, Currency, Horizon, IdWindow, RecordStore, SetLimit, StoreName, StoreSet,
+    AccountId, BankId, Currency, Horizon, IdWindow, Limit, RecordStore, SetLimit, StoreName,
+    StoreSet,
 };
 
 /// An instruction to the ledger from the operator, or from the cluster itself.
@@ -130,6 +131,7 @@ impl Control {
             Self::GaveUp(_) => Level::FINALITY,
             Self::Restored(it) if it.cursors != CursorLimits::NONE => Level::SAFEGUARDS,
             Self::RecordStore(_) | Self::DropStore { .. } => Level::FINALITY,
+            Self::SetLimit(it) if it.limit == Limit::UndatedIds => Level::FINALITY,
             _ => Level::FIRST,
         }
     }

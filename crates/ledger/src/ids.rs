@@ -1,6 +1,7 @@
 //! The identifiers of accounts, banks, currencies, transfers and callers.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::Timestamp;
 
 /// An account's number, chosen by whoever opens it. Never 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -25,6 +26,17 @@ impl TransferId {
     /// The nil ID. Only expiries use it, because the primary creates them and no client supplies an
     /// ID.
     pub const NIL: Self = Self(0);
+
+    /// The date in a version 7 UUID (RFC 9562), or `None` for any other ID. A date after the year
+    /// 2554 becomes the last [`Timestamp`].
+    #[inline]
+    pub fn date(self) -> Option<Timestamp> {
+        const VERSION_AND_VARIANT: u128 = 0xf << 76 | 0b11 << 62;
+        const VERSION_7: u128 = 7 << 76 | 0b10 << 62;
+        let milliseconds = (self.0 >> 80) as u64;
+        (self.0 & VERSION_AND_VARIANT == VERSION_7)
+            .then(|| Timestamp(milliseconds.saturating_mul(1_000_000)))
+    }
 }
 
 /// The authenticated sender of a request.

@@ -21,6 +21,7 @@ mod codec;
 mod control;
 mod expiry;
 mod holds;
+mod id_use;
 mod ids;
 mod incarnation;
 mod ledger;
@@ -42,7 +43,7 @@ pub use control::{AccountRange, BankStatus, Control, CursorLimits, GaveUp, Resto
 pub use expiry::QueueId;
 pub use ids::{AccountId, BankId, Caller, Currency, TransferId};
 pub use incarnation::IncarnationFlags;
-pub use ledger::{Ledger, PlacedHold, ScanId, SnapshotLoader};
+pub use ledger::{Ledger, PlacedHold, ScanId, SnapshotLoader, UndatedIds};
 pub use limits::{Limit, Limits, SetLimit};
 pub use operation::{
     Account, AccountState, AccountStatus, Operation, Original, Outcome, Reason, Reference,

@@ -3,7 +3,7 @@
 //! The operator changes limits with [`SetLimit`] entries, so the limits are part of the replicated
 //! state, of snapshots and of the state hash. The ledger enforces most limits as it applies entries
 //! (`rules.rs`, `scheme.rs`). The two rate limits are only stored here: the primary enforces them
-//! before a request is logged. No limit applies to the operator.
+//! before a request is logged. Only [`Limit::UndatedIds`] applies to the operator.
 
 use std::collections::BTreeMap;
 
@@ -42,11 +42,14 @@ pub enum Limit {
     /// The most payments that a bank may have returned, in part or in full. Only payments that are
     /// still recent enough to be returned count.
     ReturnedPayments = 7,
+    /// How many undated transfer IDs a bank may own, which are kept for good. The default applies
+    /// to the operator too.
+    UndatedIds = 8,
 }
 
 impl Limit {
     /// Every kind, in order of number.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::OpenHolds,
         Self::ReservedHolds,
         Self::TotalOpenHolds,
@@ -54,6 +57,7 @@ impl Limit {
         Self::NewClientsPerHour,
         Self::OwnAccounts,
         Self::ReturnedPayments,
+        Self::UndatedIds,
     ];
 
     /// Returns the limit with this number, or `None` if this version has no such limit.
@@ -87,6 +91,9 @@ impl Limit {
             // If 900 banks all reach this limit, the totals of their returned payments take about 3
             // GB of memory.
             Self::ReturnedPayments => 50_000,
+            // If 900 banks all reach this limit, their IDs take about 1.6 GB of memory, and 22 GB
+            // of the disk.
+            Self::UndatedIds => 1_000_000,
         }
     }
 }

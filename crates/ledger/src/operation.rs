@@ -335,6 +335,9 @@ pub enum Outcome {
     /// The bank's status cannot change yet. The operator has released the bank's holds, and some of
     /// the holds have not expired yet.
     ReleaseInProgress = 27,
+    /// The transfer has no date, and its sender has reached its limit of undated IDs. Unlike other
+    /// refusals, this leaves the ID unused, so that the transfer can be sent again with a date.
+    TooManyUndatedIds = 28,
 }
 
 impl Outcome {
@@ -347,7 +350,8 @@ impl Outcome {
             | Self::AccountFrozen
             | Self::BankSuspended
             | Self::NetDebitCapExceeded
-            | Self::TooManyReturns => Self::CounterpartyUnavailable,
+            | Self::TooManyReturns
+            | Self::TooManyUndatedIds => Self::CounterpartyUnavailable,
             other => other,
         }
     }
@@ -380,6 +384,7 @@ impl Outcome {
             25 => Self::TooManyAccounts,
             26 => Self::AccountNotEmpty,
             27 => Self::ReleaseInProgress,
+            28 => Self::TooManyUndatedIds,
             _ => return None,
         })
     }

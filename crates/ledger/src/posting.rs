@@ -87,6 +87,8 @@ pub struct Posting {
     pub credit: Option<StatementLink>,
     /// The position of the hold that the entry closed.
     pub closed_hold: Option<Position>,
+    /// Whether the entry owns its transfer ID for good, and not only within the ID window.
+    pub keeps_id: bool,
 }
 
 impl From<Outcome> for Posting {
@@ -96,6 +98,7 @@ impl From<Outcome> for Posting {
             debit: None,
             credit: None,
             closed_hold: None,
+            keeps_id: false,
         }
     }
 }

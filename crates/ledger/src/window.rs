@@ -1,12 +1,12 @@
 //! The ID window: the recent part of the log within which duplicate transfer IDs are detected.
 //!
-//! The *horizon* is the log position at which the window starts. The transfer IDs of entries at or
-//! before the horizon can be reused, so the index of those IDs need not be kept. The horizon moves
+//! The *horizon* is the log position at which the window starts. The dated transfer IDs of entries
+//! at or before the horizon are forgotten, so their index need not be kept. The horizon moves
 //! only by a [`Control::MoveHorizon`](crate::Control) entry, so every outcome can still be
 //! recomputed from the log alone. The primary logs that entry once the history before the new
 //! horizon is archived.
 //!
-//! A transfer that carries `created_at` is never paid twice, because the horizon also has a time.
+//! A dated transfer is never paid twice, because the horizon also has a time.
 //! The horizon's time is no earlier than the date of any transfer that has left the window, and a
 //! transfer dated at or before the horizon's time is refused.
 
@@ -75,8 +75,8 @@ impl Default for IdWindow {
     }
 }
 
-/// The start of the ID window. The transfer IDs of entries at or before this point can be reused.
-/// The default is the start of the log.
+/// The start of the ID window. The dated transfer IDs of entries at or before this point are
+/// forgotten. The default is the start of the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Horizon {
     /// How many epochs have left the ID window.
@@ -162,15 +162,20 @@ impl WindowState {
         created_at <= self.horizon.time || created_at > self.latest_date(time)
     }
 
+    /// Whether an ID with this date may have left the window.
+    #[inline]
+    pub(crate) fn has_forgotten(&self, date: Timestamp) -> bool {
+        date <= self.horizon.time && self.horizon.epochs > 0
+    }
+
     /// Updates `date_lead` with how far a transfer's date is ahead of its entry's time, unless that
     /// exceeds [`MAX_DATE_LEAD`]. [`Self::horizon_after`] adds `date_lead` to each new horizon's
     /// time, so that any transfer that has left the window is refused as too old if it is sent
     /// again.
     #[inline]
-    pub(crate) fn note_date(&mut self, created_at: Timestamp, time: Timestamp) {
-        let lead = created_at - time;
-        if lead <= MAX_DATE_LEAD {
-            self.date_lead = self.date_lead.max(lead);
+    pub(crate) fn note_date(&mut self, date: Timestamp, time: Timestamp) {
+        if date > time && date - time <= MAX_DATE_LEAD {
+            self.date_lead = self.date_lead.max(date - time);
         }
     }
 }

@@ -433,7 +433,7 @@ impl Mark {
 pub struct Coverage {
     faults: [u64; Fault::COUNT],
     marks: [u64; Mark::COUNT],
-    outcomes: [u64; Outcome::ReleaseInProgress as usize],
+    outcomes: [u64; Outcome::TooManyUndatedIds as usize],
 }
 
 impl Default for Coverage {

@@ -97,6 +97,7 @@ mod tests {
                 debit: link(debit),
                 credit: link(credit),
                 closed_hold: None,
+                keeps_id: false,
             };
             let record = OutcomeRecord::of(&posting);
             assert_eq!(record.outcome(), Some(Outcome::Accepted));

@@ -289,6 +289,8 @@ pub struct BankLimits {
     pub limits: [LimitValue; Limit::ALL.len()],
     /// How many holds the bank has open. If `bank` is `None`, this is the total for all banks.
     pub open_holds: u64,
+    /// How many undated transfer IDs the bank owns. For the defaults, how many the operator owns.
+    pub undated_ids: u64,
 }
 
 /// The value of a limit, and whether the operator set it explicitly.

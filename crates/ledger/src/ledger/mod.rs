@@ -4,6 +4,7 @@ mod lists;
 mod rules;
 mod scheme;
 mod snapshot;
+mod transfer_ids;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,10 +16,12 @@ pub use self::lists::PlacedHold;
 use self::rules::EntryContext;
 use self::snapshot::Scans;
 pub use self::snapshot::{ScanId, SnapshotLoader};
+pub use self::transfer_ids::UndatedIds;
 use crate::accounts::Accounts;
 use crate::banks::Banks;
 use crate::expiry::QueueId;
 use crate::holds::{Hold, Holds};
+use crate::id_use::IdUse;
 use crate::returns::Returns;
 use crate::window_shares::WindowShares;
 use crate::{
@@ -44,6 +47,7 @@ pub struct Ledger {
     pub(crate) restores: Arc<Restores>,
     pub(crate) window: WindowState,
     pub(crate) window_shares: WindowShares,
+    pub(crate) id_use: IdUse,
     pub(crate) scans: Scans,
     /// The position of the last entry that may have changed the ledger. After loading a snapshot,
     /// this is the position of the newest transfer on any account.
@@ -66,6 +70,7 @@ impl Ledger {
             restores: Arc::default(),
             window: WindowState::default(),
             window_shares: WindowShares::default(),
+            id_use: IdUse::default(),
             scans: Scans::default(),
             applied: Position(0),
             level: Level::FIRST,
@@ -109,10 +114,7 @@ impl Ledger {
             self.applied
         );
         assert_eq!(operations.len(), taken.len());
-        let transfers = operations.iter().filter_map(Operation::as_transfer);
-        for created_at in transfers.filter_map(|transfer| transfer.created_at) {
-            self.window.note_date(created_at, time);
-        }
+        let start = out.len();
         self.returns.forget_old(time);
         // Skip prefetching for a single operation: there is nothing to overlap it with, and the
         // caller may already have prefetched it along with other requests.
@@ -150,6 +152,7 @@ impl Ledger {
             }
             done = end;
         }
+        self.note_ids(caller, time, operations, &mut out[start..]);
         self.applied = Position(first.0 - 1) + done as u64;
     }
 

@@ -54,6 +54,12 @@ impl Ledger {
                 Arc::make_mut(&mut self.restores).restore(context.position, restored)
             }
             Control::GaveUp(_) => {}
+            Control::Archived { .. } if self.level >= Level::FINALITY => {
+                self.id_use.is_bounded = true
+            }
+            Control::RaiseLevel(to) if self.level < Level::FINALITY && to >= Level::FINALITY => {
+                self.id_use.raised_at = Some(context.time);
+            }
             // These controls change nothing in the ledger. They concern the archive and the level,
             // which the enclosing state machine keeps track of.
             Control::Archived { .. }
@@ -141,8 +147,8 @@ impl Ledger {
     }
 
     /// Runs a chain of linked transfers in order. If one is refused, those before it are undone,
-    /// and the chain's other transfers get `ChainFailed`, unless they are themselves duplicates or
-    /// too old.
+    /// and the chain's other transfers get `ChainFailed`, unless their own IDs or dates refuse
+    /// them.
     pub(crate) fn run_chain(
         &mut self,
         first: EntryContext,
@@ -174,7 +180,7 @@ impl Ledger {
                     made.iter().rev().for_each(|change| self.undo(change));
                     out.truncate(start);
                     out.extend(transfers.map(|(transfer, taken)| {
-                        let doubt = self.check_is_new(first.time, transfer, taken).err();
+                        let doubt = self.check_is_new(first, transfer, taken).err();
                         Posting::from(doubt.unwrap_or(Outcome::ChainFailed))
                     }));
                     out[start + index] = refusal.into();
@@ -198,7 +204,7 @@ impl Ledger {
         let &Transfer {
             id, kind, amount, ..
         } = transfer;
-        self.check_is_new(context.time, transfer, taken)?;
+        self.check_is_new(context, transfer, taken)?;
 
         let debit = self
             .accounts
@@ -321,25 +327,6 @@ impl Ledger {
         })
     }
 
-    /// Refuses a transfer whose ID is a duplicate, or whose date is outside the ID window so that
-    /// it may be a duplicate. These checks come first because a sender takes any other refusal to
-    /// mean that no money has ever moved under this ID.
-    #[inline(always)]
-    fn check_is_new(
-        &self,
-        time: Timestamp,
-        transfer: &Transfer,
-        taken: bool,
-    ) -> Result<(), Outcome> {
-        refuse_if(is_duplicate(transfer, taken), Outcome::DuplicateId)?;
-        refuse_if(
-            transfer
-                .created_at
-                .is_some_and(|date| self.window.is_outside(date, time)),
-            Outcome::TooOld,
-        )
-    }
-
     /// Returns the open hold with this ID between these accounts. Only the debit account's bank or
     /// the operator can have placed the hold. There is at most one match, because a second such
     /// hold is refused with [`Outcome::HoldIdInUse`].
@@ -432,6 +419,7 @@ impl Ledger {
             debit,
             credit,
             closed_hold: change.closed.map(|hold| hold.expiry_key.position),
+            keeps_id: false,
         }
     }
 
@@ -490,12 +478,6 @@ fn moved_or_held(transfer: &Transfer) -> u64 {
         | TransferKind::Return { .. } => transfer.amount,
         TransferKind::Void { .. } | TransferKind::Expire { .. } => 0,
     }
-}
-
-/// Whether a transfer must be refused because its ID is `taken`. An expiry has no ID, so it is
-/// never a duplicate.
-fn is_duplicate(transfer: &Transfer, taken: bool) -> bool {
-    taken && !matches!(transfer.kind, TransferKind::Expire { .. })
 }
 
 pub(super) fn refuse_if(condition: bool, refusal: Outcome) -> Result<(), Outcome> {

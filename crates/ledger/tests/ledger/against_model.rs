@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use fastrand::Rng;
+use mendlog_base::Level;
 use mendlog_ledger::*;
 
 use crate::model::Model;
@@ -25,6 +26,13 @@ fn the_ledger_agrees_with_the_model_and_its_scans_ignore_what_happens_meanwhile(
         (0..150).for_each(|_| run.step());
         for _ in 0..60 {
             run.scheme_step();
+            run.step();
+        }
+        run.raise_to_newest_level();
+        for step in 0..60 {
+            if step % 20 == 10 {
+                run.limit_undated_ids();
+            }
             run.step();
         }
         outcomes.append(&mut run.outcomes);
@@ -74,7 +82,7 @@ impl Run {
     fn step(&mut self) {
         let tabled_accounts = self.rng.u32(..=self.busy.ledger.account_count() as u32);
         match self.rng.u8(..100) {
-            0..3 => self.open_account(),
+            0..3 if self.model.level == Level::FIRST => self.open_account(),
             3..45 => self.request(),
             90..94 => self.request_from_a_party(),
             45..50 => self.expire(),
@@ -95,6 +103,7 @@ impl Run {
                     self.rng.u64(..),
                 )
                 .unwrap();
+                self.busy.ledger.set_level(self.model.level);
                 self.scans.clear();
             }
             58..60 => self.set_limit(),
@@ -116,6 +125,36 @@ impl Run {
                     self.seed
                 );
             }
+        }
+    }
+
+    /// The model lacks level 3's rules for caps and for banks' own accounts, so the caps are lifted
+    /// first, and no account is opened afterwards.
+    fn raise_to_newest_level(&mut self) {
+        for bank in (1..=ACCOUNTS as u32).map(BankId) {
+            let currency = Currency(*b"GBP");
+            self.control(Control::SetNetDebitCap {
+                bank,
+                currency,
+                cap: None,
+            });
+        }
+        self.control(Control::RaiseLevel(Level::NEWEST));
+        self.model.level = Level::NEWEST;
+        self.busy.ledger.set_level(Level::NEWEST);
+        self.calm.ledger.set_level(Level::NEWEST);
+    }
+
+    fn limit_undated_ids(&mut self) {
+        let change = SetLimit {
+            bank: self.rng.bool().then(|| BankId(self.rng.u32(2..5))),
+            limit: Limit::UndatedIds,
+            value: Some(self.rng.u64(..80)),
+        };
+        self.model.set_limit(Caller::Operator, change);
+        self.control(Control::SetLimit(change));
+        if self.rng.bool() {
+            self.control(Control::Archived { epochs: 1 });
         }
     }
 
@@ -158,6 +197,10 @@ impl Run {
             10 | 11 => return self.open_own_account(bank),
             _ => return self.return_payment(),
         };
+        self.control(control);
+    }
+
+    fn control(&mut self, control: Control) {
         let expected = self.model.control(self.busy.next, control);
         self.apply(
             Caller::Operator,

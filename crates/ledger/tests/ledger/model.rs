@@ -3,12 +3,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use mendlog_base::{Position, Timestamp};
+use mendlog_base::{Level, Position, Timestamp};
 use mendlog_ledger::Outcome::*;
 use mendlog_ledger::*;
 
 #[derive(Clone, Default)]
 pub struct Model {
+    pub level: Level,
+    /// The sender of each undated ID, from level 4.
+    undated: Vec<Caller>,
     accounts: BTreeMap<AccountId, Account>,
     /// Every accepted transfer. Balances, holds and totals are all computed from this list.
     history: Vec<(Position, Timestamp, Caller, Transfer)>,
@@ -245,6 +248,17 @@ impl Model {
         last(Some(bank)).or(last(None)).unwrap_or(limit.built_in()) as usize
     }
 
+    fn is_at_undated_limit(&self, caller: Caller) -> bool {
+        // No limit is set for bank 0, so the operator gets the default.
+        let bank = BankId(caller.number().saturating_sub(1) as u32);
+        let count = self.undated.iter().filter(|&&it| it == caller).count();
+        let has_archive = self
+            .controls
+            .iter()
+            .any(|it| matches!(it.1, Control::Archived { .. }));
+        has_archive && count >= self.limit(bank, Limit::UndatedIds)
+    }
+
     fn is_at_hold_limit(&self, caller: Caller) -> bool {
         let Caller::Bank(bank) = caller else {
             return false;
@@ -306,6 +320,7 @@ impl Model {
         all: &[Transfer],
     ) -> Vec<Posting> {
         let mut postings = Vec::<Posting>::new();
+        let is_at_undated_limit = self.is_at_undated_limit(caller);
         for chain in all.split_inclusive(|transfer| !transfer.linked) {
             let before = self.history.clone();
             let start = postings.len();
@@ -313,10 +328,17 @@ impl Model {
             for transfer in chain {
                 let duplicate =
                     transfer.id != TransferId::NIL && !self.owned.insert((caller, transfer.id));
+                let is_undated = self.level >= Level::FINALITY
+                    && transfer.id != TransferId::NIL
+                    && transfer.created_at.is_none();
                 let outcome = match (duplicate, failed) {
                     (true, _) => DuplicateId,
                     _ if transfer.created_at > Some(Timestamp(time.0 + 3_600_000_000_000)) => {
                         TooOld
+                    }
+                    _ if is_undated && is_at_undated_limit => {
+                        self.owned.remove(&(caller, transfer.id));
+                        TooManyUndatedIds
                     }
                     (_, true) => ChainFailed,
                     _ => self.check_transfer(caller, time, transfer, &self.history[before.len()..]),
@@ -346,13 +368,20 @@ impl Model {
                     debit: link(transfer.debit, -moved),
                     credit: link(transfer.credit, moved),
                     closed_hold: closed_hold.map(|it| it.0).filter(|_| outcome == Accepted),
+                    keeps_id: is_undated && !duplicate && !is_at_undated_limit,
                 };
+                self.undated.extend(posting.keeps_id.then_some(caller));
                 if outcome == Accepted {
                     self.history
                         .push((first + postings.len() as u64, time, caller, *transfer));
                 } else if !std::mem::replace(&mut failed, true) {
                     self.history = before.clone();
-                    postings[start..].fill(ChainFailed.into());
+                    for undone in &mut postings[start..] {
+                        *undone = Posting {
+                            keeps_id: undone.keeps_id,
+                            ..ChainFailed.into()
+                        };
+                    }
                 }
                 postings.push(posting);
             }

@@ -260,7 +260,8 @@ fn each_accepted_transfer_points_back_along_both_of_its_accounts() {
             outcome: Accepted,
             debit: first(1, -10),
             credit: first(2, 10),
-            closed_hold: None
+            closed_hold: None,
+            keeps_id: false,
         }
     );
     assert_eq!(
@@ -269,7 +270,8 @@ fn each_accepted_transfer_points_back_along_both_of_its_accounts() {
             outcome: InsufficientFunds,
             debit: None,
             credit: None,
-            closed_hold: None
+            closed_hold: None,
+            keeps_id: false,
         }
     );
     assert_eq!(
@@ -278,7 +280,8 @@ fn each_accepted_transfer_points_back_along_both_of_its_accounts() {
             outcome: Accepted,
             debit: second(Side::Credit, 2, 10),
             credit: second(Side::Debit, 1, -10),
-            closed_hold: None
+            closed_hold: None,
+            keeps_id: false,
         }
     );
 

@@ -60,6 +60,12 @@ impl World {
         );
         self.next = self.next + operations.len() as u64;
         assert_eq!(out.remove(0), Outcome::Overflow.into());
+        for (operation, posting) in operations.iter().zip(&out) {
+            if posting.outcome == Outcome::TooManyUndatedIds {
+                self.owned
+                    .remove(&(self.caller, operation.as_transfer().unwrap().id));
+            }
+        }
         out
     }
 

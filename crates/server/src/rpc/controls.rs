@@ -259,6 +259,7 @@ pub fn encode_limits(
         bank,
         limits,
         open_holds,
+        undated_ids,
     }: BankLimits,
 ) -> api::BankLimits {
     let values = limits.into_iter().map(|it| api::LimitValue {
@@ -271,6 +272,7 @@ pub fn encode_limits(
         bank: bank.map(|bank| bank.0),
         limits: values.collect(),
         open_holds,
+        undated_ids,
         ..Default::default()
     }
 }

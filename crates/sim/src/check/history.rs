@@ -411,7 +411,8 @@ impl Replay<'_> {
                     if matches!(control, Control::MoveHorizon(_)) {
                         coverage.reach(Mark::HorizonMoved);
                     }
-                    self.model.window.observe(&self.log[..=self.done]);
+                    let level = self.model.level();
+                    self.model.window.observe(&self.log[..=self.done], level);
                     1
                 }
                 (None, Some(_)) => self.run_expiry(coverage),

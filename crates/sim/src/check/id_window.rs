@@ -6,8 +6,11 @@
 
 use std::collections::BTreeMap;
 
-use mendlog_base::{Position, Timestamp};
-use mendlog_ledger::{Caller, ClientId, Control, Horizon, IdWindow, Operation, Outcome, RequestId};
+use mendlog_base::{Level, Position, Timestamp};
+use mendlog_ledger::{
+    Caller, ClientId, Control, Horizon, IdWindow, Operation, Outcome, RequestId, Transfer,
+    TransferId,
+};
 use mendlog_state::Entry;
 
 use super::{Guarantee, ensure};
@@ -21,6 +24,9 @@ pub(crate) struct WindowModel {
     policy: Option<IdWindow>,
     pub horizon: Horizon,
     archived_epochs: u32,
+    /// Whether the limit on undated IDs applies.
+    pub bounds_undated: bool,
+    refusing_dates: BTreeMap<Position, Timestamp>,
     /// The latest date that an `AllowDates` entry has allowed.
     allowed: Timestamp,
     /// Each client's request floor: its highest request number among the entries before the ID
@@ -29,13 +35,29 @@ pub(crate) struct WindowModel {
 }
 
 impl WindowModel {
-    /// Whether a transfer dated `created_at` and logged at `time` must be refused with `TooOld`.
-    /// That outcome covers a date at or before the start of the ID window, and also a date more
-    /// than [`FUTURE_SECONDS`] after `time` that has not been allowed. An undated transfer is never
-    /// too old.
-    pub fn is_too_old(&self, created_at: Option<Timestamp>, time: Timestamp) -> bool {
-        let latest = self.allowed.max(time + seconds(FUTURE_SECONDS));
-        created_at.is_some_and(|date| date <= self.horizon.time || date > latest)
+    /// Whether a transfer that is logged at `time` must be refused with `TooOld`. That outcome covers
+    /// a `created_at` that is at or before the start of the ID window, or too far ahead. From level
+    /// 4 it also covers an ID whose own date has left the window.
+    pub fn is_too_old(&self, transfer: Transfer, time: Timestamp, level: Level) -> bool {
+        let is_outside = |date| date <= self.horizon.time || date > self.latest_date(time);
+        let judges_ids = level >= Level::FINALITY && self.horizon.position > Position(0);
+        transfer.created_at.is_some_and(is_outside)
+            || judges_ids && date_in(transfer.id).is_some_and(|date| date <= self.horizon.time)
+    }
+
+    /// The date that will refuse a repeat of the transfer, so that its ID may be forgotten.
+    pub fn refusing_date(&self, transfer: Transfer, time: Timestamp) -> Option<Timestamp> {
+        let date = date_in(transfer.id).or(transfer.created_at);
+        date.filter(|&date| date <= self.latest_date(time))
+    }
+
+    /// Records that the entry at `position` must not leave the window before `date` does.
+    pub fn rely_on(&mut self, position: Position, date: Timestamp) {
+        self.refusing_dates.insert(position, date);
+    }
+
+    fn latest_date(&self, time: Timestamp) -> Timestamp {
+        self.allowed.max(time + seconds(FUTURE_SECONDS))
     }
 
     /// Whether this request may no longer run, because its client has an equal or higher request
@@ -46,7 +68,7 @@ impl WindowModel {
 
     /// Updates the model for the last entry of `log`, which must be a control that the cluster
     /// wrote itself, and checks that entry's outcome.
-    pub fn observe(&mut self, log: &[Entry]) {
+    pub fn observe(&mut self, log: &[Entry], level: Level) {
         let entry = &log[log.len() - 1];
         let policy = self.policy.unwrap_or(IdWindow {
             seconds: 24 * 3600,
@@ -58,6 +80,7 @@ impl WindowModel {
         let is_right = match (control, outcome) {
             (Control::Archived { epochs }, Outcome::Accepted) => {
                 self.archived_epochs = self.archived_epochs.max(epochs);
+                self.bounds_undated |= level >= Level::FINALITY;
                 true
             }
             (Control::SetIdWindow(new), Outcome::Accepted) => {
@@ -93,7 +116,7 @@ impl WindowModel {
 
     /// Moves the start of the ID window to `to`, and updates `request_floors` with the requests
     /// that leave the window. Returns whether `to.time` is at or after the log time and the
-    /// `created_at` date of every client entry that leaves. The date of a transfer that was refused
+    /// dates of every client entry that leaves. The date of a transfer that was refused
     /// as too old or as a duplicate is ignored.
     fn move_to(&mut self, to: Horizon, log: &[Entry]) -> bool {
         let Position(start) = self.horizon.position;
@@ -110,8 +133,16 @@ impl WindowModel {
             let date = operation.as_transfer().and_then(|it| it.created_at);
             let was_decided = !matches!(outcome, Outcome::TooOld | Outcome::DuplicateId);
             is_covered &= entry.time <= to.time && (!was_decided || date <= Some(to.time));
+            is_covered &= self.refusing_dates.remove(&entry.position) <= Some(to.time);
         }
         self.horizon = to;
         is_covered
     }
+}
+
+/// The date in a version 7 UUID.
+pub(crate) fn date_in(id: TransferId) -> Option<Timestamp> {
+    let bytes = id.0.to_be_bytes();
+    let nanoseconds = u64::try_from((id.0 >> 80) * 1_000_000).unwrap_or(u64::MAX);
+    (bytes[6] >> 4 == 7 && bytes[8] >> 6 == 2).then_some(Timestamp(nanoseconds))
 }

@@ -26,8 +26,10 @@ pub(crate) struct Model {
     money: Money,
     pub(crate) window: WindowModel,
     /// For each transfer ID except the nil ID, the sender and position of every entry that used the
-    /// ID and was not refused as a duplicate, oldest first.
+    /// ID and came to own it, oldest first.
     owners: BTreeMap<TransferId, Vec<(Caller, Position)>>,
+    /// The position and sender of every entry that owns its ID for good.
+    pub(crate) kept: BTreeMap<Position, Caller>,
     /// The deadline of every hold that has ever been accepted, grouped by the hold's ID and
     /// accounts.
     timeouts: BTreeMap<HoldName, Vec<Timestamp>>,
@@ -94,6 +96,10 @@ impl Model {
         self.money.stores.splice(old, new);
     }
 
+    pub(crate) fn level(&self) -> Level {
+        self.money.level
+    }
+
     pub(crate) fn account(&self, id: AccountId) -> Option<AccountState> {
         self.money.accounts.get(&id).copied()
     }
@@ -148,6 +154,7 @@ impl Model {
                 is_set: money.setting(bank, limit).is_some(),
             }),
             open_holds: money.holds_of(bank),
+            undated_ids: self.undated_ids(bank.map_or(Caller::Operator, Caller::Bank)),
         };
         match (caller, asked) {
             (Caller::Bank(own), _) if asked.is_some_and(|asked| asked != own) => Vec::new(),
@@ -348,6 +355,12 @@ impl Model {
                 .filter(|&id| self.open_hold(caller, id).is_some())
                 .collect(),
         };
+        let bank = match caller {
+            Caller::Bank(bank) => Some(bank),
+            Caller::Operator => None,
+        };
+        let refuses_undated = self.window.bounds_undated
+            && self.undated_ids(caller) >= self.money.limit(bank, Limit::UndatedIds);
         let mut outcomes = Vec::new();
         for chain in operations.split_inclusive(|operation| !is_linked(operation)) {
             let start = outcomes.len();
@@ -355,6 +368,13 @@ impl Model {
             let mut failed = false;
             let mut chain_total = 0;
             for operation in chain {
+                let id_refusal = operation.as_transfer().and_then(|&transfer| {
+                    if held.contains(&transfer.id) {
+                        return Some(Outcome::DuplicateId);
+                    }
+                    let position = first + outcomes.len() as u64;
+                    self.claim(caller, transfer, (position, time), refuses_undated)
+                });
                 let outcome = match *operation {
                     Operation::Account(account) => {
                         let outcome = self.money.open(caller, account);
@@ -367,18 +387,9 @@ impl Model {
                     Operation::Control(control) => {
                         self.control(caller, first + outcomes.len() as u64, time, control)
                     }
-                    Operation::Transfer(transfer)
-                        if held.contains(&transfer.id)
-                            || !self.claim(caller, transfer, first + outcomes.len() as u64) =>
-                    {
-                        Outcome::DuplicateId
+                    Operation::Transfer(_) if id_refusal.is_some() || failed => {
+                        id_refusal.unwrap_or(Outcome::ChainFailed)
                     }
-                    Operation::Transfer(transfer)
-                        if self.window.is_too_old(transfer.created_at, time) =>
-                    {
-                        Outcome::TooOld
-                    }
-                    Operation::Transfer(_) if failed => Outcome::ChainFailed,
                     Operation::Transfer(transfer) => {
                         if !matches!(transfer.kind, TransferKind::Void { .. }) {
                             chain_total += i128::from(transfer.amount);
@@ -421,20 +432,39 @@ impl Model {
         outcomes
     }
 
-    /// Records that `caller` has used a transfer's ID. Returns false, and records nothing, if
-    /// `caller` has already used the ID within the ID window. The nil ID, which expiries have, is
-    /// never recorded.
-    fn claim(&mut self, caller: Caller, transfer: Transfer, position: Position) -> bool {
-        let is_new = self.owners(transfer.id).iter().all(|&(sender, position)| {
-            sender != caller || position <= self.window.horizon.position
-        });
-        if is_new && transfer.id != TransferId::NIL {
-            self.owners
-                .entry(transfer.id)
-                .or_default()
-                .push((caller, position));
+    /// Judges a transfer's ID and dates, and returns the refusal that they earn, if any. Records the
+    /// entry if it comes to own the ID. The nil ID, which expiries have, is never recorded.
+    fn claim(
+        &mut self,
+        caller: Caller,
+        transfer: Transfer,
+        (position, time): (Position, Timestamp),
+        refuses_undated: bool,
+    ) -> Option<Outcome> {
+        if transfer.id == TransferId::NIL {
+            return None;
         }
-        is_new
+        let still_owns = |&(sender, at): &(Caller, Position)| {
+            sender == caller && (at > self.window.horizon.position || self.kept.contains_key(&at))
+        };
+        if self.owners(transfer.id).iter().any(still_owns) {
+            return Some(Outcome::DuplicateId);
+        }
+        let is_too_old = self.window.is_too_old(transfer, time, self.level());
+        if !is_too_old && self.level() >= Level::FINALITY {
+            match self.window.refusing_date(transfer, time) {
+                Some(date) => self.window.rely_on(position, date),
+                None if refuses_undated => return Some(Outcome::TooManyUndatedIds),
+                None => drop(self.kept.insert(position, caller)),
+            }
+        }
+        let owners = self.owners.entry(transfer.id).or_default();
+        owners.push((caller, position));
+        is_too_old.then_some(Outcome::TooOld)
+    }
+
+    fn undated_ids(&self, sender: Caller) -> u64 {
+        self.kept.values().filter(|&&it| it == sender).count() as u64
     }
 }
 

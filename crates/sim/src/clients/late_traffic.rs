@@ -1,10 +1,11 @@
-//! Traffic that tests the ID window: dated transfers, payments that are sent again much later in
-//! new requests, request numbers that are skipped and then used late, and new clients that send
-//! only a few requests.
+//! Traffic that tests the ID window: dated transfers, version 7 IDs, payments that are sent again
+//! much later in new requests and with other dates, low limits on undated IDs, request numbers that
+//! are skipped and then used late, and new clients that send only a few requests.
 
 use mendlog_base::Timestamp;
 use mendlog_ledger::{
-    Caller, ClientId, IdWindow, Operation, Request, RequestId, Transfer, TransferId,
+    BankId, Caller, ClientId, Control, IdWindow, Limit, Operation, Request, RequestId, SetLimit,
+    Transfer, TransferId,
 };
 use mendlog_state::Query;
 
@@ -61,6 +62,9 @@ impl LateTraffic {
                 if let Some(old) = self.rng.pick(own) {
                     operations = old.operations().collect();
                 }
+                if self.rng.one_in(2) {
+                    operations = operations.into_iter().map(|it| self.date(it)).collect();
+                }
             }
             2 => id.number = self.rng.within(1..=id.number),
             3 if clients.len() < MAX_CLIENTS => {
@@ -71,11 +75,36 @@ impl LateTraffic {
                 };
                 clients.push(id);
             }
+            4 if id.caller == Caller::Operator && self.rng.one_in(4) => {
+                let bank = match self.rng.of(clients).caller {
+                    Caller::Bank(bank) => bank,
+                    Caller::Operator => BankId(1),
+                };
+                let change = Control::SetLimit(SetLimit {
+                    bank: Some(bank),
+                    limit: Limit::UndatedIds,
+                    value: Some(self.rng.scale(0..=200)),
+                });
+                return Request::new(id, &[Operation::Control(change)]).expect("it is well-formed");
+            }
             _ => {}
         }
         let request = Request::new(id, &operations).expect("it is well-formed");
         self.sent.push(request.clone());
         request
+    }
+
+    /// Turns some random IDs into version 7 UUIDs, whose dates may be far behind or ahead.
+    pub fn vary_id(&mut self, id: TransferId) -> TransferId {
+        let date = match self.rng.below(40) {
+            0 => Timestamp(self.rng.of(&[0, self.start.0 / 2, self.start.0])),
+            1 => self.now + seconds(7200),
+            2 => self.now + millis(self.rng.within(0..=900)),
+            3..=14 => self.now,
+            _ => return id,
+        };
+        let milliseconds = u128::from(date.0 / 1_000_000);
+        TransferId(milliseconds << 80 | 7 << 76 | 2 << 62 | id.0 >> 66)
     }
 
     /// With probability 1/2, returns a query that looks transfers up within a random time range. It

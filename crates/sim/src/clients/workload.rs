@@ -200,7 +200,10 @@ impl Workload {
         let id = if self.rng.one_in(20) {
             self.old_id()
         } else {
-            TransferId(self.rng.uuid())
+            let id = TransferId(self.rng.uuid());
+            self.late_traffic
+                .as_mut()
+                .map_or(id, |late| late.vary_id(id))
         };
         self.transfers.push(id);
         let text = &"invoice 2027/0042, with our thanks."[..self.rng.scale(0..=35) as usize];

@@ -16,6 +16,7 @@ use mendlog_store::Damage;
 use parking_lot::RwLockWriteGuard;
 
 use super::id_window::WindowUse;
+use super::late_claims::LateClaims;
 use super::resolve::{Decoded, Group, IdSearchResult};
 use super::snapshot::{CheckpointMark, Scan};
 use super::{State, Stats};
@@ -135,16 +136,9 @@ impl StateMachine {
             "{:?} does not follow {parent:?}",
             decoded.batch
         );
-        let held = match &locks {
-            _ if catalog.horizon_epochs == 0 => Vec::new(),
-            Some((state, _)) => {
-                id_window::take_held_claims(&state.ledger, decoded, &mut search_result)
-            }
-            None => id_window::take_held_claims(
-                &self.0.state.read().ledger,
-                decoded,
-                &mut search_result,
-            ),
+        let late = match &locks {
+            Some((state, _)) => LateClaims::take(&state.ledger, decoded, &mut search_result),
+            None => LateClaims::take(&self.0.state.read().ledger, decoded, &mut search_result),
         };
         open.claim(&search_result.claims, |lost| {
             search_result.taken[decoded.offset(lost)] = true
@@ -154,9 +148,9 @@ impl StateMachine {
         // outcomes and annotations must all be stored before this lock is released.
         let (state, clients) = locks.unzip();
         let mut state = state.unwrap_or_else(|| self.0.state.write());
-        let mut results = self.run(&mut state, catalog, decoded, &mut search_result, &held);
+        let mut results = self.run(&mut state, catalog, decoded, &mut search_result, late);
         let clients = clients.unwrap_or_else(|| self.0.clients.write());
-        Self::note_requests(clients, decoded, &search_result, &mut results.keys);
+        Self::note_requests(clients, decoded, &search_result, &mut results);
         open.claim(&results.keys, |_| {});
         open.annotate(&results.annotations);
         open.append(&decoded.batch, &results.records, &results.recipients);
@@ -276,17 +270,15 @@ impl StateMachine {
         Ok(search_result)
     }
 
-    /// Runs the batch's requests and expiries on the ledger. `held` lists, in log order, the
-    /// transfers that reuse the ID of a hold that was open when the batch began.
+    /// Runs the batch's requests and expiries on the ledger.
     fn run(
         &self,
         state: &mut State,
         catalog: &Catalog,
         decoded: &Decoded,
         search_result: &mut IdSearchResult,
-        held: &[(Key, Position)],
+        mut late: LateClaims,
     ) -> Results {
-        let mut held = held.iter().copied().peekable();
         let State {
             ledger,
             archive,
@@ -327,17 +319,7 @@ impl StateMachine {
             }
             let caller = group.request.map_or(Caller::Operator, |id| id.caller);
             let taken = &mut search_result.taken[offset..][..operations.len()];
-            let end = group.first + operations.len() as u64;
-            while let Some((key, position)) = held.next_if(|&(_, position)| position < end) {
-                let nth = (position - group.first) as usize;
-                let id = operations[nth].as_transfer().map(|transfer| transfer.id);
-                taken[nth] = id.is_some_and(|id| ledger.open_hold(caller, id).is_some());
-                if !taken[nth] {
-                    catalog
-                        .open()
-                        .claim(&[(key, position)], |_| taken[nth] = true);
-                }
-            }
+            late.claim(ledger, catalog.open(), decoded, group, taken);
             // The ledger cannot see the index or the archive, so it takes one `taken` flag for each
             // operation to learn what they rule out. For a transfer, the flag means that its ID is
             // in use. A move of the horizon has no ID, so the same flag tells the ledger that the
@@ -380,14 +362,14 @@ impl StateMachine {
         results
     }
 
-    /// Records each request that ran in the client table. A request's ID is also added to `keys`,
-    /// for the ID index, in two cases: the client table had no room for the request, or a retry
+    /// Records each request that ran in the client table. A request's ID is also added to the
+    /// keys for the ID index, in two cases: the client table had no room for the request, or a retry
     /// could not find the request through its first transfer's ID.
     fn note_requests(
         mut clients: RwLockWriteGuard<Clients>,
         decoded: &Decoded,
         search_result: &IdSearchResult,
-        keys: &mut Vec<(Key, Position)>,
+        results: &mut Results,
     ) {
         for (nth, group) in decoded.groups.iter().enumerate() {
             let Some(id) = group.request.filter(|_| !search_result.repeated[nth]) else {
@@ -398,12 +380,14 @@ impl StateMachine {
                 .get(&nth)
                 .copied()
                 .unwrap_or(0);
+            let offset = decoded.offset(group.first);
             let owns_first_id = matches!(
                 decoded.operations[group.operations.start],
                 Operation::Transfer(_)
-            ) && !search_result.taken[decoded.offset(group.first)];
+            ) && !search_result.taken[offset]
+                && results.records[offset].outcome() != Some(Outcome::TooManyUndatedIds);
             if clients.insert(id, flushed) == TrackedBy::IdIndex || !owns_first_id {
-                keys.push((Key::request(id), group.first));
+                results.keys.push((Key::request(id), group.first));
             }
         }
     }

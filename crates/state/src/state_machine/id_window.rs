@@ -1,5 +1,4 @@
-//! Decides when the start of the ID window (its *horizon*) may advance, and handles open holds that
-//! are older than the window.
+//! Decides when the start of the ID window (its *horizon*) may advance.
 //!
 //! The ledger stores the window's minimum size and its horizon (see
 //! [`WindowState`]). This module adds what only the state machine
@@ -10,17 +9,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mendlog_base::{Position, Timestamp};
-use mendlog_ledger::{BankId, Horizon, Ledger, WindowState};
+use mendlog_ledger::{BankId, Horizon, Ledger, UndatedIds, WindowState};
 use mendlog_store::Geometry;
 
-use super::resolve::{Decoded, IdSearchResult};
 use crate::catalog::Catalog;
-use crate::index::{Key, schedule};
+use crate::index::schedule;
 use crate::{ArchiveMarks, StateMachine};
-
-/// How many transfer IDs at a time have their look-ups in the table of open holds prefetched into
-/// the processor's cache.
-const PREFETCH_HOLDS: usize = 32;
 
 /// How full the ID window is, and whose entries fill it.
 #[derive(Debug, Default)]
@@ -48,6 +42,19 @@ impl StateMachine {
     /// moved if that was later. It does not block.
     pub fn window_use(&self) -> Arc<WindowUse> {
         self.0.published.lock().window_use.clone()
+    }
+
+    /// Returns each sender's count of undated IDs, if it has any. It does not block: while a batch
+    /// is being applied, it repeats its previous answer.
+    pub fn undated_ids(&self) -> Arc<[UndatedIds]> {
+        let (position, last) = self.0.published.lock().undated_ids.clone();
+        let state = self.0.state.try_read();
+        let Some(state) = state.filter(|state| state.position != position) else {
+            return last;
+        };
+        let counts: Arc<[UndatedIds]> = state.ledger.undated_ids().collect();
+        self.0.published.lock().undated_ids = (state.position, counts.clone());
+        counts
     }
 
     /// Returns the furthest point to which an entry at `position` and `time` may advance the start
@@ -96,32 +103,4 @@ pub(crate) fn is_sound(
     let compacted = schedule::compacted_epochs(catalog.open().number, catalog.geometry);
     proposed.epochs <= forgettable(archive, catalog.geometry).min(compacted)
         && horizon_after(catalog, window, proposed.epochs) == Some(proposed)
-}
-
-/// Removes from `search_result.claims`, and returns, the transfers that reuse the ID of an open
-/// hold. An open hold's ID stays in use even after it has left the index, but the hold may close
-/// partway through this batch. So whether each such transfer is a duplicate must be decided when
-/// its own request is applied.
-pub(crate) fn take_held_claims(
-    ledger: &Ledger,
-    decoded: &Decoded,
-    search_result: &mut IdSearchResult,
-) -> Vec<(Key, Position)> {
-    if ledger.hold_count() == 0 {
-        return Vec::new();
-    }
-    let ids: Vec<_> = decoded.transfer_ids().collect();
-    let mut held = Vec::new();
-    for ids in ids.chunks(PREFETCH_HOLDS) {
-        ledger.prefetch_open_holds(ids.iter().map(|&(_, sender, id)| (sender, id)));
-        let with_holds = ids
-            .iter()
-            .filter(|&&(_, sender, id)| ledger.open_hold(sender, id).is_some());
-        held.extend(with_holds.map(|&(position, ..)| position));
-    }
-    if held.is_empty() {
-        return Vec::new();
-    }
-    let is_held = |(_, position): &mut (Key, Position)| held.binary_search(position).is_ok();
-    search_result.claims.extract_if(.., is_held).collect()
 }

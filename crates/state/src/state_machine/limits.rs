@@ -7,7 +7,9 @@
 use std::sync::Arc;
 
 use mendlog_base::Position;
-use mendlog_ledger::{BankId, Caller, Ledger, Limit, Limits, RequestId, Seen, StoreSet};
+use mendlog_ledger::{
+    BankId, Caller, Ledger, Limit, Limits, RequestId, Seen, StoreSet, UndatedIds,
+};
 
 use crate::{BankLimits, LimitValue, StateMachine, WindowUse};
 
@@ -26,6 +28,8 @@ pub(crate) struct Published {
     /// The hold counts that [`StateMachine::hold_counts`] last computed, and the log position at
     /// which it computed them.
     pub hold_counts: (Position, HoldCounts),
+    /// The same for [`StateMachine::undated_ids`].
+    pub undated_ids: (Position, Arc<[UndatedIds]>),
 }
 
 impl StateMachine {
@@ -113,5 +117,6 @@ fn limits_of(ledger: &Ledger, bank: Option<BankId>) -> BankLimits {
         bank,
         limits: Limit::ALL.map(value),
         open_holds: open_holds as u64,
+        undated_ids: ledger.undated_ids_of(bank.map_or(Caller::Operator, Caller::Bank)),
     }
 }

@@ -16,6 +16,7 @@ mod balances;
 mod duplicates;
 mod holds;
 mod id_window;
+mod late_claims;
 mod limits;
 mod lookup;
 mod maintenance;

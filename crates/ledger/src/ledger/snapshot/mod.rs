@@ -10,6 +10,7 @@
 //! newest accounts, which are not in a table yet.
 
 mod account_table;
+mod id_use;
 mod loader;
 mod records;
 mod scan;

@@ -10,11 +10,13 @@ use std::collections::BTreeMap;
 use mendlog_base::hash_table::Slot;
 use mendlog_base::{Position, Timestamp, varint};
 
+use super::id_use::{IdUseReader, put_id_use};
 use crate::accounts::Amendment;
 use crate::banks::{Standing, take_count};
 use crate::chunked_map::ChunkedMap;
 use crate::chunks::{BadSnapshot, require};
 use crate::codec::{put_account_range, put_optional, take_array, take_optional, take_u32};
+use crate::id_use::IdUse;
 use crate::returns::{PaymentKey, Returned};
 use crate::{
     AccountRange, AccountStatus, BankId, BankStatus, Caller, Currency, CycleStart, Ledger,
@@ -33,6 +35,8 @@ const HAS_KEY: u8 = 1;
 /// The header's flag which says that banks' shares of the ID window follow. They are not counted
 /// before level 3, so earlier snapshots never have the flag.
 const HAS_SHARES: u8 = 2;
+/// The header's flag which says that the senders' use of transfer IDs follows, from level 4.
+const HAS_ID_USE: u8 = 4;
 
 /// Writes the payment scheme's part of a snapshot, as it was when the scan began.
 pub(super) struct SchemeScan {
@@ -60,7 +64,9 @@ impl SchemeScan {
         banks.cycle.encode(&mut header);
         let shares = ledger.window_shares.rows().count();
         let has_key = ledger.returns.key.map_or(0, |_| HAS_KEY);
-        header.push(has_key | if shares > 0 { HAS_SHARES } else { 0 });
+        let has_id_use = ledger.id_use != IdUse::default();
+        let flags = has_key | if has_id_use { HAS_ID_USE } else { 0 };
+        header.push(flags | if shares > 0 { HAS_SHARES } else { 0 });
         header.extend(ledger.returns.key.iter().flat_map(|key| key.0));
         for count in [
             banks.standings.len(),
@@ -72,6 +78,9 @@ impl SchemeScan {
         }
         if shares > 0 {
             varint::put(&mut header, shares as u64);
+        }
+        if has_id_use {
+            put_id_use(&mut header, &ledger.id_use);
         }
         for (bank, epoch, entries) in ledger.window_shares.rows() {
             for number in [bank.0.into(), epoch.into(), entries] {
@@ -141,6 +150,8 @@ struct Left {
 pub(super) struct SchemeReader {
     /// How many records of each kind are still to be read. `None` until the header has been read.
     left: Option<Left>,
+    /// The reader of the senders' use of transfer IDs, while some of that is still to be read.
+    id_use: Option<IdUseReader>,
     last_share: Option<(BankId, u32)>,
     last_bank: Option<BankId>,
     last_position: Option<(BankId, Currency)>,
@@ -151,20 +162,26 @@ pub(super) struct SchemeReader {
 impl SchemeReader {
     /// Whether the last record has been read.
     pub fn is_done(&self) -> bool {
-        matches!(
-            self.left,
-            Some(Left {
-                shares: 0,
-                standings: 0,
-                positions: 0,
-                amendments: 0,
-                returns: 0
-            })
-        )
+        self.id_use.is_none()
+            && matches!(
+                self.left,
+                Some(Left {
+                    shares: 0,
+                    standings: 0,
+                    positions: 0,
+                    amendments: 0,
+                    returns: 0
+                })
+            )
     }
 
     /// Reads the next record.
     pub fn read(&mut self, ledger: &mut Ledger, bytes: &mut &[u8]) -> Result<(), BadSnapshot> {
+        if let Some(reader) = &mut self.id_use {
+            let read = reader.read(&mut ledger.id_use, bytes);
+            self.id_use.take_if(|reader| reader.is_done());
+            return read.ok_or(BadSnapshot::UNREADABLE);
+        }
         let read = match &mut self.left {
             None => self.read_header(ledger, bytes),
             Some(Left {
@@ -217,7 +234,9 @@ impl SchemeReader {
 
     fn read_header(&mut self, ledger: &mut Ledger, bytes: &mut &[u8]) -> Option<()> {
         ledger.banks.cycle = CycleStart::take(bytes)?;
-        let [flags] = take_array(bytes).filter(|&[flags]| flags <= HAS_KEY | HAS_SHARES)?;
+        let [flags] =
+            take_array(bytes).filter(|&[flags]| flags <= HAS_KEY | HAS_SHARES | HAS_ID_USE)?;
+        self.id_use = (flags & HAS_ID_USE != 0).then(IdUseReader::default);
         if flags & HAS_KEY != 0 {
             ledger.returns.key = Some(MacKey(take_array(bytes)?));
         }

@@ -1,0 +1,60 @@
+//! The encoding of [`IdUse`] in a snapshot: a header, and then a record for each sender.
+
+use mendlog_base::{Timestamp, varint};
+
+use crate::Caller;
+use crate::banks::take_count;
+use crate::codec::{put_optional, take_array, take_optional, take_u32};
+use crate::id_use::{IdUse, SenderIds};
+
+/// Appends all the records.
+pub(super) fn put_id_use(out: &mut Vec<u8>, id_use: &IdUse) {
+    put_optional(out, id_use.raised_at.map(|time| time.0));
+    out.push(id_use.is_bounded.into());
+    varint::put(out, id_use.senders.len() as u64);
+    for (sender, ids) in &id_use.senders {
+        varint::put(out, sender.number());
+        varint::put(out, ids.undated);
+        put_optional(out, ids.dated_random.as_ref().map(|it| it.start().0));
+        if let Some(times) = &ids.dated_random {
+            varint::put(out, times.end().0);
+        }
+    }
+}
+
+/// Reads what [`put_id_use`] wrote, a record at a time.
+#[derive(Default)]
+pub(super) struct IdUseReader {
+    /// How many senders are still to be read. `None` until the header has been read.
+    senders_left: Option<u32>,
+}
+
+impl IdUseReader {
+    /// Whether the last record has been read.
+    pub fn is_done(&self) -> bool {
+        self.senders_left == Some(0)
+    }
+
+    /// Reads the next record.
+    pub fn read(&mut self, id_use: &mut IdUse, bytes: &mut &[u8]) -> Option<()> {
+        let Some(left) = &mut self.senders_left else {
+            id_use.raised_at = take_optional(bytes)?.map(Timestamp);
+            let [is_bounded] = take_array(bytes).filter(|&[flag]| flag <= 1)?;
+            id_use.is_bounded = is_bounded == 1;
+            self.senders_left = Some(take_u32(bytes)?);
+            return Some(());
+        };
+        *left -= 1;
+        let sender = Caller::from_number(varint::take(bytes)?)?;
+        let mut ids = SenderIds {
+            undated: take_count(bytes)?,
+            dated_random: None,
+        };
+        if let Some(first) = take_optional(bytes)? {
+            ids.dated_random = Some(Timestamp(first)..=Timestamp(varint::take(bytes)?));
+        }
+        let is_in_order = id_use.senders.keys().next_back() < Some(&sender);
+        id_use.senders.insert(sender, ids);
+        is_in_order.then_some(())
+    }
+}

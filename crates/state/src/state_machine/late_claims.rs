@@ -1,0 +1,112 @@
+//! The transfers whose IDs can be claimed only when their own request's turn comes.
+//!
+//! `apply` normally claims all of a batch's IDs before it runs any request, because an ID belongs to
+//! its first entry whatever the outcome. There are two exceptions, which depend on the ledger:
+//!
+//! - An open hold owns its ID even after the ID window, but may close partway through the batch.
+//! - A transfer that gets [`TooManyUndatedIds`](mendlog_ledger::Outcome) leaves its ID unused.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use mendlog_base::Position;
+use mendlog_ledger::{Caller, Ledger, Operation};
+
+use super::resolve::{Decoded, Group, IdSearchResult};
+use crate::index::Key;
+use crate::open_segment::OpenSegment;
+
+/// How many transfer IDs at a time have their look-ups in the table of open holds prefetched into
+/// the processor's cache.
+const PREFETCH_HOLDS: usize = 32;
+
+/// One batch's claims that have been put off, in log order.
+#[derive(Default)]
+pub(super) struct LateClaims(VecDeque<(Key, Position)>);
+
+impl LateClaims {
+    /// Takes the claims that must wait out of `search_result`.
+    pub fn take(ledger: &Ledger, decoded: &Decoded, search_result: &mut IdSearchResult) -> Self {
+        let mut late = reusing_open_holds(ledger, decoded);
+        // Put off all the claims of such a sender. Otherwise a dated copy of a transfer could claim
+        // the ID ahead of an undated copy that comes before it.
+        let senders = senders_near_limit(ledger, decoded);
+        if !senders.is_empty() {
+            let theirs = decoded.transfer_ids().filter(|it| senders.contains(&it.1));
+            late.extend(theirs.map(|(position, ..)| position));
+            late.sort_unstable();
+        }
+        if late.is_empty() {
+            return Self::default();
+        }
+        let is_late = |(_, position): &mut (Key, Position)| late.binary_search(position).is_ok();
+        Self(search_result.claims.extract_if(.., is_late).collect())
+    }
+
+    /// Makes the claims of the request that is about to run, and sets its `taken` flags.
+    #[inline]
+    pub fn claim(
+        &mut self,
+        ledger: &Ledger,
+        open: &OpenSegment,
+        decoded: &Decoded,
+        group: &Group,
+        taken: &mut [bool],
+    ) {
+        let end = group.first + taken.len() as u64;
+        while let Some((key, position)) = self.0.pop_front_if(|claim| claim.1 < end) {
+            let nth = (position - group.first) as usize;
+            let sender = group.request.expect("only a request claims IDs").caller;
+            let operation = &decoded.operations[group.operations.start + nth];
+            let transfer = operation.as_transfer().expect("only a transfer has an ID");
+            if ledger.open_hold(sender, transfer.id).is_some() {
+                taken[nth] = true;
+            } else if ledger.is_undated(transfer, decoded.batch.stamp().time)
+                && ledger.room_for_undated_ids(sender) == 0
+            {
+                let mut owner = [None];
+                open.look_up(&[key], &mut owner);
+                taken[nth] = owner[0].is_some();
+            } else {
+                open.claim(&[(key, position)], |_| taken[nth] = true);
+            }
+        }
+    }
+}
+
+/// The positions, in order, of the transfers that have the ID of an open hold. Until the horizon
+/// has moved, the index finds those.
+fn reusing_open_holds(ledger: &Ledger, decoded: &Decoded) -> Vec<Position> {
+    if ledger.window().horizon.epochs == 0 || ledger.hold_count() == 0 {
+        return Vec::new();
+    }
+    let ids: Vec<_> = decoded.transfer_ids().collect();
+    let mut held = Vec::new();
+    for ids in ids.chunks(PREFETCH_HOLDS) {
+        ledger.prefetch_open_holds(ids.iter().map(|&(_, sender, id)| (sender, id)));
+        let with_holds = ids
+            .iter()
+            .filter(|&&(_, sender, id)| ledger.open_hold(sender, id).is_some());
+        held.extend(with_holds.map(|&(position, ..)| position));
+    }
+    held
+}
+
+/// The senders that may have an undated transfer refused in this batch.
+fn senders_near_limit(ledger: &Ledger, decoded: &Decoded) -> BTreeSet<Caller> {
+    let time = decoded.batch.stamp().time;
+    let operations = |group: &Group| &decoded.operations[group.operations.clone()];
+    // A control may change the limit, or make it apply, partway through the batch.
+    let is_control = |group: &Group| matches!(operations(group)[0], Operation::Control(_));
+    let has_control = decoded.groups.iter().any(is_control);
+    let is_near_limit = |group: &Group, sender| {
+        let mut transfers = operations(group).iter().filter_map(Operation::as_transfer);
+        ledger.bounds_undated_ids()
+            && transfers.any(|transfer| ledger.is_undated(transfer, time))
+            && ledger.room_for_undated_ids(sender) < decoded.entries() as u64
+    };
+    let sender = |group: &Group| {
+        let sender = group.request?.caller;
+        (has_control || is_near_limit(group, sender)).then_some(sender)
+    };
+    decoded.groups.iter().filter_map(sender).collect()
+}
