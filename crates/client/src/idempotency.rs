@@ -17,7 +17,7 @@ use crate::{Entry, Operation, Outcome, Receipt, Receipts, Transfer};
 /// Maps transfer IDs to the caller's earlier transfers that used them (their *owners*), with those
 /// transfers' receipts. An ID has several owners if it was used again after leaving the ID window.
 #[derive(Default)]
-pub(crate) struct Owners(HashMap<Uuid, Vec<(Transfer, Receipt)>>);
+pub struct Owners(HashMap<Uuid, Vec<(Transfer, Receipt)>>);
 
 impl Owners {
     /// Indexes `entries`, which must all have been sent by the caller.
@@ -127,7 +127,7 @@ impl Owners {
 
     /// Replaces each `DuplicateId` receipt with the earlier transfer's receipt, if the two
     /// transfers are identical.
-    pub fn restore_first_outcomes(&self, transfers: &[Transfer], receipts: &mut Receipts) {
+    pub(crate) fn restore_first_outcomes(&self, transfers: &[Transfer], receipts: &mut Receipts) {
         for chain in chains(transfers) {
             for (index, first) in chain.clone().zip(self.first_receipts(&transfers[chain])) {
                 // Replace only `DuplicateId` receipts. If an ID occurs twice in this request, the

@@ -65,6 +65,7 @@ pub use enquiries::{Hold, HoldState, MAX_LIST_ITEMS};
 pub use entry::{Entry, Operation, Outcome, Receipt, Receipts};
 pub use error::{Error, Result, Unresolved};
 pub use feed::{Feed, Period};
+pub use idempotency::Owners;
 /// The API's generated message types. Some methods of [`Replica`] return them.
 pub use mendlog_api as api;
 pub use mendlog_api::MAX_ITEMS;

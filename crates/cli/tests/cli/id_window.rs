@@ -34,7 +34,7 @@ async fn with_short_window() -> Cluster {
 
 /// Makes payments from account 3 to account 4, which the tests do not check, until everything
 /// logged so far has left the ID window.
-async fn forget(cluster: &Cluster) {
+pub async fn forget(cluster: &Cluster) {
     let client = cluster.client();
     let marker = Transfer::new(AccountId(3), AccountId(4), 1);
     let start = client.pay(marker.clone()).await.unwrap();
@@ -131,7 +131,7 @@ async fn commands_that_are_run_again_after_the_window_pay_nothing_twice() {
 }
 
 /// Like [`with_short_window`], but with TLS. Banks 1, 2 and 3 own accounts 1, 2 and 3.
-async fn with_short_window_and_banks() -> Cluster {
+pub async fn with_short_window_and_banks() -> Cluster {
     let mut cluster = Cluster::certified(1);
     fs::remove_dir_all(cluster.data(0)).unwrap();
     let flags = ["--replicas=1", "--id-window=2s,1000", "--geometry=tiny"];
@@ -304,12 +304,14 @@ async fn one_old_line_of_a_file_with_no_marker_is_not_paid_again_under_a_new_dat
 
     let new: String = (0..99).map(|_| line(1)).collect();
     let mixed = format!("id,from,to,amount\n{}{old}{new}", line(1));
-    import_now(&cluster, "", &mixed);
-    assert!(balance(&cluster, 2) < 2000, "the old line was paid again");
+    for flags in ["--new", ""] {
+        import_now(&cluster, flags, &mixed);
+        assert!(balance(&cluster, 2) < 2000, "the old line was paid again");
+    }
 }
 
 #[tokio::test]
-async fn without_the_archive_an_import_stops_unless_its_file_is_said_to_be_new() {
+async fn without_the_archive_an_import_under_an_old_name_stops() {
     let mut cluster = with_short_window().await;
     let file = "from,to,amount\n1,2,1000\n";
     import_now(&cluster, "--name may", file).assert_ok();
@@ -336,14 +338,10 @@ async fn without_the_archive_an_import_stops_unless_its_file_is_said_to_be_new()
     fs::write(&archive, "not a directory").unwrap();
     cluster.start([0]).settle().await;
 
-    import_now(&cluster, "--name may --deadline 2s", file).assert_fails(5, "add --new");
+    for flags in ["--name may --deadline 2s", "--name may --deadline 2s --new"] {
+        import_now(&cluster, flags, file).assert_fails(5, "could not be ruled out");
+    }
     assert_eq!(balance(&cluster, 2), 1000);
-    import_now(&cluster, "--name june --new", file).assert_ok();
-    assert_eq!(balance(&cluster, 2), 2000);
-
-    // A short deadline would be quicker, but the steps before the search must meet it too.
-    let unchecked = import_now(&cluster, "--name may --new", file);
-    assert!(unchecked.stderr.contains("only --new"), "{unchecked:?}");
 }
 
 #[tokio::test]

@@ -201,13 +201,15 @@ async fn a_line_never_takes_the_outcome_of_an_identical_line_that_was_changed() 
         "line 4: of the lines that said the same, 1 were accepted",
     );
     assert_eq!(balance(&cluster, 3), 500);
-    may("2,3,500,Rent again\n1,2,5000,Funding\n").assert_ok();
+    may("2,3,500,Rent again\n1,2,5000,Funding\n").assert_fails(2, "line 2: it resembles");
+    let corrected = "from,to,amount,reference\n2,3,500,Rent again\n";
+    import(&cluster, "--name may-corrected", corrected).assert_ok();
     assert_eq!(balance(&cluster, 3), 1000);
 
     // Account 2 has 4,000 left. A refused line is not called paid when the paid ones are taken out.
     may(&"2,3,1000,Loan\n".repeat(5)).assert_fails(7, "line 6: refused");
     may("2,3,1000,Loan\n").assert_fails(2, "4 were accepted and 1 refused");
-    may("2,3,1000,Tax\n").assert_fails(3, "1 of 1 lines were refused");
+    may("2,3,999,Tax\n").assert_fails(3, "1 of 1 lines were refused");
 
     // Identical lines that all fared alike can be added and removed.
     for (copies, paid) in [(3, 3), (1, 3), (4, 4)] {

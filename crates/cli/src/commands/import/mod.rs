@@ -2,22 +2,31 @@
 //! often the command is run.
 //!
 //! It keeps no progress file, which could be lost or stale. Each line has an ID that is the same on
-//! every run, and the ledger knows which IDs it has seen (see [`crate::once`]).
+//! every run, and the ledger knows which IDs it has seen. `docs/design/import.md` has the design.
 
+mod announce;
 mod derived_id;
 mod earlier;
+mod markers;
 mod records;
+mod resemblance;
+mod senders;
 mod sheet;
+mod uses;
 
 use std::io::Read;
+use std::ops::Range;
 use std::path::PathBuf;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use mendlog_client::{Client, Outcome};
 use serde::Serialize;
 
 use self::earlier::Comparison;
+use self::senders::Senders;
 use self::sheet::{Lines, Sheet};
+use self::uses::Uses;
+use super::account::why_not_opened;
 use crate::connect::Cluster;
 use crate::error::{Context, Error, Exit, Result};
 use crate::once::{Item, WriteResult};
@@ -38,6 +47,7 @@ The first line names the columns, in any order:
 
 The whole file is checked first, and if any line is malformed nothing runs. Then lines run in order, and one
 that is refused does not stop the rest. If an import is interrupted, run it again: no line runs twice.
+Fields are separated by commas, semicolons or tabs, in UTF-8 or UTF-16.
 The last line must have a line ending, which shows that it was not cut short.
 
 Examples:
@@ -50,13 +60,11 @@ pub struct Args {
     /// line under the same name is never paid twice, so next month's file needs a new name
     #[arg(long)]
     name: Option<String>,
-    /// For transfers without a created_at: when they were first made, in UTC. Without it, a ledger
-    /// that has an archive must search all of its history for their IDs. Give the same time on
+    /// For transfers without a created_at: when they were first made, in UTC. Give the same time on
     /// every run
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     created_at: Option<SystemTime>,
-    /// No line has been sent under an earlier date, so check that only briefly, instead of
-    /// searching the whole archive for every line. An old line that is missed is paid again
+    /// Stop if the name or any line was used before the ID window, instead of finishing that run
     #[arg(long)]
     new: bool,
     /// Only check the file's form
@@ -94,7 +102,13 @@ pub async fn run(args: Args) -> Result {
     };
     read.context(format!("cannot read {}", args.file.display()))?;
     match Sheet::read(&bytes, name)? {
-        Sheet::Accounts(lines) => import(&args, &lines, None).await,
+        Sheet::Accounts(lines) if args.dry_run => report_form(&args, lines.items.len()),
+        Sheet::Transfers(lines, _) if args.dry_run => report_form(&args, lines.items.len()),
+        Sheet::Accounts(lines) => {
+            let client = args.cluster.client()?;
+            let write = async |range: Range<usize>| Item::write(&client, &lines.items[range]).await;
+            import(&args, &lines, write).await
+        }
         Sheet::Transfers(mut lines, derived) => {
             let has_own_date: Vec<bool> = lines
                 .items
@@ -110,38 +124,82 @@ pub async fn run(args: Args) -> Result {
                     *transfer = transfer.clone().with_id_and_date(transfer.id, date);
                 }
             }
-            let comparison = Comparison {
+            // A date in whole seconds takes less space in the log.
+            let started = UNIX_EPOCH + Duration::from_secs(UNIX_EPOCH.elapsed()?.as_secs());
+            let file = Comparison {
                 lines: &lines,
                 derived: &derived,
                 has_own_date: &has_own_date,
                 name,
                 is_new: args.new,
+                deadline: args.cluster.deadline,
+                started,
             };
-            import(&args, &lines, Some(comparison)).await
+            let client = args.cluster.client()?;
+            let senders = match args.cluster.has_tls() {
+                true => Senders::read(&client, &lines.items).await?,
+                false => Senders::default(),
+            };
+            let mut uses = Uses::new(&client, senders);
+            file.check(&client, &mut uses).await?;
+            announce::announce(&client, &file, &uses).await?;
+            let write = async |range| write_transfers(&client, &file, &uses, range).await;
+            import(&args, &lines, write).await
         }
     }
 }
 
+fn report_form(args: &Args, lines: usize) -> Result {
+    let summary = Summary {
+        lines,
+        ..Summary::default()
+    };
+    args.format
+        .print_one(&summary, || format!("{lines} lines, all well formed"))
+}
+
+/// The results of the lines of one request.
+type Written = mendlog_client::Result<Vec<WriteResult>>;
+
+/// Sends the chains in `range` that have not run, and returns a result for every line in it.
+async fn write_transfers(
+    client: &Client,
+    file: &Comparison<'_>,
+    uses: &Uses,
+    range: Range<usize>,
+) -> Written {
+    let mut earlier = Vec::new();
+    for chain in file.lines.items[range.clone()].split_inclusive(|it| !it.linked) {
+        match uses.receipts(chain) {
+            Some(receipts) => earlier.extend(receipts.into_iter().map(Some)),
+            None => earlier.extend(chain.iter().map(|_| None)),
+        }
+    }
+    let unsent = range.zip(&earlier).filter(|(_, receipt)| receipt.is_none());
+    let unsent: Vec<_> = unsent.map(|(index, _)| file.to_send(index)).collect();
+    let mut sent = Vec::new();
+    if !unsent.is_empty() {
+        sent.extend(client.submit(unsent).await?.iter());
+    }
+    let mut sent = sent.into_iter();
+    let receipts = earlier.into_iter().map(|it| it.or_else(|| sent.next()));
+    Ok(receipts
+        .map(|it| it.expect("each line was found or sent").into())
+        .collect())
+}
+
+/// Runs the lines through `write`, which takes a range of their indexes, and reports the results.
 async fn import<T: Item>(
     args: &Args,
     lines: &Lines<T>,
-    comparison: Option<Comparison<'_>>,
+    write: impl AsyncFn(Range<usize>) -> Written,
 ) -> Result {
     let mut summary = Summary {
         lines: lines.items.len(),
         ..Summary::default()
     };
-    if args.dry_run {
-        return args.format.print_one(&summary, || {
-            format!("{} lines, all well formed", summary.lines)
-        });
-    }
-    let client = args.cluster.client()?;
-    if let Some(comparison) = comparison {
-        comparison.check_and_mark(&client).await?;
-    }
     let ended = tokio::select! {
-        ended = send(&client, lines, &mut summary, args.format) => ended,
+        ended = send(write, lines, &mut summary, args.format) => ended,
         _ = tokio::signal::ctrl_c() => Err(Error::new("interrupted").exit(Exit::NoAnswer)),
     };
 
@@ -207,7 +265,7 @@ async fn import<T: Item>(
 
 /// Sends the lines one request at a time, because a line may spend what an earlier one paid in.
 async fn send<T: Item>(
-    client: &Client,
+    write: impl AsyncFn(Range<usize>) -> Written,
     lines: &Lines<T>,
     summary: &mut Summary,
     format: Format,
@@ -216,7 +274,7 @@ async fn send<T: Item>(
     let mut done = 0;
     while done < lines.items.len() {
         let items = next_request(&lines.items[done..]);
-        let results = T::write(client, items).await?;
+        let results = write(done..done + items.len()).await?;
         for ((item, &line), result) in items.iter().zip(&lines.numbers[done..]).zip(results) {
             match result {
                 WriteResult {
@@ -235,7 +293,8 @@ async fn send<T: Item>(
                             Outcome::DuplicateId if T::MOVES_MONEY => {
                                 eprintln!("line {line}: conflict: {outcome}: {}", item.id())
                             }
-                            _ => eprintln!("line {line}: refused: {outcome}"),
+                            _ if T::MOVES_MONEY => eprintln!("line {line}: refused: {outcome}"),
+                            _ => eprintln!("line {line}: refused: {}", why_not_opened(outcome)),
                         });
                     }
                     summary.refused.push(Refusal {

@@ -1,0 +1,113 @@
+//! Logs an import's [markers and claims](super::markers), before its first line.
+//!
+//! The ledger cannot see that the operator's transfer repeats a bank's, and neither of them can know
+//! that the other has no request still on its way. So only one of them may ever send a file's lines
+//! for that bank. Each logs a claim and then reads the other's, and the earlier claim wins.
+
+use std::collections::BTreeSet;
+
+use mendlog_client::{Client, Sender, Transfer, Uuid};
+
+use super::earlier::Comparison;
+use super::sheet::report;
+use super::uses::Uses;
+use super::{LINES_PER_REQUEST, markers};
+use crate::error::{Context, Error, Result};
+
+/// One bank's part of a file.
+struct Part {
+    bank: u32,
+    /// The indexes of the lines that have not run.
+    unsent: Vec<usize>,
+    claim: Transfer,
+}
+
+/// Logs what later runs need to find this one, unless no line is left to run. Fails if another
+/// sender has begun the file.
+pub async fn announce(client: &Client, file: &Comparison<'_>, uses: &Uses) -> Result {
+    let lines = &file.lines.items;
+    if lines.iter().all(|it| uses.of(it.id).is_some()) {
+        return Ok(());
+    }
+    let senders = uses.senders();
+    let mut entries = Vec::from_iter(file.name.map(markers::of_name));
+    let mut parts = Vec::new();
+    for (bank, indexes) in senders.by_bank(lines) {
+        let mut unsent = indexes.clone();
+        unsent.retain(|&it| uses.of(lines[it].id).is_none());
+        if unsent.is_empty() {
+            continue;
+        }
+        // The highest ID names the file, in whatever order its lines are.
+        let highest = indexes.iter().max_by_key(|&&it| lines[it].id);
+        let line = file.to_send(*highest.expect("a line is unsent"));
+        let claim = markers::claim(&line);
+        let part = Part {
+            bank,
+            unsent,
+            claim,
+        };
+        if indexes
+            .iter()
+            .any(|&it| uses.is_used_by_other(lines[it].id))
+        {
+            return Err(begun_by_other(file, uses, &part));
+        }
+
+        let mut for_other = vec![part.claim.clone()];
+        if !senders.is_bank() {
+            let names = part
+                .unsent
+                .iter()
+                .map(|&it| file.derived[it].and(file.name));
+            let names = BTreeSet::from_iter(names).into_iter();
+            for_other.extend(names.map(|name| markers::for_bank(bank, name)));
+            for_other.iter_mut().for_each(|it| it.debit = line.debit);
+        }
+        entries.extend(for_other);
+        parts.push(part);
+    }
+
+    for entries in entries.chunks(LINES_PER_REQUEST) {
+        let logged = log_once(client, entries).await;
+        logged.context("nothing was imported, for want of the import's marker")?;
+    }
+    for part in &parts {
+        let id = [part.claim.id];
+        let others = client.transfers_from(senders.other(part.bank), &id).await?;
+        let Some(theirs) = others.first() else {
+            continue;
+        };
+        let own = client.transfers_from(Sender::Own, &id).await?;
+        if own.first().is_none_or(|it| it.position > theirs.position) {
+            return Err(begun_by_other(file, uses, part));
+        }
+    }
+    Ok(())
+}
+
+/// Logs those of `entries` that the ledger does not remember.
+async fn log_once(client: &Client, entries: &[Transfer]) -> Result {
+    let ids: Vec<Uuid> = entries.iter().map(|it| it.id).collect();
+    let found = client.transfers_from(Sender::Own, &ids).await?;
+    let logged: BTreeSet<Uuid> = found
+        .iter()
+        .filter_map(|it| Some(it.transfer()?.id))
+        .collect();
+    let mut missing = entries.to_vec();
+    missing.retain(|it| !logged.contains(&it.id));
+    if missing.is_empty() {
+        return Ok(());
+    }
+    let _refusals = client.submit(missing).await?;
+    Ok(())
+}
+
+fn begun_by_other(file: &Comparison, uses: &Uses, part: &Part) -> Error {
+    let other = uses.senders().name_of_other(part.bank);
+    let fault = format!("it had not run, but {other} has begun this file and may yet send it");
+    let numbers = part.unsent.iter().map(|&it| file.lines.numbers[it]);
+    report(&Vec::from_iter(numbers.map(|it| (it, fault.clone()))))
+        .help(format!("have {other} run the file again, which finishes it"))
+        .help(format!("or make sure that {other} has stopped for good, run this again, and put only the lines that it then lists in a new file, under a new --name or with new IDs"))
+}

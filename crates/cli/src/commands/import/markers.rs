@@ -1,0 +1,55 @@
+//! The entries by which an import tells later and concurrent runs about itself.
+//!
+//! Each is a void of a hold that cannot exist, so it is always refused and moves nothing. A bank
+//! sees the operator's entry only if it names one of the bank's accounts, so those that the operator
+//! logs for a bank do. The IDs must never change.
+
+use mendlog_client::{AccountId, Transfer, Uuid};
+
+use super::derived_id::DerivedId;
+
+const NO_DEBIT: AccountId = AccountId(u64::MAX - 1);
+const NO_CREDIT: AccountId = AccountId(u64::MAX);
+
+/// The bits in which a claim's ID differs from its line's. They leave out a UUID's version, variant
+/// and date.
+const CLAIM_BITS: u128 = 0x1c3a_97e5_52d1_6b4f;
+
+/// Says that its sender has used this name for an import. It has no date, so from level 4 the
+/// ledger keeps its ID for good.
+pub fn of_name(name: &str) -> Transfer {
+    marker(&format!("marker,{name}"))
+}
+
+/// Says that the operator has imported lines that debit `bank`: those with IDs derived from `name`,
+/// or with IDs of their own if that is `None`.
+pub fn for_bank(bank: u32, name: Option<&str>) -> Transfer {
+    match name {
+        Some(name) => marker(&format!("marker for bank {bank},{name}")),
+        None => marker(&format!("marker for bank {bank}")),
+    }
+}
+
+fn marker(subject: &str) -> Transfer {
+    let contents = blake3::hash(subject.as_bytes());
+    let id = |repeat| DerivedId { contents, repeat }.id();
+    refused_void(id(0), "marker of mendlog import").with_id(id(1))
+}
+
+/// Says that its sender is about to run a file that has `line`. It has the line's date, so the
+/// ledger remembers both for equally long.
+pub fn claim(line: &Transfer) -> Transfer {
+    let id = Uuid::from_u128(line.id.as_u128() ^ CLAIM_BITS);
+    Transfer {
+        id,
+        created_at: line.created_at,
+        ..refused_void(id, "claim of mendlog import")
+    }
+}
+
+fn refused_void(hold: Uuid, reference: &str) -> Transfer {
+    Transfer::new(NO_DEBIT, NO_CREDIT, 1)
+        .with_id(hold)
+        .with_reference(reference)
+        .void()
+}

@@ -1,0 +1,191 @@
+//! Finds the lines of a file that may be paid lines which have been altered.
+//!
+//! A spreadsheet rewrites what it takes for a number or a date: `000417` becomes `417`, and `1-2`
+//! becomes `02-Jan`. The line then has a new derived ID, and would be paid again. No list of such
+//! rewrites could be complete, so a new line is suspect whenever its import's name has paid a similar
+//! line that the file no longer has.
+//!
+//! The accounts' statements show what has been paid. An entry there is this name's if its ID is one
+//! that the name derives from the entry's own contents.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use mendlog_client::{AccountId, Client, Error, Period, Result, Transfer, TransferKind, Uuid};
+
+use super::LINES_PER_REQUEST;
+use super::derived_id::DerivedId;
+use super::records::Fault;
+use super::sheet::Lines;
+use super::uses::Uses;
+
+const STATEMENTS_AT_ONCE: usize = 16;
+
+/// How many digits of a number a spreadsheet keeps.
+const SPREADSHEET_DIGITS: u32 = 15;
+
+/// Both accounts of a transfer, with its amount or its reference. Transfers that have one of
+/// these in common resemble each other.
+#[derive(PartialEq, Eq, Hash)]
+enum Likeness<'a> {
+    Amount {
+        debit: AccountId,
+        credit: u64,
+        amount: u64,
+    },
+    Reference {
+        debit: AccountId,
+        credit: u64,
+        reference: &'a str,
+    },
+}
+
+/// The likenesses of `transfer`, if it had this `credit` and `amount`. A post or a void has none,
+/// because a hold closes only once.
+fn likenesses(transfer: &Transfer, credit: u64, amount: u64) -> impl Iterator<Item = Likeness<'_>> {
+    let debit = transfer.debit;
+    let reference = transfer.reference.as_str();
+    let can_repeat = matches!(
+        transfer.kind,
+        TransferKind::Immediate | TransferKind::Hold { .. }
+    );
+    let by_amount = can_repeat.then_some(Likeness::Amount {
+        debit,
+        credit,
+        amount,
+    });
+    let by_reference = (can_repeat && !reference.is_empty()).then_some(Likeness::Reference {
+        debit,
+        credit,
+        reference,
+    });
+    by_amount.into_iter().chain(by_reference)
+}
+
+/// A number, and what spreadsheets make of it if it is long: some cut it off, and some round it.
+fn as_saved(number: u64) -> Vec<u64> {
+    let digits = number.checked_ilog10().unwrap_or(0) + 1;
+    let unit = 10_u64.pow(digits.saturating_sub(SPREADSHEET_DIGITS));
+    let rounded = number.saturating_add(unit / 2) / unit * unit;
+    let mut forms = vec![number, number / unit * unit, rounded, number as f64 as u64];
+    forms.dedup();
+    forms
+}
+
+/// The numbers of the lines that have not run, by their likenesses.
+struct NewLines<'a>(HashMap<Likeness<'a>, Vec<u64>>);
+
+impl<'a> NewLines<'a> {
+    fn new(lines: &'a Lines<Transfer>, uses: &Uses) -> Self {
+        let mut numbers = HashMap::<_, Vec<u64>>::new();
+        for (line, &number) in lines.items.iter().zip(&lines.numbers) {
+            if uses.of(line.id).is_none() {
+                for likeness in likenesses(line, line.credit.0, line.amount) {
+                    numbers.entry(likeness).or_default().push(number);
+                }
+            }
+        }
+        Self(numbers)
+    }
+
+    /// The groups of lines that resemble `paid`.
+    fn like(&self, paid: &'a Transfer) -> Vec<(&Likeness<'a>, &Vec<u64>)> {
+        let mut groups = Vec::new();
+        for credit in as_saved(paid.credit.0) {
+            for amount in as_saved(paid.amount) {
+                let all = likenesses(paid, credit, amount);
+                groups.extend(all.filter_map(|it| self.0.get_key_value(&it)));
+            }
+        }
+        groups
+    }
+}
+
+/// The lines that have not run, and resemble one that `name` paid in `period` and the file lacks.
+pub async fn altered_lines(
+    client: &Client,
+    uses: &mut Uses,
+    lines: &Lines<Transfer>,
+    name: &str,
+    period: Period,
+) -> Result<Vec<(u64, Fault)>> {
+    let new_lines = NewLines::new(lines, uses);
+    let in_file: HashSet<Uuid> = lines.items.iter().map(|it| it.id).collect();
+    let is_suspect = |paid: &Transfer| {
+        let may_be_derived = paid.id.get_version() == Some(uuid::Version::Custom);
+        may_be_derived && !in_file.contains(&paid.id) && !new_lines.like(paid).is_empty()
+    };
+    let unsent = lines.items.iter().filter(|it| uses.of(it.id).is_none());
+    let accounts: BTreeSet<AccountId> = unsent.map(|it| it.debit).collect();
+    let suspects: Vec<Transfer> = stream::iter(accounts)
+        .map(|account| transfers_of(client, account, period, &is_suspect))
+        .buffered(STATEMENTS_AT_ONCE)
+        .try_concat()
+        .await?;
+
+    let mut by_contents = HashMap::new();
+    for paid in &suspects {
+        let contents = DerivedId::first(name, paid).contents;
+        by_contents.insert(
+            contents,
+            (
+                paid,
+                DerivedId {
+                    contents,
+                    repeat: 0,
+                },
+            ),
+        );
+    }
+    uses.find_repeats(by_contents.values().copied().collect(), Some(period))
+        .await?;
+    let mut of_name = HashSet::new();
+    for &contents in by_contents.keys() {
+        let ids = (1..).map(|repeat| DerivedId { contents, repeat }.id());
+        of_name.extend(ids.take_while(|&id| uses.of(id).is_some()));
+    }
+
+    let mut faults = BTreeMap::new();
+    let mut reported = HashSet::new();
+    for paid in suspects.iter().filter(|it| of_name.contains(&it.id)) {
+        for (likeness, numbers) in new_lines.like(paid) {
+            if !reported.insert(likeness) {
+                continue;
+            }
+            let fault = format!(
+                "it resembles a paid line that the file no longer has: {} from {} to {}, with the reference {:?}",
+                paid.amount, paid.debit, paid.credit, paid.reference
+            );
+            faults.extend(numbers.iter().map(|&number| (number, fault.clone())));
+        }
+    }
+    Ok(faults.into_iter().collect())
+}
+
+/// The transfers in an account's statement for `period` that are `wanted`.
+async fn transfers_of(
+    client: &Client,
+    account: AccountId,
+    period: Period,
+    wanted: &impl Fn(&Transfer) -> bool,
+) -> Result<Vec<Transfer>> {
+    let limit = LINES_PER_REQUEST as u32;
+    let mut found = Vec::new();
+    let mut before = None;
+    loop {
+        let entries = match client
+            .statement_during(account, period, before, limit)
+            .await
+        {
+            // The caller cannot debit an account that it cannot read.
+            Err(Error::NotFound(_)) => return Ok(found),
+            page => page?.entries,
+        };
+        let transfers = entries.iter().filter_map(|it| it.transfer());
+        found.extend(transfers.filter(|it| wanted(it)).cloned());
+        if entries.len() < LINES_PER_REQUEST {
+            return Ok(found);
+        }
+        before = entries.last().map(|it| it.position);
+    }
+}

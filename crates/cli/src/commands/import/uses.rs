@@ -1,0 +1,258 @@
+//! Finds the entries that earlier runs logged under a file's IDs, whoever sent them.
+//!
+//! No date that the user gives is trusted to limit a search, because a later date would then hide a
+//! payment. A [marker](super::markers) limits it instead: no line is older than its name's marker,
+//! and a name with no marker has no lines.
+
+use std::collections::{HashMap, HashSet};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use mendlog_client::{
+    Client, Entry, Found, Outcome, Owners, Period, Receipt, Search, Sender, Transfer, Uuid,
+};
+
+use super::LINES_PER_REQUEST;
+use super::derived_id::DerivedId;
+use super::senders::Senders;
+
+type Result<T = ()> = mendlog_client::Result<T>;
+
+/// How long before its earliest known line a run that left no marker is taken to have begun.
+const LONGEST_UNMARKED_RUN: Duration = Duration::from_secs(24 * 3600);
+
+/// What became of an ID in an earlier run.
+#[derive(Clone, Copy)]
+pub struct Use {
+    /// Whether the transfer was accepted.
+    pub accepted: bool,
+    /// Whether it was chained to the next.
+    pub linked: bool,
+    /// The transfer's date, or the entry's time if it had none.
+    pub date: u64,
+}
+
+/// The earlier uses of IDs.
+pub struct Uses {
+    client: Client,
+    senders: Senders,
+    entries: HashMap<Uuid, Vec<Entry>>,
+    used_by_others: HashSet<Uuid>,
+    /// When the ID window began at the last look-up, or 0 if it covered the whole log.
+    window_start: u64,
+    /// The time after which every marker is found without the archive.
+    kept_since: u64,
+}
+
+impl Uses {
+    /// Starts with no uses known.
+    pub fn new(client: &Client, senders: Senders) -> Self {
+        Self {
+            client: client.clone(),
+            senders,
+            entries: HashMap::new(),
+            used_by_others: HashSet::new(),
+            window_start: 0,
+            kept_since: 0,
+        }
+    }
+
+    /// Whose IDs are searched.
+    pub fn senders(&self) -> &Senders {
+        &self.senders
+    }
+
+    /// What became of `id`. Of several entries, the first that was accepted counts.
+    pub fn of(&self, id: Uuid) -> Option<Use> {
+        let entries = self.entries.get(&id)?.iter();
+        let entry = entries.min_by_key(|it| (!is_accepted(it), it.position))?;
+        let transfer = entry.transfer()?;
+        Some(Use {
+            accepted: is_accepted(entry),
+            linked: transfer.linked,
+            date: transfer.created_at.unwrap_or(entry.time),
+        })
+    }
+
+    /// Whether a transfer with `id` was accepted.
+    pub fn is_accepted(&self, id: Uuid) -> bool {
+        self.of(id).is_some_and(|it| it.accepted)
+    }
+
+    /// Whether a sender other than the caller has used `id`.
+    pub fn is_used_by_other(&self, id: Uuid) -> bool {
+        self.used_by_others.contains(&id)
+    }
+
+    /// Whether an entry with this time may have left the ID window.
+    pub fn is_before_window(&self, time: u64) -> bool {
+        time <= self.window_start
+    }
+
+    /// When the first of `lines` to run was logged.
+    pub fn earliest<'a>(&self, lines: impl IntoIterator<Item = &'a Transfer>) -> Option<u64> {
+        let entries = lines.into_iter().filter_map(|it| self.entries.get(&it.id));
+        entries.flatten().map(|it| it.time).min()
+    }
+
+    /// The answers for a chain, unless it is still to be sent.
+    pub fn receipts(&self, chain: &[Transfer]) -> Option<Vec<Receipt>> {
+        let entries = chain.iter().filter_map(|it| self.entries.get(&it.id));
+        let owners = Owners::new(entries.flatten().cloned().collect());
+        let first: Option<_> = owners.first_receipts(chain).into_iter().collect();
+        first.or_else(|| owners.conflict(chain))
+    }
+
+    /// Finds the uses of the IDs of `lines` that the ledger remembers, and those that the archive
+    /// has in `period`, by every sender who could have sent them.
+    pub async fn find(&mut self, lines: &[Transfer], period: Option<Period>) -> Result {
+        self.find_from(Sender::Own, &Vec::from_iter(lines), period)
+            .await?;
+        for (bank, indexes) in self.senders.by_bank(lines) {
+            let lines: Vec<_> = indexes.iter().map(|&it| &lines[it]).collect();
+            self.find_from(self.senders.other(bank), &lines, period)
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Like [`find`](Self::find), for one sender. A line that is known to be refused is still
+    /// searched for, since the refusal may be a late retry of a payment.
+    pub async fn find_from(
+        &mut self,
+        sender: Sender,
+        lines: &[&Transfer],
+        period: Option<Period>,
+    ) -> Result {
+        let unpaid = lines.iter().filter(|it| !self.is_accepted(it.id));
+        for lines in Vec::from_iter(unpaid).chunks(LINES_PER_REQUEST) {
+            let ids: Vec<Uuid> = lines.iter().map(|it| it.id).collect();
+            let debits: HashSet<_> = lines.iter().map(|it| (it.id, it.debit)).collect();
+            for entry in self.search(sender, &ids, period).await?.entries {
+                let Some(&Transfer { id, debit, .. }) = entry.transfer() else {
+                    continue;
+                };
+                if sender != Sender::Own {
+                    // A payment that is passed on keeps its UETR, but debits another account.
+                    if !debits.contains(&(id, debit)) {
+                        continue;
+                    }
+                    self.used_by_others.insert(id);
+                }
+                let known = self
+                    .entries
+                    .entry(id)
+                    .or_insert_with(|| Vec::with_capacity(1));
+                if known.iter().all(|it| it.position != entry.position) {
+                    known.push(entry);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Searches the archive for `lines`, which `sender` logs only after `marker`. Returns when that
+    /// sender's first run began, if it had one.
+    pub async fn find_marked(
+        &mut self,
+        sender: Sender,
+        marker: Uuid,
+        lines: &[&Transfer],
+    ) -> Result<Option<u64>> {
+        let mut markers = self.search(sender, &[marker], None).await?;
+        let unkept = Period {
+            since: None,
+            until: Some(time(self.kept_since)),
+        };
+        if self.kept_since > 0 {
+            markers = self.search(sender, &[marker], Some(unkept)).await?;
+        }
+        // The first releases logged no marker, and later ones none that a bank could see.
+        if sender == Sender::Operator {
+            self.find_unmarked(sender, lines, Period::default()).await?;
+        } else if self.kept_since > 0 {
+            self.find_unmarked(sender, lines, unkept).await?;
+        }
+
+        let marked = markers.entries.iter().map(|it| it.time).min();
+        let began = match self.earliest(lines.iter().copied()) {
+            Some(first) if marked.is_none_or(|marked| first < marked) => {
+                Some(first.saturating_sub(LONGEST_UNMARKED_RUN.as_nanos() as u64))
+            }
+            _ => marked,
+        };
+        if let Some(began) = began.filter(|&it| self.is_before_window(it)) {
+            self.find_from(sender, lines, Some(since(began))).await?;
+        }
+        Ok(began)
+    }
+
+    /// Searches for all of `lines`, or for the first if that would take too long. Lines run in
+    /// order, so any run of the file has logged the first.
+    async fn find_unmarked(
+        &mut self,
+        sender: Sender,
+        lines: &[&Transfer],
+        period: Period,
+    ) -> Result {
+        if self.window_start == 0 {
+            return Ok(());
+        }
+        self.find_from(sender, lines, Some(period)).await
+    }
+
+    /// Finds the uses of the IDs that follow each of `lasts` among its identical lines. Lines run in
+    /// order, so it looks further only where the last ID that it tried has been used.
+    pub async fn find_repeats(
+        &mut self,
+        mut lasts: Vec<(&Transfer, DerivedId)>,
+        period: Option<Period>,
+    ) -> Result {
+        let mut step = 1;
+        while !lasts.is_empty() {
+            lasts.retain(|(_, last)| last.repeat == 0 || self.of(last.id()).is_some());
+            let mut further = Vec::new();
+            for (line, last) in &mut lasts {
+                for _ in 0..step {
+                    last.repeat += 1;
+                    further.push(line.clone().with_id(last.id()));
+                }
+            }
+            self.find(&further, period).await?;
+            step *= 2;
+        }
+        Ok(())
+    }
+
+    async fn search(
+        &mut self,
+        sender: Sender,
+        ids: &[Uuid],
+        period: Option<Period>,
+    ) -> Result<Found> {
+        let search = Search {
+            sender: Some(sender),
+            since: period.map(|it| it.since.unwrap_or(UNIX_EPOCH)),
+            until: None,
+        };
+        let found = self.client.search_transfers(search, ids).await?;
+        self.window_start = found.window_start;
+        self.kept_since = found.window_start;
+        Ok(found)
+    }
+}
+
+/// The period from a time in nanoseconds until now.
+pub fn since(nanoseconds: u64) -> Period {
+    Period {
+        since: Some(time(nanoseconds)),
+        until: None,
+    }
+}
+
+fn time(nanoseconds: u64) -> SystemTime {
+    UNIX_EPOCH + Duration::from_nanos(nanoseconds)
+}
+
+fn is_accepted(entry: &Entry) -> bool {
+    entry.outcome == Some(Outcome::Accepted)
+}

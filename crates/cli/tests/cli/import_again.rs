@@ -1,0 +1,187 @@
+//! A file that is imported again pays nothing twice, although another sender runs it, a spreadsheet
+//! has saved it, or another release paid it.
+
+use std::fs;
+use std::io::Write;
+use std::process::Stdio;
+use std::time::{Duration, SystemTime};
+
+use mendlog_client::{AccountId, Transfer, Uuid};
+
+use crate::cluster::{Cluster, Ran};
+use crate::id_window::{forget, with_short_window_and_banks};
+use crate::load::pay_all;
+use crate::scheme::run_as;
+
+const HEADER: &str = "from,to,amount,reference\n";
+
+fn import(cluster: &Cluster, holder: &str, flags: &str, text: &str) -> Ran {
+    let file = format!("{holder}.csv");
+    fs::write(cluster.root().join(&file), text).unwrap();
+    run_as(cluster, holder, format!("import {file} {flags}").trim())
+}
+
+async fn balance(cluster: &Cluster, account: u64) -> i64 {
+    let state = cluster.client().account(AccountId(account)).await;
+    state.unwrap().unwrap().balance
+}
+
+#[tokio::test]
+async fn a_file_that_a_bank_and_the_operator_both_run_is_paid_once() {
+    let cluster = with_short_window_and_banks().await;
+    let mut files = Vec::new();
+    for order in [["bank-1", "operator"], ["operator", "bank-1"]] {
+        let with_id = format!(
+            "id,from,to,amount,reference\n{},1,2,1,007x\n",
+            Uuid::new_v4()
+        );
+        files.push((order, String::new(), with_id));
+        let name = format!("--name by-{}", order[0]);
+        files.push((order, name, format!("{HEADER}1,2,1000,007x\n")));
+    }
+    for ([first, _], flags, text) in &files {
+        import(&cluster, first, flags, text).assert_ok();
+    }
+    for is_after_window in [false, true] {
+        if is_after_window {
+            forget(&cluster).await;
+        }
+        for ([_, second], flags, text) in &files {
+            let said = import(&cluster, second, flags, text).assert_ok();
+            assert!(
+                said.contains("1 accepted earlier"),
+                "{second} {flags}: {said}"
+            );
+            let saved = import(&cluster, second, flags, &text.replace("007x", "7x"));
+            match flags.is_empty() {
+                true => saved.assert_fails(6, "line 2: conflict"),
+                false => saved.assert_fails(2, "line 2: it resembles"),
+            };
+        }
+        assert_eq!(balance(&cluster, 2).await, 2002);
+    }
+}
+
+#[tokio::test]
+async fn a_bank_and_the_operator_who_start_together_pay_a_file_once() {
+    let cluster = Cluster::secure(1).await;
+    let text = format!("{HEADER}{}", "1,2,1,Fee\n".repeat(500));
+    for round in 1..=10 {
+        let mut runs = ["bank-1", "operator"].map(|holder| {
+            let line = format!(
+                "import - --name {round} --tls-ca certs/ca.pem --tls-cert certs/{holder}.pem --tls-key certs/{holder}.key"
+            );
+            let mut command = cluster.command();
+            command.args(line.split(' ')).stdin(Stdio::piped());
+            command.stdout(Stdio::null()).stderr(Stdio::null());
+            command.spawn().unwrap()
+        });
+        for run in &mut runs {
+            let mut input = run.stdin.take().unwrap();
+            input.write_all(text.as_bytes()).unwrap();
+        }
+        let codes = runs.map(|mut run| run.wait().unwrap().code());
+        assert!(codes.contains(&Some(0)), "{codes:?}");
+        assert_eq!(balance(&cluster, 2).await, round * 500);
+    }
+}
+
+#[tokio::test]
+async fn each_banks_lines_are_finished_only_by_the_sender_who_began_them() {
+    let cluster = Cluster::secure(1).await;
+    let may = |holder, lines| import(&cluster, holder, "--name may", &format!("{HEADER}{lines}"));
+    let two_banks = "1,2,1,Rent\n3,2,10,Rent\n";
+    may("bank-1", two_banks).assert_fails(7, "line 3: refused");
+    may("operator", two_banks).assert_ok();
+    may("bank-3", two_banks).assert_fails(7, "line 2: refused");
+    assert_eq!(balance(&cluster, 2).await, 11);
+
+    let longer = "1,2,1,Rent\n1,2,100,Gas\n";
+    may("operator", longer).assert_fails(2, "line 3: it had not run, but bank 1 has begun");
+    may("bank-1", longer).assert_ok();
+    // An unrelated file may have the same name.
+    may("operator", "1,2,1000,Levy\n").assert_ok();
+    assert_eq!(balance(&cluster, 2).await, 1111);
+}
+
+#[tokio::test]
+async fn a_paid_line_that_a_spreadsheet_has_rewritten_stops_the_import() {
+    let cluster = Cluster::secure(1).await;
+    let open = "account create 4001234567890123 4001234567890120 --bank 2 --currency GBP";
+    run_as(&cluster, "operator", open).assert_ok();
+    let rewrites = [
+        ("1,2,1000,000417", "1,2,1000,417"),
+        ("1,2,1000,1-2", "1,2,1000,02-Jan"),
+        ("1,2,1000,123456789012", "1,2,1000,1.23457E+11"),
+        ("1,2,1000,Zoë", "1,2,1000,ZoÃ«"),
+        ("1,2,1000,Rent", "1,2,1001,Rent"),
+        ("1,4001234567890123,1000,", "1,4001234567890120,1000,"),
+    ];
+    for (name, (paid, saved)) in rewrites.iter().enumerate() {
+        let run = |lines: String| {
+            import(
+                &cluster,
+                "bank-1",
+                &format!("--name {name}"),
+                &format!("{HEADER}{lines}"),
+            )
+        };
+        run(format!("{paid}\n1,99,1,Gas\n")).assert_fails(7, "line 3: refused");
+        run(format!("{saved}\n1,3,1,Gas\n")).assert_fails(2, "line 2: it resembles a paid line");
+        run("1,3,1,Gas\n".to_owned()).assert_ok();
+    }
+    assert_eq!(balance(&cluster, 1).await, -6006);
+
+    // What other names have paid since is no obstacle.
+    let added = format!("{HEADER}1,2,1000,000417\n1,2,1000,Bonus\n");
+    import(&cluster, "bank-1", "--name 0", &added).assert_ok();
+    assert_eq!(balance(&cluster, 1).await, -7006);
+}
+
+#[tokio::test]
+async fn a_file_that_the_level_3_release_paid_pays_nothing_again() {
+    let cluster = with_short_window_and_banks().await;
+    let text = "\u{feff}to, from ,amount,reference,linked,kind,timeout_seconds\r\n\
+                2,1,5,000417,TRUE,,\r\n2,1,5,000417,,pay,\r\n\
+                2,1,7,\" Zoë, \"\"Z\"\"\r\nb \",,,\r\n2,1,9,,,Hold,3600\r\n";
+    // These are the entries that the level 3 release logged for that file, as "May-2027".
+    let marker = Transfer::new(AccountId(u64::MAX - 1), AccountId(u64::MAX), 1)
+        .with_id("0a388c08-6f24-8c8e-ae31-6c9a4a41c961".parse().unwrap())
+        .with_reference("marker of mendlog import")
+        .void()
+        .with_id("347b08c9-4a51-8672-8b31-326369a5bfcc".parse().unwrap());
+    let pay = |amount, text| Transfer::new(AccountId(1), AccountId(2), amount).with_reference(text);
+    let hold = Transfer::hold(AccountId(1), AccountId(2), 9, Duration::from_secs(3600));
+    let lines = [
+        (
+            "fe64c3b4-8c45-8058-84d6-339c1badaf42",
+            pay(5, "000417").linked(),
+        ),
+        ("5886524a-4f45-81f8-9519-354c06d4be05", pay(5, "000417")),
+        (
+            "92975a37-2a29-8f88-b0bf-2b49625f5beb",
+            pay(7, "Zoë, \"Z\"\r\nb"),
+        ),
+        ("dfef858f-6cb1-85c6-8f6d-823791b47a5c", hold),
+    ];
+    let lines =
+        lines.map(|(id, line)| line.with_id_and_date(id.parse().unwrap(), SystemTime::now()));
+    let bank = cluster.client_as("certs/bank-1");
+    let _refusal = bank.submit(vec![marker]).await.unwrap();
+    pay_all(&bank, lines.into()).await;
+
+    for is_after_window in [false, true] {
+        if is_after_window {
+            forget(&cluster).await;
+        }
+        for holder in ["bank-1", "operator"] {
+            let said = import(&cluster, holder, "--name May-2027", text).assert_ok();
+            assert!(said.contains("0 accepted, 4 accepted earlier"), "{said}");
+            // Only the marker shows that this file's name has run.
+            let saved = "from;to;amount;reference\n1;2;5;417\n";
+            import(&cluster, holder, "--name May-2027", saved).assert_fails(2, "it resembles");
+        }
+    }
+    import(&cluster, "bank-1", "--name May-2027 --new", text).assert_fails(2, "leave out --new");
+    assert_eq!(balance(&cluster, 2).await, 17);
+}
