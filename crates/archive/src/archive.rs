@@ -24,6 +24,7 @@ use crate::key::{EpochKey, Prefix};
 use crate::metadata::{self, MetadataError};
 use crate::{
     Bucket, BucketError, EpochMarker, Identity, Object, Origin, Outage, OutageCause, PutMode, Task,
+    unreadable,
 };
 
 /// The most keys to keep in cached listings. This many take about 10 MB. Once the cache has
@@ -33,13 +34,17 @@ const CACHED_KEYS: usize = 50_000;
 /// How many requests to the bucket one read may have in flight at once.
 const CONCURRENT_READS: usize = 32;
 
+/// The most unreadable objects that are remembered until they are reported.
+const REMEMBERED_UNREADABLE: usize = 1000;
+
 /// Why a block could not be read from the archive.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Miss {
     /// The bucket is answering and belongs to this ledger, and it has no intact copy of the block.
     #[error("the archive has no intact copy")]
     Missing,
-    /// The bucket could not be used, so it is not known whether it has a copy.
+    /// The bucket could not be used, or an object that covers the block cannot be read. So it is
+    /// not known whether the bucket has a copy.
     #[error(transparent)]
     Unavailable(#[from] Outage),
 }
@@ -80,6 +85,8 @@ struct Cache {
     ancestry: Option<Vec<Ancestor>>,
     /// The other incarnations in the bucket, newest first, as of the last listing.
     others: Vec<Prefix>,
+    /// The objects that could not be read, by key. See [`Archive::take_unreadable`].
+    unreadable: BTreeMap<String, Outage>,
 }
 
 /// An incarnation whose log is the same as this incarnation's for the first `shared_blocks` blocks.
@@ -160,6 +167,11 @@ impl Archive {
     /// Drops all cached listings, because the bucket has been emptied or replaced.
     pub fn clear_cache(&self) {
         *self.cache.lock() = Cache::default();
+    }
+
+    /// The objects of blocks that have been found unreadable since the last call, by key.
+    pub fn take_unreadable(&self) -> BTreeMap<String, Outage> {
+        std::mem::take(&mut self.cache.lock().unreadable)
     }
 
     /// Records which incarnation this one descends from, unless an origin is already recorded.
@@ -307,7 +319,7 @@ impl Archive {
     /// other blocks are not checked.
     fn holds(&self, object: &Object, blocks: &[Block]) -> Result<bool, Outage> {
         let first = blocks[0].address().index();
-        let found = self.get_blocks(object, first..first + blocks.len() as u64)?;
+        let found = self.readable_blocks(object, first..first + blocks.len() as u64)?;
         Ok(found
             .iter()
             .map(Block::name)
@@ -328,6 +340,7 @@ impl Archive {
                 outage = self.search(run, &mut found).err();
             }
             let miss = outage.clone().map_or(Miss::Missing, Miss::Unavailable);
+            outage.take_if(|it| it.cause == OutageCause::Unreadable);
             results.extend(
                 found
                     .into_iter()
@@ -424,17 +437,22 @@ impl Archive {
     /// `found`. `Ok` means that the search was complete, so any block still missing is not in the
     /// bucket.
     fn search(&self, run: &[BlockRef], found: &mut [Option<Block>]) -> Result<(), Outage> {
+        let mut unreadable = BTreeMap::new();
         for listing in [Listing::Cached, Listing::Fresh] {
             if listing == Listing::Fresh {
                 self.list_others()?;
             }
             let others = self.cache.lock().others.clone();
             for prefix in [self.prefix].into_iter().chain(others) {
-                self.read_from(&self.objects(prefix, run[0].address, listing)?, run, found)?;
+                let objects = self.objects(prefix, run[0].address, listing)?;
+                self.read_from(&objects, run, found, &mut unreadable)?;
                 if found.iter().all(Option::is_some) {
                     return Ok(());
                 }
             }
+        }
+        if let Some((_, outage)) = unreadable.pop_first() {
+            return Err(outage);
         }
         // Before reporting blocks as missing, check that this is really the ledger's bucket. An
         // unmounted directory or a misrouted request also says "not found".
@@ -484,12 +502,14 @@ impl Archive {
     }
 
     /// Fills in `found` for the blocks of `run` that are still missing, by reading each of the
-    /// `objects` that covers any of them.
+    /// `objects` that covers any of them. An object that cannot be read is added to `unreadable`, by
+    /// its key, and is not tried again.
     fn read_from(
         &self,
         objects: &[Object],
         run: &[BlockRef],
         found: &mut [Option<Block>],
+        unreadable: &mut BTreeMap<String, Outage>,
     ) -> Result<(), Outage> {
         let start = run[0].address.index();
         for object in objects {
@@ -498,7 +518,17 @@ impl Archive {
             let mut wanted = covered.filter(|index| found[(index - start) as usize].is_none());
             let Some(first) = wanted.next() else { continue };
             let last = wanted.next_back().unwrap_or(first);
-            for block in self.get_blocks(object, first..last + 1)? {
+            if unreadable.contains_key(&object.key) {
+                continue;
+            }
+            let blocks = match self.get_blocks(object, first..last + 1) {
+                Err(outage) if outage.cause == OutageCause::Unreadable => {
+                    unreadable.insert(object.key.clone(), outage);
+                    continue;
+                }
+                other => other?,
+            };
+            for block in blocks {
                 let nth = (block.address().index() - start) as usize;
                 if block.name() == run[nth] {
                     found[nth] = Some(block);
@@ -512,8 +542,15 @@ impl Archive {
     fn get_bytes(&self, object: &Object, indexes: Range<u64>) -> Result<Bytes, Outage> {
         let offset = |index: u64| (index - object.blocks.start) * BLOCK_SIZE as u64;
         let range = offset(indexes.start)..offset(indexes.end);
-        match self.bucket.get(&object.key, Some(range)) {
+        match unreadable::get(self.bucket(), &object.key, Some(range)) {
             Err(BucketError::NotFound) => Ok(Bytes::new()),
+            Err(BucketError::Unavailable(outage)) if outage.cause == OutageCause::Unreadable => {
+                let known = &mut self.cache.lock().unreadable;
+                if known.len() < REMEMBERED_UNREADABLE {
+                    known.insert(object.key.clone(), outage.clone());
+                }
+                Err(outage)
+            }
             other => other.map_err(BucketError::into_outage),
         }
     }
@@ -531,6 +568,15 @@ impl Archive {
                     .then_some(block)
             });
         Ok(sound.collect())
+    }
+
+    /// Like [`get_blocks`](Self::get_blocks), but an unreadable object gives no blocks, as a damaged
+    /// one does.
+    fn readable_blocks(&self, object: &Object, indexes: Range<u64>) -> Result<Vec<Block>, Outage> {
+        match self.get_blocks(object, indexes) {
+            Err(outage) if outage.cause == OutageCause::Unreadable => Ok(Vec::new()),
+            other => other,
+        }
     }
 
     /// For each block in `run`, whether this incarnation or an ancestor has uploaded it. The blocks
@@ -560,19 +606,21 @@ impl Archive {
     /// blocks must be consecutive and in one part. This downloads and verifies them.
     pub fn intact(&self, run: &[BlockRef]) -> Result<Vec<bool>, Outage> {
         let mut found = vec![None; run.len()];
-        self.read_from(&self.inherited_objects(run[0].address)?, run, &mut found)?;
+        let objects = self.inherited_objects(run[0].address)?;
+        self.read_from(&objects, run, &mut found, &mut BTreeMap::new())?;
         Ok(found.iter().map(Option::is_some).collect())
     }
 
     /// The blocks of this incarnation's log in one part that match the hashes in their own headers,
     /// in order, with no duplicates. They have not been compared with trusted hashes, so the caller
-    /// must check that each block follows the one before.
+    /// must check that each block follows the one before. An unreadable object is left out, as a
+    /// damaged one is.
     pub fn log_part(&self, part: u64) -> Result<Vec<Block>, Outage> {
         let mut blocks = Vec::new();
         for object in
             self.inherited_objects(Address::Log(part.saturating_mul(self.part_blocks())))?
         {
-            blocks.extend(self.get_blocks(&object, object.blocks.clone())?);
+            blocks.extend(self.readable_blocks(&object, object.blocks.clone())?);
         }
         blocks.retain(|block| matches!(block.address(), Address::Log(_)));
         blocks.sort_by_key(Block::name);

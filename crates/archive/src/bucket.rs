@@ -67,6 +67,10 @@ pub enum BucketError {
     /// A create-only put found the key taken.
     #[error("the object already exists")]
     AlreadyExists,
+    /// The bucket answered a get with an error, which may concern only this object. The outage is
+    /// what to report if other objects cannot be read either.
+    #[error(transparent)]
+    Unreadable(Outage),
     /// The call failed without showing whether the object exists.
     #[error(transparent)]
     Unavailable(#[from] Outage),
@@ -77,7 +81,7 @@ impl BucketError {
     /// and "already exists" are not valid answers.
     pub fn into_outage(self) -> Outage {
         match self {
-            Self::Unavailable(outage) => outage,
+            Self::Unavailable(outage) | Self::Unreadable(outage) => outage,
             other => Outage::new(OutageCause::Unreliable, other.to_string()),
         }
     }
@@ -116,6 +120,10 @@ pub enum OutageCause {
     /// The bucket contradicted itself, for example by acknowledging a put and then not having the
     /// object.
     Unreliable,
+    /// One object cannot be read, although others can. The detail names its key.
+    Unreadable,
+    /// The bucket answers, but lacks some of the history that it should have.
+    Incomplete,
     /// The bucket holds another ledger, or was written in another format version.
     Foreign,
     /// The other replicas use a different bucket in its place, as when a directory is not mounted
@@ -135,6 +143,8 @@ impl OutageCause {
             Self::Refused => "refused",
             Self::Full => "full",
             Self::Unreliable => "unreliable",
+            Self::Unreadable => "unreadable",
+            Self::Incomplete => "incomplete",
             Self::Foreign => "foreign",
             Self::Unshared => "unshared",
             Self::Forked => "forked",

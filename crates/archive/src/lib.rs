@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `bucket` | The [`Bucket`] trait and its errors |
 //! | `key` | The name of every object |
+//! | `unreadable` | Tells one unreadable object from an outage |
 //! | `metadata` | The small objects: [`Identity`], [`Origin`] and [`EpochMarker`] |
 //! | `archive` | [`Archive`], which reads and writes one incarnation's objects in one bucket |
 //! | `reader` | [`Reader`], which fetches a block from whichever bucket has it |
@@ -22,6 +23,7 @@ mod memory;
 mod metadata;
 mod reader;
 mod roster;
+mod unreadable;
 
 pub use archive::{Archive, ListedEpochMarker, ListedLog, Miss};
 pub use bucket::{Bucket, BucketError, Outage, OutageCause, PutMode, Task};

@@ -11,7 +11,7 @@ use mendlog_store::{FORMAT_VERSION, Geometry, LedgerId, Table};
 
 use crate::bucket::list_all;
 use crate::key::{self, Prefix};
-use crate::{Bucket, BucketError, Outage, OutageCause, PutMode};
+use crate::{Bucket, BucketError, Outage, OutageCause, PutMode, unreadable};
 
 const MAGIC: &[u8] = b"mendlog";
 /// How many reads must agree before a metadata object is taken to be absent or damaged.
@@ -206,7 +206,7 @@ pub enum MetadataError {
     /// The bucket has no such object.
     #[error("an object is missing")]
     Absent,
-    /// The object's bytes do not match their hash, or cannot be decoded.
+    /// The object cannot be read, or its bytes do not match their hash or cannot be decoded.
     #[error("an object is damaged")]
     Damaged,
     /// The object is intact, but was written in another format version. The value is that version.
@@ -247,12 +247,15 @@ pub(crate) fn read<T: BorshDeserialize>(
 ) -> Result<T, MetadataError> {
     let mut answers: Vec<Option<Bytes>> = Vec::new();
     while answers.len() < READS_TO_CONFIRM {
-        match bucket.get(key, None) {
+        match unreadable::get(bucket, key, None) {
             Ok(bytes) => match decode(&bytes) {
                 Err(MetadataError::Damaged) => answers.push(Some(bytes)),
                 other => return other,
             },
             Err(BucketError::NotFound) => answers.push(None),
+            Err(BucketError::Unavailable(it)) if it.cause == OutageCause::Unreadable => {
+                answers.push(Some(Bytes::new()))
+            }
             Err(other) => return Err(other.into_outage().into()),
         }
     }

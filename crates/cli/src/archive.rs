@@ -295,16 +295,18 @@ impl Retrying {
     fn retry<T>(&self, call: impl Fn() -> Result<T, BucketError>) -> Result<T, BucketError> {
         let mut pauses = RETRY_PAUSES.into_iter();
         loop {
-            let mut outage = match call() {
-                Err(BucketError::Unavailable(outage)) => outage,
-                answer => return answer,
+            let mut answer = call();
+            let Err(BucketError::Unavailable(outage) | BucketError::Unreadable(outage)) =
+                &mut answer
+            else {
+                return answer;
             };
             let Some(pause) = pauses
                 .next()
                 .filter(|_| outage.cause == OutageCause::Unreachable)
             else {
                 outage.detail = format!("{}: {}", self.name(), outage.detail);
-                return Err(outage.into());
+                return answer;
             };
             std::thread::sleep(pause);
         }

@@ -6,10 +6,10 @@
 //! calls run on helper threads, and the caller stops waiting after a timeout.
 
 use std::collections::HashSet;
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -22,7 +22,7 @@ use rustix::fs::{Advice, CWD, RenameFlags};
 use rustix::io::Errno;
 use tokio::sync::Semaphore;
 
-use super::{Caller, IfAbsent, unreachable};
+use super::{Call, Caller, IfAbsent, unreachable};
 use crate::threads::{ThreadPriority, release_pages_if_due};
 
 /// The subdirectory of the store's root for temporary files that are still being written.
@@ -32,6 +32,11 @@ const INCOMING: &str = ".incoming";
 /// the group may read it.
 const FILE_MODE: u32 = 0o640;
 const DIRECTORY_MODE: u32 = 0o750;
+
+/// The mode bits of a root that replicas with different user IDs share: its group may write to it,
+/// and owns what is made in it.
+const SHARED_ROOT: u32 = 0o2070;
+const SHARED_DIRECTORY_MODE: u32 = 0o2770;
 
 /// A temporary file older than this is assumed to have been left by a process that died, and is
 /// deleted.
@@ -86,11 +91,12 @@ impl DirectoryBucket {
 
     fn run<T: Send + 'static>(
         &self,
+        kind: Call,
         bytes: u64,
         operation: impl FnOnce(&Files) -> Result<T, BucketError> + Send + 'static,
     ) -> Result<T, BucketError> {
         let files = self.files.clone();
-        self.caller.wait(bytes, async {
+        self.caller.wait(kind, bytes, async {
             let permit = self.calls.clone().acquire_owned().await;
             let helper = tokio::task::spawn_blocking(move || {
                 let _permit = permit;
@@ -115,7 +121,7 @@ impl Bucket for DirectoryBucket {
 
     fn put(&self, key: &str, bytes: Bytes, mode: PutMode) -> Result<(), BucketError> {
         let path = self.files.root.join(key);
-        self.run(bytes.len() as u64, move |files| {
+        self.run(Call::Put, bytes.len() as u64, move |files| {
             match files.put(&path, &bytes, mode).map_err(outage)? {
                 Stored::Now => Ok(()),
                 Stored::Already => Err(BucketError::AlreadyExists),
@@ -128,12 +134,14 @@ impl Bucket for DirectoryBucket {
         let bytes = range
             .as_ref()
             .map_or(0, |range| range.end.saturating_sub(range.start));
-        self.run(bytes, move |files| {
+        self.run(Call::Get, bytes, move |files| {
             let result = read(&path, range.unwrap_or(0..MAX_OBJECT_BYTES));
             files.check_root().map_err(outage)?;
             match result {
                 Err(error) if error.kind() == ErrorKind::NotFound => Err(BucketError::NotFound),
-                result => result.map_err(outage),
+                result => {
+                    result.map_err(|error| BucketError::Unreadable(outage(error).into_outage()))
+                }
             }
         })
     }
@@ -141,7 +149,7 @@ impl Bucket for DirectoryBucket {
     fn list(&self, prefix: &str, after: &str, limit: usize) -> Result<Vec<String>, BucketError> {
         let prefix = prefix.to_owned();
         let after = after.to_owned();
-        self.run(0, move |files| {
+        self.run(Call::List, 0, move |files| {
             let mut keys = Vec::new();
             files
                 .list(&prefix, &after, limit, &mut keys)
@@ -178,11 +186,12 @@ impl Files {
         }
         let directory = path.parent().unwrap_or(&self.root);
         self.create_durable_directory(directory)?;
-        let stored = if mode == PutMode::Create && path.try_exists()? {
+        let stored = if mode == PutMode::Create && path.exists() {
             Stored::Already
         } else {
             let temporary = self.temporary_path()?;
             let stored = write_flushed(&temporary, bytes)
+                .inspect(|()| self.share_with_group(&temporary, FILE_MODE))
                 .and_then(|()| move_into_place(&temporary, path, mode));
             fs::remove_file(&temporary).ok();
             stored?
@@ -218,7 +227,7 @@ impl Files {
         // just vanished must cause an error, and not be recreated empty.
         if let Some(parent) = directory.parent().filter(|_| directory != self.root) {
             self.create_durable_directory(parent)?;
-            create_directory(directory)?;
+            self.create_directory(directory)?;
             flush_directory(parent)?;
         }
         let mut flushed = self.flushed.lock();
@@ -229,9 +238,29 @@ impl Files {
         Ok(())
     }
 
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        match DirBuilder::new().mode(DIRECTORY_MODE).create(path) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+            result => result?,
+        }
+        // Also for a directory that exists, since the process that made it may have died just then.
+        self.share_with_group(path, SHARED_DIRECTORY_MODE);
+        Ok(())
+    }
+
+    /// Gives `path` this mode whatever the umask, if the root is [shared](SHARED_ROOT). That fails
+    /// for another user's path, which that user has already shared.
+    fn share_with_group(&self, path: &Path, mode: u32) {
+        if fs::metadata(&self.root)
+            .is_ok_and(|it| it.permissions().mode() & SHARED_ROOT == SHARED_ROOT)
+        {
+            fs::set_permissions(path, Permissions::from_mode(mode)).ok();
+        }
+    }
+
     fn temporary_path(&self) -> io::Result<PathBuf> {
         let incoming = self.root.join(INCOMING);
-        create_directory(&incoming)?;
+        self.create_directory(&incoming)?;
         if !self.is_swept.swap(true, Ordering::Relaxed) {
             for entry in fs::read_dir(&incoming)?.flatten() {
                 let age = entry
@@ -283,13 +312,6 @@ impl Files {
             }
         }
         Ok(())
-    }
-}
-
-fn create_directory(path: &Path) -> io::Result<()> {
-    match DirBuilder::new().mode(DIRECTORY_MODE).create(path) {
-        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
-        result => result,
     }
 }
 
@@ -362,6 +384,35 @@ mod tests {
             .unwrap()
             .open(if_absent)
             .unwrap()
+    }
+
+    #[test]
+    fn the_group_may_write_below_a_root_only_if_the_root_is_shared() {
+        for (root, expected) in [(0o2770, 0o020), (0o750, 0)] {
+            let scratch = tempfile::tempdir().unwrap();
+            fs::set_permissions(&scratch, Permissions::from_mode(root)).unwrap();
+            let store = open(scratch.path(), IfAbsent::Fail);
+            store.put("a/b/c", Bytes::new(), PutMode::Create).unwrap();
+            for name in ["a", "a/b", INCOMING] {
+                let found = fs::metadata(scratch.path().join(name)).unwrap();
+                assert_eq!(found.permissions().mode() & 0o027, expected, "{name}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_file_that_cannot_be_read_is_not_an_outage_of_the_directory() {
+        let scratch = tempfile::tempdir().unwrap();
+        std::os::unix::fs::symlink("key", scratch.path().join("key")).unwrap();
+        let store = open(scratch.path(), IfAbsent::Fail);
+        assert!(matches!(
+            store.get("key", None),
+            Err(BucketError::Unreadable(_))
+        ));
+        let put = |mode| store.put("key", "new".into(), mode);
+        assert_eq!(put(PutMode::Create), Err(BucketError::AlreadyExists));
+        put(PutMode::Overwrite).unwrap();
+        assert_eq!(store.get("key", None).unwrap(), "new");
     }
 
     #[test]

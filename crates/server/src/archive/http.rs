@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
-use hyper::StatusCode;
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::{self, connect};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
@@ -22,10 +21,10 @@ use object_store::client::{
     HttpResponse, HttpResponseBody, HttpService,
 };
 use parking_lot::Mutex;
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 
+use super::proxy::Dialer;
+use super::response::Expected;
 use crate::file_reader::{FileReader, read_lazily};
 
 /// The timeout for connecting to a store. It is half of a call's timeout, which leaves time to try
@@ -39,18 +38,6 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// replica's memory.
 const MAX_BODY_BYTES: usize = 8 << 20;
 
-/// The longest S3 error code that is passed on.
-const MAX_CODE_LENGTH: usize = 48;
-
-/// A response that is not a success.
-#[derive(Debug, thiserror::Error)]
-#[error("HTTP {status}{}", if code.is_empty() { String::new() } else { format!(" ({code})") })]
-pub(super) struct ErrorResponse {
-    pub status: StatusCode,
-    /// The S3 error code, such as `NoSuchKey`. Empty if the body has none.
-    pub code: String,
-}
-
 /// Why the file of CA certificates cannot be used.
 #[derive(Debug, thiserror::Error)]
 #[error("cannot use {}: {why}", path.display())]
@@ -59,7 +46,7 @@ pub(super) struct UnusableCa {
     why: String,
 }
 
-type Pool = legacy::Client<HttpsConnector<connect::HttpConnector>, HttpRequestBody>;
+type Pool = legacy::Client<HttpsConnector<Dialer>, HttpRequestBody>;
 
 #[derive(Clone)]
 pub(super) struct Client {
@@ -106,7 +93,8 @@ impl Client {
                 why,
             };
             let pem = read_lazily(&mut self.reader.lock(), path).map_err(unusable)?;
-            roots.add_parsable_certificates(CertificateDer::pem_slice_iter(&pem).flatten());
+            let certificates = mendlog_text::pem::certificates(&pem);
+            roots.add_parsable_certificates(certificates.map_err(|why| unusable(why.to_string()))?);
             if roots.is_empty() {
                 return Err(unusable("it holds no CA certificate".into()));
             }
@@ -136,7 +124,7 @@ impl Client {
         builder
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(IDLE_TIMEOUT);
-        Ok(builder.build(connector.wrap_connector(tcp)))
+        Ok(builder.build(connector.wrap_connector(Dialer::from_env(tcp))))
     }
 }
 
@@ -151,6 +139,7 @@ impl HttpService for Client {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let pool = self.pool();
         let pool = pool.map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))?;
+        let expected = Expected::of(request.method(), request.uri());
         let response = pool.request(request).await;
         let (head, body) = response
             .map_err(|error| HttpError::new(HttpErrorKind::Request, error))?
@@ -159,27 +148,9 @@ impl HttpService for Client {
         let body = body
             .map_err(|error| HttpError::new_boxed(HttpErrorKind::Interrupted, error))?
             .to_bytes();
-        if !head.status.is_success() {
-            let response = ErrorResponse {
-                status: head.status,
-                code: error_code(&body),
-            };
-            return Err(HttpError::new(HttpErrorKind::Unknown, response));
-        }
+        let checked = expected.check(head.status, &body);
+        checked.map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))?;
         let body = Full::<Bytes>::new(body).map_err(|never| match never {});
         Ok(HttpResponse::from_parts(head, HttpResponseBody::new(body)))
     }
-}
-
-/// Extracts the S3 error code between `<Code>` and `</Code>`. Empty if the body has none.
-fn error_code(body: &[u8]) -> String {
-    let body = String::from_utf8_lossy(body);
-    let code = body
-        .split_once("<Code>")
-        .and_then(|(_, rest)| rest.split_once("</Code>"))
-        .map(|(code, _)| code);
-    let is_a_word = |code: &&str| {
-        code.len() <= MAX_CODE_LENGTH && code.chars().all(|c| c.is_ascii_alphabetic())
-    };
-    code.filter(is_a_word).unwrap_or_default().to_owned()
 }

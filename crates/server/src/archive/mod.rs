@@ -6,14 +6,17 @@
 
 mod directory;
 mod http;
+mod proxy;
+mod response;
 mod s3;
 mod url;
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mendlog_archive::{Bucket, BucketError, Outage, OutageCause};
+use parking_lot::Mutex;
 use tokio::runtime;
 use tokio::sync::Semaphore;
 pub use url::{ArchiveUrl, ArchiveUrlError};
@@ -75,26 +78,52 @@ impl ArchiveUrl {
 
 /// Runs one store's calls with a timeout. Each store has its own thread, so that a slow store
 /// cannot delay calls to another store.
-struct Caller(runtime::Handle);
+struct Caller {
+    runtime: runtime::Handle,
+    /// When a call last succeeded.
+    answered_at: Mutex<Option<Instant>>,
+}
 
 impl Caller {
     fn start() -> io::Result<Self> {
-        spawn_runtime_that_blocks("archive-io".into(), ThreadPriority::Archive).map(Self)
+        Ok(Self {
+            runtime: spawn_runtime_that_blocks("archive-io".into(), ThreadPriority::Archive)?,
+            answered_at: Mutex::default(),
+        })
     }
 
     /// Blocks until `call` has finished or timed out. `bytes` is about how much it transfers, which
     /// extends the timeout.
     fn wait<T>(
         &self,
+        kind: Call,
         bytes: u64,
         call: impl Future<Output = Result<T, BucketError>>,
     ) -> Result<T, BucketError> {
         let timeout = CALL_TIMEOUT + Duration::from_secs(bytes / SLOWEST_BYTES_PER_SECOND);
         let result = self
-            .0
+            .runtime
             .block_on(async { tokio::time::timeout(timeout, call).await });
-        result.unwrap_or_else(|_| Err(unreachable(format!("it did not answer within {timeout:?}"))))
+        let Ok(result) = result else {
+            let error = unreachable(format!("it did not answer within {timeout:?}"));
+            // If other calls are being answered, one object may be hanging, as on a bad sector.
+            let answered_at = *self.answered_at.lock();
+            let is_answering = answered_at.is_some_and(|at| at.elapsed() < CALL_TIMEOUT / 2);
+            return Err(match kind {
+                Call::Get if is_answering => BucketError::Unreadable(error.into_outage()),
+                _ => error,
+            });
+        };
+        result.inspect(|_| *self.answered_at.lock() = Some(Instant::now()))
     }
+}
+
+/// The kinds of call to a store.
+#[derive(Clone, Copy)]
+enum Call {
+    Put,
+    Get,
+    List,
 }
 
 fn unreachable(detail: impl Into<String>) -> BucketError {
@@ -106,7 +135,7 @@ fn unreachable(detail: impl Into<String>) -> BucketError {
 /// started, the other threads share its work.
 fn run_on_threads(tasks: Vec<mendlog_archive::Task<'_>>) {
     let helpers = tasks.len().saturating_sub(1);
-    let queue = parking_lot::Mutex::new(tasks);
+    let queue = Mutex::new(tasks);
     let next = || queue.lock().pop();
     let work = || std::iter::from_fn(next).for_each(|task| task());
     std::thread::scope(|scope| {

@@ -12,14 +12,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hyper::StatusCode;
 use mendlog_archive::{Bucket, BucketError, Outage, OutageCause, PutMode, Task};
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredential, Checksum};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::{CredentialProvider, GetOptions, ObjectStore, RetryConfig};
 use parking_lot::Mutex;
 
-use super::http::{Client, ErrorResponse, UnusableCa};
+use super::http::{Client, UnusableCa};
+use super::response::{ErrorResponse, is_message};
 use super::url::{S3Location, check_endpoint};
-use super::{ArchiveUrlError, Caller, unreachable};
+use super::{ArchiveUrlError, Call, Caller, unreachable};
 use crate::file_reader::{FileReader, read_lazily};
 
 pub(super) struct S3Bucket {
@@ -52,6 +53,10 @@ impl S3Bucket {
         }
         if let Some(region) = &location.region {
             builder = builder.with_region(region);
+        }
+        // A bucket with Object Lock refuses a put that has no checksum.
+        if !location.omits_checksum {
+            builder = builder.with_checksum_algorithm(Checksum::SHA256);
         }
         if let Some(path) = &location.credentials {
             builder = builder.with_credentials(Arc::new(CredentialsFile::new(path)));
@@ -86,7 +91,7 @@ impl Bucket for S3Bucket {
             PutMode::Create => object_store::PutMode::Create,
             PutMode::Overwrite => object_store::PutMode::Overwrite,
         };
-        self.caller.wait(bytes.len() as u64, async {
+        self.caller.wait(Call::Put, bytes.len() as u64, async {
             let put = self
                 .store
                 .put_opts(&self.path(key), bytes.into(), mode.into())
@@ -102,30 +107,40 @@ impl Bucket for S3Bucket {
         // An HTTP `Range` header cannot express an empty range. So for an empty range, request one
         // byte, which checks that the object exists, and discard that byte.
         let is_empty = range.as_ref().is_some_and(Range::is_empty);
+        let is_whole = range.is_none();
         let options = GetOptions::new().with_range(if is_empty { Some(0..1) } else { range });
-        self.caller.wait(bytes, async {
+        self.caller.wait(Call::Get, bytes, async {
             let get = async {
-                self.store
-                    .get_opts(&self.path(key), options)
-                    .await?
-                    .bytes()
-                    .await
+                let answer = self.store.get_opts(&self.path(key), options).await?;
+                let length = answer.range.end - answer.range.start;
+                Ok((length, answer.bytes().await?))
             };
-            match get.await {
-                Ok(_) if is_empty => Ok(Bytes::new()),
-                Ok(bytes) => Ok(bytes),
-                Err(error) if response_of(&error).is_some_and(starts_past_the_end) => {
-                    Ok(Bytes::new())
+            let error = match get.await {
+                Ok(_) if is_empty => return Ok(Bytes::new()),
+                Ok((length, body))
+                    if length != body.len() as u64 || is_whole && is_message(&body) =>
+                {
+                    unreachable(ErrorResponse::new(StatusCode::OK, &body).to_string())
                 }
-                Err(error) => Err(classify(&error)),
-            }
+                Ok((_, body)) => return Ok(body),
+                Err(error) if response_of(&error).is_some_and(starts_past_the_end) => {
+                    return Ok(Bytes::new());
+                }
+                Err(error) => classify(&error),
+            };
+            // A store that finds damage part of the way through an object can only hang up, so even
+            // a broken connection may concern this object alone.
+            Err(match error {
+                BucketError::Unavailable(outage) => BucketError::Unreadable(outage),
+                other => other,
+            })
         })
     }
 
     fn list(&self, prefix: &str, after: &str, limit: usize) -> Result<Vec<String>, BucketError> {
         let prefix = format!("{}{prefix}", self.prefix);
         let offset = (!after.is_empty()).then(|| format!("{}{after}", self.prefix));
-        self.caller.wait(0, async {
+        self.caller.wait(Call::List, 0, async {
             let mut keys = Vec::new();
             let mut page_token = None;
             // Keep listing, because S3 may return a short page even though more keys follow.
@@ -185,7 +200,8 @@ fn classify(error: &object_store::Error) -> BucketError {
     let cause = match (response.status, response.code.as_str()) {
         (StatusCode::NOT_FOUND, "NoSuchKey") => return BucketError::NotFound,
         (StatusCode::PRECONDITION_FAILED, _) => return BucketError::AlreadyExists,
-        (StatusCode::INSUFFICIENT_STORAGE, _) | (_, "QuotaExceeded" | "InsufficientCapacity") => {
+        (StatusCode::INSUFFICIENT_STORAGE, _)
+        | (_, "QuotaExceeded" | "InsufficientCapacity" | "XMinioAdminBucketQuotaExceeded") => {
             OutageCause::Full
         }
         (StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN, _) => OutageCause::Refused,
@@ -233,7 +249,10 @@ impl CredentialsFile {
         let mut reader = self.reader.lock();
         let result = read_lazily(&mut reader, &self.path)
             .map_err(|why| format!("cannot be read: {why}"))
-            .and_then(|bytes| parse_credentials(&String::from_utf8_lossy(&bytes)))
+            .and_then(|bytes| match mendlog_text::decode(&bytes) {
+                Ok(text) => parse_credentials(&text),
+                Err(why) => Err(format!("cannot be read: {why}")),
+            })
             .map(Arc::new);
         *self.last.lock() = result.clone().ok();
         result
@@ -260,7 +279,8 @@ impl CredentialProvider for CredentialsFile {
 /// Parses credentials from lines of `name = value`, as in one profile of an AWS credentials file,
 /// or in a file of environment variables.
 fn parse_credentials(text: &str) -> Result<AwsCredential, String> {
-    let settings = text.lines().filter_map(|line| line.split_once('='));
+    let lines: Vec<&str> = mendlog_text::lines(text).collect();
+    let settings = lines.iter().filter_map(|line| line.split_once('='));
     let find = |wanted: &str| {
         let mut found = settings
             .clone()
@@ -288,12 +308,19 @@ fn parse_credentials(text: &str) -> Result<AwsCredential, String> {
 mod tests {
     use std::io::{BufRead, BufReader, Write};
     use std::net::TcpListener;
+    use std::sync::mpsc;
 
     use super::*;
     use crate::archive::{ArchiveUrl, IfAbsent};
 
-    /// Runs a get against a server that sends this HTTP response, and returns the result.
-    fn get_answered_with(status: u16, body: &'static str) -> Result<Bytes, BucketError> {
+    /// A store that answers one call with this status, these headers and this body. Also returns
+    /// the head of the request.
+    fn store_answering(
+        options: &str,
+        status: u16,
+        headers: &str,
+        body: &str,
+    ) -> (Arc<dyn Bucket>, mpsc::Receiver<String>) {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let mut keys = tempfile::NamedTempFile::new().unwrap();
         writeln!(
@@ -302,34 +329,110 @@ mod tests {
         )
         .unwrap();
         let url = format!(
-            "s3://b?endpoint=http://{}&credentials={}",
+            "s3://b?endpoint=http://{}&credentials={}{options}",
             listener.local_addr().unwrap(),
             keys.path().display()
         );
+        let response = format!(
+            "HTTP/1.1 {status} \r\netag: 1\r\n{headers}content-length: {}\r\n\r\n{body}",
+            body.len()
+        );
+        let (sender, request) = mpsc::channel();
         std::thread::spawn(move || {
             let (mut socket, _) = listener.accept().unwrap();
-            BufReader::new(&socket)
-                .lines()
-                .map_while(Result::ok)
-                .take_while(|line| !line.is_empty())
-                .for_each(drop);
-            write!(
-                socket,
-                "HTTP/1.1 {status} \r\ncontent-length: {}\r\n\r\n{body}",
-                body.len()
-            )
-            .unwrap();
+            let lines = BufReader::new(&socket).lines().map_while(Result::ok);
+            _ = sender.send(lines.take_while(|line| !line.is_empty()).collect());
+            drop(keys);
+            socket.write_all(response.as_bytes()).unwrap();
         });
-        url.parse::<ArchiveUrl>()
-            .unwrap()
-            .open(IfAbsent::Fail)
-            .unwrap()
-            .get("key", Some(5..9))
+        let url: ArchiveUrl = url.parse().unwrap();
+        (url.open(IfAbsent::Fail).unwrap(), request)
+    }
+
+    fn get_answered_with(status: u16, body: &str) -> Result<Bytes, BucketError> {
+        let (store, _) = store_answering("", status, "", body);
+        store.get("key", Some(5..9))
+    }
+
+    const ERROR: &str = "<?xml version=\"1.0\"?>\n<Error><Code>InternalError</Code></Error>";
+    const PAGE: &str = "<html>Down for maintenance</html>";
+
+    #[test]
+    fn only_a_complete_listing_is_a_listing() {
+        let list = |body: &str| store_answering("", 200, "", body).0.list("", "", 10);
+        let key = "<Contents><Key>k</Key><Size>1</Size>\
+                   <LastModified>2027-01-01T00:00:00Z</LastModified></Contents>";
+        let listing = |rest| {
+            format!(
+                "<?xml version=\"1.0\"?><ListBucketResult xmlns=\"s3\">{rest}{key}{key}</ListBucketResult>"
+            )
+        };
+        let whole = listing("<IsTruncated>false</IsTruncated>");
+        assert_eq!(list(&whole).unwrap(), ["k", "k"]);
+        for body in [
+            ERROR,
+            PAGE,
+            "",
+            "{}",
+            "<ListAllMyBucketsResult><IsTruncated>false</IsTruncated></ListAllMyBucketsResult>",
+            whole.strip_suffix("</ListBucketResult>").unwrap(),
+            &listing(""),
+            &listing("<IsTruncated>true</IsTruncated>"),
+            &listing("<IsTruncated>false</IsTruncated><Error><Code>InternalError</Code></Error>"),
+        ] {
+            let result = list(body);
+            assert!(
+                matches!(result, Err(BucketError::Unavailable(_))),
+                "{body}: {result:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn an_error_with_status_200_is_neither_an_object_nor_a_stored_one() {
+        let store = |body| store_answering("", 200, "", body).0;
+        for body in [ERROR, PAGE] {
+            assert!(
+                store(body)
+                    .put("key", Bytes::new(), PutMode::Create)
+                    .is_err()
+            );
+        }
+        for body in [ERROR, PAGE, "", "{\"error\": 1}"] {
+            assert!(store(body).get("key", None).is_err(), "{body}");
+            assert!(store(body).get("key", Some(0..9)).is_err(), "{body}");
+        }
+        assert_eq!(
+            store("mendlog\x01").get("key", None).unwrap(),
+            "mendlog\x01"
+        );
+    }
+
+    #[test]
+    fn a_range_that_is_cut_short_is_not_a_short_object() {
+        let get = |body| {
+            let (store, _) = store_answering("", 206, "content-range: bytes 5-8/20\r\n", body);
+            store.get("key", Some(5..9))
+        };
+        assert_eq!(get("abcd").unwrap(), "abcd");
+        assert!(get("ab").is_err());
+    }
+
+    #[test]
+    fn a_put_has_the_checksum_that_object_lock_demands_unless_the_url_says_not_to() {
+        for (options, is_sent) in [("", true), ("&checksum=off", false)] {
+            let (store, request) = store_answering(options, 200, "", "");
+            store.put("key", Bytes::new(), PutMode::Create).unwrap();
+            assert_eq!(
+                request.recv().unwrap().contains("x-amz-checksum-sha256:"),
+                is_sent
+            );
+        }
     }
 
     fn outage(status: u16, body: &'static str) -> Outage {
         match get_answered_with(status, body) {
-            Err(BucketError::Unavailable(outage)) => outage,
+            Err(BucketError::Unreadable(outage)) => outage,
             other => panic!("{status} gave {other:?}"),
         }
     }

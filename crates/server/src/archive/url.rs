@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! file:///var/lib/mendlog-archive
-//! s3://BUCKET[/PREFIX][?endpoint=https://HOST:PORT&region=REGION&credentials=FILE&ca=FILE]
+//! s3://BUCKET[/PREFIX][?endpoint=https://HOST:PORT&region=REGION&credentials=FILE&ca=FILE&checksum=off]
 //! ```
 //!
 //! A URL may not contain an access key. Errors never quote the parts of a URL where somebody might
@@ -40,6 +40,8 @@ pub(super) struct S3Location {
     pub credentials: Option<PathBuf>,
     /// The CA certificates to trust instead of the system's.
     pub ca: Option<PathBuf>,
+    /// Whether puts go without a checksum header, for a store that refuses one.
+    pub omits_checksum: bool,
 }
 
 /// Why a URL cannot be used.
@@ -130,9 +132,10 @@ fn parse_s3(rest: &str) -> Result<S3Location, ArchiveUrlError> {
             Some(("region", value)) if is_plain(value) => location.region = Some(value.to_owned()),
             Some(("credentials", value)) => location.credentials = Some(decode(value)?.into()),
             Some(("ca", value)) => location.ca = Some(decode(value)?.into()),
+            Some(("checksum", "off")) => location.omits_checksum = true,
             _ => {
                 return Err(ArchiveUrlError::new(
-                    "its options can only be endpoint=URL, region=NAME, credentials=FILE and ca=FILE",
+                    "its options can only be endpoint=URL, region=NAME, credentials=FILE, ca=FILE and checksum=off",
                 ));
             }
         }

@@ -5,7 +5,7 @@
 //! which can be cut separately. Calls take effect at once. Their simulated durations are added up,
 //! and the total delays the result of the job that made the calls.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -58,6 +58,8 @@ pub struct Service {
     /// The kinds of wrong result that the bucket returns, each with its probability for a call of
     /// the matching type.
     pub lies: Vec<(BucketLie, f64)>,
+    /// The keys of the objects whose every get fails, until the object is written again.
+    pub unreadable: BTreeSet<String>,
     /// Every put that reached the bucket: the replica that made it, the key, and the size in bytes.
     pub puts: Vec<(ReplicaId, String, usize)>,
     /// How many bytes each replica has read.
@@ -97,6 +99,7 @@ impl SimulatedBucket {
             timeout: seconds(10),
             outage: None,
             lies: Vec::new(),
+            unreadable: BTreeSet::new(),
             puts: Vec::new(),
             bytes_read: Default::default(),
             told: Vec::new(),
@@ -169,6 +172,16 @@ impl SimulatedBucket {
                 .with_objects(|objects| objects.insert(key, bytes.into()));
         }
         count
+    }
+
+    /// Makes every get fail for each object whose key contains `pattern`, as a bad sector does, until
+    /// the object is written again. Returns how many there were.
+    pub fn make_unreadable(&self, pattern: &str) -> usize {
+        let keys = self.keys(pattern);
+        let mut service = self.service();
+        service.is_harmed = true;
+        service.unreadable.extend(keys.iter().cloned());
+        keys.len()
     }
 
     /// The keys that contain `pattern`, in order.
@@ -290,6 +303,7 @@ impl Bucket for BucketLink {
             bytes = service.garble(&bytes);
         }
         self.bucket.objects.put(key, bytes, mode)?;
+        service.unreadable.remove(key);
         if service.lies(BucketLie::UnacknowledgedPut) {
             return Err(Outage::new(OutageCause::Unreachable, "the connection was reset").into());
         }
@@ -305,6 +319,10 @@ impl Bucket for BucketLink {
             return Err(BucketError::NotFound);
         }
         let bytes = self.bucket.objects.get(key, range)?;
+        if service.unreadable.contains(key) {
+            let outage = Outage::new(OutageCause::Unreachable, "an internal error");
+            return Err(BucketError::Unreadable(outage));
+        }
         service.transfer(bytes.len());
         service.bytes_read[self.replica.index()] += bytes.len() as u64;
         Ok(if service.lies(BucketLie::GarbledGet) {
