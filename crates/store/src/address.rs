@@ -130,6 +130,14 @@ pub enum FileName {
     Directory(u64),
     /// One of the two copies of a note, on which no acknowledged entry depends.
     Note(NoteKind, u8),
+    /// The blocks of an [unknown log](crate::UnknownLog) that have been replaced in one log file. The
+    /// replica never reads them back or removes them.
+    SetAside {
+        /// Tells this log from any other that the disk has held.
+        id: u64,
+        /// The number of the log file.
+        number: u64,
+    },
 }
 
 /// What a note is about.
@@ -141,6 +149,10 @@ pub enum NoteKind {
     Landmarks = 1,
     /// The hashes of some pruned blocks.
     Hashes = 2,
+    /// The names of the cold starts that the log has been through.
+    Lineage = 3,
+    /// Which blocks may belong to an [unknown log](crate::UnknownLog).
+    UnknownLog = 4,
     /// A lower bound on the time.
     Time = 8,
     /// The division of a tight ID window between the banks.
@@ -149,10 +161,12 @@ pub enum NoteKind {
 
 impl NoteKind {
     /// Every kind.
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 7] = [
         Self::Environment,
         Self::Landmarks,
         Self::Hashes,
+        Self::Lineage,
+        Self::UnknownLog,
         Self::Time,
         Self::Division,
     ];
@@ -162,6 +176,8 @@ impl NoteKind {
             Self::Environment => "environment",
             Self::Landmarks => "landmarks",
             Self::Hashes => "hashes",
+            Self::Lineage => "lineage",
+            Self::UnknownLog => "unknown",
             Self::Time => "time",
             Self::Division => "division",
         }
@@ -178,6 +194,7 @@ impl fmt::Display for FileName {
             Self::Recovery(incarnation) => write!(f, "recovery-{incarnation:x}"),
             Self::Superseded(by) => write!(f, "superseded-{by:x}"),
             Self::Directory(id) => write!(f, "directory-{id:016x}"),
+            Self::SetAside { id, number } => write!(f, "aside-{id:016x}-log-{number:08}"),
             Self::Note(kind, copy) => write!(f, "{}-{copy}", kind.word()),
             Self::Table(TableName { kind, first, end }) => {
                 write!(f, "{}-{first:08}-{end:08}", kind.word())
@@ -208,6 +225,10 @@ impl FromStr for FileName {
             }
             ["superseded", by] => Some(Self::Superseded(u64::from_str_radix(by, 16).ok()?)),
             ["directory", id] => Some(Self::Directory(u64::from_str_radix(id, 16).ok()?)),
+            ["aside", id, "log", number] => Some(Self::SetAside {
+                id: u64::from_str_radix(id, 16).ok()?,
+                number: number.parse().ok()?,
+            }),
             [word, copy @ ("0" | "1")] => {
                 let kind = NoteKind::ALL.into_iter().find(|kind| kind.word() == word)?;
                 Some(Self::Note(kind, copy.parse().ok()?))

@@ -25,6 +25,7 @@ mod memory;
 mod overflow;
 mod overlay;
 mod repair;
+mod set_aside;
 mod splice;
 mod store;
 pub mod superblock;
@@ -48,5 +49,5 @@ pub use overflow::{
 };
 pub use overlay::RepairOverlay;
 pub use splice::{find_entry, likely_head, reseal, seal_remains, splice};
-pub use store::{BlockSource, Interrupt, Store};
+pub use store::{BlockSource, Interrupt, Store, UnknownLog};
 pub use table::{Table, TableWriter};

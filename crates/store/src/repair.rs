@@ -45,6 +45,7 @@ impl Store {
                 to_save.push(block.clone());
             }
         }
+        self.set_aside_before_writing(&to_write)?;
         let saved = self.save(&to_save)?;
         self.write_unflushed(&to_write)?;
         self.flush_blocks(blocks)?;

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -61,6 +62,16 @@ impl Interrupt {
     }
 }
 
+/// Where a disk's log files may still hold blocks of an *unknown log*: one that was found with no
+/// usable superblock.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct UnknownLog {
+    /// A random number in the names of this log's set-aside files.
+    pub id: u64,
+    /// The indexes of the blocks.
+    pub blocks: Range<u64>,
+}
+
 /// The extra state of a [read-through](Store::read_through) store.
 struct Fallback {
     /// The source that is asked for blocks which the disk does not have intact.
@@ -86,6 +97,7 @@ struct Shared {
     fresh_runs: Cache,
     written: AtomicU64,
     floor: Mutex<PruneFloor>,
+    unknown_log: Mutex<UnknownLog>,
 }
 
 impl Store {
@@ -162,6 +174,7 @@ impl Store {
             fresh_runs: Cache::new(0),
             written: AtomicU64::new(0),
             floor: Mutex::default(),
+            unknown_log: Mutex::default(),
         };
         Self(Arc::new(shared), None)
     }
@@ -169,7 +182,19 @@ impl Store {
     /// A store on the same disk for a replica that has just learned its ledger ID. Its cache starts
     /// empty.
     pub fn for_ledger(&self, ledger: LedgerId, cache_blocks: usize) -> Self {
-        Self::new(self.0.disk.clone(), ledger, self.0.geometry, cache_blocks)
+        let store = Self::new(self.0.disk.clone(), ledger, self.0.geometry, cache_blocks);
+        store.set_unknown_log(self.unknown_log());
+        store
+    }
+
+    /// Where the log's files may hold blocks that must be set aside before they are replaced.
+    pub fn unknown_log(&self) -> UnknownLog {
+        self.0.unknown_log.lock().clone()
+    }
+
+    /// Changes the [`unknown_log`](Self::unknown_log).
+    pub fn set_unknown_log(&self, log: UnknownLog) {
+        *self.0.unknown_log.lock() = log;
     }
 
     /// Sets how many bytes of the newest index runs are kept in memory.
@@ -537,6 +562,7 @@ impl Store {
 
     /// Writes blocks at their addresses, and flushes them.
     pub fn write(&self, blocks: &[Block]) -> io::Result<()> {
+        self.set_aside_before_writing(blocks)?;
         self.write_unflushed(blocks)?;
         self.flush_blocks(blocks)
     }

@@ -142,7 +142,7 @@ impl FileGc {
         cx.run(Lane::Background, "remove files", move |store| {
             // Ignore errors. A file that cannot be deleted now is found and tried again after the
             // next checkpoint.
-            files.iter().for_each(|&file| _ = store.disk().remove(file));
+            files.iter().for_each(|&file| _ = store.remove(file));
             store.evict_tables(&files.into_iter().collect());
             Finished::Removed
         });

@@ -96,7 +96,10 @@ impl OpenFile {
             FileName::Superblock | FileName::SpareSuperblock => {
                 Pattern::Superblock { cached: open()? }
             }
-            FileName::Table(_) | FileName::Recovery(_) | FileName::Superseded(_) => Pattern::Table,
+            FileName::Table(_)
+            | FileName::Recovery(_)
+            | FileName::Superseded(_)
+            | FileName::SetAside { .. } => Pattern::Table,
         };
         if matches!(&pattern, Pattern::Superblock { cached } if cached.metadata()?.ino() != inode) {
             return Err(io::Error::other(format!(
