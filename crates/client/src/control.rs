@@ -180,6 +180,16 @@ pub enum Control {
         /// The new level. The ledger is not changed if it is already at this level or above.
         level: u32,
     },
+    /// Denies a bank or a certificate access to every replica, or allows it again. Give either
+    /// `bank` or `certificate_serial`. The request fails unless the ledger is at level 4 or above.
+    SetAccess {
+        /// A bank's number. It covers all the bank's certificates.
+        bank: Option<u32>,
+        /// The serial number of one certificate, in hex.
+        certificate_serial: Option<String>,
+        /// Whether it may make calls.
+        allowed: bool,
+    },
     /// A control that is newer than this client. No control moves money, so a reader of the log
     /// can go on past it. It cannot be sent.
     Unknown,
@@ -389,6 +399,17 @@ impl Control {
                 ..Default::default()
             }
             .into(),
+            Self::SetAccess {
+                bank,
+                certificate_serial,
+                allowed,
+            } => api::SetAccess {
+                bank: bank.unwrap_or(0),
+                certificate_serial: certificate_serial.unwrap_or_default(),
+                allowed,
+                ..Default::default()
+            }
+            .into(),
             Self::Unknown => None,
         };
         api::Control {
@@ -472,6 +493,11 @@ impl Control {
                 bank: change.bank,
                 first: change.first,
                 last: change.last,
+            },
+            api::control::KindView::SetAccess(it) => Self::SetAccess {
+                bank: Some(it.bank).filter(|&bank| bank != 0),
+                certificate_serial: (it.bank == 0).then(|| it.certificate_serial.to_owned()),
+                allowed: it.allowed,
             },
             api::control::KindView::RaiseLevel(raise) => Self::RaiseLevel { level: raise.level },
             api::control::KindView::CloseCycle(close) => Self::CloseCycle {

@@ -9,9 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, Level, Position, Timestamp, varint};
 
 use crate::{
-    Account, AccountId, AccountRange, BankId, BankStatus, Control, Currency, CursorLimits, GaveUp,
-    Horizon, IdWindow, Limit, Operation, Original, Reason, Reference, Restored, SetLimit, Transfer,
-    TransferId, TransferKind,
+    Account, AccountId, AccountRange, BankId, BankStatus, CertificateSerial, Control, Currency,
+    CursorLimits, GaveUp, Horizon, IdWindow, Limit, Operation, Original, Reason, Reference,
+    Restored, SetLimit, Subject, Transfer, TransferId, TransferKind,
 };
 
 const IMMEDIATE: u8 = 0;
@@ -55,6 +55,7 @@ const SET_ACCOUNT_RANGE: u8 = 17;
 const ALLOW_DATES: u8 = 18;
 const RECORD_STORE: u8 = 30;
 const DROP_STORE: u8 = 31;
+const SET_ACCESS: u8 = 40;
 
 /// Whether `bytes` are the encoding of a hold. This is quicker than decoding them.
 pub(crate) fn is_hold(bytes: &[u8]) -> bool {
@@ -182,6 +183,13 @@ impl Operation {
                 varint::put(out, bank.0.into());
                 put_account_range(out, *range);
             }
+            Self::Control(Control::SetAccess {
+                subject,
+                is_allowed,
+            }) => {
+                out.extend_from_slice(&[CONTROL, SET_ACCESS, (*is_allowed).into()]);
+                subject.encode(out);
+            }
             Self::Control(Control::RaiseLevel(level)) => {
                 out.extend_from_slice(&[CONTROL, RAISE_LEVEL, level.0]);
             }
@@ -217,6 +225,7 @@ impl Operation {
             [CONTROL, SET_ACCOUNT_RANGE | ALLOW_DATES, ..] => false,
             [CONTROL, RECORD_STORE | DROP_STORE, ..] => false,
             [CONTROL, GAVE_UP, ..] => false,
+            [CONTROL, SET_ACCESS, ..] => false,
             [CONTROL, RAISE_LEVEL, level] => Level(level) > Level::NEWEST,
             [CONTROL, RAISE_LEVEL, ..] => false,
             [flags, ..] => !matches!(flags & !TRANSFER_FLAGS, IMMEDIATE..=EXPIRE | RETURN),
@@ -290,6 +299,10 @@ impl Control {
                 bank: BankId(take_u32(bytes)?),
                 range: AccountRange::from_ends(varint::take(bytes)?, varint::take(bytes)?),
             }),
+            SET_ACCESS => Some(Self::SetAccess {
+                is_allowed: take_flag(bytes)?,
+                subject: Subject::take(bytes)?,
+            }),
             RAISE_LEVEL => Some(Self::RaiseLevel(Level(*bytes.split_off_first()?))),
             _ => None,
         }
@@ -315,6 +328,26 @@ impl SetLimit {
                 None
             },
             value: take_optional(bytes)?,
+        })
+    }
+}
+
+impl Subject {
+    /// Appends a bank's number, or else 0 and a serial number.
+    pub(crate) fn encode(self, out: &mut Vec<u8>) {
+        match self {
+            Self::Bank(bank) => varint::put(out, bank.0.into()),
+            Self::Certificate(serial) => {
+                out.push(0);
+                out.extend_from_slice(&serial.0);
+            }
+        }
+    }
+
+    pub(crate) fn take(bytes: &mut &[u8]) -> Option<Self> {
+        Some(match take_u32(bytes)? {
+            0 => Self::Certificate(CertificateSerial(take_array(bytes)?)),
+            bank => Self::Bank(BankId(bank)),
         })
     }
 }

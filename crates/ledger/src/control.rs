@@ -11,7 +11,7 @@ use mendlog_base::{Hash, Level, Position, Timestamp};
 
 use crate::{
     AccountId, BankId, Currency, Horizon, IdWindow, Limit, RecordStore, SetLimit, StoreName,
-    StoreSet,
+    StoreSet, Subject,
 };
 
 /// An instruction to the ledger from the operator, or from the cluster itself.
@@ -62,6 +62,13 @@ pub enum Control {
     /// Advances the start of the ID window, so that the transfer IDs of older entries can be
     /// reused. The primary logs this control; clients cannot submit it.
     MoveHorizon(Horizon),
+    /// Denies a bank or a certificate access to every replica, or allows it again.
+    SetAccess {
+        /// The bank or the certificate.
+        subject: Subject,
+        /// Whether it may make calls.
+        is_allowed: bool,
+    },
     /// Freezes or unfreezes each side of an account.
     FreezeAccount {
         /// The account.
@@ -132,6 +139,7 @@ impl Control {
             Self::Restored(it) if it.cursors != CursorLimits::NONE => Level::SAFEGUARDS,
             Self::RecordStore(_) | Self::DropStore { .. } => Level::FINALITY,
             Self::SetLimit(it) if it.limit == Limit::UndatedIds => Level::FINALITY,
+            Self::SetAccess { .. } => Level::FINALITY,
             _ => Level::FIRST,
         }
     }

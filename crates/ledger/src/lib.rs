@@ -14,11 +14,13 @@
 mod accounts;
 mod bank_accounts;
 mod banks;
+mod certificate;
 mod chunked_map;
 mod chunks;
 mod clients;
 mod codec;
 mod control;
+mod denials;
 mod expiry;
 mod holds;
 mod id_use;
@@ -37,9 +39,11 @@ mod window;
 mod window_shares;
 
 pub use banks::{BankPosition, BankState, Cycle, CycleStart, Totals};
+pub use certificate::CertificateSerial;
 pub use chunks::BadSnapshot;
 pub use clients::{Activity, ClientLimits, Clients, ClientsLoader, ClientsScan, Seen, TrackedBy};
 pub use control::{AccountRange, BankStatus, Control, CursorLimits, GaveUp, Restored};
+pub use denials::{Credentials, Denials, Subject};
 pub use expiry::QueueId;
 pub use ids::{AccountId, BankId, Caller, Currency, TransferId};
 pub use incarnation::IncarnationFlags;
@@ -50,7 +54,7 @@ pub use operation::{
     Transfer, TransferKind,
 };
 pub use posting::{AccountHead, Link, PackedLink, Posting, Side, StatementLink};
-pub use request::{CertificateSerial, ClientId, Invalid, MAX_ITEMS, Request, RequestId};
+pub use request::{ClientId, Invalid, MAX_ITEMS, Request, RequestId};
 pub use restores::{Restores, StaleCursor};
 pub use returns::{KeySeed, MacKey, RETURN_PERIOD};
 pub use stores::{RecordStore, StoreName, StoreRecord, StoreSet, StoreState};

@@ -1,12 +1,12 @@
 //! A client's write request. It is validated once on arrival, and from then on carried as the
 //! encoded bytes that will be logged.
 
-use std::{fmt, io};
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Few, Level};
 
-use crate::{Caller, Control, Operation, Transfer, TransferKind};
+use crate::{Caller, CertificateSerial, Control, Operation, Transfer, TransferKind};
 
 /// The most items in one request or look-up.
 pub const MAX_ITEMS: usize = 10_000;
@@ -28,20 +28,6 @@ pub struct RequestId {
     pub client: ClientId,
     /// The request's number among that client's requests, from 1.
     pub number: u64,
-}
-
-/// The serial number of the TLS certificate with which the operator sent a request of controls. It
-/// is big-endian, and padded with zeros to the 20 bytes that X.509 allows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct CertificateSerial(pub [u8; 20]);
-
-/// Formats the serial number as upper-case hexadecimal with no leading zeros. Receipts' leaves
-/// contain this text, so it must not change.
-impl fmt::Display for CertificateSerial {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let digits: String = self.0.iter().map(|byte| format!("{byte:02X}")).collect();
-        write!(f, "{:0>1}", digits.trim_start_matches('0'))
-    }
 }
 
 /// Why a request is malformed. The text names the field as the API does.
@@ -112,16 +98,29 @@ impl Request {
 
     /// The lowest level at which the request may be logged.
     pub fn level(&self) -> Level {
-        let controls = self.operations().map_while(|operation| match operation {
-            Operation::Control(control) => Some(control.level()),
-            _ => None,
-        });
-        controls.fold(Level::FIRST, Level::max)
+        let levels = self.controls().map(|control| control.level());
+        levels.fold(Level::FIRST, Level::max)
     }
 
     /// Whether any of the request's transfers is a hold.
     pub fn has_holds(&self) -> bool {
         self.items().any(crate::codec::is_hold)
+    }
+
+    /// Whether any of the request's operations is a [`Control::SetAccess`].
+    pub fn sets_access(&self) -> bool {
+        self.id.caller == Caller::Operator
+            && self
+                .controls()
+                .any(|it| matches!(it, Control::SetAccess { .. }))
+    }
+
+    /// The request's controls. For any other request, this decodes only the first operation.
+    fn controls(&self) -> impl Iterator<Item = Control> {
+        self.operations().map_while(|operation| match operation {
+            Operation::Control(control) => Some(control),
+            _ => None,
+        })
     }
 
     fn has_controls(&self) -> bool {

@@ -4,7 +4,7 @@
 //! read back, and `rules.rs` never sees an amount of 0 or a transfer from an account to itself.
 
 use crate::{
-    Account, BankId, Control, Currency, Limit, Operation, Reference, SetLimit, Transfer,
+    Account, BankId, Control, Currency, Limit, Operation, Reference, SetLimit, Subject, Transfer,
     TransferId, TransferKind,
 };
 
@@ -44,6 +44,9 @@ impl Operation {
                 Control::SetIdWindow(_) | Control::MoveHorizon(_) | Control::AllowDates { .. },
             ) => None,
             Self::Control(Control::RecordStore(_) | Control::DropStore { .. }) => None,
+            Self::Control(Control::SetAccess { subject, .. }) => {
+                (*subject == Subject::Bank(BankId(0))).then_some("set_access.bank must not be 0")
+            }
             Self::Control(Control::RaiseLevel(level)) => {
                 (level.0 == 0).then_some("raise_level.level must not be 0")
             }

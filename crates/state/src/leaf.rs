@@ -8,7 +8,7 @@
 
 use mendlog_base::{Position, Timestamp, varint};
 use mendlog_ledger::{
-    Account, AccountRange, Caller, Control, Operation, Transfer, TransferId, TransferKind,
+    Account, AccountRange, Caller, Control, Operation, Subject, Transfer, TransferId, TransferKind,
 };
 use mendlog_receipt::{Opening, TreeHash, hash_leaves, leaf_hash, start_leaf};
 
@@ -313,6 +313,16 @@ impl Message<'_> {
                 m.number(1, bank.0);
                 m.number(2, first);
                 m.number(3, last);
+            }),
+            Control::SetAccess {
+                subject,
+                is_allowed,
+            } => self.nested(40, |m| {
+                match subject {
+                    Subject::Bank(bank) => m.number(1, bank.0),
+                    Subject::Certificate(serial) => m.text(2, serial.to_string().as_bytes()),
+                }
+                m.number(3, is_allowed);
             }),
             Control::RaiseLevel(level) => self.nested(16, |m| m.number(1, level.0)),
         }

@@ -174,6 +174,15 @@ pub fn describe(control: &Control) -> String {
         }
         Control::CloseCycle { cycle: Some(cycle) } => format!("cycle {cycle} closed"),
         Control::CloseCycle { cycle: None } => "the open cycle closed".to_owned(),
+        Control::SetAccess {
+            bank,
+            ref certificate_serial,
+            allowed,
+        } => {
+            let serial = certificate_serial.as_deref().unwrap_or_default();
+            let subject = bank.map_or(format!("serial={serial}"), |bank| format!("bank-{bank}"));
+            format!("{subject} {}", if allowed { "allowed" } else { "denied" })
+        }
         Control::Unknown => "something that only a newer mendlog can show".to_owned(),
     }
 }

@@ -25,7 +25,7 @@ use crate::id_use::IdUse;
 use crate::returns::Returns;
 use crate::window_shares::WindowShares;
 use crate::{
-    AccountHead, AccountId, BankId, Caller, Control, Limits, Operation, Outcome, Posting,
+    AccountHead, AccountId, BankId, Caller, Control, Denials, Limits, Operation, Outcome, Posting,
     Reference, Restores, Transfer, TransferId, TransferKind, WindowState,
 };
 
@@ -45,6 +45,8 @@ pub struct Ledger {
     pub(crate) limits: Arc<Limits>,
     /// The history of restores. It is copied on write, so that a snapshot scan can keep a version.
     pub(crate) restores: Arc<Restores>,
+    /// The denied banks and certificates. They are copied on write, so that the replica can share them.
+    pub(crate) denials: Arc<Denials>,
     pub(crate) window: WindowState,
     pub(crate) window_shares: WindowShares,
     pub(crate) id_use: IdUse,
@@ -68,6 +70,7 @@ impl Ledger {
             returns: Returns::default(),
             limits: Arc::default(),
             restores: Arc::default(),
+            denials: Arc::default(),
             window: WindowState::default(),
             window_shares: WindowShares::default(),
             id_use: IdUse::default(),
@@ -324,6 +327,11 @@ impl Ledger {
     /// The limits that are in force.
     pub fn limits(&self) -> &Arc<Limits> {
         &self.limits
+    }
+
+    /// The banks and certificates that are denied access.
+    pub fn denials(&self) -> &Arc<Denials> {
+        &self.denials
     }
 
     /// The restores that the log has been through.

@@ -50,6 +50,10 @@ impl Ledger {
         }
         match control {
             Control::SetLimit(change) => Arc::make_mut(&mut self.limits).set(change),
+            Control::SetAccess {
+                subject,
+                is_allowed,
+            } => Arc::make_mut(&mut self.denials).set_access(subject, is_allowed),
             Control::Restored(restored) => {
                 Arc::make_mut(&mut self.restores).restore(context.position, restored)
             }

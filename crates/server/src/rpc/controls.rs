@@ -5,7 +5,7 @@ use mendlog_api as api;
 use mendlog_base::Level;
 use mendlog_ledger::{
     AccountId, AccountRange, BankId, BankStatus, Control, Currency, Horizon, IdWindow, Limit,
-    Operation, SetLimit, StoreName, StoreRecord,
+    Operation, SetLimit, StoreName, StoreRecord, Subject,
 };
 use mendlog_state::BankLimits;
 
@@ -36,6 +36,10 @@ pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
         api::control::KindView::DropStore(it) => Control::DropStore {
             name: StoreName::of(it.name),
             cancel: it.cancel,
+        },
+        api::control::KindView::SetAccess(it) => Control::SetAccess {
+            subject: decode_subject(it)?,
+            is_allowed: it.allowed,
         },
         api::control::KindView::Restored(_) => {
             return Err(".restored must not be sent, as only `mendlog restore` logs it");
@@ -100,6 +104,17 @@ pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
     Ok(Operation::Control(control))
 }
 
+fn decode_subject(access: &api::SetAccessView) -> Result<Subject, &'static str> {
+    match (access.bank, access.certificate_serial) {
+        (bank @ 1.., "") => Ok(Subject::Bank(BankId(bank))),
+        (0, serial) if !serial.is_empty() => serial
+            .parse()
+            .map(Subject::Certificate)
+            .or(Err(".set_access.certificate_serial must be in hex")),
+        _ => Err(".set_access must have either a bank or a certificate_serial"),
+    }
+}
+
 /// Encodes the log's record of a store.
 pub fn encode_store(record: &StoreRecord) -> api::StoreRecord {
     api::StoreRecord {
@@ -145,6 +160,20 @@ pub fn encode(control: Control) -> api::Control {
             ..Default::default()
         }
         .into(),
+        Control::SetAccess {
+            subject,
+            is_allowed,
+        } => {
+            let mut access = api::SetAccess {
+                allowed: is_allowed,
+                ..Default::default()
+            };
+            match subject {
+                Subject::Bank(bank) => access.bank = bank.0,
+                Subject::Certificate(serial) => access.certificate_serial = serial.to_string(),
+            }
+            access.into()
+        }
         Control::Restored(restored) => api::Restored {
             incarnation: restored.incarnation,
             parent_incarnation: restored.parent,

@@ -604,7 +604,9 @@ impl Money {
                 "{control:?} was logged too soon"
             ),
             Control::Open { incarnation } if incarnation == self.incarnation => self.closed = false,
-            Control::AcceptArchiveLoss { .. } | Control::CloseCycle { .. } => {}
+            Control::SetAccess { .. }
+            | Control::AcceptArchiveLoss { .. }
+            | Control::CloseCycle { .. } => {}
             Control::RaiseLevel(level) => self.level = self.level.max(level),
             Control::SetAccountRange { bank, range } => {
                 assert!(

@@ -1,11 +1,12 @@
 //! The part of a snapshot that follows the holds: the open settlement cycle, the key that
 //! authenticates returnable payments, banks' shares of the ID window, their statuses and settlement
-//! positions, amended accounts, and the totals of returned payments.
+//! positions, amended accounts, the denials, and the totals of returned payments.
 //!
 //! Two things are left out: each bank's total on hold, and whether it has an account in a currency.
 //! The loader recomputes both from the holds and the accounts.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use mendlog_base::hash_table::Slot;
 use mendlog_base::{Position, Timestamp, varint};
@@ -20,7 +21,7 @@ use crate::id_use::IdUse;
 use crate::returns::{PaymentKey, Returned};
 use crate::{
     AccountRange, AccountStatus, BankId, BankStatus, Caller, Currency, CycleStart, Ledger,
-    MAX_AMOUNT, MacKey, Totals,
+    MAX_AMOUNT, MacKey, Subject, Totals,
 };
 
 /// The typical size of the record of an amendment or of a returned payment, in bytes.
@@ -35,6 +36,8 @@ const HAS_KEY: u8 = 1;
 /// The header's flag which says that banks' shares of the ID window follow. They are not counted
 /// before level 3, so earlier snapshots never have the flag.
 const HAS_SHARES: u8 = 2;
+/// The header's flag which says that the denials follow. There are none before level 4.
+const HAS_DENIALS: u8 = 8;
 /// The header's flag which says that the senders' use of transfer IDs follows, from level 4.
 const HAS_ID_USE: u8 = 4;
 
@@ -63,11 +66,17 @@ impl SchemeScan {
         let mut header = Vec::new();
         banks.cycle.encode(&mut header);
         let shares = ledger.window_shares.rows().count();
+        let denials = &ledger.denials;
+        let has_denials = if denials.revision > 0 { HAS_DENIALS } else { 0 };
         let has_key = ledger.returns.key.map_or(0, |_| HAS_KEY);
         let has_id_use = ledger.id_use != IdUse::default();
-        let flags = has_key | if has_id_use { HAS_ID_USE } else { 0 };
+        let flags = has_key | has_denials | if has_id_use { HAS_ID_USE } else { 0 };
         header.push(flags | if shares > 0 { HAS_SHARES } else { 0 });
         header.extend(ledger.returns.key.iter().flat_map(|key| key.0));
+        if has_denials != 0 {
+            varint::put(&mut header, denials.revision);
+            varint::put(&mut header, denials.subjects.len() as u64);
+        }
         for count in [
             banks.standings.len(),
             positions.len(),
@@ -99,6 +108,9 @@ impl SchemeScan {
         for position in positions {
             position.totals.encode(&mut header);
             put_optional(&mut header, position.cap);
+        }
+        for subject in &denials.subjects {
+            subject.encode(&mut header);
         }
         Self {
             header,
@@ -140,6 +152,7 @@ struct Left {
     shares: u32,
     standings: u32,
     positions: u32,
+    denials: u32,
     amendments: u32,
     returns: u32,
 }
@@ -155,6 +168,7 @@ pub(super) struct SchemeReader {
     last_share: Option<(BankId, u32)>,
     last_bank: Option<BankId>,
     last_position: Option<(BankId, Currency)>,
+    last_denial: Option<Subject>,
     last_amendment: Option<Slot>,
     last_return: Option<PaymentKey>,
 }
@@ -169,6 +183,7 @@ impl SchemeReader {
                     shares: 0,
                     standings: 0,
                     positions: 0,
+                    denials: 0,
                     amendments: 0,
                     returns: 0
                 })
@@ -205,6 +220,13 @@ impl SchemeReader {
                 self.read_position(ledger, bytes)
             }
             Some(Left {
+                denials: left @ 1..,
+                ..
+            }) => {
+                *left -= 1;
+                self.read_denial(ledger, bytes)
+            }
+            Some(Left {
                 amendments: left @ 1..,
                 ..
             }) => {
@@ -234,13 +256,19 @@ impl SchemeReader {
 
     fn read_header(&mut self, ledger: &mut Ledger, bytes: &mut &[u8]) -> Option<()> {
         ledger.banks.cycle = CycleStart::take(bytes)?;
-        let [flags] =
-            take_array(bytes).filter(|&[flags]| flags <= HAS_KEY | HAS_SHARES | HAS_ID_USE)?;
+        let [flags] = take_array(bytes)
+            .filter(|&[flags]| flags & !(HAS_KEY | HAS_SHARES | HAS_ID_USE | HAS_DENIALS) == 0)?;
         self.id_use = (flags & HAS_ID_USE != 0).then(IdUseReader::default);
         if flags & HAS_KEY != 0 {
             ledger.returns.key = Some(MacKey(take_array(bytes)?));
         }
+        let mut denials = 0;
+        if flags & HAS_DENIALS != 0 {
+            Arc::make_mut(&mut ledger.denials).revision = take_count(bytes).filter(|&it| it > 0)?;
+            denials = take_u32(bytes)?;
+        }
         self.left = Some(Left {
+            denials,
             standings: take_u32(bytes)?,
             positions: take_u32(bytes)?,
             amendments: take_u32(bytes)?,
@@ -286,6 +314,12 @@ impl SchemeReader {
         position.totals = totals;
         position.cap = cap;
         (!totals.is_zero() || cap.is_some()).then_some(())
+    }
+
+    fn read_denial(&mut self, ledger: &mut Ledger, bytes: &mut &[u8]) -> Option<()> {
+        let subject = Subject::take(bytes)?;
+        Arc::make_mut(&mut ledger.denials).subjects.insert(subject);
+        advance(&mut self.last_denial, subject)
     }
 
     fn read_amendment(&mut self, ledger: &mut Ledger, bytes: &mut &[u8]) -> Option<()> {
