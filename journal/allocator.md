@@ -66,7 +66,7 @@ Six replicas took 20,000 transfers a second, each with its own setting and each 
 
 I expected more frequent collection to work, but a thread that seldom allocates never gets that far. Returning memory at once saves the most, but it still grows, and a delay of 10 ms
 had already cost full batches a sixth of their rate. Handing pages over takes a process-wide lock. So **threads that payments wait for only free their empty pages, and the other
-threads hand over all of theirs.** In the soak test that did about as well as the last row. [The results](../results/2027-01-02-pruning.md#the-soak-test) have the runs.
+threads hand over all of theirs.** In the soak test that did about as well as the last row. [The results](results/2027-01-02-pruning.md#the-soak-test) have the runs.
 
 **That was not enough:** the soak test still rose by 11 to 14%. I had taken the filling of the caches for harmless, since they are bounded. But they had reached 37 MB, with blocks
 of tables that had long been deleted. Removing a table now evicts its blocks, and the next run rose by 6% and passed.

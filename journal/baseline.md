@@ -13,7 +13,7 @@ together. Every promise held in all three; the scrub at the end was left out.
 | `bulk` | 1,500,000 | 76 ms | 369 ms | 295 ms | 88 bytes |
 
 The host took 14% of the processors' time during `peak`, which [peak-latency.md](peak-latency.md) shows to matter more
-than anything else. [docs/performance.md](../results/2027-01-01-one-machine.md) has the baseline and the present version timed alternately.
+than anything else. [docs/performance.md](results/2027-01-01-one-machine.md) has the baseline and the present version timed alternately.
 
 It is a baseline for speed only. It has the bugs told in [review.md](review.md) and [simulator-bugs.md](simulator-bugs.md),
 one of which can lose an acknowledged entry, and it does not share a disk or wire format with later versions.

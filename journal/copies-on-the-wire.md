@@ -5,7 +5,7 @@ each backup sends about 22. On separate machines that link is the ceiling: about
 
 **How it was measured.** Separate machines could not be had. Each replica ran in a network namespace with its outgoing
 link capped, on one machine that was shared and overloaded (a load of 60 to 140 on 32 cores). So bytes and rates on a
-full link can be trusted, and latencies only roughly. [All the runs](../results/2027-01-01-six-machines.md).
+full link can be trusted, and latencies only roughly. [All the runs](results/2027-01-01-six-machines.md).
 
 ## The options
 

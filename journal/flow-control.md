@@ -5,7 +5,7 @@ sites 10 ms apart, it served 207,000 a second at best, and a backlog never drain
 while any small request had been seen, so 300 transfers cost a whole round trip. About 25 other mechanisms had each been added for
 one benchmark, and none shared throughput by bank. [docs/design/flow-control.md](../docs/design/flow-control.md) describes what
 replaced them. Figures marked *quiet* are single runs on a 32-core virtual machine that ran nothing else. The closing runs are in
-[results/](../results/2027-01-02-flow-control.md).
+[results/](results/2027-01-02-flow-control.md).
 
 ## Where the queue is
 

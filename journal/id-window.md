@@ -62,4 +62,4 @@ had lapsed. The model agreed with every outcome and with 51,658 reads.
 
 Loading a full window's filters on one thread made a restart take 56 s, so a checkpoint now loads as independent parts, ten at a time.
 Loading lazily would not help: the replay's first transfer needs every filter.
-[The measurements](../results/2027-01-02-restart-with-a-full-window.md) have a median of 18 s, with a wide spread.
+[The measurements](results/2027-01-02-restart-with-a-full-window.md) have a median of 18 s, with a wide spread.

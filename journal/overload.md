@@ -53,7 +53,7 @@ working through requests that had already run, and that was half of it. There we
 | | 600 | 253,000 | 87% | 5,926 |
 
 The replicas were put on five cores because at 1.6 million a second it is the generator that is overloaded: its threads were full, and the primary's loop half idle.
-In one more run with 48 clients the backlog outlasted the generator's deadlines, and it could not check the balances. [docs/performance.md](../results/2027-01-01-one-machine.md) has the last figures.
+In one more run with 48 clients the backlog outlasted the generator's deadlines, and it could not check the balances. [docs/performance.md](results/2027-01-01-one-machine.md) has the last figures.
 
 In the other runs the clients went on sending what had been refused for 1 to 6 s after the offer ended (14 s in the first row). A small bank's p99 was
 within twice its usual at once after that, but for stray quarter-seconds at 2 and 4 s in the two quiet runs of batches. The last row is by design: while small requests are about, only one large
@@ -98,7 +98,7 @@ One run each at edf1d87, on the quiet Xeon machine. Batches at twice the best ra
 The floods, in the order of their table, cost 1.1, 1.2, 1.2, **3.4**, 1.2 and **5.4** times a usual 3.9 ms. So look-ups of old IDs, which were on the line on the other machine, are over it on this one, at the same 50 calls a second.
 A frozen backup, a slow one and a slow primary left the median second's p99 at 4.7 to 5.1 ms, and that primary was replaced in 1.1 s.
 
-At a5e3aa8, on an EPYC host, each was run three times: [docs/performance.md](../results/2027-01-01-one-machine.md#overload-floods-and-slow-replicas) has the table. [Old IDs are mended](large-reads.md). Two things came of it.
+At a5e3aa8, on an EPYC host, each was run three times: [docs/performance.md](results/2027-01-01-one-machine.md#overload-floods-and-slow-replicas) has the table. [Old IDs are mended](large-reads.md). Two things came of it.
 
 **Our measure of overload was partly one of age.** Batches kept 97, 48 and 77%. I blamed the disk, but with the data in memory they kept 75, 87 and 85. The overload comes second, on a log that is already
 16 to 25 million entries long, with more of the index to merge and to ask. So I ran the controls.

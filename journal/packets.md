@@ -1,7 +1,7 @@
 # Too many packets
 
 **The problem.** On six machines at 150,000 single transfers a second, p99 was over a second with no fault in three clusters of eight, and after
-the loss of a site some payments waited one or two. The set-up and the final runs are in [docs/performance-six-machines.md](../results/2027-01-01-six-machines.md).
+the loss of a site some payments waited one or two. The set-up and the final runs are in [docs/performance-six-machines.md](results/2027-01-01-six-machines.md).
 All figures here are from such machines, with sites 10 ms apart, in runs of 10 to 25 s. Their hosts were shared, and the same code's p99 varied by a factor of two.
 
 ## How we knew

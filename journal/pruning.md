@@ -105,7 +105,7 @@ Each of these was first a doubt, and then a failing test.
 This is how the problem first looked. [E2](bugs/E2.md) has the fix.
 
 A job that reads the archive goes on after its caller's deadline, so that a retry finds its blocks in the cache. That assumed that one read fits in the cache.
-[The fault check at the peak](../results/2027-01-02-final-fault-check.md#abandoned-searches-block-all-reads-of-old-history) showed that it need not: look-ups of 500 IDs over 180 epochs held all eight jobs for minutes,
+[The fault check at the peak](results/2027-01-02-final-fault-check.md#abandoned-searches-block-all-reads-of-old-history) showed that it need not: look-ups of 500 IDs over 180 epochs held all eight jobs for minutes,
 and each retry began another. Only banks are limited to a share of the jobs. Nothing has been built for this yet. The options so far:
 
 - Stop a job once it has fetched more than the cache holds. That is deterministic, but would refuse large reads that a fast store answers in time today.

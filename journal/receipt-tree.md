@@ -46,10 +46,10 @@ of 32 to 49, so waits were seconds long and say nothing. Times are microseconds 
 | Level 2 | 5.35, 5.45, 5.01 | 0.78, 0.80, 0.76 |
 
 So the tree costs **0.5 µs an entry**, half as much again as the design's estimate of 0.34. That is 10% of these runs, in which overload made batches large and
-transfers cheap. It would be about 4% of the 12 to 14 µs that [a quiet machine](../results/2027-01-01-one-machine.md) took at this rate. In full batches a transfer
+transfers cheap. It would be about 4% of the 12 to 14 µs that [a quiet machine](results/2027-01-01-one-machine.md) took at this rate. In full batches a transfer
 takes under 2 µs, so there the tree adds a quarter or more, and one core can hash about two million entries a second.
 
-[Measured later on a quiet machine](../results/2027-01-02-old-and-new.md), receipts added **7% at the peak, which misses the limit of 5%**. Over six replicas,
+[Measured later on a quiet machine](results/2027-01-02-old-and-new.md), receipts added **7% at the peak, which misses the limit of 5%**. Over six replicas,
 a transfer took 74.2, 75.1, 73.5 µs with them, and 69.6, 68.9, 69.4 with the same binary at level 1. That is 0.8 µs on each replica.
 The median second's p99 was 10.0, 11.0, 10.1 ms against 10.4, 9.5, 9.9, and p50 was 0.1 to 0.4 ms higher.
 
@@ -65,7 +65,7 @@ was worth its `unsafe` code:
 
 ## Cutting the processor time
 
-After that miss, the tree's time was cut by about a fifth. [Measured again](../results/2027-01-02-old-and-new.md), receipts add **4.0% at the peak, at the median,
+After that miss, the tree's time was cut by about a fifth. [Measured again](results/2027-01-02-old-and-new.md), receipts add **4.0% at the peak, at the median,
 which meets the limit of 5%**. A transfer took 74.0, 72.2, 72.7 µs, against 69.5, 69.9, 70.9 for the last release without receipts.
 The margin is no larger than the noise: the three pairs gave 6.5, 3.3 and 2.5%, the first on a busy host.
 

@@ -55,4 +55,4 @@ The scripted scenarios passed when they were first run. Restores in random runs 
   now leaves such a store out, and warns.
 
 With Ceph at 150,000 transfers a second, eight restores lost at most 0.41 s, and five that were given three disks lost nothing:
-[results](../results/2027-01-02-restore.md).
+[results](results/2027-01-02-restore.md).

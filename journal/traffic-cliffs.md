@@ -1,6 +1,6 @@
 # Cliffs that were left in flow control
 
-[The first measurements](../results/2027-01-02-latency.md) of the new [flow control](flow-control.md) left several misses. Real-process
+[The first measurements](results/2027-01-02-latency.md) of the new [flow control](flow-control.md) left several misses. Real-process
 figures here are from a 32-core machine at a load average of 25 to 55, so only large differences mean anything. Virtual times have no noise.
 
 ## Unary calls on few connections

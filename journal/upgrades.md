@@ -56,4 +56,4 @@ the replica reported a wrong directory, and advised the operator to replace it. 
 One of the fourteen planted bugs was missed at first: writing a raise before the superblock that requires its level. The test stalled the superblock's write,
 and the log already waits for that. The guard matters only while the superblock is being read back, so the test now stalls that.
 
-[The runs with two real binaries](../results/2027-01-02-upgrade.md) kept every guarantee, but leave a question about the waits of single clients.
+[The runs with two real binaries](results/2027-01-02-upgrade.md) kept every guarantee, but leave a question about the waits of single clients.

@@ -55,7 +55,7 @@ done so in the last 250 µs.
 
 The probe does not see the wait in the socket, which the longer gap adds to by up to 0.2 ms. So the gain is mostly in processor time.
 No gap at all would let light traffic send the primary a message for each request. The chosen row still had the needless timer,
-which was then removed too. [As a client sees it](../results/2027-01-02-latency.md), processor time fell by 4% and the wait did not change.
+which was then removed too. [As a client sees it](results/2027-01-02-latency.md), processor time fell by 4% and the wait did not change.
 
 ## Not kept
 

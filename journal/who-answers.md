@@ -21,7 +21,7 @@ follows, so a slow door is no slower than before.
 | Only the primary counts (until 1911550) | 26.1 | 36.4 | 34.3 | 2.65 |
 | **Backups count too** | 16.4 | 22.5 | 31.2 | 2.99 |
 
-Three whole runs of the last code had a worst p99 of 30, 46 and 36 ms, each for the sake of two bad seconds ([performance.md](../results/2027-01-01-one-machine.md#the-other-targets)).
+Three whole runs of the last code had a worst p99 of 30, 46 and 36 ms, each for the sake of two bad seconds ([performance.md](results/2027-01-01-one-machine.md#the-other-targets)).
 
 Later runs gave 34, 48 and 26, and their ordinary seconds are 17 to 23. What bounds the figure is the one second in which the audit, whose process also makes the delays, collects its garbage.
 

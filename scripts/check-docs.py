@@ -3,7 +3,7 @@
 
 - In every Markdown file, each relative link must name an existing file, and an existing heading if it has an anchor.
 - In the current documents, each path in backticks that starts at the repository's root must exist, and so must each
-  test that is cited by name. journal/ and results/ are exempt, because they describe the code as it was.
+  test that is cited by name. journal/ and journal/results/ are exempt, because they describe the code as it was.
 - In code, scripts and deployment files, each cited page must exist, with its anchor.
 """
 

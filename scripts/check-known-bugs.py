@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Checks that the open bugs are the same in three places. `make known-bugs` runs it.
 
-A bug is open if its page in journal/bugs/ says so. It must then have a line under "Known issues" in the README, and a test
+A bug is open if its page in journal/bugs/ says so. It must then have a line in docs/limitations.md, and a test
 that is marked as expected to fail with a stated reason. A bug that is fixed must have neither.
 """
 
@@ -38,12 +38,11 @@ def problems():
         elif status[1] == "open":
             open_bugs.add(page.stem)
 
-    readme = (ROOT / "README.md").read_text(encoding="utf-8")
-    section = readme.partition("\n## Known issues\n")[2].partition("\n## ")[0]
+    section = (ROOT / "docs/limitations.md").read_text(encoding="utf-8")
     listed = set(re.findall(r"^- \*\*([A-Z]\d+)\.\*\*", section, flags=re.M))
 
     yield from (f"{bug} is open, and has no test that is expected to fail" for bug in sorted(open_bugs - tested))
-    yield from (f"{bug} is open, and is not in the README's known issues" for bug in sorted(open_bugs - listed))
+    yield from (f"{bug} is open, and is not in docs/limitations.md" for bug in sorted(open_bugs - listed))
     yield from (f"{bug} is a known issue, but journal/bugs/ does not call it open" for bug in sorted((tested | listed) - open_bugs))
 
 

@@ -1,6 +1,6 @@
 # A163: a copy's payment replaces one that an earlier release has acknowledged
 
-**Status:** open, partly fixed
+**Status:** fixed. No release that acknowledges before the records can run beside this one, and the code that served such peers is gone. The rest of this page is from when it was open.
 
 **How it showed.** It is [A53](A53.md), in a cluster of which some replicas run an earlier release.
 

@@ -1,6 +1,6 @@
 # A164: below level 3, reads stop if a backup dies beside two full disks
 
-**Status:** open, tried and failed
+**Status:** fixed. Every peer now offers level 3, so a full disk vouches at any level. Its disk then requires level 3. The rest of this page is from when it was open.
 
 **How it showed.** In the review of [A53](A53.md). Two disks were full and had fallen behind. A third backup died after its ack of a payment and before its record, and no read was
 answered until there was room. Under load some payment is nearly always in that state. Before A53's fix, this took the death of the primary ([E5](E5.md)).

@@ -15,7 +15,7 @@ the log was considered. It would cost less, but would not show how far a lost wr
 **Test.** `an_erased_end_of_the_log_is_not_taken_for_a_shorter_log`, `an_erased_end_of_the_log_proves_nothing_to_a_recovery`,
 `no_zeroed_slots_and_log_blocks_make_a_replica_forget`
 
-**Cost.** Speed: 8 KiB and one write more in each append, under the same flush: [about a tenth more bytes](../../results/2027-01-02-cost-of-the-first-fixes.md) at the peak. Format: the marks and one byte of the
+**Cost.** Speed: 8 KiB and one write more in each append, under the same flush: [about a tenth more bytes](../results/2027-01-02-cost-of-the-first-fixes.md) at the peak. Format: the marks and one byte of the
 superblock, at every level; the level 2 release ignores both. Availability: a disk that has had no append since an earlier release, a
 restore or a state transfer wrote it is empty if it loses the next pair of slots.
 

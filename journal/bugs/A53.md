@@ -20,7 +20,7 @@ serve Y in the second. So the disks must differ before X is acknowledged, and si
 
 **Cost.** Speed: one more round trip and one more superblock flush for every batch, and distant backups no longer answer writes themselves. In the simulator, between sites that are
 10 ms apart, a payment takes 25 to 30 ms through the primary and 35 to 40 ms through another site, in place of 13 to 17.
-Real processes still carry 150,000 transfers a second. [Measured on an idle machine](../../results/2027-01-02-cost-of-the-round.md), 2245b39e against 5e0173bb, **this is the cost of the whole round's fixes,**
+Real processes still carry 150,000 transfers a second. [Measured on an idle machine](../results/2027-01-02-cost-of-the-round.md), 2245b39e against 5e0173bb, **this is the cost of the whole round's fixes,**
 not of this one alone. In medians of three runs, the p50 and a typical second's p99 of mixed sizes in three sites went from 16 and 24 ms to 47 and 61 ms, and the worst p99 from 26 to 63 ms, which misses the goal of 40.
 Those of single transfers in one site went from 5.7 and 13 ms to 12 and 21 ms (11 and 17 in the run that the host disturbed least). Full batches went from 1.11 to 1.05 million a second, which is within the noise.
 Up to about a tenth more bytes are written. An earlier benchmark had a p50 of 30 ms in three sites, so this fix's share there is probably about 17 ms.

@@ -13,7 +13,7 @@ Having backups withhold their acks would not do, since the next view keeps the p
 **Test.** `a_hold_that_reaches_a_suspended_primary_as_it_wakes_lasts_its_timeout`
 
 **Cost.** Speed: each request with a hold waits for one more round trip to the two nearest peers, which across sites is the distance to the next site,
-and for up to one `--linger` under load. [Measured](../../results/2027-01-02-cost-of-the-first-fixes.md) with the other fixes, p50 went from 17 to 29 ms across three sites, which
+and for up to one `--linger` under load. [Measured](../results/2027-01-02-cost-of-the-first-fixes.md) with the other fixes, p50 went from 17 to 29 ms across three sites, which
 misses the goal of 40 ms for the worst p99, and from 5.7 to 6.7 ms at one site. Beside peers of the previous release it waits for their gossip, up to 200 ms. Protocol: a new message,
 `Clock`, from wire version 11.
 

@@ -2,12 +2,12 @@
 
 **Status:** fixed
 
-**How it showed.** In [one run of nine rows](../../results/2027-01-02-after-the-first-fixes.md#attacks) of `make attacks`, an honest bank's p99 was 61 to 167 ms under
+**How it showed.** In [one run of nine rows](../results/2027-01-02-after-the-first-fixes.md#attacks) of `make attacks`, an honest bank's p99 was 61 to 167 ms under
 `stalled_connections`, `unread_errors_of_health_checks`, `unread_errors_of_unknown_methods`, `expiry_flood` and `duplicate_flood`. No honest call failed.
 
 **Cause.** A connection that had used its time slice returned `Pending` once, but HTTP/2 reads again after each call that it accepts, and each read began
 a new slice. So one poll took all that the socket held, and a client thread served only the attackers for up to 170 ms.
-Some other failures came in the same second as a stall of the disk, which other work shared, and some are not explained. See [the runs](../../results/2027-01-02-after-the-second-fixes.md#attacks).
+Some other failures came in the same second as a stall of the disk, which other work shared, and some are not explained. See [the runs](../results/2027-01-02-after-the-second-fixes.md#attacks).
 
 **Fix.** Reading now waits until the connection's task has really yielded. On a busy machine, that took the p99 under
 `unread_errors_of_unknown_methods` from between 31 and 96 ms to 23. On an idle machine all five rows pass.

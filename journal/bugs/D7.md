@@ -12,8 +12,8 @@ fall behind, applying stops for every bank, and nothing slowed the flood first.
 
 **Fix.** When the primary is about to stop applying, each bank may use only a share of what is left of its open
 segment. And a bank's refused transfers have a rate of their own, 150,000 a second. Both are shown in the simulator.
-On an idle machine [the row now passes](../../results/2027-01-02-after-the-second-fixes.md#attacks), with a p99 of 28 ms. It passed four other runs too.
-It [failed one](../../results/2027-01-02-after-the-first-fixes.md#attacks), with 167 ms, in which even the row with no attack was slow.
+On an idle machine [the row now passes](../results/2027-01-02-after-the-second-fixes.md#attacks), with a p99 of 28 ms. It passed four other runs too.
+It [failed one](../results/2027-01-02-after-the-first-fixes.md#attacks), with 167 ms, in which even the row with no attack was slow.
 
 **Test.** `a_flood_that_outruns_the_flushes_does_not_stop_another_banks_payments`,
 `a_bank_at_its_limit_of_holds_cannot_keep_the_replicas_busy_refusing_more`. The bug itself shows in

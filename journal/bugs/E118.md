@@ -13,4 +13,4 @@ logged that its peers needed their own disks back, and named `mendlog recover`. 
 
 **Cost.** None.
 
-**Review.** A reviewer who did not write the fix read it and its callers, and found that it changes only the status's advice. `starts` [passed with it](../../results/2027-01-03-promises-final-check.md#after-two-later-fixes). The reviewer did not run its test.
+**Review.** A reviewer who did not write the fix read it and its callers, and found that it changes only the status's advice. `starts` [passed with it](../results/2027-01-03-promises-final-check.md#after-two-later-fixes). The reviewer did not run its test.

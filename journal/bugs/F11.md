@@ -2,7 +2,7 @@
 
 **Status:** open, partly fixed
 
-**How it showed.** In [ten minutes at 150,000 a second](../../results/2027-01-03-promises-final-check.md#the-peak-a-store-was-not-filled-again), one of two stores was emptied while epochs were being archived.
+**How it showed.** In [ten minutes at 150,000 a second](../results/2027-01-03-promises-final-check.md#the-peak-a-store-was-not-filled-again), one of two stores was emptied while epochs were being archived.
 All six replicas logged that it would be filled again. Nearly ten minutes later, `archive verify` still found 99 of its 151 epochs without their tables, and only the scrub was mending it.
 The other store was sound, and nothing was lost. That breaks P93 and P120.
 
@@ -32,6 +32,6 @@ Next, record the doubt in the store, and let the scrub drop its limit for as lon
 **Cost.** If a store that has markers gets a new ID, even because only its identity was lost, every replica downloads its history, and prunes nothing until it has.
 Its probes list the markers from the watched one on, until that vanishes or the replica restarts. No format or message changes.
 
-**Review.** A reviewer who did not write the fix read it, and [ran real processes](../../results/2027-01-03-promises-final-check.md#after-two-later-fixes) with a slow deletion, a damaged identity, swapped stores and an accepted loss. The slowly emptied store was whole again in 11 s.
+**Review.** A reviewer who did not write the fix read it, and [ran real processes](../results/2027-01-03-promises-final-check.md#after-two-later-fixes) with a slow deletion, a damaged identity, swapped stores and an accepted loss. The slowly emptied store was whole again in 11 s.
 Nothing unsafe was found: a lower count of verified epochs only holds back pruning and deletion. By reading alone, first contact, a restart and a flapping listing start no doubt unless the ID has changed, but one damaged identity object does.
 A replica reads nothing back during a state transfer or while it is not trusted to write, so one that must prune a full disk before it can rejoin stays in doubt until it is restarted. A long history was not tried.

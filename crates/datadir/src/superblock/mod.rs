@@ -570,7 +570,7 @@ mod tests {
             },
         };
         let block = BlockRef {
-            address: mendlog_store::Address::Table(name, 0),
+            address: mendlog_store::Address::Log(0),
             hash: Hash::ZERO,
         };
         let founding = crate::Founding {

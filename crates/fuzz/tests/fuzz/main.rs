@@ -73,7 +73,10 @@ fn forged_messages_and_superblocks_panic_no_replica_in_any_role() {
         "ChangingView",
         "Recovering",
     ];
-    fuzz("cluster", 600, &[&MESSAGE_KINDS[..], &others].concat());
+    let mut reached = [&MESSAGE_KINDS[..], &others].concat();
+    // No replica sends these while only the primary counts acks.
+    reached.retain(|kind| !["ack", "batch-slots"].contains(kind));
+    fuzz("cluster", 600, &reached);
 }
 
 /// Each file in `regressions/` is an input that once failed. The file's name starts with the name

@@ -95,7 +95,7 @@ impl Cluster {
         Paid::of(&request, self.world.truth.commit_position())
     }
 
-    /// Has every running replica flush and ack a transfer, and cuts the primary's power before it hears
+    /// Has every replica in reach flush and ack a transfer, and cuts the primary's power before it hears
     /// of that. The client has no answer yet, but every later view must keep the transfer.
     #[track_caller]
     pub fn ack_and_crash(&mut self, primary: u8, transfer: Transfer) -> Paid {
@@ -103,10 +103,21 @@ impl Cluster {
         let position = self.status(primary).durable + 1;
         self.lose(Messages::of("prepare-ok"))
             .call(primary, Call::Write(request.clone()));
-        self.run_until("all have flushed the transfer", |it| {
-            let mut running = it.running().iter();
-            running.all(|replica| it.status(replica.0).durable == position)
+        let holders = |cluster: &Self| {
+            let running = cluster.running().iter();
+            running
+                .filter(|it| cluster.status(it.0).durable == position)
+                .count()
+        };
+        self.run_until("a majority has flushed the transfer", |it| {
+            2 * holders(it) > it.all().len()
         });
+        // The rest follow at once, unless the test has cut them off.
+        for _ in 0..50 {
+            if holders(self) < self.running().len() {
+                self.run_for(crate::micros(100));
+            }
+        }
         self.crash([primary]).clear_rules_for("prepare-ok");
         Paid::of(&request, position)
     }

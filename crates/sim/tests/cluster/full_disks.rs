@@ -365,10 +365,10 @@ fn a_recovery_beside_disks_that_have_vouched_survives_a_power_cut_at_any_step() 
 }
 
 #[test]
-fn no_replica_vouches_for_a_view_while_the_older_release_could_start_on_its_disk() {
+fn a_full_disk_vouches_for_a_view_at_level_2() {
     let cluster = before_the_raise(with_a_small_window());
     let (mut cluster, _) = lose_the_primary_beside_two_full_disks(cluster);
-    assert_eq!(balance_at(&mut cluster, B), None);
+    assert_eq!(balance_at(&mut cluster, B), Some(100));
 
     make_room(&mut cluster, [E]).assert_served_by([B, C, D]);
 }

@@ -180,7 +180,6 @@ fn limits_and_counts_of_holds_come_back_from_a_checkpoint_and_reach_an_empty_dis
 
 #[test]
 fn a_backlog_of_expiries_delays_neither_another_banks_expiry_nor_its_payments() {
-    expire_beside_a_backlog(six(), millis(40));
     // A recorded commit takes two round trips.
     expire_beside_a_backlog(six(), millis(20));
 }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use mendlog_base::{Level, Position, ReplicaId};
+use mendlog_base::{Position, ReplicaId};
 use mendlog_replica::{Call, Event, Lane, PruneReason, Rejection};
 use mendlog_sim::{
     BlockLocation, Cluster, Corruption, Messages, Paid, Setup, is_superblock, millis, replicas,
@@ -427,15 +427,24 @@ fn a_replica_that_nobody_remembers_says_that_it_needs_the_archive_and_then_rejoi
 }
 
 /// Requires four replicas to serve with the archive down, although one of them was away while the
-/// rest pruned with `release`. By then all run the newest release.
-fn assert_four_serve_after_pruning_with(offered: Level) {
+/// rest pruned. If `loses_notes`, they have since lost the hashes that they kept for it.
+fn assert_four_serve_after_pruning(loses_notes: bool) {
     let mut cluster = before_the_raise(archived(6, Duration::ZERO));
-    cluster.stop(ALL).install(ALL, offered).start(ALL);
     let paid = cluster.commit(transfer(1, 2, 100));
     let left_at = cluster.commit_blocks(8).assert_converges().status(F).commit;
     let position = left_at + 2 * EPOCH_BLOCKS as u64;
     prune(cluster.crash([F]), A..=E, position).stop(A..=E);
-    cluster.install(ALL, Level::NEWEST).start(A..=E);
+    if loses_notes {
+        cluster.tamper(A..=E, |drive| {
+            for copy in 0..2 {
+                drive.medium.lose_file(mendlog_store::FileName::Note(
+                    mendlog_store::NoteKind::Hashes,
+                    copy,
+                ));
+            }
+        });
+    }
+    cluster.start(A..=E);
     cluster.assert_converges();
 
     cut_off_from_archive(&mut cluster, ALL).crash([A, B]);
@@ -453,13 +462,13 @@ fn assert_four_serve_after_pruning_with(offered: Level) {
 
 #[test]
 fn four_serve_without_the_archive_at_level_2_if_this_release_did_the_pruning() {
-    assert_four_serve_after_pruning_with(Level::NEWEST);
+    assert_four_serve_after_pruning(false);
 }
 
 #[test]
 #[should_panic(expected = "payments waited for the archive")]
-fn known_bug_e117_four_serve_without_the_archive_if_the_previous_release_did_the_pruning() {
-    assert_four_serve_after_pruning_with(Level::RECEIPTS);
+fn known_bug_e117_four_serve_without_the_archive_if_the_kept_hashes_are_lost() {
+    assert_four_serve_after_pruning(true);
 }
 
 #[test]

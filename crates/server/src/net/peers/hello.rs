@@ -253,7 +253,7 @@ mod tests {
             .unwrap();
         assert!(matches!(
             answer(&mut far, replica(OURS, 2)).await,
-            Err(HelloError::Version(1, 9))
+            Err(HelloError::Version(1, 11))
         ));
         assert_eq!(Hello::read(&mut near).await.unwrap().version, 9);
 
@@ -276,10 +276,11 @@ mod tests {
                 send(&mut near, bytes).await.unwrap();
                 near.shutdown().await.unwrap();
                 let link = answer(&mut far, replica(OURS, 2)).await.ok();
-                let is_next_release = place == MAGIC.len() && byte == 10 && bytes == changed;
+                let is_neighbour =
+                    place == MAGIC.len() && [10, 12].contains(&byte) && bytes == changed;
                 assert_eq!(
                     link == Some((ReplicaId(1), Class::Live)),
-                    bytes == good || is_next_release,
+                    bytes == good || is_neighbour,
                     "{bytes:?}"
                 );
             }

@@ -536,15 +536,11 @@ fn a_salvage_keeps_a_payment_that_only_a_copys_later_view_lacks() {
 
 #[test]
 fn a_copys_later_view_does_not_prove_that_a_damaged_payment_was_never_acknowledged() {
-    for (mut cluster, x) in [
-        with_a_payment_that_a_copy_lacks(),
-        with_an_acked_payment_that_a_copy_lacks(&[B]),
-    ] {
-        cluster.damage([A, C, D, E, F], x.position);
+    let (mut cluster, x) = with_an_acked_payment_that_a_copy_lacks(&[B]);
+    cluster.damage([A, C, D, E, F], x.position);
 
-        let plan = cluster.plan_recovery(ALL).unwrap();
-        assert_eq!(plan.report().verdict, Verdict::NotProven);
-    }
+    let plan = cluster.plan_recovery(ALL).unwrap();
+    assert_eq!(plan.report().verdict, Verdict::NotProven);
 }
 
 #[test]
@@ -585,7 +581,8 @@ fn a_recovery_keeps_a_payment_on_two_disks_that_a_copys_later_view_lacks() {
 }
 
 #[test]
-fn rule_17_a_copy_with_nothing_of_its_own_drops_no_payment_when_four_start() {
+#[should_panic(expected = "replica 1 has the latest view but lacks entries")]
+fn known_bug_a181_four_that_include_a_copy_with_nothing_of_its_own_serve_a_recorded_payment() {
     let [mut copy, mut cluster] = [(); 2].map(|()| six());
     change_views(&mut copy, 3).crash(ALL);
     let x = cluster.settle().stop([B, F]).commit(transfer(1, 2, 100));
@@ -597,14 +594,6 @@ fn rule_17_a_copy_with_nothing_of_its_own_drops_no_payment_when_four_start() {
 fn rule_17_a_copy_with_nothing_of_its_own_drops_no_acked_payment_when_four_start() {
     let (mut cluster, x) = with_an_acked_payment_that_a_copy_lacks(&[B, F]);
     cluster.start([A, B, C, F]).assert_holds(x);
-}
-
-#[test]
-#[should_panic(expected = "replica 1 has the latest view but lacks entries")]
-fn known_bug_a181_four_that_include_a_copy_with_nothing_of_its_own_serve_a_recorded_payment() {
-    mendlog_sim::with_commit_records(&[
-        rule_17_a_copy_with_nothing_of_its_own_drops_no_payment_when_four_start,
-    ]);
 }
 
 #[test]
@@ -665,15 +654,6 @@ fn rule_17_a_rebuilt_replica_that_was_not_yet_told_the_old_addresses_holds_up_no
             "three replicas with their own disks have no primary"
         );
     }
-}
-
-#[test]
-fn a_replica_is_rebuilt_beside_an_earlier_build_that_never_says_where_it_runs() {
-    let mut cluster = six();
-    for kind in ["environment", "commit-recorded"] {
-        cluster.lose(Messages::of(kind).from([B]));
-    }
-    cluster.wipe([C]).start([C]).run_until_caught_up(C);
 }
 
 #[test]

@@ -475,7 +475,7 @@ fn a_restore_to_before_a_raise_gives_a_ledger_that_the_old_release_runs() {
 
 #[test]
 fn a_control_of_a_higher_level_is_refused_only_if_no_copy_of_it_has_run() {
-    let mut cluster = ready_to_raise(Setup::of(6));
+    let mut cluster = crate::fixtures::before_the_raise(Setup::of(6));
     let primary = cluster.primary();
     let behind = (primary + 1) % 6;
     let request = cluster.request_all([Operation::Control(Control::SetAccountRange {
@@ -505,7 +505,7 @@ fn a_control_of_a_higher_level_is_refused_only_if_no_copy_of_it_has_run() {
 
 #[test]
 fn the_cap_covers_new_holds_from_the_raise_on_and_after_a_restart() {
-    let mut cluster = ready_to_raise(Setup::of(6));
+    let mut cluster = crate::fixtures::before_the_raise(Setup::of(6));
     let payer = account(1);
     cluster.commit_all([Operation::Control(Control::SetNetDebitCap {
         bank: payer.bank,

@@ -12,7 +12,7 @@ threads were waiting for a core. Each figure is from a single run, at commit f0b
 
 | | Target | Measured | |
 |---|---|---|---|
-| Memory | 512 MiB, 128 bytes an account or hold, and 2 bytes an entry | 53% to 92% of that under load; but up to 105%, for a moment, with few accounts and flat out on five cores | Met, but for that ([journal](../journal/restart.md#memory)) |
+| Memory | 512 MiB, 128 bytes an account or hold, and 2 bytes an entry | 53% to 92% of that under load; but up to 105%, for a moment, with few accounts and flat out on five cores | Met, but for that ([journal](../restart.md#memory)) |
 | An idle replica; a new directory | 100 MiB and 2% of a core; 100 MiB | 36 MiB and 1.5% at most; 24 KiB (f659242) | Met |
 | Disk for a transfer: in batches; singly | 120 bytes; 220 | 81; 124. At f659242, 91 with a merge's inputs still kept; 124 | Met |
 | Restart with 40 million accounts | 20 s | 14.5 s (cf08113) | Met |
@@ -43,13 +43,13 @@ The most that any replica ever had resident, checkpoints included. Holds were fe
 | 40 million | 60 million | 150,000 a second, spread evenly | 3,569 | 5,509 | |
 | 40 million | 60 million | Replaying after a crash under that load | 3,960 | 5,509 | |
 
-An account takes 83 bytes, and 16 more go to keeping the newest of the index in memory ([journal](../journal/accounts-in-memory.md)). An open hold takes about 110, most of which is kept for the next one when it closes, so count the most that are ever open. [Limits](../docs/limits.md) bound how many banks may open. Old entries take 1.71 bytes each,
-all of it the ID index's filters ([journal](../journal/id-index.md)). The margin is thinnest with few accounts and a long
+An account takes 83 bytes, and 16 more go to keeping the newest of the index in memory ([journal](../accounts-in-memory.md)). An open hold takes about 110, most of which is kept for the next one when it closes, so count the most that are ever open. [Limits](../../docs/limits.md) bound how many banks may open. Old entries take 1.71 bytes each,
+all of it the ID index's filters ([journal](../id-index.md)). The margin is thinnest with few accounts and a long
 history written flat out, since a merge holds its inputs' filters as well as its own.
 
 Statements, look-ups and duplicate IDs also use the kernel's page cache, which is not in these figures and is given back on
 demand. Leave a few GiB spare, in the container's limit too: at the peak, each GiB keeps about a minute of history off the disk
-([design/reads.md](../docs/design/reads.md)).
+([design/reads.md](../../docs/design/reads.md)).
 
 ## Disk
 
@@ -61,14 +61,14 @@ length, and longer account numbers add a few bytes.
 | Batches of 8,000 | 46 | 13 | 22 | **81** | ee5b104 |
 | Single requests, 60,000 a second | 87 | 14 | 23 | **124** | |
 
-The index of the banks' [feeds](../docs/design/feeds.md) adds 4 bytes to both rows, with 900 banks.
+The index of the banks' [feeds](../../docs/design/feeds.md) adds 4 bytes to both rows, with 900 banks.
 
 A single request carries its client's name, and each batch is padded to a whole block. A faster disk gets more and smaller
 batches: with the data in memory, the second row came to 139, feeds included. `--linger` allows one block of padding in each 1.5 ms, so at that rate
 padding cannot come to more than 46 bytes. At low rates it dominates: a lone transfer takes a block of 4 KiB.
 
 Besides those, a replica keeps each account's terms once, in about 18 bytes. It keeps two snapshots and writes a third, each with 1 byte
-for an account that no transfer has named, and about 8 for any other ([journal](../journal/rosters.md)). It keeps the inputs of
+for an account that no transfer has named, and about 8 for any other ([journal](../rosters.md)). It keeps the inputs of
 a merge until two checkpoints have passed; the largest merge is about 10 GB (worked out, not measured). Files that are no longer needed are kept as `spent-…`, to be written over,
 while they come to less than an eighth of the free room.
 
@@ -82,7 +82,7 @@ On six file systems of 2 GB each, under 20,000 a second, with every balance chec
 | All six, by their own writes | `RESOURCE_EXHAUSTED` | Went on at all six | Writes resumed within 0.1 s |
 | All six, to the last block, by another program | `RESOURCE_EXHAUSTED` | In three runs at different commits: at six, at four, and at none | Writes resumed within 0.3 s |
 
-Nothing was lost, and a scrub found no damage. The last row is from before a replica held [ballast](../journal/files.md#ballast) for the log.
+Nothing was lost, and a scrub found no damage. The last row is from before a replica held [ballast](../files.md#ballast) for the log.
 With that, four or five of the six answered reads in five runs of five, and all the other five did once the primary was frozen. A program that goes on writing can still take the
 ballast's space, so give each replica a file system of its own.
 
@@ -101,7 +101,7 @@ There were three replicas, and their data was in memory; a disk would have about
 | 39, killed again at the next such moment | 23.4 million | 7.0 s | 33.3 s | ee5b104 |
 
 It votes and passes writes on within a few seconds, well before it answers reads. The last row is a limit: a replica that is
-replaying skips a checkpoint, so a second crash within minutes costs more. See [the journal](../journal/restart.md).
+replaying skips a checkpoint, so a second crash within minutes costs more. See [the journal](../restart.md).
 
 ## Catching up and rebuilding
 
@@ -116,7 +116,7 @@ Under 60,000 single transfers a second, on a machine that ran nothing else (d19e
 At f659242, with all the audit's checks, the second row was whole in 38 s, with 14 ms meanwhile against 16 before. The first ran at 250 MB/s, and its worst second had a p99 of 30 ms.
 With the budget off, on another machine, the second row was whole in 20 s, with 22 ms meanwhile; leftover chores made its "before" 438.
 Two more runs of the second row, while the host took four cores, were whole in 43 and 45 s, with a p99 of 25 and 20 ms against 78 and 41 before. Chores left from filling the log inflate every "before".
-The budget moves between 64 and 320 MB/s, and yields for as long as that helps the primary's commits. Without it, a rebuild ran at 451 MB/s (f0b3f09). See [the journal](../journal/catch-up-budget.md).
+The budget moves between 64 and 320 MB/s, and yields for as long as that helps the primary's commits. Without it, a rebuild ran at 451 MB/s (f0b3f09). See [the journal](../catch-up-budget.md).
 
 ## A long history
 
@@ -147,7 +147,7 @@ For 40 million accounts, and single transfers of 124 bytes.
 | Rebuilding | 2⅓ hours; 9 at the budget's floor; 1¼ without the budget. Reads are answered after the first fifth, which is the index | 238, 64 and 451 MB/s |
 | Half an hour behind | 13 GB, and whatever index runs were merged meanwhile: a minute or more | 108 million entries at 238 MB/s |
 | Scrubbing in a day | 23 MB/s | |
-| A new ID | About 60 filters to ask, and a read from disk for one transfer in 70 | [journal/id-index.md](../journal/id-index.md) |
+| A new ID | About 60 filters to ask, and a read from disk for one transfer in 70 | [journal/id-index.md](../id-index.md) |
 
 So give a replica 48 GiB of memory for a 2 TB disk, or 64 GiB if most transfers come in batches. Merges of 512 chapters
 begin only after 2,048, some 1.8 billion entries, and have never been run at their real size.
@@ -168,4 +168,4 @@ scripts/bench/capacity.py history                                      # 35 GB
 sudo scripts/bench/capacity.py full-disk
 ```
 
-`scripts/bench/overload.py` measures overload, greedy neighbours and slow replicas; [the journal](../journal/overload.md) has its figures.
+`scripts/bench/overload.py` measures overload, greedy neighbours and slow replicas; [the journal](../overload.md) has its figures.

@@ -5,7 +5,7 @@ These follow a407ea2a, which had [the first fixes](2027-01-02-after-the-first-fi
 ## Cost
 
 a407ea2a against adbd6845, alternately, three times each, on an idle machine with the same loads as [before](2027-01-02-cost-of-the-first-fixes.md).
-adbd6845 lacks the reviewers' last fixes, of which [F6](../journal/bugs/F6.md) could slow `bulk`. Nothing was tuned.
+adbd6845 lacks the reviewers' last fixes, of which [F6](../bugs/F6.md) could slow `bulk`. Nothing was tuned.
 
 | Load | Figure | a407ea2a | adbd6845 |
 |---|---|---|---|
@@ -29,7 +29,7 @@ Further runs were made to find the causes, at a load of 57 to 228, beside a prob
 
 - Those five and `hold_flood` passed once with the data on the disk, which did not stall then, and once with it in memory.
 - In three more runs of the first three, `hello_flood_from_many_addresses` failed once, in the seconds in which a flush took up to 397 ms.
-- `unread_errors_of_unknown_methods` failed 8 of 11 runs, mostly with no stall of the disk. That showed the cause of [D23](../journal/bugs/D23.md), and the row passed both runs with just that fix.
+- `unread_errors_of_unknown_methods` failed 8 of 11 runs, mostly with no stall of the disk. That showed the cause of [D23](../bugs/D23.md), and the row passed both runs with just that fix.
 - `stalled_connections` failed 3 of 9 runs before the fix, and neither of two after it. `unread_errors_of_health_checks` failed 2 of 10 before, and one of two after, during a stall of the disk.
 - `unread_answers` failed one of two runs after the fix, in its first second, and that is not explained.
 
@@ -49,7 +49,7 @@ At 35ea52df, 109 of the 121 scripts that showed the 96 bugs pass as they are.
 
 - One fails, for the overdue holds that are left of E19. Both of E5's now pass.
 - Eleven pass only as mended copies, each checked by a reviewer who had not written it. Eight are [as before](2027-01-02-after-the-first-fixes.md#the-reviews-scripts).
-  Those for A10, A11 and B10 now need `--archive` or `--no-archive`, which [A6](../journal/bugs/A6.md)'s fix demands of a recovery with no proof.
+  Those for A10, A11 and B10 now need `--archive` or `--no-archive`, which [A6](../bugs/A6.md)'s fix demands of a recovery with no proof.
 
 The audit's `scenario all`, `faults` and `payments` pass on the same commit.
 
@@ -58,5 +58,5 @@ The audit's `scenario all`, `faults` and `payments` pass on the same commit.
 | Commit | Result |
 |---|---|
 | fc54e3a0 | Stopped by hand. Fifteen tests of real processes had failed while other runs had priority, at a load of up to 426. Most had waited a minute with no progress |
-| 7a512d68 | Failed: a race in a new test of `import`, and a fixed seed that showed [A45](../journal/bugs/A45.md). Both are mended |
+| 7a512d68 | Failed: a race in a new test of `import`, and a fixed seed that showed [A45](../bugs/A45.md). Both are mended |
 | 2c683c9a | Passed, in 615 s |

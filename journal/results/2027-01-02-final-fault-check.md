@@ -14,7 +14,7 @@ Traffic passed through tunnels that use the machines' processors, and many machi
 
 Each run offered 150,000 transfers a second:
 
-- 10,000 from [the black-box checker](../testing/black-box/README.md), from 300 clients as the operator. It also called as three banks, and made its reads, controls and calls for receipts.
+- 10,000 from [the black-box checker](../../testing/black-box/README.md), from 300 clients as the operator. It also called as three banks, and made its reads, controls and calls for receipts.
 - 60,000 single transfers from `mendlog bench`, with the certificates of 300 banks, of which 100 followed their feeds.
 - 50,000 in requests of 20, and 30,000 in requests of 2,000, as the operator. A fifth of the payments in singles and twenties were holds. `bench` had a deadline of 90 s.
 
@@ -78,7 +78,7 @@ three runs,** having replayed 1.7 million entries at most. A second check, after
 second. That stopped when the replicas were restarted, and the log could then be read. The verdicts in the table are from a third check, with the same checker, records and ledgers.
 
 The cause is in `crates/replica/src/request/queries.rs`. A replica has eight jobs for reads of the archive, and only banks are limited to a share of them. A job that has begun is not stopped when its caller
-leaves, and each retry starts another. [pruning.md](../docs/design/pruning.md) says that such a job can run for minutes, and `UNAVAILABLE` is a documented answer. But one operator's
+leaves, and each retry starts another. [pruning.md](../../docs/design/pruning.md) says that such a job can run for minutes, and `UNAVAILABLE` is a documented answer. But one operator's
 retries made all archived history unreadable for minutes. **This is not fixed in this commit.**
 
 ## A build without flushes
@@ -96,5 +96,5 @@ These runs had the same machines and load, for 40 s, with two power cuts of all 
 - **Whether direct writes are flushed.** These power cuts drop unflushed buffered writes, but keep direct ones, and never tear a 4 KiB block. Only the buffered build above tests the log's flushes.
 - Wrong clocks, slow disks, lost or reordered packets, several old disks at once, and an entry with no intact copy.
 - A restore with surviving disks, a rollback of the upgrade, the standard geometry, 40 million accounts, and a real S3 service.
-- `blackbox tamper` was not run on these records. [PROMISES.md](../testing/black-box/PROMISES.md) lists what the checker never checks.
+- `blackbox tamper` was not run on these records. [PROMISES.md](../../testing/black-box/PROMISES.md) lists what the checker never checks.
 - An earlier attempt at these runs, on an earlier commit, was lost in a shutdown of our own machine before its verdicts were read.

@@ -1,12 +1,12 @@
 # The promises, after the first fixes
 
-An independent reviewer checked [the saved list](../testing/black-box/PROMISES.md) with `testing/black-box/promises.py`, as the fixes to 2245b39e landed.
+An independent reviewer checked [the saved list](../../testing/black-box/PROMISES.md) with `testing/black-box/promises.py`, as the fixes to 2245b39e landed.
 Every replica was a process of a release build, on one machine with 32 cores. The disks' images were in memory. Unless it says otherwise, a run under load had TLS,
 an archive, pruning, and 3,000 transfers a second for two or three minutes.
 
 **At 5866f00f, 114 of the 146 rows held, 23 are broken, and 9 were not checked.** From b67a727a on, no run lost an acknowledged payment, paid twice or gave a false `DATA_LOSS`.
-The only wrong answers came from the old release, during upgrades. The check found three new bugs, [F1](../journal/bugs/F1.md), [F2](../journal/bugs/F2.md) and
-[F3](../journal/bugs/F3.md), and all three have fixes.
+The only wrong answers came from the old release, during upgrades. The check found three new bugs, [F1](../bugs/F1.md), [F2](../bugs/F2.md) and
+[F3](../bugs/F3.md), and all three have fixes.
 
 **Other work kept the load average between 50 and 390.** Many runs failed a limit on time, and those limits need checking again on a quiet machine. No run lasted ten minutes,
 or came near the peak rate.

@@ -1,11 +1,11 @@
 # The promises, after the last fixes
 
-A reviewer who wrote none of mendlog checked [the saved list](../testing/black-box/PROMISES.md) at 2f3fc728. The product then changed only by [two later fixes](#after-two-later-fixes).
+A reviewer who wrote none of mendlog checked [the saved list](../../testing/black-box/PROMISES.md) at 2f3fc728. The product then changed only by [two later fixes](#after-two-later-fixes).
 Every replica was a process of a release build, on one machine with 32 cores. The runs were side by side, with about 190 runnable threads on average, so they confirm no figure for speed.
 No check, limit, workload or seed was changed, and each run in the table was made once.
 
-**No run lost an acknowledged payment or paid twice.** The only wrong answers came from 2245b39e before its upgrade, by [D2](../journal/bugs/D2.md).
-**Two of the three runs of ten minutes failed:** one by a new bug, [F11](../journal/bugs/F11.md), and one by [A14](../journal/bugs/A14.md).
+**No run lost an acknowledged payment or paid twice.** The only wrong answers came from 2245b39e before its upgrade, by [D2](../bugs/D2.md).
+**Two of the three runs of ten minutes failed:** one by a new bug, [F11](../bugs/F11.md), and one by [A14](../bugs/A14.md).
 
 ## The runs
 
@@ -19,12 +19,12 @@ No check, limit, workload or seed was changed, and each run in the table was mad
 | The reviews' 121 scripts | 103 passed, **2 failed, and 16 could not set up** |
 | 20 mended copies of those scripts | Passed |
 
-The runs of ten minutes had [the same settings as before](2027-01-02-promises-third-check.md#three-runs-of-ten-minutes). **Not run here:** `figures` and `readme`. `hostile` ran later, once, on an idle machine at 11c88426, and **failed** ([F12](../journal/bugs/F12.md)).
+The runs of ten minutes had [the same settings as before](2027-01-02-promises-third-check.md#three-runs-of-ten-minutes). **Not run here:** `figures` and `readme`. `hostile` ran later, once, on an idle machine at 11c88426, and **failed** ([F12](../bugs/F12.md)).
 
 ## The peak: a store was not filled again
 
 One store was emptied a minute before the load ended. Nearly ten minutes later, 99 of its 151 epochs still lacked their tables, and three more had other damage. The scrub was mending it, at its usual pace.
-The other store was whole, and replayed to the last entry. The simulator shows how this can happen, and that the status calls such a store verified: see [F11](../journal/bugs/F11.md).
+The other store was whole, and replayed to the last entry. The simulator shows how this can happen, and that the status calls such a store verified: see [F11](../bugs/F11.md).
 The longest pause in writes with no excuse was 1.9 s.
 
 ## The upgrade: A14 again
@@ -43,7 +43,7 @@ and the checker took them for all writes. That is inferred from the times, since
 
 | Scripts | What happened |
 |---|---|
-| E19 | **Failed,** for what is left of [E19](../journal/bugs/E19.md). A copy in which real time passes, passed |
+| E19 | **Failed,** for what is left of [E19](../bugs/E19.md). A copy in which real time passes, passed |
 | D4 | **Failed,** as before: it extrapolates from a rate limit, which is not what the fix changed. Its mended copy passed |
 | 14: A1 (four), A10, A11, B1 (two), B4, B10, B12, B21, C5 and C17 | A fix has broken the set-up, as before. Each mended copy passed |
 | B15, and one of three for E2 | The set-up ran out of time, on the busy machine. Neither has a mended copy |
@@ -52,7 +52,7 @@ To diagnose the last two, a copy of each that only prints more was run once, and
 
 ## Every row
 
-*Held* means in these runs, and no more. A bug in [the known issues](../README.md#known-issues) breaks its row whether or not a run shows it. Those that a run showed are in bold.
+*Held* means in these runs, and no more. A bug in [the known issues](../../docs/limitations.md) breaks its row whether or not a run shows it. Those that a run showed are in bold.
 
 | Rows | Result |
 |---|---|
@@ -81,12 +81,12 @@ To diagnose the last two, a copy of each that only prints more was run once, and
 | P130 | Held in `upgrade`, whose longest pause in writes was 120 ms. The rolling restart of `figures` was not checked |
 | P56, P136 | Not checked |
 | P75, P84 | Held, in `hostile` at 11c88426 |
-| P132 | **Broken** by [F12](../journal/bugs/F12.md) and [D28](../journal/bugs/D28.md) |
+| P132 | **Broken** by [F12](../bugs/F12.md) and [D28](../bugs/D28.md) |
 | Every other row | Held. Until a ledger is raised to level 3, it also has the bugs that the known issues begin with |
 
 ## After two later fixes
 
-[E118](../journal/bugs/E118.md) and part of [F11](../journal/bugs/F11.md) were fixed after the runs above. Another reviewer, who wrote none of mendlog, then made eight runs of `promises.py` once each, on a release build of 11c88426.
+[E118](../bugs/E118.md) and part of [F11](../bugs/F11.md) were fixed after the runs above. Another reviewer, who wrote none of mendlog, then made eight runs of `promises.py` once each, on a release build of 11c88426.
 **All eight passed:** `lab-faults` (seed 17124, which empties a store), `lab-restore`, `lab-full`, `damage-archive`, `archive`, `restore`, `starts` and `outage`.
 The other runs were not repeated, nor were the ten minutes at the peak that showed F11.
 

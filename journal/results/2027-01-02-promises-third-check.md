@@ -1,12 +1,12 @@
 # The promises, checked a third time
 
-A reviewer who wrote none of mendlog checked [the saved list](../testing/black-box/PROMISES.md) at 8f46f221, and again at 6d6d6e2e, which has the first of the next fixes.
+A reviewer who wrote none of mendlog checked [the saved list](../../testing/black-box/PROMISES.md) at 8f46f221, and again at 6d6d6e2e, which has the first of the next fixes.
 Another repeated it [after the last fixes](#after-the-last-fixes), at 64d06ca5, where every commit is recorded first.
 Every replica was a process of a release build without link-time optimization, on one machine with 32 cores, with its disk in memory. Other work kept every core busy, with 130 to 160 runnable
 threads on average, but these runs had priority over it. During the runs under load, the host never took more than 1% of the processors.
 
-**No run lost an acknowledged payment or paid twice.** The only wrong answers came from 2245b39e before its upgrade, and each was [D2](../journal/bugs/D2.md).
-**Two of the three runs of ten minutes passed,** and the third met [A14](../journal/bugs/A14.md). The check found three bugs: [F8](../journal/bugs/F8.md), [F9](../journal/bugs/F9.md) and [F10](../journal/bugs/F10.md).
+**No run lost an acknowledged payment or paid twice.** The only wrong answers came from 2245b39e before its upgrade, and each was [D2](../bugs/D2.md).
+**Two of the three runs of ten minutes passed,** and the third met [A14](../bugs/A14.md). The check found three bugs: [F8](../bugs/F8.md), [F9](../bugs/F9.md) and [F10](../bugs/F10.md).
 No run in the tables was repeated on the same commit, and no script was changed before it ran.
 
 ## The runs
@@ -19,14 +19,14 @@ No run in the tables was repeated on the same commit, and no script was changed 
 | 6d6d6e2e | The same 32. Seeds from 779, and 5.7 million entries in the lab | `clocks`: (a). `upgrade`: (d) |
 | 6d6d6e2e | `mendlog demo` | None |
 
-- **(a) What is left of [E19](../journal/bugs/E19.md).** The script only sets clocks, so the replicas cannot tell its two slow clocks from two fast ones. That row was replaced before 64d06ca5.
+- **(a) What is left of [E19](../bugs/E19.md).** The script only sets clocks, so the replicas cannot tell its two slow clocks from two fast ones. That row was replaced before 64d06ca5.
 - **(b) Latency was not met, on a machine with no idle core.** At 150,000 a second the p50 was 25 ms and the typical p99 161, against 10 and 26. That neither confirms nor refutes the documents.
   On a less busy machine the typical p99 [was 32](2027-01-02-promises-after-the-second-fixes.md#the-runs), which missed too.
 - **(c) F9.** A transfer took 88 bytes of disk, where the documents gave 86. They had left out its date.
 - **(d) A pause of 316 ms, against 300, before the upgrade began.** All six still ran 2245b39e, and the recorder was setting up, with one write at a time. That was its first call as a bank, which got no answer
   from one replica in 250 ms, and then got one from another in 65. `bench` was opening 900 connections then, which is the likely cause. The longest pause in the upgrade itself was 104 ms, and 102 at 8f46f221.
 
-The other figures held. The primary's death paused writes for 59 ms, and a rolling restart for 29. Full batches ran at 1.2 to 1.5 million a second, in 856 MiB of a budget of 902, which confirms the fix of [F6](../journal/bugs/F6.md).
+The other figures held. The primary's death paused writes for 59 ms, and a rolling restart for 29. Full batches ran at 1.2 to 1.5 million a second, in 856 MiB of a budget of 902, which confirms the fix of [F6](../bugs/F6.md).
 A replica fetched 110 million entries in 64 s under the peak load. The worst second's p99 was then 967 ms, so P56 held only just.
 
 ## After the last fixes
@@ -38,7 +38,7 @@ The machine was as busy as before, and the host took at most 3%. `hostile`, `fig
 | 64d06ca5 | The same 32, and `sizes`. 5.8 million entries in the lab | `upgrade`: (e). `room`: (f) |
 | 64d06ca5 | The audit's eleven scenarios, `faults` and `payments` | None |
 | 64d06ca5 | The reviews' 121 scripts | 17: (g) |
-| 512effd2 | Eight that use the archive, after [B85](../journal/bugs/B85.md): `lab-strangers`, `lab-restore`, `damage-archive`, `archive`, `restore`, `outage`, `starts` and `recovery` | `lab-strangers`: F10 |
+| 512effd2 | Eight that use the archive, after [B85](../bugs/B85.md): `lab-strangers`, `lab-restore`, `damage-archive`, `archive`, `restore`, `outage`, `starts` and `recovery` | `lab-strangers`: F10 |
 
 - **(e) A pause of 378 ms, against 300, before the upgrade began.** As in (d), all six ran 2245b39e, and it was the recorder's first call as a bank. The longest pause in the upgrade itself was 148 ms, when a primary was killed.
 - **(f) A read on full disks got no answer in 5 s.** The run kept no logs, so this cause is likely and not proved. A replica's own writes can use up a reserve of 16 MiB. It then falls behind, and refuses
@@ -101,7 +101,7 @@ Backups suspect a silent primary after 50 ms. No such job was seen to cause a vi
 
 ## Every row
 
-*Held* means in these runs, and no more. An open bug breaks its row whether or not a run shows it. [The index](../journal/bugs/README.md) lists them all.
+*Held* means in these runs, and no more. An open bug breaks its row whether or not a run shows it. [The index](../bugs/README.md) lists them all.
 At 8f46f221, rows were also broken by A53, A61, A85, A100, A102 to A104, B67, B68, B73, C5, D20 and F9, which have since been fixed.
 
 | Rows | Result |

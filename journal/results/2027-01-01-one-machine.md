@@ -3,23 +3,23 @@
 The number that matters is the p99 wait in the worst ten seconds, at 150,000 single transfers a second from 900 unequal
 banks. The aim is 10 ms, and **the last three runs of `peak` all missed it, with 20, 63, 1,688 ms.** The best whole run, of an earlier commit on another machine, had 8.7 ms.
 All six replicas flush to one virtual disk, which may all but stop for a second or two, and the host may take several cores away.
-[journal/peak-latency.md](../journal/peak-latency.md), [wake-ups.md](../journal/wake-ups.md) and [sharing-a-disk.md](../journal/sharing-a-disk.md) have the profile, what was tried, and what bounds it.
+[journal/peak-latency.md](../peak-latency.md), [wake-ups.md](../wake-ups.md) and [sharing-a-disk.md](../sharing-a-disk.md) have the profile, what was tried, and what bounds it.
 
 With payments and files mixed, and sites 10 ms apart, the worst p99 at 150,000 a second is under 30 ms, and 600,000 a second are served within
 55 ms. One bank that floods with full requests adds 30 to 50 ms to another's p99. [results/](2027-01-02-flow-control.md) has those runs.
-The rest of this page predates the present [flow control](../docs/design/flow-control.md) and write path.
+The rest of this page predates the present [flow control](../../docs/design/flow-control.md) and write path.
 
 ## The machine
 
 A virtual machine with 32 cores (AMD EPYC) and one disk ran all six replicas and the load, and nothing else. Its host took away 0.1 to 2 cores over a run, and up to 10 for seconds on end.
-Alone, in one trial just after these runs, its disk took 20 GB at 820 MB/s, where the targets assume 2 GB/s. The replicas ran as root, and so could [raise their threads' priority](../docs/operations.md#slow-writes).
+Alone, in one trial just after these runs, its disk took 20 GB at 820 MB/s, where the targets assume 2 GB/s. The replicas ran as root, and so could [raise their threads' priority](../../docs/operations.md#slow-writes).
 
 The load is an outside audit's, which knows mendlog only by its contract, and replays the whole log against every answer. Every promise held in every run, though the baseline's
-left out the closing scrub. The code is that of a5e3aa8 unless another commit is named. All its runs are shown, in order, but for a few with a profiler or with the data in memory, which are [in the journal](../journal/peak-latency.md#the-load-stalls-too).
+left out the closing scrub. The code is that of a5e3aa8 unless another commit is named. All its runs are shown, in order, but for a few with a profiler or with the data in memory, which are [in the journal](../peak-latency.md#the-load-stalls-too).
 
 ## Against the baseline
 
-The [baseline](../journal/baseline.md) (09d6704) and the present code, in turn.
+The [baseline](../baseline.md) (09d6704) and the present code, in turn.
 
 | | Baseline | Now | Target |
 |---|---|---|---|
@@ -35,7 +35,7 @@ The [baseline](../journal/baseline.md) (09d6704) and the present code, in turn.
 
 - **Two pairs of `peak` were better than the baseline, and the third far worse.** In that run the disk finished 430 writes a second for two seconds, where it usually finishes 22,000, and the host then took 5 to 10 cores for twenty more.
   We have now seen such a stop in three of our last six runs and in none of the baseline's six, and do not know whether that is luck.
-- **`bulk` is no faster than the baseline.** The disk decides. With the data in memory it has run at 2.4 million. See [journal/bulk-rate.md](../journal/bulk-rate.md).
+- **`bulk` is no faster than the baseline.** The disk decides. With the data in memory it has run at 2.4 million. See [journal/bulk-rate.md](../bulk-rate.md).
 
 ## The other targets
 
@@ -53,13 +53,13 @@ The [baseline](../journal/baseline.md) (09d6704) and the present code, in turn.
 - **The code has not got slower since,** as far as three more pairs in turn on this machine can show. `sites` had 100, 73, 110 at edf1d87 and 95, 92, 93 now. `rot` had 24, 22, 18 and 47, 20, 22; the host took 2.5 cores during the 47.
 - `rot` has the load of `peak` with a million accounts. Its median second had a p99 of 14, 22, 20 ms, much like that of `peak`, so the machine seems more to blame than the damage.
 - In `sites` the median second had 47, 43, 37 ms, against 17 to 23 on the Xeon. The delays between sites run in the audit's process, which was itself 4 to 9 ms late at p99.
-- **The load stalls itself, at fixed moments:** for about 50 ms in second 76 of `peak`, and for 50 to 100 ms in seconds 70 and 74 of `sites`, which is most of why its worst p99 is so far above its usual. See [the journal](../journal/peak-latency.md#the-load-stalls-too).
+- **The load stalls itself, at fixed moments:** for about 50 ms in second 76 of `peak`, and for 50 to 100 ms in seconds 70 and 74 of `sites`, which is most of why its worst p99 is so far above its usual. See [the journal](../peak-latency.md#the-load-stalls-too).
 - The ten minutes were `mendlog bench`'s, with 40 million accounts, and two replicas' data in memory since the disk has room for only four. Their median second had a p99 of 11, 9 and 10 ms, and their worst ten seconds 19, 459 and 303.
 - `bulk-40m` begins by writing 14 GB of accounts, so most of it runs after the disk has slowed.
 
 ## Overload, floods and slow replicas
 
-Three runs each, of `scripts/bench/overload.py`. [journal/overload.md](../journal/overload.md) has the designs, and the figures of earlier commits.
+Three runs each, of `scripts/bench/overload.py`. [journal/overload.md](../overload.md) has the designs, and the figures of earlier commits.
 
 | | Aim | Measured | |
 |---|---|---|---|
@@ -84,7 +84,7 @@ Three runs each, of `scripts/bench/overload.py`. [journal/overload.md](../journa
 longest wait then was 416 to 496 ms (up to 1.3 s on busier hosts). **With no fault the median second's p99 was 53 to 57 ms, which misses the 35 aimed for.** It used to pass a second at times, because the load's
 machine dropped packets; it carried all 900 banks on one interface. See [performance-six-machines.md](2027-01-01-six-machines.md).
 
-Memory, disk, restarts and rebuilding are in [capacity.md](../docs/sizing.md).
+Memory, disk, restarts and rebuilding are in [capacity.md](../../docs/sizing.md).
 
 With TLS, `mendlog bench` kept 85% of its rate in single transfers (351,000 against 412,000 a second, medians of three alternate runs).
 A rolling restart of all six under 60,000 a second lost nothing, and paused for 72, 81 and 186 ms in three runs. Those are of ef2d973, on B.

@@ -39,5 +39,5 @@ By then the last two runs of 2245b39e had held durable, ordered, once and rules.
 - `bulk` was slower in all three pairs, by 6 to 19%, and its p50 is 12 ms longer. But its rate follows the shared disk, and the two ranges overlap.
 - `mixed` and `bulk` are within the noise of [5e0173bb's runs](2027-01-02-cost-of-the-round.md), so the fixes since then show no further cost on these loads. That page's `peak` was a shorter one.
 
-Later fixes, to founding ([E118](../journal/bugs/E118.md)) and to the archive ([F11](../journal/bugs/F11.md)), were not timed.
-The fixes were not timed one by one. These loads do not measure slow disks ([A170](../journal/bugs/A170.md)) or one bank's best rate between sites ([A171](../journal/bugs/A171.md)).
+Later fixes, to founding ([E118](../bugs/E118.md)) and to the archive ([F11](../bugs/F11.md)), were not timed.
+The fixes were not timed one by one. These loads do not measure slow disks ([A170](../bugs/A170.md)) or one bank's best rate between sites ([A171](../bugs/A171.md)).

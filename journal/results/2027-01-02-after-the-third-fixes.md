@@ -6,7 +6,7 @@
 
 | Commit | Run | Result |
 |---|---|---|
-| 8f46f221 | On submission | **Failed** 13 process tests, by [F25](../journal/bugs/F25.md) |
+| 8f46f221 | On submission | **Failed** 13 process tests, by [F25](../bugs/F25.md) |
 | 8f46f221 | The process tests alone, to find out why | **Failed** 12, in 225 s |
 | f8d7bbf0 | A fresh clone, on two cores | Passed, in 1,849 s |
 | c55db1b6 | Beside other work | Passed, in 734 s |
@@ -17,8 +17,8 @@ The host took 45% of the processor during the second run. It has taken almost no
 
 ## Flow control
 
-`make flow-control` **fails** at 64d06ca5, with 11 misses in 200 runs. Nine of them pass without [A53](../journal/bugs/A53.md)'s fix. Shares stayed fair, and every backlog drained in time.
-See [A170](../journal/bugs/A170.md) and [A171](../journal/bugs/A171.md). The limits are unchanged.
+`make flow-control` **fails** at 64d06ca5, with 11 misses in 200 runs. Nine of them pass without [A53](../bugs/A53.md)'s fix. Shares stayed fair, and every backlog drained in time.
+See [A170](../bugs/A170.md) and [A171](../bugs/A171.md). The limits are unchanged.
 
 ## Not run
 

@@ -16,7 +16,7 @@ The outside audit checked the answers of its workloads, without its scrub except
 | Processor for a transfer, µs | 73, 73, 76 | 24, 24, 24 | 3.1 | 2.5 | **Missed** |
 | `sites` (14 s): p50 | 17.9, 16.4, 16.0 | 13.1, 13.1, 12.9 | 1.26 | 1.15 | **Missed** |
 
-The second run of `peak` had a pause of 128 ms. [The journal](../journal/where-a-payment-waits.md) has the profile. In turn with 685332b, for 9 s with
+The second run of `peak` had a pause of 128 ms. [The journal](../where-a-payment-waits.md) has the profile. In turn with 685332b, for 9 s with
 a million accounts †, p50 was 4.8, 4.9, 5.2 ms against 5.0, 4.8, 5.1, and a transfer took 70 µs in all three against 74, 73, 73. The median second's
 p99 was 9.6, 13.2, 11.8 against 11.7, 10.5, 10.2. So processor time fell by 4%, and the wait did not change.
 
@@ -55,7 +55,7 @@ e84d691 ran on another machine of the same kind, in turn with 0617046, which had
 - On six machines, four of the six runs were stopped during the audit's closing checks, so their answers are unchecked.
 - In the simulator, 195 of 200 runs met their requirements, against 188 before, so `make flow-control` still fails. Three floods missed the limit on
   the small bank's p99 by 1%, and two overloads missed theirs by 7% and 14%.
-- The attacks and the memory limits in [sizing](../docs/sizing.md) were not measured again after the [allocator changed](../journal/allocator.md).
+- The attacks and the memory limits in [sizing](../../docs/sizing.md) were not measured again after the [allocator changed](../allocator.md).
 
 ## Later runs
 
@@ -66,6 +66,6 @@ The rows above were measured before receipts and several fixes. These are of 7dc
 - **The audit's eleven scenarios** passed at 7dc0136 and at c27f948. So did `faults`, `payments` and `mixed` with an archive and `--keep 0s`, where `mixed` had a p99 of 33 ms.
 - **`headroom`** at c27f948 had a worst p99 of **266**, 41 and 42 ms. The miss came from one pause of 105 ms, which is unexplained; its other seconds had a p99 of 28 to 49 ms at the full rate.
   [Three more runs](2027-01-02-old-and-new.md), on a busy host, had 145, **324** and 102 ms.
-- **900 followers** now have a lag of 38 to 39 ms at p99, and cost 1.20, 1.24 and 1.23 times the processor time. [Before that change](../journal/feeds.md#how-often-followers-are-woken) they cost 1.22 to 1.44 times.
+- **900 followers** now have a lag of 38 to 39 ms at p99, and cost 1.20, 1.24 and 1.23 times the processor time. [Before that change](../feeds.md#how-often-followers-are-woken) they cost 1.22 to 1.44 times.
 - **A flood of 10,000s** kept 79% of its rate, and the small bank's worst second's p99 rose by 48 ms, so that target is still **missed**. A second run, beside six compilers, had 85% and 175 ms.
 - **`make flow-control`** passed all its 200 runs shortly before receipts were added.

@@ -1,10 +1,10 @@
 # The promises, checked a fourth time
 
-A reviewer who wrote none of mendlog checked [the saved list](../testing/black-box/PROMISES.md) at 6af1c424, before the last fixes.
+A reviewer who wrote none of mendlog checked [the saved list](../../testing/black-box/PROMISES.md) at 6af1c424, before the last fixes.
 Every replica was a process of a release build, on one machine with 32 cores, with its disk in memory. Other work kept every core busy, but these runs had priority over it.
 The host never took more than 2% of the processors.
 
-**No run lost an acknowledged payment or paid twice.** The only wrong answers came from 2245b39e before its upgrade, and each was [D2](../journal/bugs/D2.md).
+**No run lost an acknowledged payment or paid twice.** The only wrong answers came from 2245b39e before its upgrade, and each was [D2](../bugs/D2.md).
 **Of 37 runs, one failed:** [`hostile`](#hostile-an-honest-banks-p99-was-105-ms), by its limit on latency.
 
 ## The runs
@@ -20,7 +20,7 @@ The host never took more than 2% of the processors.
 The runs of ten minutes had [the same settings and seeds as before](2027-01-02-promises-third-check.md#three-runs-of-ten-minutes), and the mended recorder. The longest pause in writes with no excuse was 1.0 s in the first, 1.3 s in the second,
 and 1.4 s in the shorter runs of the lab. In `upgrade` no pause was over 100 ms. The sections below list the other runs, which were made only to diagnose.
 
-**Not run:** `figures`, `readme`, and the ten minutes at 150,000 a second. `room` and `lab-strangers` passed although [E105](../journal/bugs/E105.md) and [F10](../journal/bugs/F10.md) were not yet fixed: each shows its bug only now and then.
+**Not run:** `figures`, `readme`, and the ten minutes at 150,000 a second. `room` and `lab-strangers` passed although [E105](../bugs/E105.md) and [F10](../bugs/F10.md) were not yet fixed: each shows its bug only now and then.
 
 ## `hostile`: an honest bank's p99 was 105 ms
 
@@ -34,7 +34,7 @@ That was beside one bank's flood of 2.8 million holds, against a limit of 50. No
 | 6af1c424 | 52, 47, 77, 55, 91, 41 | 32, 31, 39, 31, 33, 33 |
 
 In the last row no call took over 46 ms. The script pays every 20 ms on one connection, and waits for each answer, so a series of calls of 25 ms builds a queue in the script.
-One call in ten now takes over 21 ms. The likely cause is the wait that [A53](../journal/bugs/A53.md) added between those commits. The machine had a part too: the primary's busiest threads waited 2 s in 10 for a core.
+One call in ten now takes over 21 ms. The likely cause is the wait that [A53](../bugs/A53.md) added between those commits. The machine had a part too: the primary's busiest threads waited 2 s in 10 for a core.
 The documents give this limit for a quiet machine, and none was to be had. So **the check fails on a busy machine, and the promise is neither confirmed nor refuted.** The script is unchanged.
 
 ## What the last check left unexplained
@@ -42,7 +42,7 @@ The documents give this limit for a quiet machine, and none was to be had. So **
 ### The pauses before the upgrade: the checker was wrong
 
 `upgrade` had failed with pauses of 316 and 378 ms, against 300, while all six still ran 2245b39e. While it sets up, the recorder makes one write at a time, and it opened each connection at its first call.
-`bench` opens 900 from the same address at about that time, and [handshakes from one address wait for each other](../docs/security.md#what-is-not-defended). So a handshake was taken for a pause in all writes.
+`bench` opens 900 from the same address at about that time, and [handshakes from one address wait for each other](../../docs/security.md#what-is-not-defended). So a handshake was taken for a pause in all writes.
 
 | While `bench` starts, three times each | Slowest new connection, ms | Slowest write on an open one, ms |
 |---|---|---|
@@ -70,7 +70,7 @@ During each of the twelve latest, a thread of that process that only sleeps and 
 
 ### The ten minutes that met A14: the verdict was right, but it took one more fault
 
-The real cluster had committed nothing since the copy was made, as [A14](../journal/bugs/A14.md) needs. But a copy that has pruned is normally found out by the archive. In that run, one of the two stores was emptied
+The real cluster had committed nothing since the copy was made, as [A14](../bugs/A14.md) needs. But a copy that has pruned is normally found out by the archive. In that run, one of the two stores was emptied
 1.8 s after the cold start, and a network fault covered those seconds. Five real disks were started beside one from a copy that had pruned, once in each of these ways:
 
 | The stores | Result |
@@ -92,7 +92,7 @@ In a run with priority and eight short loads, it kept up.
 
 ## Every row
 
-*Held* means in these runs, and no more. An open bug breaks its row whether or not a run shows it. These are the bugs that were listed as open at 6af1c424, with E105. [The index](../journal/bugs/README.md) has those found or fixed since.
+*Held* means in these runs, and no more. An open bug breaks its row whether or not a run shows it. These are the bugs that were listed as open at 6af1c424, with E105. [The index](../bugs/README.md) has those found or fixed since.
 
 | Rows | Result |
 |---|---|

@@ -5,7 +5,7 @@ All on one 32-core machine. [The check of the promises](2027-01-02-promises-afte
 
 ## Fresh seeds
 
-At 0d8b5118. The reviews of each fix ran smaller batches of their own, which the pages in [journal/bugs/](../journal/bugs/README.md) describe.
+At 0d8b5118. The reviews of each fix ran smaller batches of their own, which the pages in [journal/bugs/](../bugs/README.md) describe.
 
 | Replicas | First seed | Seeds | Failed |
 |---|---|--:|--:|
@@ -19,9 +19,9 @@ All five failures were stalls. None lost an entry or gave a wrong answer.
 
 | Seed | What happened | Since |
 |---|---|---|
-| 2640596032002326 | A retry waited for 18,000 reads | Fixed: [D17](../journal/bugs/D17.md). The seed passes with that fix alone |
-| 2640596032000729 | One replica never decided whose directory it had | Open: [A12](../journal/bugs/A12.md). Random runs now avoid it, and expected failures show it |
-| 2816849370002111, 426523650001456 | No view formed, because a block that may have been acknowledged had no intact copy, beside old or empty disks | **Not resolved.** From the traces, this is the wait that [A3](../journal/bugs/A3.md) costs at three and five replicas, and the simulator does not put the block back |
+| 2640596032002326 | A retry waited for 18,000 reads | Fixed: [D17](../bugs/D17.md). The seed passes with that fix alone |
+| 2640596032000729 | One replica never decided whose directory it had | Open: [A12](../bugs/A12.md). Random runs now avoid it, and expected failures show it |
+| 2816849370002111, 426523650001456 | No view formed, because a block that may have been acknowledged had no intact copy, beside old or empty disks | **Not resolved.** From the traces, this is the wait that [A3](../bugs/A3.md) costs at three and five replicas, and the simulator does not put the block back |
 | 69098638001568 | A lone replica was still replaying its log, with steady progress, when the time ran out | **Not resolved.** Why the replay was slow has not been examined |
 
 `make evaluation` at the same commit gave the same counts as before, with no wrong case.
@@ -63,7 +63,7 @@ Three of the rows were run again twenty minutes later, once for each release, bu
 | `hold_flood` | 15.2 and 95.6, **failed** | 3.7 and 29.2 |
 
 The two runs of 6faa074a disagree, and the first was twice as slow even with no attack. One pass does not clear a failure, so
-[D7](../journal/bugs/D7.md) stays open, and the other failed rows are [D23](../journal/bugs/D23.md).
+[D7](../bugs/D7.md) stays open, and the other failed rows are [D23](../bugs/D23.md).
 
 ## The audit
 
@@ -73,6 +73,6 @@ At 6faa074a, on a busy machine, `scenario all` and the workloads `faults` and `p
 
 | Commit | Result |
 |---|---|
-| e2f12230 | Two tests with S3 timed out, at a load average of 160. The test's S3 server was the cause: [B52](../journal/bugs/B52.md) |
+| e2f12230 | Two tests with S3 timed out, at a load average of 160. The test's S3 server was the cause: [B52](../bugs/B52.md) |
 | 19dbbc35 | Passed |
 | 9140a162 | `a_repeated_payment_is_resolved_after_its_first_entry_has_left_the_window` gave up after 60 s, while still filling the window. It ran at low priority beside the check of the promises, at a load average of up to 510, and took 51 s to reach its first pruning. The test was not changed |

@@ -2,7 +2,7 @@
 
 On six separate machines, mendlog **holds 150,000 single transfers a second through the loss of the primary's site,** with a longest wait of
 about half a second, and takes **1.3 to 2.3 million a second in full batches,** against a target of 450,000. With sites 10 ms apart, **p99 is about 55 ms,
-and misses the 35 that is aimed for.** It used to be over a second at times: [the journal](../journal/packets.md) says why.
+and misses the 35 that is aimed for.** It used to be over a second at times: [the journal](../packets.md) says why.
 These runs had a client that kept a gap between its writes. That has been removed, so to repeat them, spread the load over two machines.
 
 Each replica had a virtual machine with 4 cores (AMD EPYC) and 16 GiB, and the load one with 8, near all six.
@@ -44,7 +44,7 @@ A few answers end a pause, so it flatters: most stopped for about 250 ms. The ho
 **Other runs, some worse.** An earlier series, before the last fix, had whole-run p99s of 65 and 65 against 1,720, 2,179 and 4,456, and longest waits of 778 and 762. It left too little
 time for `bench`'s check, so a third run gave no figures, and two of the old code's looked their transfers up in the next run's empty cluster.
 On a second set of machines, whose hosts took up to three of the load's cores, three 20 s runs of `d160b32` had median seconds' p99s of about 50, 110 and 140, and longest waits of 877, 516 and 705.
-Three with [one small change](../journal/packets.md#after-the-loss-of-a-site) had about 90, 95 and 140, and 520, 510 and 1,343.
+Three with [one small change](../packets.md#after-the-loss-of-a-site) had about 90, 95 and 140, and 520, 510 and 1,343.
 
 ## What bounds the wait
 
@@ -59,7 +59,7 @@ Runs of 20 s with no fault, on the first set of machines and seven more. With tw
 
 So the waits of a second came from the load's one interface, and not from the replicas. Nor do more cores help, though the hosts took one or two of those eight.
 Even at 60,000 a second, p99 was 33 ms in a quiet hour (`f659242`) and 51 in a busy one (`d160b32`). These machines cannot show whether better ones would meet the target.
-In these runs the new code had stray seconds at 110 to 160 ms that the old did not, which is [not explained](../journal/packets.md#after-the-loss-of-a-site).
+In these runs the new code had stray seconds at 110 to 160 ms that the old did not, which is [not explained](../packets.md#after-the-loss-of-a-site).
 
 **Ten minutes** of `f659242` at 150,000 a second, with no added delay, answered all 90 million transfers with **no view change**
 and no pause over 56 ms, and left 10.4 GB on each disk. Its p99 was 1,507 ms, and clients changed replica 176,000 times. It has not been repeated.
@@ -84,7 +84,7 @@ make small batches, which are not relayed: in the ten minutes the primary sent 3
 
 ## When links are full
 
-These are earlier runs, on one machine with capped links. The reasoning is in [the journal](../journal/copies-on-the-wire.md).
+These are earlier runs, on one machine with capped links. The reasoning is in [the journal](../copies-on-the-wire.md).
 
 ### The set-up
 

@@ -19,7 +19,7 @@ failed during the attacks, and the loads were short. So this says nothing about 
 | One transfer dated 59 minutes ahead keeps entries in the ID window for that much longer, permanently | The horizon stayed at 0 with a window of 3 s, while 72,803 entries were pruned | Documented |
 | `GetStatus` shows a bank the archive's addresses and the free disk space | By calling it | Documented |
 
-[docs/security.md](../docs/security.md#what-is-not-defended) lists those that remain.
+[docs/security.md](../../docs/security.md#what-is-not-defended) lists those that remain.
 
 ## What held
 

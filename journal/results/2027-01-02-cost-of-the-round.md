@@ -3,7 +3,7 @@
 2245b39e against 5e0173bb, alternately, three times each, with no warm-up, on an idle 32-core virtual machine (AMD EPYC) with one disk. The loads were the
 audit's `mixed` and `bulk` in full, and its `peak` **cut down** to a million accounts and 20 s at 150,000 a second, [as before](2027-01-02-cost-of-the-first-fixes.md).
 The full `peak`, with 40 million accounts, was not run, for lack of time. Every run held all the audit's checks, and `peak` and `mixed` kept up with the rate offered.
-5e0173bb is the commit that records every commit first ([A53](../journal/bugs/A53.md)). Later fixes were not timed. Nothing was tuned.
+5e0173bb is the commit that records every commit first ([A53](../bugs/A53.md)). Later fixes were not timed. Nothing was tuned.
 
 | Load | Figure | 2245b39e | 5e0173bb |
 |---|---|---|---|
@@ -32,5 +32,5 @@ The full `peak`, with 40 million accounts, was not run, for lack of time. Every 
 - `bulk`'s rate follows the shared disk, and shows no difference beyond its noise. Its waits are somewhat longer.
 
 The fixes were not timed one by one. [Before A53's](2027-01-02-after-the-second-fixes.md#cost), in another benchmark, `mixed` had a p50 of 29 to 30 ms.
-So about 13 ms of the 30 came earlier, probably with [C19](../journal/bugs/C19.md), and about 17 ms probably with A53.
-These loads do not measure slow disks ([A170](../journal/bugs/A170.md)) or one bank's best rate between sites ([A171](../journal/bugs/A171.md)).
+So about 13 ms of the 30 came earlier, probably with [C19](../bugs/C19.md), and about 17 ms probably with A53.
+These loads do not measure slow disks ([A170](../bugs/A170.md)) or one bank's best rate between sites ([A171](../bugs/A171.md)).

@@ -10,7 +10,7 @@ There were six virtual machines with 4 cores, in three sites 10 ms apart, and a 
 connections used TLS. Their traffic passed through tunnels that use the machines' processors, so times are only a guide.
 Each run lasted two minutes and offered about 100,000 transfers a second:
 
-- 20,000 from [the witness](../testing/black-box/README.md): 600 clients as the operator, and 12 as three banks, two of which had low limits.
+- 20,000 from [the witness](../../testing/black-box/README.md): 600 clients as the operator, and 12 as three banks, two of which had low limits.
 - 80,000 from `mendlog bench`, as 300 banks, with 20% holds. 100 of the banks followed their feeds.
 - A few payments through `mendlog pay`, sent again under the same ID by new clients. Two banks used every ID.
 

@@ -1,11 +1,11 @@
 # Faults under load, 1 January 2027
 
-Runs of the black-box checker (then called the witness) against [the guarantees](../docs/guarantees.md), newest first.
+Runs of the black-box checker (then called the witness) against [the guarantees](../../docs/guarantees.md), newest first.
 
 ## The last run
 
-Since [the whole check](#the-whole-check), the replica has changed in [how large reads wait](../journal/large-reads.md), [how long it waits for stalling peers](../journal/stalls.md) and
-[which readings of their clocks it trusts](../journal/cluster-clock.md#a-pause-that-a-step-back-hid). After each change, someone who had not written it ran the witness again, on one machine.
+Since [the whole check](#the-whole-check), the replica has changed in [how large reads wait](../large-reads.md), [how long it waits for stalling peers](../stalls.md) and
+[which readings of their clocks it trusts](../cluster-clock.md#a-pause-that-a-step-back-hid). After each change, someone who had not written it ran the witness again, on one machine.
 
 | | Clusters; faults | Acknowledged entries found | Reads compared | Operations through Porcupine | Longest pause in writes; with four free of faults | Runs that failed |
 |---|---:|---:|---:|---:|---:|---:|
@@ -26,9 +26,9 @@ The witness never suspends a monotonic clock. It was the simulator that found ho
 
 It ran on `edf1d87`. Fifteen clusters suffered 1,511 faults, each was checked to its end, and **no promise broke**.
 
-**It ran on one machine**, in [the witness's lab](../testing/black-box/README.md). Each replica had its own network namespace, clock and ext4 image, and the images were in memory.
+**It ran on one machine**, in [the witness's lab](../../testing/black-box/README.md). Each replica had its own network namespace, clock and ext4 image, and the images were in memory.
 A power cut there drops all that the file system has not flushed. But it cannot show what a real disk does with its cache or a half-written sector, nor a real network, a reboot, or clocks that drift.
-Only [earlier commits](#earlier-runs-on-separate-machines) have run on separate machines, so the present rule for [time](../docs/design/time.md) and the latest changes to the client have not.
+Only [earlier commits](#earlier-runs-on-separate-machines) have run on separate machines, so the present rule for [time](../../docs/design/time.md) and the latest changes to the client have not.
 
 At full load, 120,000 transfers a second were singles from 900 clients of `mendlog bench`, and 30,000 came from the witness's 900, in requests of mixed sizes. The slower clusters had the witness's alone.
 Faults of machines and of the network were drawn apart, and overlapped. Up to five clusters and the simulator shared 32 cores, which was too few: the load average was mostly 60 to 80.
@@ -107,11 +107,11 @@ Machine time ran out, and four clusters were stopped while their logs were being
 No run had a wrong answer, a lost transfer, a replica that died by itself, or a disk that failed `verify`. They found:
 
 - *Holds expired early, with only two wrong clocks.* On `20e6129`, two replicas were an hour slow and a one-way partition silenced two others. The log's time stood still, and leapt at the heal, and 7,170 holds expired early
-  in real time. With that case dealt alone, `20e6129` expired 59,412 early, and `2000cd4` none of 1.2 million. A primary that had just started could still be misled, until `9d1a37b`. See [the journal](../journal/cluster-clock.md).
+  in real time. With that case dealt alone, `20e6129` expired 59,412 early, and `2000cd4` none of 1.2 million. A primary that had just started could still be misled, until `9d1a37b`. See [the journal](../cluster-clock.md).
 - *A roster lost everywhere is slow to make again.* The pause of 9.8 s followed the loss of one roster block on all six, and a power cut. That forces a replay from the first entry, so it grows with the log.
 - *A backlog outlived its storm.* On `20e6129`, `bench` shed nothing and waited 17 s at most. Under harsher faults on `2000cd4`, three of them shed 1%, 5% and 11%. Two waited up to 161 s, had 1.1 million transfers fail, and never learned the
   outcomes of 244,000. The largest client fell a whole deadline behind, then sent payments too late to be answered, and resolved them too slowly: 161 s is four deadlines. The client is mended, and the limit on one stream that
-  probably held it back is raised. See [the journal](../journal/backlog.md).
+  probably held it back is raised. See [the journal](../backlog.md).
 
 Two broken builds of `20e6129` ran there too, in two clusters each, and all four failed. Without flushes, entries were lost on all six. With `rule-12-a-read-forgets-the-shared-ack`, there were 224 and 276 stale reads, and Porcupine refused.
 Three clusters of the sound build held while their `spent-` files were deleted.

@@ -1,6 +1,6 @@
 # The archive's runbooks, followed literally
 
-A reader who had not written them followed [docs/archive.md](../docs/archive.md) with six real processes on one very busy machine. It used a debug build of be5ba2d1,
+A reader who had not written them followed [docs/archive.md](../../docs/archive.md) with six real processes on one very busy machine. It used a debug build of be5ba2d1,
 mutual TLS, a `--config` file for each replica, `--geometry tiny`, and directories as stores.
 
 | Runbook | Result |
@@ -10,7 +10,7 @@ mutual TLS, a `--config` file for each replica, `--geometry tiny`, and directori
 | A lost index, and `archive repair` | Repaired. `verify` had also called the index's log blocks damaged, which the page now says |
 | Lost entries: put them back, or `accept-loss` | As written, once a read had found the loss. `mendlog scrub` did not find it within a minute. Until the loss was accepted, `mendlog log` blamed a slow archive first, and then quoted the status |
 | Two URLs for one store | `duplicate`, and payments went on |
-| Old disks, and back to the current ones | **One payment was taken before the halt:** [B72](../journal/bugs/B72.md). The way back worked |
+| Old disks, and back to the current ones | **One payment was taken before the halt:** [B72](../bugs/B72.md). The way back worked |
 | A copy wrote the entries: restart one at a time, and replace the store | As written |
 | Two logs, and `--branch` | Both were listed. With two forks it asks for a second `--branch`, which the page now says. No such restore was carried out |
 | Restoring, steps 1 to 7, from three disks, starting machine by machine | Nothing was lost. An empty replica refused step 4 until the operator's certificate was given, so step 1 now says to stop those |
@@ -32,7 +32,7 @@ most through `runuser`. The rows for two sites, the banks and the later store us
 
 | Runbook | Result |
 |---|---|
-| `archive identify` with both stores, a wrong geometry, and correcting a mistake | As written. With a lagging store alone, 6af1c424 then planned a short restore: [B96](../journal/bugs/B96.md) |
+| `archive identify` with both stores, a wrong geometry, and correcting a mistake | As written. With a lagging store alone, 6af1c424 then planned a short restore: [B96](../bugs/B96.md) |
 | `--yes` with unread history, and `--allow-unread-history` | As written, with the limit lowered by its flag for tests |
 | Another size, from the archive alone | Three replicas started, had the right balance, and took a payment |
 | Step 4 killed during its check of a damaged store, and run again beside the new cluster | As written. `archive verify` failed before, and passed afterwards |

@@ -1,6 +1,6 @@
 # Planted bugs
 
-Every patch in [testing/planted-bugs/](../testing/planted-bugs/README.md), on one shared machine with 32 cores, four at a
+Every patch in [testing/planted-bugs/](../../testing/planted-bugs/README.md), on one shared machine with 32 cores, four at a
 time. The first run caught 499 of 517. No miss showed a bug in the product, and no patch was deleted.
 
 ## Runs

@@ -1,6 +1,6 @@
 # Batches of random seeds, 2 January 2027
 
-Every batch was of fresh seeds, with six replicas. [The journal](../journal/simulator-bugs.md#three-in-212600-and-a-near-miss) explains each failure.
+Every batch was of fresh seeds, with six replicas. [The journal](../simulator-bugs.md#three-in-212600-and-a-near-miss) explains each failure.
 The large batches ran on virtual machines with eight cores each (AMD EPYC), and the small ones on one shared machine. The first two, and those from c39347c on, used
 `mendlog simulate`. The rest called the same function from a small program that was built with profile-guided optimization.
 
@@ -16,7 +16,7 @@ The large batches ran on virtual machines with eight cores each (AMD EPYC), and 
 | 948b512 with the fix in 42fb4fa | 4400000000000 | 6 | 56,748 | 0 | |
 | The same | 4195000000000 | 1 | 5,496 | 0 | |
 | a8ef8f6 | 4196000000000 | 1 | 3,782 | 0 | |
-| c39347c | 5000000000000 | 30 | 281,300 | 1 | [State transfer fetched one tiny segment in each round trip](../journal/simulator-bugs.md#one-tiny-segment-in-each-round-trip) |
+| c39347c | 5000000000000 | 30 | 281,300 | 1 | [State transfer fetched one tiny segment in each round trip](../simulator-bugs.md#one-tiny-segment-in-each-round-trip) |
 | 664c3fa with that fix | 5100000000000 | 1 | 6,500 | 0 | |
 | 7dc0136 | 6000000000000 | 30 | 471,100 | 1 | The only block to splice from was in the archive |
 | 49b5254 | 7000000000000 | 30 | 440,700 | 6 | A restore looked in only one store for a block to splice from (twice); a scrub never went back for blocks that it had skipped. Three checks were wrong |

@@ -37,7 +37,7 @@ c1951b7 is the last release without receipts. 7dc0136 has them, unless `MENDLOG_
 
 ## Receipts again, and flow control, at f840c47
 
-f840c47 has the [faster hashing](../journal/receipt-tree.md#cutting-the-processor-time). It ran in turn with c1951b7, on `peak` shortened as above and with no archive.
+f840c47 has the [faster hashing](../receipt-tree.md#cutting-the-processor-time). It ran in turn with c1951b7, on `peak` shortened as above and with no archive.
 "Cores taken" are those that the host took during the worst ten seconds. No run was repeated.
 
 | Commit | Receipts | p50, ms | The median second's p99 | Worst p99 | Processor, µs | Cores taken |

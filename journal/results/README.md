@@ -1,8 +1,8 @@
 # Results
 
 Dated measurements, each with its commits and machines. A page describes the code as it was then, in the names used then
-([journal/names.md](../journal/names.md) translates them). [docs/performance.md](../docs/performance.md) and
-[docs/sizing.md](../docs/sizing.md) summarize the latest.
+([journal/names.md](../names.md) translates them). [docs/performance.md](../../docs/performance.md) and
+[docs/sizing.md](../../docs/sizing.md) summarize the latest.
 
 | Date | Page | Covers |
 |---|---|---|

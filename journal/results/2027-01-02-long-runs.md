@@ -7,15 +7,15 @@ operator's steps. The runs had only the idle time of one busy 32-core machine, w
 
 | Commit | Kind | Seed | What happened | Bug |
 |---|---|--:|---|---|
-| 53f35f62 | Five replicas | 713000010000499 | No view formed beside an empty replica | [A145](../journal/bugs/A145.md), [A146](../journal/bugs/A146.md), and their sibling [A148](../journal/bugs/A148.md) |
-| a746ab25 | Three replicas | 714000020000026 | No view formed after one change of addresses | [A147](../journal/bugs/A147.md) |
-| a746ab25 | The operator's steps | 714000070000185 | A restore to a position lost an acknowledged payment with no warning. It fails at 8f46f221 too | [B90](../journal/bugs/B90.md) |
+| 53f35f62 | Five replicas | 713000010000499 | No view formed beside an empty replica | [A145](../bugs/A145.md), [A146](../bugs/A146.md), and their sibling [A148](../bugs/A148.md) |
+| a746ab25 | Three replicas | 714000020000026 | No view formed after one change of addresses | [A147](../bugs/A147.md) |
+| a746ab25 | The operator's steps | 714000070000185 | A restore to a position lost an acknowledged payment with no warning. It fails at 8f46f221 too | [B90](../bugs/B90.md) |
 
 All are fixed, each with a scripted test that failed without its fix. The three seeds now pass, which proves little, since any change moves what a seed does.
 
 ## The evaluation and the enumeration
 
-At 805e6ff2 the evaluation gave exactly [the documented counts](../docs/design/testing.md#pars-experiments), with no wrong case. The enumeration of three faults
+At 805e6ff2 the evaluation gave exactly [the documented counts](../../docs/design/testing.md#pars-experiments), with no wrong case. The enumeration of three faults
 **did not finish** there: it was stopped after about 30 core-minutes, before it had printed a result. An earlier start of both, at 21747893, was stopped within three minutes.
 
 ## Every run
@@ -93,7 +93,7 @@ In all, 27,023 seeds ran, 1,925 of them at the last commit: 9,500 `six`, 3,150 `
 
 ## After every commit began to be recorded
 
-8,700 more ran with [A53](../journal/bugs/A53.md)'s last fix, and none failed. They lack only the fixes of B85 and A165.
+8,700 more ran with [A53](../bugs/A53.md)'s last fix, and none failed. They lack only the fixes of B85 and A165.
 
 | Commit | Kind | First seed | Last seed | Seeds | Failed | Core-seconds each |
 |---|---|--:|--:|--:|--:|--:|

@@ -9,15 +9,15 @@ The last two seeds below failed in the last few minutes of running, so more seed
 | Commit | Kind | Seed | What it showed | Now |
 |---|---|--:|---|---|
 | 6af1c424 | operator | 721000070000127 | The checker took a plan that kept the whole real log for a copy's | The checker is mended, and was reviewed |
-| 7c338aa6 | three | 723000020000209, 723000020001478 | A stall, [E114](../journal/bugs/E114.md) | Fixed |
-| 7c338aa6 | three | 723000020000826 | A stall, [E115](../journal/bugs/E115.md) | Partly fixed; the seed passes |
-| 7c338aa6 | three | 723000020001414 | A stall, [E117](../journal/bugs/E117.md) | Open |
-| 7c338aa6, 24724991, 2f3fc728 | one | 723000030001176, 724000030000488, 725000030000436 | Reads stop, [E116](../journal/bugs/E116.md) | Open |
-| 7c338aa6 | six | 723000000006317 | The simulator miscounted empty disks, [A176](../journal/bugs/A176.md) | The count is mended, and was reviewed |
-| 24724991 | six | 724000000002879 | A stall, [A177](../journal/bugs/A177.md) | Open; random runs now avoid it |
-| 2f3fc728 | six | 725000000002470 | A stall, [A178](../journal/bugs/A178.md) | Open |
-| 2f3fc728 | disasters | 725000040001167 | A replica counted as empty when the simulator did not expect it, [A179](../journal/bugs/A179.md) | Open |
-| 2f3fc728 | six | 725000000006486 | Reads stop, [E119](../journal/bugs/E119.md) | Open |
+| 7c338aa6 | three | 723000020000209, 723000020001478 | A stall, [E114](../bugs/E114.md) | Fixed |
+| 7c338aa6 | three | 723000020000826 | A stall, [E115](../bugs/E115.md) | Partly fixed; the seed passes |
+| 7c338aa6 | three | 723000020001414 | A stall, [E117](../bugs/E117.md) | Open |
+| 7c338aa6, 24724991, 2f3fc728 | one | 723000030001176, 724000030000488, 725000030000436 | Reads stop, [E116](../bugs/E116.md) | Open |
+| 7c338aa6 | six | 723000000006317 | The simulator miscounted empty disks, [A176](../bugs/A176.md) | The count is mended, and was reviewed |
+| 24724991 | six | 724000000002879 | A stall, [A177](../bugs/A177.md) | Open; random runs now avoid it |
+| 2f3fc728 | six | 725000000002470 | A stall, [A178](../bugs/A178.md) | Open |
+| 2f3fc728 | disasters | 725000040001167 | A replica counted as empty when the simulator did not expect it, [A179](../bugs/A179.md) | Open |
+| 2f3fc728 | six | 725000000006486 | Reads stop, [E119](../bugs/E119.md) | Open |
 
 Each run was stopped when there was a newer commit, so a range has gaps. One seed of `operator` runs three tests.
 
@@ -54,19 +54,19 @@ Each run was stopped when there was a newer commit, so a range has gaps. One see
 | 2f3fc728 | disasters | 725000040000000 | 725000040001399 | 1,400 | 1 | 0.33 |
 | 2f3fc728 | operator | 725000070000000 | 725000070002774 | 2,741 | 0 | 1.75 |
 
-After [F11](../journal/bugs/F11.md)'s fix, 5,075 more ran at 11c88426, from 726000000000000, and none failed: 2,475 `six`, 550 `three`, 575 `one`, 575 `disasters` and 900 `operator`.
+After [F11](../bugs/F11.md)'s fix, 5,075 more ran at 11c88426, from 726000000000000, and none failed: 2,475 `six`, 550 `three`, 575 `one`, 575 `disasters` and 900 `operator`.
 
 ## Other runs
 
 | Run | Commit | Result |
 |---|---|---|
-| `make evaluation` | 2f3fc728 | Exactly [the documented counts](../docs/design/testing.md#pars-experiments), and no wrong case |
+| `make evaluation` | 2f3fc728 | Exactly [the documented counts](../../docs/design/testing.md#pars-experiments), and no wrong case |
 | `make enumeration` | 6af1c424 | Passed, in 76 core-minutes. It was not run on later fixes |
 | `make soak` | 24724991 | Passed. An earlier start ended at once, because its data directory did not exist |
-| `make attacks`, on an idle machine | ae30531e | 41 of 42 rows passed. `idle_connections` failed: see [D27](../journal/bugs/D27.md). The whole of it was not run again |
-| Six rows of `make attacks`, on an idle machine | 11c88426 | `idle_connections` **failed** again ([D28](../journal/bugs/D28.md)). `silent_sockets` (a p99 of 16 ms), `hold_flood` (36), `unfinished_handshakes` and two floods of hellos passed |
+| `make attacks`, on an idle machine | ae30531e | 41 of 42 rows passed. `idle_connections` failed: see [D27](../bugs/D27.md). The whole of it was not run again |
+| Six rows of `make attacks`, on an idle machine | 11c88426 | `idle_connections` **failed** again ([D28](../bugs/D28.md)). `silent_sockets` (a p99 of 16 ms), `hold_flood` (36), `unfinished_handshakes` and two floods of hellos passed |
 | The tests of D28 and F12, once each on an idle machine | 54464981 | Neither showed its bug |
 | CI | 43d289c7, 9d73df97 | Passed |
-| CI, beside the check of the promises, at a load of 190 | 338235bb | **Failed** two tests. One showed [E118](../journal/bugs/E118.md). In the other, `each_identity_may_make_its_own_calls_and_no_others`, a handshake took over the 5 s allowed, probably for want of a processor |
+| CI, beside the check of the promises, at a load of 190 | 338235bb | **Failed** two tests. One showed [E118](../bugs/E118.md). In the other, `each_identity_may_make_its_own_calls_and_no_others`, a handshake took over the 5 s allowed, probably for want of a processor |
 
 A last run of `make planted-bugs`, at 338235bb, was stopped before its first result, to leave the processors to CI. See [the earlier ones](2027-01-02-planted-bugs.md).

@@ -1,6 +1,6 @@
 # Ten bugs planted by a reviewer
 
-A reviewer who had written none of the code chose ten bugs from the code and [the guarantees](../docs/guarantees.md), before reading
+A reviewer who had written none of the code chose ten bugs from the code and [the guarantees](../../docs/guarantees.md), before reading
 any test. The code was that of ffe89f2. **The tests caught six. Four survived,** and each of those now has a test.
 
 | | Where | The bug | What it breaks | At first |
@@ -29,7 +29,7 @@ Three of the four survivors need an event to happen twice: a second use of an ID
 | 9 | `rule_18_a_disk_with_an_uncommitted_raise_requires_its_level_through_restarts` |
 
 Each fails with its bug, passes without it, and takes under a second. The eight Rust bugs are in
-[testing/planted-bugs/](../testing/planted-bugs/README.md). No real bug was found.
+[testing/planted-bugs/](../../testing/planted-bugs/README.md). No real bug was found.
 
 ## Method
 

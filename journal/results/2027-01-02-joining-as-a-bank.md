@@ -31,7 +31,7 @@ The cluster gave no wrong answer. All of these were in the documents, the comman
 |---|---|
 | The documented checks of a receipt left out its kind. A payer could void its own hold, and that receipt passed them all | The page lists every check. `receipt verify` prints what moved, and each client can tell whether an entry is a payment |
 | `receipt checkpoint --trusted RECEIPT` passed for a receipt whose entry had been changed, since it used only the checkpoint | It checks the entry too |
-| Nothing told a payee when to credit its customer. After each crash, posting again gave `HOLD_NOT_OPEN` for a hold that had been paid | [Being paid](../docs/clients.md#being-paid), and an example that a test runs |
+| Nothing told a payee when to credit its customer. After each crash, posting again gave `HOLD_NOT_OPEN` for a hold that had been paid | [Being paid](../../docs/clients.md#being-paid), and an example that a test runs |
 | The advice for `HOLD_NOT_OPEN` named the payer's statement, which a payee cannot read | It names `mendlog lookup` |
 | `resolve` returns a refusal where `pay` raises one, and no page said so | Documented |
 | Python took a `created_at` in seconds as a date in 1970. A new ledger accepts that, and one whose ID window has moved does not | It is refused at once |

@@ -20,9 +20,9 @@ audit's `mixed` and `bulk`, and its `peak` cut down to a million accounts and 20
 
 The fixes were not timed one by one. From how they work:
 
-- The 12 ms across sites, and about 1 ms at one site, are what [C19](../journal/bugs/C19.md) should cost. A request with a hold waits for one more
+- The 12 ms across sites, and about 1 ms at one site, are what [C19](../bugs/C19.md) should cost. A request with a hold waits for one more
   round trip, and in `mixed` most transfers share a request with a hold.
-- The tenth more bytes are the end marks of [A2](../journal/bugs/A2.md).
+- The tenth more bytes are the end marks of [A2](../bugs/A2.md).
 - `bulk` follows the shared disk, and shows no difference beyond its noise.
 
 The host took the most processor time from the first run of 49306969, which has the slowest `peak`.

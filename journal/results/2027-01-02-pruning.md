@@ -18,7 +18,7 @@ A later run of all three, at a load of up to 105, kept every promise too. It del
 
 ## The soak test
 
-Six replicas and 25 ID windows, just before commit 19e5e53, at a load of 120 to 240. **It passed.** The [samples](2027-01-02-soak.csv) are [plotted](../docs/sizing.md#the-soak-test).
+Six replicas and 25 ID windows, just before commit 19e5e53, at a load of 120 to 240. **It passed.** The [samples](2027-01-02-soak.csv) are [plotted](../../docs/sizing.md#the-soak-test).
 
 | | Second five windows | Last five | Within a tenth |
 |---|--:|--:|---|
@@ -30,7 +30,7 @@ Six replicas and 25 ID windows, just before commit 19e5e53, at a load of 120 to 
 
 The first request's retry got its first answer in every window, and the whole log was replayed at the end. Resident memory still rose by 6%.
 A second run, at 664c3fa, passed too: disk use went from 49.5 to 49.2 MiB, resident memory from 144.1 to 150.3 MiB, and a restart from 290 to 135 ms.
-The runs before the first all failed, at loads of 20 to 300. [The journal](../journal/allocator.md#pages-that-threads-keep) has the causes.
+The runs before the first all failed, at loads of 20 to 300. [The journal](../allocator.md#pages-that-threads-keep) has the causes.
 
 | Code | Resident memory, MiB | A restart by the clock, ms |
 |---|---|---|
