@@ -60,6 +60,8 @@ pub enum Call {
     StateHash,
     /// Verifies every block on this replica's disk now, and repairs the damaged ones.
     Scrub,
+    /// Gives this replica the operator's decision on a [`Wait`](crate::Wait). It needs no view.
+    EndWait(crate::Decision),
 }
 
 /// The successful result of a [`Call`].
@@ -76,6 +78,11 @@ pub enum Reply {
     StateHash(Position, Hash),
     /// What a scrub found.
     Scrubbed(ScrubReport),
+    /// The answer to [`Call::EndWait`].
+    WaitEnded {
+        /// False if this replica had no such wait, so that nothing has changed.
+        was_waiting: bool,
+    },
 }
 
 /// How many blocks a scrub checked, found damaged and repaired.
@@ -225,12 +232,17 @@ pub enum Unavailability {
     /// comes from the server. The replica uses it only for a cancelled read.
     #[error("the replica has stopped")]
     Disconnected,
+    /// The replica has a [`Wait`](crate::Wait). No replica sends this to another.
+    #[error(
+        "the cluster has started, and waits because something is in doubt; the operator's status says what"
+    )]
+    Waiting,
 }
 
 impl Rejection {
     /// Every possible rejection, so that each one's counter can be exported as zero before it first
     /// occurs.
-    pub const ALL: [Self; 23] = [
+    pub const ALL: [Self; 24] = [
         Self::NumberUsed,
         Self::Overloaded(Overload::Admission),
         Self::Overloaded(Overload::Sequencer),
@@ -247,6 +259,7 @@ impl Rejection {
         Self::Unavailable(Unavailability::Closed),
         Self::Unavailable(Unavailability::Archive),
         Self::Unavailable(Unavailability::Disconnected),
+        Self::Unavailable(Unavailability::Waiting),
         Self::DataLoss,
         Self::TransferRateLimit,
         Self::NewClientLimit,
@@ -275,6 +288,7 @@ impl Rejection {
             Self::Unavailable(Unavailability::Closed) => "unavailable_closed",
             Self::Unavailable(Unavailability::Disconnected) => "unavailable_disconnected",
             Self::Unavailable(Unavailability::Archive) => "unavailable_archive",
+            Self::Unavailable(Unavailability::Waiting) => "unavailable_waiting",
             Self::DataLoss => "data_loss",
             Self::TransferRateLimit => "transfer_rate_limit",
             Self::NewClientLimit => "new_client_limit",
@@ -538,6 +552,9 @@ pub enum Event {
         "the ledger is now at level {0}; releases that do not offer that level can no longer run it"
     )]
     LevelRaised(Level),
+    /// The operator has ended a wait.
+    #[error("the operator has decided to go on, with `{}`", .0.command())]
+    WaitEnded(crate::Decision),
     /// This replica has stopped permanently.
     #[error("stopped: {0}")]
     Stopped(StopReason),

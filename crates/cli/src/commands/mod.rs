@@ -11,6 +11,7 @@ mod cycle;
 mod cycle_export;
 mod demo;
 mod dev;
+mod end_wait;
 mod format;
 mod hold;
 mod holds;
@@ -62,6 +63,8 @@ pub enum Command {
     Format(format::Args),
     Start(start::Args),
     Status(status::Args),
+    WaiveStore(end_wait::WaiveStore),
+    AcceptDisks(end_wait::AcceptDisks),
     Level(level::Args),
     Scrub(scrub::Args),
     Verify(verify::Args),
@@ -101,6 +104,8 @@ impl Command {
             Self::Format(args) => format::run(args),
             Self::Start(args) => block_on(start::run(args)),
             Self::Status(args) => block_on(status::run(args)),
+            Self::WaiveStore(args) => block_on(end_wait::waive_store(args)),
+            Self::AcceptDisks(args) => block_on(end_wait::accept_disks(args)),
             Self::Level(args) => block_on(level::run(args)),
             Self::Scrub(args) => block_on(scrub::run(args)),
             Self::Verify(args) => verify::run(args),

@@ -16,7 +16,7 @@ use crate::cluster::fitness::Condition;
 use crate::log::CommitRecorder;
 use crate::message::{Alarms, Body, Gossip};
 use crate::request::WindowRoom;
-use crate::{Event, FlowStatus, MemoryStatus, PruneReason, Rejection, Role, Status};
+use crate::{Blocked, Event, FlowStatus, MemoryStatus, PruneReason, Role, Status};
 
 impl Replica {
     /// A snapshot of the replica's condition, for operators.
@@ -51,6 +51,8 @@ impl Replica {
             damaged_blocks: self.damaged_blocks(),
             missing_blocks: self.missing_blocks(),
             trouble: self.trouble().unwrap_or_default(),
+            blocked: self.permits.blocked().cloned(),
+            wait: self.permits.wait().cloned(),
             warnings: self.warnings(),
             notices: self.notices(),
             maintenance: self.applier.maintenance(),
@@ -226,9 +228,9 @@ impl Replica {
             // a problem.
             self.active_since = cx.now;
         }
-        self.halt = self.reason_to_halt();
+        self.update_permits();
         self.fitness
-            .observe_disk_full(cx, full || self.is_cluster_full());
+            .observe_disk_full(&self.cx, full || self.is_cluster_full());
         if self.peers.is_gossip_due(&mut self.cx, self.alarms) {
             let cx = &self.cx;
             self.clocks.poll(cx, self.peers.detector.reachable(cx));
@@ -239,7 +241,7 @@ impl Replica {
 
     /// Why writes must be refused, if they must: a committed entry is lost, too few replicas have
     /// disk space, or the log has used all its positions.
-    fn reason_to_halt(&self) -> Option<Rejection> {
+    pub(super) fn reason_to_halt(&self) -> Option<Blocked> {
         let alarms = self
             .peers
             .gossip(&self.cx)
@@ -248,11 +250,11 @@ impl Replica {
         let full = alarms.clone().filter(|it| it.full).count();
         let with_room = alarms.clone().filter(|it| !it.full).count();
         if self.repairer.summary().loss.is_some() || alarms.clone().any(|it| it.lost) {
-            Some(Rejection::DataLoss)
+            Some(Blocked::EntryLost)
         } else if full > 0 && with_room < self.cx.quorums.majority() {
-            Some(Rejection::DisksFull)
+            Some(Blocked::DisksFull)
         } else if self.log.head().position >= self.cx.tuning.last_position {
-            Some(Rejection::LogFull)
+            Some(Blocked::LogFull)
         } else {
             None
         }
@@ -602,7 +604,7 @@ impl Replica {
 
     /// Whether writes are halted because too few reachable replicas have room.
     pub(super) fn is_cluster_full(&self) -> bool {
-        self.halt == Some(Rejection::DisksFull)
+        self.permits.halt() == Some(&Blocked::DisksFull)
     }
 
     fn has_working_state_machine(&self) -> bool {

@@ -17,7 +17,7 @@ use crate::log::pass_on;
 use crate::message::{Body, CallId, RequestBlocks};
 use crate::repair::StepId;
 use crate::request::{NO_ARCHIVE, WindowRoom};
-use crate::{Call, CallToken, Done, Message, Now};
+use crate::{Call, CallToken, Done, Effect, Event, Message, Now, Reply};
 
 impl Replica {
     /// Accepts a client's call. Its reply will be an [`Effect::Reply`](crate::Effect::Reply) with
@@ -57,6 +57,14 @@ impl Replica {
             }
             Call::Tail(after) => self.tail_reader.request(cx, token, after),
             Call::StateHash => self.applier.request_hash(token),
+            Call::EndWait(decision) => {
+                let was_waiting = self.end_wait(&decision);
+                if was_waiting {
+                    self.cx.event(Event::WaitEnded(decision));
+                }
+                let reply = Ok(Reply::WaitEnded { was_waiting });
+                self.cx.effects.push(Effect::Reply(token, reply));
+            }
             Call::Scrub => {
                 self.scrubber.request(Some(token));
                 self.archiver.request_scrub();

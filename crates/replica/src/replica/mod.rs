@@ -9,6 +9,7 @@ mod hash_seed_tests;
 mod inputs;
 mod invariants;
 mod parting;
+mod serving;
 mod standby;
 mod trouble;
 #[cfg(test)]
@@ -55,6 +56,7 @@ use crate::log::{
 use crate::message::{Alarms, Body, Gossip};
 use crate::notary::Notary;
 use crate::note::Note;
+use crate::permits::Permits;
 use crate::repair::{BucketSource, Cause, Repairer};
 use crate::request::{
     Capacity, DiskActivity, DivisionNote, Frontend, Lookup, PrimaryState, QueryScheduler,
@@ -63,8 +65,8 @@ use crate::request::{
 use crate::scrub::Scrubber;
 use crate::superblock_writer::SuperblockWriter;
 use crate::{
-    Call, CallToken, Config, Counters, Effect, Event, Now, OpenError, PruneReason, Rejection, Role,
-    StopReason, Unavailability, Uptime,
+    Blocked, Call, CallToken, Config, Counters, Effect, Event, Now, OpenError, PruneReason,
+    Rejection, Role, StopReason, Unavailability, Uptime,
 };
 
 /// One replica of the cluster.
@@ -129,8 +131,7 @@ pub struct Replica {
     fitness: Fitness,
     acks: AckMonitor,
     alarms: Alarms,
-    /// Why writes are halted, if they are.
-    halt: Option<Rejection>,
+    permits: Permits,
     /// The active view as of the last poll, or `None` if no view was active.
     active: Option<View>,
     /// When `active` last changed.
@@ -373,7 +374,7 @@ impl Replica {
             fitness: Fitness::default(),
             acks: AckMonitor::default(),
             alarms: Alarms::default(),
-            halt: None,
+            permits: Permits::NONE,
             active: None,
             active_since: cx.now,
             retiring: false,
@@ -515,7 +516,7 @@ impl Replica {
         let serving = self.peers.gossip(&self.cx).filter(|it| is_serving(it.1));
         self.active.is_some()
             && self.sequencer.is_none()
-            && self.halt.is_none()
+            && self.permits.halt().is_none()
             && !self.alarms.full
             && !self.alarms.archive_lost
             && self.applier.can_suspend()
@@ -861,7 +862,7 @@ impl Replica {
             ),
             may_lack_pruned_blocks: self.has_peer_pruned_past_checkpoint(),
             loading: self.alarms.loading,
-            halted: self.halt.is_some(),
+            halted: self.permits.halt().is_some(),
         }
     }
 
@@ -1043,10 +1044,14 @@ impl Replica {
 
     /// Advances clients' calls: forwards writes, forms and applies batches, and runs reads.
     fn poll_requests(&mut self) {
+        self.update_permits();
         let cause = self.unavailability();
-        self.frontend.expire(&mut self.cx, self.halt, cause, false);
-        if let Some(view) = self.node.active_view() {
-            self.frontend.forward(&mut self.cx, view, self.halt);
+        let refusal = self.permits.refusal();
+        self.frontend.expire(&mut self.cx, refusal, cause, false);
+        if let Some(view) = self.node.active_view()
+            && self.permits.forwarding.is_ok()
+        {
+            self.frontend.forward(&mut self.cx, view, refusal);
         }
         self.deliver_loopback();
         self.admit_holds();
@@ -1063,9 +1068,7 @@ impl Replica {
         let applied = self
             .applier
             .applied()
-            .filter(|_| self.may_show_state() && self.log.is_anchored())
-            .filter(|_| !self.doubts_start() && self.archiver.said_replaced_by(&self.cx).is_none())
-            .filter(|_| !self.may_be_on_old_disks());
+            .filter(|_| self.permits.reads.is_ok());
         self.tail_reader.poll(
             &mut self.cx,
             self.applier.checkpoints.state_machine().zip(applied),
@@ -1091,7 +1094,7 @@ impl Replica {
             let capacity = Capacity {
                 scan_jobs: self.budget.scan_jobs(),
                 archive: self.archiver.reads().cloned(),
-                is_held: !self.commit_recorder.is_confirmed(&self.cx, &self.log),
+                is_held: self.permits.retries.is_err(),
             };
             self.queries.poll(
                 &mut self.cx,
@@ -1104,11 +1107,6 @@ impl Replica {
             self.budget.observe_scans(self.queries.running_scans());
         }
         self.deliver_loopback();
-    }
-
-    /// Whether callers may be answered from this replica's state machine (rules 1 and 17).
-    fn may_show_state(&self) -> bool {
-        self.node.is_caught_up() && self.commit_recorder.is_confirmed(&self.cx, &self.log)
     }
 
     fn has_unlogged_recovery(&self) -> bool {
@@ -1166,26 +1164,19 @@ impl Replica {
 
     /// On the primary, seals queued writes into batches and sends them to the backups.
     fn seal_batches(&mut self) {
-        let has_archive_loss =
-            self.sequencer.is_some() && (self.archive_loss_halts() || self.doubts_start());
-        // The operator may accept the loss of an archived entry that is lost on the disks too. That
-        // takes a control entry.
-        let may_accept =
-            self.epoch_of_local_loss().is_some() && !self.health.must_not_grow(&self.cx);
-        let halt = self.halt.filter(|_| !may_accept);
         let (cx, Some(sequencer)) = (&mut self.cx, &mut self.sequencer) else {
             return;
         };
         let control = self
             .archiver
             .control(cx, &self.peers, &self.applier.checkpoints);
-        if let Some(rejection) = halt {
-            sequencer.refuse(cx, rejection);
-            // Log an `Archived` entry even when the disks are full. History can be pruned only
-            // after such an entry, so refusing it would keep the disks full.
-            let can_log =
-                rejection == Rejection::DisksFull && self.health.has_room_for_controls(cx);
-            if !can_log || control.is_none() {
+        let halt = self.permits.halt().and_then(Blocked::rejection);
+        if self.permits.controls.is_err() {
+            match halt {
+                Some(rejection) => sequencer.refuse(cx, rejection),
+                None => sequencer.shed(cx, false),
+            }
+            if self.permits.pruning_marks.is_err() || control.is_none() {
                 return;
             }
         }
@@ -1197,9 +1188,8 @@ impl Replica {
         }
         // After a loss in the archive, refuse payments but still log control entries, since the
         // operator accepts the loss by submitting a control entry.
-        let controls_only = self
-            .halt
-            .or(has_archive_loss.then_some(Rejection::DataLoss));
+        let blocked = self.permits.payments.as_ref().err();
+        let controls_only = halt.or(blocked.and_then(Blocked::rejection));
         let (
             RoleInfo::Primary {
                 view,
@@ -1277,7 +1267,7 @@ impl Replica {
         }
         // Sign only while this replica may answer reads. Until then its disk may be a fork of the
         // ledger that no peer has yet contradicted (rule 17).
-        let is_trusted = self.may_show_state() && self.log.is_anchored();
+        let is_trusted = self.permits.reads.is_ok();
         let state_machine = self.applier.checkpoints.state_machine();
         if let Some((state_machine, applied)) = state_machine.zip(self.applier.applied())
             && is_trusted
@@ -1315,7 +1305,7 @@ impl Replica {
         // skip every range that the transfer has not completed, including blocks that are already
         // on the disk.
         let is_catching_up = applier.checkpoints.gap.is_some()
-            && self.halt.is_none()
+            && self.permits.halt().is_none()
             && !self.alarms.full
             && self.peers.detector.has_majority(cx);
         if is_catching_up && self.scrubber.is_beginning() {

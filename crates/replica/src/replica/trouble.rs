@@ -9,7 +9,7 @@ use super::Replica;
 use crate::cluster::acks::AckFailure;
 use crate::message::Alarms;
 use crate::request::WindowRoom;
-use crate::{Rejection, Role};
+use crate::{Blocked, Role};
 
 const BRING_BACK: &str = "start a replica that has it, or put the bytes back from a backup";
 const LAST_RESORT: &str = "if what it needs is lost for good, see `mendlog recover --help`";
@@ -181,77 +181,77 @@ impl Replica {
             .is_some_and(|state_machine| state_machine.stats().closed)
     }
 
-    /// Why writes are halted, if they are: entries are lost, disks are full, or the log has run out
-    /// of positions.
+    /// The status text for whatever blocks payments, unless it passes in moments.
     fn why_halted(&self) -> Option<String> {
-        if let Some((loss, position)) = self.repairer.summary().loss {
-            let what = self.describe(loss.block, position);
-            let or_accept = self.epoch_of_local_loss().map_or(String::new(), |epoch| {
-                format!(
-                    "; no store has it either, so if there is no copy, run `mendlog archive accept-loss --epochs {}`",
-                    epoch.number + 1
-                )
-            });
-            return Some(format!(
-                "no replica in reach has an intact copy of {what}; {BRING_BACK}{or_accept}"
-            ));
-        }
-        if self.halt == Some(Rejection::LogFull) {
-            return Some(
-                "the log has used all its positions; carry the balances over to a new ledger"
-                    .into(),
-            );
-        }
         if let Some(peer) = self.archiver.said_replaced_by(&self.cx) {
             return Some(format!(
                 "replica {peer} has found that a restore has replaced this cluster, and this one's store has not \
                  answered yet; if that replica's --archive was wrong, restart the others one at a time"
             ));
         }
-        let is_halted_by_archive = self.archive_loss_halts();
-        if let Some(store) = self
-            .archiver
-            .continued_in()
-            .filter(|_| is_halted_by_archive)
-        {
+        // The superblock records a lost entry, so that is known even on standby.
+        let recorded = self.repairer.summary().loss.map(|_| &Blocked::EntryLost);
+        let halt = match recorded.or(self.permits.blocked())? {
+            Blocked::EntryLost => self.why_entry_lost(),
+            Blocked::ArchiveLost => self.why_archive_lost(),
+            Blocked::LogFull => {
+                "the log has used all its positions; carry the balances over to a new ledger".into()
+            }
+            Blocked::DisksFull => {
+                let full = self.alarmed(|alarms| alarms.full);
+                let needed = self.cx.quorums.majority();
+                format!(
+                    "the disks of replicas {full:?} are full; they resume when {needed} replicas have room"
+                )
+            }
+            Blocked::Waiting(wait) => return Some(wait.to_string()),
+            Blocked::Starting | Blocked::Unconfirmed => return None,
+        };
+        Some(match self.permits.wait() {
+            Some(wait) => format!("{halt}; also, {wait}"),
+            None => halt,
+        })
+    }
+
+    fn why_entry_lost(&self) -> String {
+        let Some((loss, position)) = self.repairer.summary().loss else {
+            let reporters = self.alarmed(|alarms| alarms.lost);
+            return format!(
+                "replicas {reporters:?} can get no intact copy of a committed entry; their status says which"
+            );
+        };
+        let what = self.describe(loss.block, position);
+        let or_accept = self.epoch_of_local_loss().map_or(String::new(), |epoch| {
+            format!(
+                "; no store has it either, so if there is no copy, run `mendlog archive accept-loss --epochs {}`",
+                epoch.number + 1
+            )
+        });
+        format!("no replica in reach has an intact copy of {what}; {BRING_BACK}{or_accept}")
+    }
+
+    fn why_archive_lost(&self) -> String {
+        if let Some(store) = self.archiver.continued_in() {
             // Every start of a lone replica is a cold start.
             let way_out = match self.cx.peers().is_empty() {
                 true => "start once without --archive to make a write",
                 false => "restart the replicas one at a time",
             };
-            return Some(format!("{store} {ARCHIVE_GOES_FURTHER} {way_out}"));
+            return format!("{store} {ARCHIVE_GOES_FURTHER} {way_out}");
         }
-        if let Some(loss) = self
-            .archiver
-            .loss(&self.applier.checkpoints)
-            .filter(|_| is_halted_by_archive)
-        {
-            let epochs = loss.epoch + 1;
-            return Some(format!(
-                "no replica in reach and no store has an intact copy of {loss}; check that --archive names the \
-                 right stores and that they are mounted, and start any replica that is down; put the objects back, or if \
-                 there is no copy, run `mendlog archive accept-loss --epochs {epochs}` to go on without them"
-            ));
-        }
-        if self.halt.is_none() && is_halted_by_archive {
+        let Some(loss) = self.archiver.loss(&self.applier.checkpoints) else {
             let reporters = self.alarmed(|alarms| alarms.archive_lost);
-            return Some(format!(
+            return format!(
                 "replicas {reporters:?} have found entries to be missing from the archive or from the disks; their \
                  status says which; first check that --archive names the right stores"
-            ));
-        }
-        Some(if self.halt? == Rejection::DataLoss {
-            let reporters = self.alarmed(|alarms| alarms.lost);
-            format!(
-                "replicas {reporters:?} can get no intact copy of a committed entry; their status says which"
-            )
-        } else {
-            let full = self.alarmed(|alarms| alarms.full);
-            let needed = self.cx.quorums.majority();
-            format!(
-                "the disks of replicas {full:?} are full; they resume when {needed} replicas have room"
-            )
-        })
+            );
+        };
+        let epochs = loss.epoch + 1;
+        format!(
+            "no replica in reach and no store has an intact copy of {loss}; check that --archive names the \
+             right stores and that they are mounted, and start any replica that is down; put the objects back, or if \
+             there is no copy, run `mendlog archive accept-loss --epochs {epochs}` to go on without them"
+        )
     }
 
     /// Why no view is active. Returns `None` if a view is active, or if an ordinary view change or

@@ -245,8 +245,8 @@ impl Frontend {
         while let Some(Some(open)) = self.calls.front()
             && (reject_all || cx.due(open.deadline))
         {
-            let reason =
-                halt.filter(|&reason| open.write.is_some() || reason == Rejection::DataLoss);
+            let stops_reads = |it| matches!(it, Rejection::DataLoss | Rejection::Unavailable(_));
+            let reason = halt.filter(|&reason| open.write.is_some() || stops_reads(reason));
             self.answer(
                 cx,
                 CallId(self.first),

@@ -69,6 +69,10 @@ pub struct Status {
     /// Why writes are being refused, and what the operator can do about it. It is empty if nothing
     /// is wrong.
     pub trouble: String,
+    /// Why payments or reads may not be served, if they may not.
+    pub blocked: Option<crate::Blocked>,
+    /// The doubt that keeps this replica from serving, if there is one. `trouble` includes it.
+    pub wait: Option<crate::Wait>,
     /// What the operator must put right, although it does not keep this replica from serving.
     pub warnings: Vec<String>,
     /// Like `warnings`, but about the ledger as a whole. They can last for days, and a bank can

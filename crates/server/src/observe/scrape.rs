@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
 use mendlog_replica::{
-    BucketCounters, BucketHealth, BucketStatus, DurationHistogram, ReasonCounts, Role, Status,
-    WireVersion,
+    Blocked, BucketCounters, BucketHealth, BucketStatus, DurationHistogram, ReasonCounts, Role,
+    Status, WireVersion,
 };
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
@@ -185,6 +185,17 @@ fn replication(page: &mut Page, monitor: &Monitor, status: &Status) {
         [(monitor.version, true)],
     );
     let offered = monitor.config.offered;
+    let blocked = status.blocked.as_ref().map(Blocked::label);
+    page.gauges(
+        "blocked",
+        "1 for the reason, if any, why this replica may not serve payments or reads",
+        Blocked::labels().map(|it| ([("reason", it.to_owned())], f64::from(blocked == Some(it)))),
+    );
+    page.level(
+        "waiting",
+        "1 while this replica serves nothing because something is in doubt; its status names the command that ends the wait",
+        status.wait.is_some(),
+    );
     page.level(
         "level",
         "The ledger's level, as far as this replica knows",

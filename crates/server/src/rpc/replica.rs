@@ -12,8 +12,8 @@ use std::sync::Arc;
 use connectrpc::{ConnectError, RequestContext, Response, ServiceRequest, ServiceResult};
 use mendlog_api as api;
 use mendlog_replica::{
-    ArchiveStatus, BucketHealth, BucketStatus, Call, PeerStatus, Reply, Role,
-    StateTransferProgress, Status, WireVersion,
+    ArchiveStatus, BucketHealth, BucketStatus, Call, Decision, PeerStatus, Reply, Role,
+    StateTransferProgress, Status, Unavailability, WaitKind, WireVersion,
 };
 
 use super::dispatch::Dispatcher;
@@ -78,11 +78,21 @@ impl api::ReplicaService for Replica {
     async fn end_wait(
         &self,
         context: RequestContext,
-        _: ServiceRequest<'_, api::EndWaitRequest>,
+        request: ServiceRequest<'_, api::EndWaitRequest>,
     ) -> ServiceResult<api::EndWaitResponse> {
         CallerContext::operator(&context, "end a wait")?;
-        // The replica has no kind of wait, so no decision matches one.
-        Response::ok(api::EndWaitResponse::default())
+        let Some(kind) = WaitKind::from_label(request.kind) else {
+            return Response::ok(api::EndWaitResponse::default());
+        };
+        let subject = request.subject.to_owned();
+        let call = Call::EndWait(Decision { kind, subject });
+        let Reply::WaitEnded { was_waiting } = self.call(&context, call).await? else {
+            return Err(encode::mismatch());
+        };
+        Response::ok(api::EndWaitResponse {
+            accepted: was_waiting,
+            ..Default::default()
+        })
     }
 
     async fn scrub(
@@ -107,6 +117,9 @@ impl api::ReplicaService for Replica {
 fn redact(status: &mut Status) {
     status.warnings.clear();
     status.notices.clear();
+    if status.wait.take().is_some() {
+        status.trouble = format!("writes are refused: {}", Unavailability::Waiting);
+    }
     // One address may begin with another, so the longest must go first.
     let buckets = status.archive.iter().flat_map(|it| &it.buckets);
     let mut names: Vec<&str> = buckets.map(|bucket| bucket.name.as_str()).collect();
@@ -148,6 +161,7 @@ fn status(shared: &Shared, status: Status) -> api::GetStatusResponse {
         repair_bytes: status.counters.repair_bytes,
         catch_up_bytes: status.counters.catch_up_bytes,
         trouble: status.trouble,
+        wait: status.wait.map(wait).into(),
         warnings: status.warnings,
         notices: status.notices,
         incarnation: status.incarnation,
@@ -209,6 +223,16 @@ fn archive(archive: ArchiveStatus) -> api::ArchiveStatus {
         uploaded_position: archive.uploaded.0,
         archived_epochs: archive.archived_epochs,
         stores: archive.buckets.into_iter().map(store).collect(),
+        ..Default::default()
+    }
+}
+
+fn wait(wait: mendlog_replica::Wait) -> api::Wait {
+    api::Wait {
+        kind: wait.decision.kind.label().to_owned(),
+        command: wait.decision.command(),
+        subject: wait.decision.subject,
+        doubt: wait.doubt,
         ..Default::default()
     }
 }

@@ -21,6 +21,7 @@ mod assertions;
 mod calls;
 mod faults;
 mod feed_subscribers;
+mod operator;
 mod recovery;
 mod restore;
 mod scenarios;
@@ -54,6 +55,7 @@ pub struct Cluster {
     /// When the statuses are next checked, if the test has [forbidden](Self::forbid_last_resorts)
     /// the last resorts.
     advice_due: Option<Duration>,
+    operator: operator::Operator,
 }
 
 impl Cluster {
@@ -87,6 +89,7 @@ impl Cluster {
             clients: None,
             requests: 0,
             advice_due: None,
+            operator: Default::default(),
         }
     }
 
@@ -199,6 +202,8 @@ impl Cluster {
     /// includes upgrades.
     pub(crate) fn step(&mut self, limit: Duration) {
         self.check_advice();
+        self.attend();
+        let limit = limit.min(self.operator.next_due());
         let limit = self.advice_due.map_or(limit, |due| due.min(limit));
         let clients_due = self
             .clients

@@ -1,0 +1,82 @@
+//! The commands that end a wait at a cold start, and the code that sends such a decision.
+
+use futures::future::join_all;
+use mendlog_replica::WaitKind;
+
+use super::status;
+use crate::connect::Cluster;
+use crate::error::{Error, Exit, Result};
+use crate::output::print;
+
+/// Let a cluster that has just started serve without an answer from one store of its archive
+///
+/// Only the stores can show that the disks are old copies, or that a restore has replaced the
+/// cluster. So waive a store only if you know that neither is so. The waiver is for this start only.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  mendlog waive-store s3://harrowgate-ledger")]
+pub struct WaiveStore {
+    /// The store, as `mendlog status` names it
+    store: String,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+/// Go on from the disks that a cluster has started from, although its archive holds other entries
+///
+/// Those entries are given up, even if they were acknowledged, and the log records the decision.
+/// That is right if a copy of the cluster wrote them. If the disks are old copies, start on the
+/// current disks or restore from the archive instead.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  mendlog accept-disks --position 81234")]
+pub struct AcceptDisks {
+    /// The last position on the disks, as `mendlog status` gives it
+    #[arg(long, value_name = "POSITION")]
+    position: u64,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+/// Runs `mendlog waive-store`.
+pub async fn waive_store(args: WaiveStore) -> Result {
+    send(&args.cluster, WaitKind::Store, &args.store).await
+}
+
+/// Runs `mendlog accept-disks`.
+pub async fn accept_disks(args: AcceptDisks) -> Result {
+    send(
+        &args.cluster,
+        WaitKind::OldDisks,
+        &args.position.to_string(),
+    )
+    .await
+}
+
+/// Sends a decision to every replica. It fails unless at least one of them was waiting for it.
+pub async fn send(cluster: &Cluster, kind: WaitKind, subject: &str) -> Result {
+    let replicas = cluster.replicas()?;
+    let calls = replicas.iter().map(|it| it.end_wait(kind.label(), subject));
+    let answers = join_all(calls).await;
+    let accepted = answers.iter().filter(|it| matches!(it, Ok(true))).count();
+    if accepted > 0 {
+        return print(
+            "The cluster has taken the decision. `mendlog status` shows whether it waits for anything else.",
+        );
+    }
+    if answers.iter().all(|it| it.is_err())
+        && let Some(Err(error)) = answers.into_iter().next()
+    {
+        return Err(error.into());
+    }
+    let reports = status::ask(&replicas).await;
+    let mut statuses = reports.iter().flat_map(|report| &report.status);
+    let help = match statuses.find_map(|status| status.wait.as_option()) {
+        Some(wait) => format!("{}; the command for that is `{}`", wait.doubt, wait.command),
+        None => "none of the replicas that answered is waiting for a decision".to_owned(),
+    };
+    let error = Error::new("no replica is waiting for that decision, so nothing has changed");
+    Err(error.help(help).exit(Exit::Failed))
+}

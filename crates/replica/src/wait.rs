@@ -1,0 +1,69 @@
+//! Waits: doubts that keep a cluster from serving, and the operator's decisions that end them.
+//!
+//! No restart or timer ends a wait. It ends when the doubt is settled, or when the operator sends
+//! its [`Decision`] with [`Call::EndWait`](crate::Call::EndWait).
+
+use std::fmt;
+
+/// What a wait is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WaitKind {
+    /// A store of the archive has not answered since a cold start. The subject is the store's name.
+    Store,
+    /// A store holds entries that the disks lack. The subject is the disks' last position.
+    OldDisks,
+}
+
+impl WaitKind {
+    /// Every kind of wait.
+    pub const ALL: &[Self] = &[Self::Store, Self::OldDisks];
+
+    /// The kind's name in the API and in metrics.
+    pub fn label(self) -> &'static str {
+        match self {
+            Self::Store => "store",
+            Self::OldDisks => "old_disks",
+        }
+    }
+
+    /// The reverse of [`Self::label`].
+    pub fn from_label(label: &str) -> Option<Self> {
+        Self::ALL.iter().copied().find(|it| it.label() == label)
+    }
+}
+
+/// The operator's decision to go on in spite of one doubt.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Decision {
+    /// The kind of wait that it ends.
+    pub kind: WaitKind,
+    /// Exactly what the operator accepts, so that the decision cannot end some other wait.
+    pub subject: String,
+}
+
+impl Decision {
+    /// The command line that makes this decision.
+    pub fn command(&self) -> String {
+        let subject = &self.subject;
+        match self.kind {
+            WaitKind::Store => format!("mendlog waive-store '{}'", subject.replace('\'', r"'\''")),
+            WaitKind::OldDisks => format!("mendlog accept-disks --position {subject}"),
+        }
+    }
+}
+
+/// A doubt that keeps a replica from serving.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Wait {
+    /// What is in doubt, and how to settle it without giving anything up.
+    pub doubt: String,
+    /// The decision that ends the wait if the doubt cannot be settled.
+    pub decision: Decision,
+}
+
+impl fmt::Display for Wait {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let command = self.decision.command();
+        write!(f, "{}; to go on regardless, run `{command}`", self.doubt)
+    }
+}

@@ -1,0 +1,77 @@
+//! The operator who ends a cluster's waits, by making the decision that a replica's status names.
+
+use mendlog_replica::{Call, Reply, Wait, WaitKind};
+
+use super::Cluster;
+use crate::millis;
+
+impl Cluster {
+    /// A running replica that has a wait of this kind, and that wait.
+    pub fn find_wait(&self, kind: WaitKind) -> Option<(u8, Wait)> {
+        self.running().iter().find_map(|replica| {
+            let wait = self.status(replica.0).wait?;
+            (wait.decision.kind == kind).then_some((replica.0, wait))
+        })
+    }
+
+    /// Asserts that the cluster comes to a wait of this kind, and then refuses writes and reads.
+    #[track_caller]
+    pub fn assert_waits(&mut self, kind: WaitKind) -> &mut Self {
+        self.run_until_waiting(kind);
+        self.assert_refuses_reads().assert_refuses_writes()
+    }
+
+    /// Runs until the cluster has a wait of this kind, and makes the decision that ends it.
+    #[track_caller]
+    pub fn end_wait(&mut self, kind: WaitKind) -> &mut Self {
+        let (replica, wait) = self.run_until_waiting(kind);
+        let reply = self.ask(replica, Call::EndWait(wait.decision));
+        assert_eq!(reply, Ok(Reply::WaitEnded { was_waiting: true }));
+        self.settle()
+    }
+
+    /// From now on, the operator ends every wait of this kind within half a second.
+    pub fn always_end_waits(&mut self, kind: WaitKind) -> &mut Self {
+        self.operator.kinds.push(kind);
+        self
+    }
+
+    #[track_caller]
+    fn run_until_waiting(&mut self, kind: WaitKind) -> (u8, Wait) {
+        let what = format!("the cluster has a wait of the kind {kind:?}");
+        self.run_until(&what, |cluster| cluster.find_wait(kind).is_some());
+        self.find_wait(kind).expect("there is one")
+    }
+
+    /// Makes the decisions that [`Self::always_end_waits`] has asked for.
+    pub(super) fn attend(&mut self) {
+        let now = self.world.now();
+        if self.operator.kinds.is_empty() || now < self.operator.due {
+            return;
+        }
+        self.operator.due = now + millis(500);
+        for replica in self.running().iter() {
+            let wait = self.status(replica.0).wait;
+            if let Some(wait) = wait.filter(|it| self.operator.kinds.contains(&it.decision.kind)) {
+                self.world.call(replica, Call::EndWait(wait.decision));
+            }
+        }
+    }
+}
+
+/// The waits that the operator ends unasked, and when the operator next looks for them.
+#[derive(Default)]
+pub(super) struct Operator {
+    kinds: Vec<WaitKind>,
+    due: std::time::Duration,
+}
+
+impl Operator {
+    pub(super) fn next_due(&self) -> std::time::Duration {
+        if self.kinds.is_empty() {
+            std::time::Duration::MAX
+        } else {
+            self.due
+        }
+    }
+}
