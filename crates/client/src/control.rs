@@ -45,6 +45,12 @@ pub enum Control {
         /// The new record, or `None` if the record of a dropped store is removed.
         record: Option<StoreRecord>,
     },
+    /// Records that the operator has gone on from disks that lacked entries which the archive held.
+    /// The cluster logs this control after `mendlog accept-disks`; clients cannot send it.
+    AcceptDisks {
+        /// Other logs' entries from before this time, in nanoseconds since 1970, are given up.
+        before: u64,
+    },
     /// Asks the cluster to read its other stores back, and to drop this one if they are whole.
     DropStore {
         /// The store's name, as in the status.
@@ -312,6 +318,11 @@ impl Control {
                 ..Default::default()
             }
             .into(),
+            Self::AcceptDisks { before } => api::AcceptDisks {
+                before,
+                ..Default::default()
+            }
+            .into(),
             Self::DropStore { ref name, cancel } => api::DropStore {
                 name: name.clone(),
                 cancel,
@@ -451,6 +462,7 @@ impl Control {
                 index: change.index,
                 record: change.record.as_option().map(StoreRecord::from_wire),
             },
+            api::control::KindView::AcceptDisks(it) => Self::AcceptDisks { before: it.before },
             api::control::KindView::DropStore(it) => Self::DropStore {
                 name: it.name.to_owned(),
                 cancel: it.cancel,

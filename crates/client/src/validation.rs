@@ -58,6 +58,10 @@ impl Control {
             !matches!(self, Self::RecordStore { .. }),
             "only the cluster can record a store",
         )?;
+        require(
+            !matches!(self, Self::AcceptDisks { .. }),
+            "only the cluster can log that its disks are accepted",
+        )?;
         match self {
             Self::Unknown => require(false, "a control of an unknown kind cannot be sent"),
             Self::SetLimit { bank: Some(0), .. }

@@ -55,6 +55,7 @@ const SET_ACCOUNT_RANGE: u8 = 17;
 const ALLOW_DATES: u8 = 18;
 const RECORD_STORE: u8 = 30;
 const DROP_STORE: u8 = 31;
+const ACCEPT_DISKS: u8 = 35;
 const SET_ACCESS: u8 = 40;
 
 /// Whether `bytes` are the encoding of a hold. This is quicker than decoding them.
@@ -96,6 +97,10 @@ impl Operation {
             Self::Control(Control::RecordStore(change)) => {
                 out.extend_from_slice(&[CONTROL, RECORD_STORE]);
                 change.serialize(out).expect("a Vec takes any write");
+            }
+            Self::Control(Control::AcceptDisks { before }) => {
+                out.extend_from_slice(&[CONTROL, ACCEPT_DISKS]);
+                varint::put(out, before.0);
             }
             Self::Control(Control::DropStore { name, cancel }) => {
                 out.extend_from_slice(&[CONTROL, DROP_STORE, (*cancel).into()]);
@@ -223,7 +228,7 @@ impl Operation {
             [CONTROL, SET_BANK_STATUS, status, ..] => BankStatus::from_number(status).is_none(),
             [CONTROL, FREEZE_ACCOUNT..=CLOSE_CYCLE, ..] => false,
             [CONTROL, SET_ACCOUNT_RANGE | ALLOW_DATES, ..] => false,
-            [CONTROL, RECORD_STORE | DROP_STORE, ..] => false,
+            [CONTROL, RECORD_STORE | DROP_STORE | ACCEPT_DISKS, ..] => false,
             [CONTROL, GAVE_UP, ..] => false,
             [CONTROL, SET_ACCESS, ..] => false,
             [CONTROL, RAISE_LEVEL, level] => Level(level) > Level::NEWEST,
@@ -272,6 +277,9 @@ impl Control {
             MOVE_HORIZON => Horizon::take(bytes).map(Self::MoveHorizon),
             ALLOW_DATES => Some(Self::AllowDates {
                 until: Timestamp(varint::take(bytes)?),
+            }),
+            ACCEPT_DISKS => Some(Self::AcceptDisks {
+                before: Timestamp(varint::take(bytes)?),
             }),
             FREEZE_ACCOUNT => Some(Self::FreezeAccount {
                 account: take_account_id(bytes)?,

@@ -47,6 +47,12 @@ pub enum Control {
     /// Adds, changes or removes the record of one of the archive's stores. The primary logs this
     /// control; clients cannot submit it.
     RecordStore(RecordStore),
+    /// Records that the operator has gone on from disks that lacked entries which a store held. The
+    /// primary logs this control; clients cannot submit it.
+    AcceptDisks {
+        /// Other logs' blocks from before this time are given up. It is no later than this entry.
+        before: Timestamp,
+    },
     /// Asks the cluster to read its other stores back, and to drop this one if they are whole. It
     /// is refused if the log records no such store, or no other store is in use.
     DropStore {
@@ -140,6 +146,7 @@ impl Control {
             Self::RecordStore(_) | Self::DropStore { .. } => Level::FINALITY,
             Self::SetLimit(it) if it.limit == Limit::UndatedIds => Level::FINALITY,
             Self::SetAccess { .. } => Level::FINALITY,
+            Self::AcceptDisks { .. } => Level::FINALITY,
             _ => Level::FIRST,
         }
     }
@@ -161,6 +168,7 @@ impl Control {
             self,
             Self::Archived { .. }
                 | Self::RecordStore(_)
+                | Self::AcceptDisks { .. }
                 | Self::SetIdWindow(_)
                 | Self::MoveHorizon(_)
                 | Self::AllowDates { .. }
@@ -177,6 +185,7 @@ impl StoreSet {
         match *control {
             Control::RecordStore(change) => return self.record(change),
             Control::DropStore { name, cancel } => return self.drop_store(name, cancel),
+            Control::AcceptDisks { before } => self.disks_accepted_at = before,
             Control::Restored(_) => self.clear(),
             _ => {}
         }

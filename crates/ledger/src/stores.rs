@@ -7,7 +7,7 @@
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::Hash;
+use mendlog_base::{Hash, Timestamp};
 
 /// A store's URL without credentials, shortened if it would not fit in a log entry.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -135,9 +135,15 @@ pub struct RecordStore {
 pub struct StoreSet {
     revision: u32,
     records: Vec<StoreRecord>,
+    pub(crate) disks_accepted_at: Timestamp,
 }
 
 impl StoreSet {
+    /// The time before which the operator has given up whatever the stores hold of other logs.
+    pub fn disks_accepted_at(&self) -> Timestamp {
+        self.disks_accepted_at
+    }
+
     /// A number that changes whenever the set does.
     pub fn revision(&self) -> u32 {
         self.revision

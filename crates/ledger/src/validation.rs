@@ -47,6 +47,7 @@ impl Operation {
             Self::Control(Control::SetAccess { subject, .. }) => {
                 (*subject == Subject::Bank(BankId(0))).then_some("set_access.bank must not be 0")
             }
+            Self::Control(Control::AcceptDisks { .. }) => None,
             Self::Control(Control::RaiseLevel(level)) => {
                 (level.0 == 0).then_some("raise_level.level must not be 0")
             }

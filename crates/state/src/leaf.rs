@@ -264,6 +264,7 @@ impl Message<'_> {
                     });
                 }
             }),
+            Control::AcceptDisks { before } => self.nested(35, |m| m.number(1, before.0)),
             Control::DropStore { name, cancel } => self.nested(31, |m| {
                 m.text(1, name.as_str().as_bytes());
                 m.number(2, cancel);

@@ -120,6 +120,10 @@ pub fn describe(control: &Control) -> String {
             };
             format!("the store {:?} as {state}", record.name)
         }
+        Control::AcceptDisks { .. } => {
+            "that the operator accepted the disks, and gave up the archive's other entries"
+                .to_owned()
+        }
         Control::DropStore { ref name, cancel } => {
             let fate = if cancel { "kept" } else { "dropped" };
             format!("the store {name:?} to be {fate}")

@@ -69,6 +69,7 @@ impl Ledger {
             Control::Archived { .. }
             | Control::AcceptArchiveLoss { .. }
             | Control::RecordStore(_)
+            | Control::AcceptDisks { .. }
             | Control::DropStore { .. }
             | Control::RaiseLevel(_) => {}
             Control::Open { incarnation } => {

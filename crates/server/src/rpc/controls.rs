@@ -52,6 +52,7 @@ pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
         },
         api::control::KindView::SetIdWindow(_)
         | api::control::KindView::RecordStore(_)
+        | api::control::KindView::AcceptDisks(_)
         | api::control::KindView::MoveHorizon(_)
         | api::control::KindView::AllowDates(_) => {
             return Err(".kind must not be one that only the cluster logs");
@@ -151,6 +152,11 @@ pub fn encode(control: Control) -> api::Control {
             revision: change.revision,
             index: change.index.into(),
             record: change.record.as_ref().map(encode_store).into(),
+            ..Default::default()
+        }
+        .into(),
+        Control::AcceptDisks { before } => api::AcceptDisks {
+            before: before.0,
             ..Default::default()
         }
         .into(),

@@ -645,6 +645,7 @@ impl Money {
             Control::DropStore { name, cancel } => return self.drop_store(name, cancel),
             Control::Archived { .. }
             | Control::RecordStore(_)
+            | Control::AcceptDisks { .. }
             | Control::SetIdWindow(_)
             | Control::MoveHorizon(_)
             | Control::AllowDates { .. } => {
