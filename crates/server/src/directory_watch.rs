@@ -16,6 +16,7 @@ use crate::config::DIRECTORY_CHECK_PERIOD;
 use crate::disk::{AtPath, FileDisk};
 use crate::inbox::Handle;
 use crate::net::security::{Security, last_deny_list};
+use crate::receipt_key::ReceiptKeyFile;
 
 /// What the thread has found. Clones share it.
 #[derive(Clone)]
@@ -27,6 +28,7 @@ impl DirectoryWatch {
         disk: Arc<FileDisk>,
         path: PathBuf,
         security: Security,
+        receipt_key: Arc<ReceiptKeyFile>,
         replica: Handle,
     ) -> io::Result<Self> {
         let watch = Self(Arc::new(Mutex::new(AtPath::Same)));
@@ -49,11 +51,11 @@ impl DirectoryWatch {
             }
             // Until the replica has joined a view, the disk may be another ledger's, or an empty one
             // that is about to be formatted. So only add to a copy that seems to be its own.
-            is_own = is_own
-                || matches!(
-                    block_on(replica.status()).role,
-                    Role::Primary | Role::Backup
-                );
+            let status = block_on(replica.status());
+            is_own |= matches!(status.role, Role::Primary | Role::Backup);
+            if is_own && status.level >= mendlog_base::Level::FINALITY {
+                receipt_key.erase_replaced().ok();
+            }
             let Some(mut copy) = security.deny_list_copy() else {
                 continue;
             };

@@ -50,6 +50,6 @@ pub use disk::{ARCHIVE_URLS_FILE, DirectoryError, FileDisk, IoInUse, IoMode};
 pub use inbox::Handle;
 pub use net::knock::{Listening, knock};
 pub use net::security::{CertIdentity, Identity, Security, TlsError, TlsFiles};
-pub use receipt_key::{RECEIPT_KEY_FILE, ReceiptKeyFile};
+pub use receipt_key::{KeyPlace, RECEIPT_KEY_FILE, ReceiptKeyFile};
 pub use scratch::ScratchDirectory;
 pub use server::{Options, Server, StartError};

@@ -153,7 +153,13 @@ impl Server {
         }
 
         let handle = Handle::default();
-        let watch = DirectoryWatch::start(disk.clone(), data, security.clone(), handle.clone())?;
+        let watch = DirectoryWatch::start(
+            disk.clone(),
+            data,
+            security.clone(),
+            receipt_key,
+            handle.clone(),
+        )?;
         let inbox = handle.clone();
         let (writer, io) = Writer::start(disk.clone(), io, &runtimes.live, move |done| {
             inbox.send(Input::Done(done))

@@ -145,12 +145,14 @@ wrong = [
 ]
 check("P107", "the command accepts and refuses the shared vectors' receipts", not wrong, wrong)
 
-key_file = f"{c.data[0]}/receipt-key"
 c.kill(0, how=signal.SIGTERM)
-flip(key_file, 20)
 c.start(0)
 c.await_spare()
-check("P135", "a damaged copy of a receipt key does not change the key", c.cli("receipt", "keys")[1] == keys)
+check(
+    "P135",
+    "with TLS, a receipt key is kept, and not in the data directory",
+    c.cli("receipt", "keys")[1] == keys and not os.path.exists(f"{c.data[0]}/receipt-key"),
+)
 
 acked = pay_batches(c, 3, 10, pause=0.05)
 printed = c.cli("log", "--after", int(acked[1][1]["firstPosition"]) - 1)[1].split()[1]

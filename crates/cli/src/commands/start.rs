@@ -8,7 +8,8 @@ use std::time::Duration;
 use mendlog_base::Level;
 use mendlog_replica::{ArchiveConfig, Cluster, Config};
 use mendlog_server::{
-    IfAbsent, Options, ReceiptKeyFile, ScratchDirectory, Security, Server, StartError, TlsFiles,
+    IfAbsent, KeyPlace, Options, ReceiptKeyFile, ScratchDirectory, Security, Server, StartError,
+    TlsFiles,
 };
 
 use crate::archive::{ArchiveFlags, find_foreign_store};
@@ -62,7 +63,8 @@ pub struct Args {
     #[arg(value_parser = humantime::parse_duration)]
     keep: Duration,
     /// Sign receipts with this Ed25519 key, as made by `openssl genpkey -algorithm ed25519`. Each
-    /// replica needs its own [default: a key that the replica makes, and keeps in --data]
+    /// replica needs its own [default: a key that the replica makes beside --tls-key, or with
+    /// --insecure, in --data]
     #[arg(long, value_name = "FILE", env = "MENDLOG_RECEIPT_KEY")]
     receipt_key: Option<PathBuf>,
     /// Offer no level above this one, so that the ledger stays at it or is founded at it
@@ -161,10 +163,12 @@ impl Args {
     }
 
     fn receipt_key(&self) -> ReceiptKeyFile {
-        match &self.receipt_key {
-            Some(path) => ReceiptKeyFile::supplied(path),
-            None => ReceiptKeyFile::in_data_directory(&self.member.data),
-        }
+        let place = match (&self.receipt_key, &self.security.tls_key) {
+            (Some(path), _) => KeyPlace::Supplied(path.clone()),
+            (None, Some(tls_key)) => KeyPlace::Managed(tls_key.with_extension("receipt-key")),
+            (None, None) => KeyPlace::DataDirectory,
+        };
+        ReceiptKeyFile::new(place, &self.member.data, self.environment())
     }
 
     /// A digest of the replicas' addresses and this replica's CA, at least one of which differs in

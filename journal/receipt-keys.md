@@ -1,0 +1,27 @@
+# What a verified receipt means, and who can sign one
+
+## Success must mean that money moved
+
+`receipt verify` exited with 0 for anything authentic, and the manual told callers to check four fields. Any payer can get the receipt of a refused payment
+or of a voided hold, so `receipt verify && release-the-goods` gave goods away.
+
+A flag such as `--payment` would have broken nobody, and left the default unsafe. So the old name became the strict one in the command and the three libraries, and the
+other proofs got names of their own. A script that verified refusals or checkpoints now fails loudly, with the new command in the message.
+The conformance run tries every shared vector both ways in each library. The Go verifier in `testing/` checks only the standard formats, and does not decode entries.
+
+## A copy of the disks must not sign
+
+The key was in the data directory unless `--receipt-key` was given. A staging copy signed a test payment that the real keys verified.
+
+| Option | Verdict |
+|---|---|
+| Require `--receipt-key` with TLS | Every upgrade would need new keys at every bank first, or a tool to export the old ones |
+| Derive or encrypt the key with the TLS key | Renewing a certificate while the replica is down would lose it |
+| Derive it from the peers' addresses and the CA | Moving one machine would change all six keys, and no new receipt would verify |
+| **A file beside the TLS key, which the replica makes, and moves an old key into** | Chosen. The published keys stay valid, and the key outlives a disk |
+
+The level 3 release reads only the data directory, and would make a new key after a rollback. So the old file is erased only at level 4. Until then it is marked with the
+replica's environment, in padding that the old release ignores, and a replica that starts elsewhere does not use it. Without TLS there is nowhere else to keep a key, so that mark
+is the whole defence: at other addresses the replica derives another key, and gets the first back if it returns.
+
+The mark prevents accidents, and nothing more. A backup from before the upgrade holds the key for ever, and only replacing the key cures that.
