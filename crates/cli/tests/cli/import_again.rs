@@ -136,6 +136,11 @@ async fn a_paid_line_that_a_spreadsheet_has_rewritten_stops_the_import() {
     let added = format!("{HEADER}1,2,1000,000417\n1,2,1000,Bonus\n");
     import(&cluster, "bank-1", "--name 0", &added).assert_ok();
     assert_eq!(balance(&cluster, 1).await, -7006);
+
+    let chain = "from,to,amount,reference,linked\n1,2,1,0417,true\n1,3,1,Fee,\n";
+    import(&cluster, "bank-1", "--name chain", chain).assert_ok();
+    let saved = chain.replace("0417", "\"417\"");
+    import(&cluster, "bank-1", "--name chain", &saved).assert_fails(2, "line 2: it resembles");
 }
 
 #[tokio::test]

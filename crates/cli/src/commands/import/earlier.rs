@@ -59,12 +59,6 @@ impl Comparison<'_> {
                 .help("to finish or repeat that run, keep --created-at and the created_at column as they were")
                 .help("to pay a line that is new or was refused, put only that line in a new file, under a new --name or with a new id"));
         }
-        let mixed = self.mixed_chains(uses);
-        if !mixed.is_empty() {
-            return Err(report(&mixed)
-                .help("identical lines are told apart only by their order, so put the file back as it was")
-                .help("to pay a chain that is new or was refused, put only that chain in a new file, under a new --name"));
-        }
         let thinned = self.thinned_repeats(uses, period).await?;
         if !thinned.is_empty() {
             return Err(report(&thinned)
@@ -79,6 +73,14 @@ impl Comparison<'_> {
         }
         if let (Some(name), Some(period)) = (self.name, period) {
             self.check_unaltered(client, uses, name, period).await?;
+        }
+        // An altered line also mixes its chain. This check comes last, because its advice would then
+        // pay the chain again.
+        let mixed = self.mixed_chains(uses);
+        if !mixed.is_empty() {
+            return Err(report(&mixed)
+                .help("identical lines are told apart only by their order, so put the file back as it was")
+                .help("to pay a chain that is new or was refused, put only that chain in a new file, under a new --name"));
         }
         Ok(())
     }

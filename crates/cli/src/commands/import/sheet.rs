@@ -84,6 +84,11 @@ impl Sheet {
             derived.push(id);
             Ok(transfer)
         })?;
+        if let Some(number) = lines.row_of_totals() {
+            let fault = "its accounts and its amount are the sums of the lines above".to_owned();
+            return Err(report(&[(number, fault)])
+                .help("take out a row of totals; if it really is a payment, move it up"));
+        }
         Ok(Self::Transfers(lines, derived))
     }
 }
@@ -248,6 +253,20 @@ impl<T: Item> Lines<T> {
         }
         let last = *self.numbers.last()?;
         (length > 0).then(|| (last, "the last line cannot be linked".to_owned()))
+    }
+}
+
+impl Lines<Transfer> {
+    /// The number of the last line, if a spreadsheet seems to have summed every column into it.
+    fn row_of_totals(&self) -> Option<u64> {
+        let (last, above) = self.items.split_last()?;
+        let columns: [fn(&Transfer) -> u64; 3] =
+            [|it| it.debit.0, |it| it.credit.0, |it| it.amount];
+        let is_totals = columns.iter().all(|column| {
+            let sum: u128 = above.iter().map(|it| u128::from(column(it))).sum();
+            sum == u128::from(column(last))
+        });
+        (is_totals && above.len() > 1).then(|| self.numbers[above.len()])
     }
 }
 
@@ -536,6 +555,7 @@ mod tests {
             ("from,to,amount\n1,4001234567890123456789,5\n", "too large"),
             ("from,to,amount\n1,4.00123E+15,5\n", "lost digits"),
             ("from,to,amount,\n1,3,25,000\n", "column that has no name"),
+            ("from,to,amount\n1,2,5\n1,3,7\n2,5,12\n", "row of totals"),
             ("PK\u{3}\u{4}\0", "binary file"),
         ] {
             let error = error_of(text, Some("may"));
