@@ -1,6 +1,6 @@
 //! Idempotent writes: a command that is run again, in a new process, does not write anything twice.
 //!
-//! For transfers the client does this itself ([`Client::resubmit`]). An account counts as already
+//! For transfers the client does this itself ([`Client::resubmit_by_id`]). An account counts as already
 //! written if one with the same number and attributes exists. This module gives the commands one
 //! interface for both.
 
@@ -62,7 +62,7 @@ impl Item for Transfer {
 
     async fn write(client: &Client, transfers: &[Self]) -> Result<Vec<WriteResult>> {
         Ok(client
-            .resubmit(transfers)
+            .resubmit_by_id(transfers)
             .await?
             .into_iter()
             .map(WriteResult::from)

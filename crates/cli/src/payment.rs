@@ -164,11 +164,11 @@ pub fn parse_sender(text: &str) -> Result<Sender, &'static str> {
 #[derive(clap::Args)]
 pub struct Sending {
     /// This transfer's ID; with one, the command can be run again and never pays twice [default:
-    /// random]
+    /// a new version 7 UUID]
     #[arg(long, value_name = "UUID", value_parser = parse_id)]
     id: Option<Uuid>,
-    /// When the transfer with this --id was first made, in UTC. Without it, a ledger that has an
-    /// archive must search all of its history for the ID. Give the same time on every run
+    /// When the transfer with this --id was first made, in UTC. A random ID needs this once its
+    /// sender has reached the limit of undated IDs
     #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "id")]
     created_at: Option<SystemTime>,
     /// A text for statements, of at most 35 bytes
@@ -253,12 +253,7 @@ impl Sending {
         let Some(id) = self.id.filter(|_| is_not_found) else {
             return Err(error);
         };
-        let probe = Transfer::new(AccountId(0), AccountId(0), 0);
-        let probe = match self.created_at {
-            Some(date) => probe.with_id_and_date(id, date),
-            None => probe.with_id(id),
-        };
-        let mut earlier = client.earlier_uses(&[probe]).await?;
+        let mut earlier = client.find_transfers(Some(Sender::Own), &[id]).await?;
         if earlier.entries.is_empty() {
             return Err(error);
         }
@@ -276,20 +271,16 @@ impl Sending {
     pub async fn send(self, client: &Client, mut transfer: Transfer) -> Result {
         transfer = match (self.id, self.created_at) {
             (Some(id), Some(date)) => transfer.with_id_and_date(id, date),
-            // The user gave an ID but no date, so leave the transfer undated. It may first have
-            // been sent at any time, and dating it today could keep the search for an earlier copy
-            // from going back far enough.
+            // Leave the transfer undated, so that the ledger keeps a random ID for good.
             (Some(id), None) => transfer.with_id(id),
             (None, _) => transfer,
         };
         transfer.reference = self.reference.unwrap_or(transfer.reference);
         transfer.check()?;
 
-        let date = transfer
+        let date_flag = self
             .created_at
-            .map(|date| UNIX_EPOCH + Duration::from_nanos(date));
-        let date_flag =
-            date.map(|date| format!("--created-at {} ", humantime::format_rfc3339(date)));
+            .map(|date| format!("--created-at {} ", humantime::format_rfc3339(date)));
         let find_out = format!(
             "to find out, run the same command with {}--id {}: it finishes the transfer or reports it, and \
              cannot pay twice",
@@ -430,6 +421,13 @@ fn refusal(transfer: &Transfer, result: WriteResult) -> Error {
     if result.outcome == Outcome::DuplicateId {
         return id_conflict(*id);
     }
+    if result.outcome == Outcome::TooManyUndatedIds {
+        let now = humantime::format_rfc3339_seconds(SystemTime::now());
+        return Error::new(result.outcome)
+            .help(format!("nothing has moved, and the ID is still unused: run this again with --created-at {now}"))
+            .help("for new payments, use version 7 IDs from a correct clock, such as `mendlog new-id` prints")
+            .exit(Exit::Usage);
+    }
     if result.outcome == Outcome::TooOld {
         return Error::new(format!(
             "refused at position {position}: {}",
@@ -437,7 +435,7 @@ fn refusal(transfer: &Transfer, result: WriteResult) -> Error {
         ))
         .help("check this machine's clock, but never give a transfer that was sent before a later --created-at")
         .help(format!(
-            "before you pay under a new ID, see `mendlog lookup {id} --since TIME`, from an hour before its date"
+            "before you pay under a new ID, see `mendlog lookup {id}`"
         ))
         .exit(Exit::IdConflict);
     }

@@ -364,7 +364,7 @@ fn describe(error: Error) -> Value {
         Error::Denied(_) => "denied",
         Error::NotFound(_) => "not_found",
         Error::StaleCursor(_) => "stale_cursor",
-        Error::Precondition(_) => "precondition",
+        Error::Precondition(_) | Error::SearchTooLong { .. } => "precondition",
     };
     json!({"error": name, "message": error.to_string()})
 }

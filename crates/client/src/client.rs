@@ -3,6 +3,8 @@
 //! Transfers go through the [`pipeline`](crate::pipeline). All other calls go directly through the
 //! [`route`](crate::route), which retries them.
 
+mod find;
+
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -12,6 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 use uuid::Uuid;
 
+use self::find::{MAX_DATE_LEAD_NANOS, Scope, Wanted};
 use crate::batcher::{Caller, Command, Payment};
 use crate::error::require;
 use crate::idempotency::{Owners, chains, duplicate_ids};
@@ -19,7 +22,7 @@ use crate::link::{Address, Failure, Services};
 use crate::pipeline::Pipeline;
 use crate::request::{Answered, Items, Numbering};
 use crate::route::{CallKind, Route};
-use crate::transfer::{date_now, id_from_wire, id_to_wire, nanos_since_1970};
+use crate::transfer::{date_in, date_now, nanos_since_1970};
 use crate::validation::{check_all, check_count, check_transfers};
 use crate::{
     Account, AccountId, AccountState, BankLimits, Control, Entry, Error, Feed, Options, Outcome,
@@ -29,10 +32,6 @@ use crate::{
 /// The longest deadline. Longer ones, such as `Duration::MAX`, are clamped so that adding times
 /// cannot overflow.
 const MAX_DEADLINE: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
-
-/// How far a transfer's `created_at` may be ahead of the ledger's clock and still be accepted, in
-/// nanoseconds.
-const MAX_DATE_LEAD_NANOS: u64 = 3600 * 1_000_000_000;
 
 /// A client of one cluster. Clones are cheap, and share one connection and its batches.
 ///
@@ -94,6 +93,9 @@ pub struct Found {
     /// The start of the ID window, in nanoseconds since 1970: every entry logged after this time is
     /// in the window. It is 0 while the window covers the whole log.
     pub window_start: u64,
+    /// An undated ID that was logged after this time has not been forgotten. It is earlier than
+    /// `window_start` only for a look-up that covers the IDs which are kept for good.
+    pub kept_since: u64,
 }
 
 /// A page of an account's history.
@@ -176,19 +178,38 @@ impl Client {
     /// large job does not fill the log with duplicates. Each look-up and the write have a deadline
     /// of their own. After [`Error::Unknown`], call this again.
     ///
-    /// This never pays twice, however long ago a transfer was first sent. If a transfer may be
-    /// older than the ID window (the recent history in which IDs are remembered), the archive is
-    /// searched from the transfer's date on. For a transfer with no date, all of history must be
-    /// searched, which may exceed the deadline.
+    /// This never pays twice, however long ago a transfer was first sent, provided that a random ID
+    /// has the same `created_at` each time, or none. If a transfer may be older than the ID window
+    /// (the recent history in which IDs are remembered), the archive is searched from its date on.
+    /// A transfer with no date is looked for as by [`find_transfers`](Self::find_transfers).
     pub async fn resubmit(&self, transfers: &[Transfer]) -> Result<Vec<Receipt>> {
+        self.send_unless_found(transfers, &ids_and_dates(transfers))
+            .await
+    }
+
+    /// Like [`resubmit`](Self::resubmit), but does not trust `created_at`: an ID that you have used
+    /// with any date is not paid again. This may fail with [`Error::SearchTooLong`].
+    pub async fn resubmit_by_id(&self, transfers: &[Transfer]) -> Result<Vec<Receipt>> {
+        let wanted: Vec<Wanted> = transfers.iter().map(|it| (it.id, None)).collect();
+        self.send_unless_found(transfers, &wanted).await
+    }
+
+    async fn send_unless_found(
+        &self,
+        transfers: &[Transfer],
+        wanted: &[Wanted],
+    ) -> Result<Vec<Receipt>> {
         check_transfers(transfers)?;
         // Read the clock before searching. If the searches do not find an ID, the ID is then known
         // to have been unused at the time `searched_at`.
         let searched_at = date_now();
-        let (recent, archived) = self.own_entries(transfers).await?;
-        let mut owners = Owners::new(recent.entries);
-        owners.extend(archived.clone());
-        let archived = Owners::new(archived);
+        let uses = self
+            .find(Some(Sender::Own), Period::default(), wanted)
+            .await?;
+        // A date would let the ledger forget an ID that it would otherwise keep for good.
+        let default_date = (!uses.in_use.keeps_undated).then_some(searched_at);
+        let archived = Owners::new(uses.archived.clone());
+        let owners = Owners::new(uses.whole().entries);
 
         let mut receipts = Vec::with_capacity(transfers.len());
         let mut unsent = Vec::new();
@@ -207,7 +228,7 @@ impl Client {
         }
         if !unsent.is_empty() {
             let dated = |&index: &usize| Transfer {
-                created_at: transfers[index].created_at.or(Some(searched_at)),
+                created_at: transfers[index].created_at.or(default_date),
                 ..transfers[index].clone()
             };
             let sent = self.submit(unsent.iter().map(dated).collect()).await?;
@@ -226,55 +247,11 @@ impl Client {
     /// and sends nothing. It searches as [`resubmit`](Self::resubmit) does, and reads only each
     /// transfer's ID and date. An ID that was used again after the ID window has several entries.
     pub async fn earlier_uses(&self, transfers: &[Transfer]) -> Result<Found> {
-        let (recent, mut entries) = self.own_entries(transfers).await?;
-        entries.extend(recent.entries);
-        Ok(Found {
-            entries,
-            not_in_window: Vec::new(),
-            window_start: recent.window_start,
-        })
-    }
-
-    /// The caller's entries with the IDs of `transfers`: those in the ID window, and older ones.
-    async fn own_entries(&self, transfers: &[Transfer]) -> Result<(Found, Vec<Entry>)> {
-        let ids: Vec<Uuid> = transfers.iter().map(|transfer| transfer.id).collect();
-        let recent = self.look_up(Some(Sender::Own), (None, None), &ids).await?;
-        let owners = Owners::new(recent.entries.clone());
-        let archived = self
-            .archived_owners(transfers, &owners, recent.window_start)
-            .await?;
-        Ok((recent, archived))
-    }
-
-    /// Searches the history before the ID window for the caller's earlier entries with the IDs of
-    /// `transfers`. It skips transfers that were created after `window_start`, and IDs that
-    /// `recent` has as accepted. A refusal in the window is not enough: it may be the late retry
-    /// of a transfer that was paid.
-    async fn archived_owners(
-        &self,
-        transfers: &[Transfer],
-        recent: &Owners,
-        window_start: u64,
-    ) -> Result<Vec<Entry>> {
-        let date = |transfer: &Transfer| transfer.created_at.unwrap_or(0);
-        let may_be_older = |transfer: &&Transfer| {
-            window_start > 0 && date(transfer) <= window_start && !recent.was_accepted(transfer.id)
-        };
-        let doubtful = transfers.iter().filter(may_be_older);
-        let Some(earliest) = doubtful.clone().map(date).min() else {
-            return Ok(Vec::new());
-        };
-        let ids: Vec<Uuid> = doubtful.map(|transfer| transfer.id).collect();
-        let times = (
-            Some(earliest.saturating_sub(MAX_DATE_LEAD_NANOS)),
-            Some(window_start),
-        );
-        match self.look_up(Some(Sender::Own), times, &ids).await {
-            Err(Error::Unavailable(cause)) => Err(Error::Unavailable(format!(
-                "the archive could not be searched for earlier uses of these IDs, so nothing was sent: {cause}"
-            ))),
-            found => Ok(found?.entries),
-        }
+        let wanted = ids_and_dates(transfers);
+        Ok(self
+            .find(Some(Sender::Own), Period::default(), &wanted)
+            .await?
+            .whole())
     }
 
     /// Opens from 1 to 10,000 accounts. A bank may open accounts only for itself, with no
@@ -376,24 +353,28 @@ impl Client {
     /// get every other sender's entry with that ID. Of those, a bank sees only the ones that were
     /// accepted and involve one of its accounts. Check [`Entry::sender_bank`].
     pub async fn transfers(&self, ids: &[Uuid]) -> Result<Vec<Entry>> {
-        Ok(self.look_up(None, (None, None), ids).await?.entries)
+        Ok(self.look_up(None, Scope::WINDOW, ids).await?.found.entries)
     }
 
     /// Looks up from 1 to 10,000 transfer IDs of one sender, and returns the entries that first
     /// used them, accepted or refused, in the order requested. A bank sees only entries that it
     /// sent or that involve one of its accounts.
     pub async fn transfers_from(&self, sender: Sender, ids: &[Uuid]) -> Result<Vec<Entry>> {
-        Ok(self.look_up(Some(sender), (None, None), ids).await?.entries)
+        Ok(self
+            .look_up(Some(sender), Scope::WINDOW, ids)
+            .await?
+            .found
+            .entries)
     }
 
     /// Like [`transfers`](Self::transfers), but can search any range of time. The result also lists
     /// the IDs that were not found but may have been used before the ID window.
     pub async fn search_transfers(&self, search: Search, ids: &[Uuid]) -> Result<Found> {
-        let times = (
+        let scope = Scope::During(
             search.since.map(nanos_since_1970),
             search.until.map(nanos_since_1970),
         );
-        self.look_up(search.sender, times, ids).await
+        Ok(self.look_up(search.sender, scope, ids).await?.found)
     }
 
     /// Reads up to `limit` (at most 10,000) of an account's transfers, newest first, from below
@@ -497,7 +478,7 @@ impl Client {
             .iter()
             .zip(&receipts.outcomes)
             .filter(|&(_, &outcome)| outcome == Outcome::DuplicateId)
-            .map(|(transfer, _)| transfer.created_at.unwrap_or(0))
+            .map(|(transfer, _)| transfer.created_at.or(date_in(transfer.id)).unwrap_or(0))
             .min();
         let look_up = self.owners_before(end, &ids, earliest.unwrap_or(0), due);
         // Box the look-up, to keep the future of an ordinary payment small.
@@ -536,15 +517,16 @@ impl Client {
     ) -> Result<Owners> {
         let mut owners = Owners::default();
         let mut missing = ids.to_vec();
-        for since in [
-            None,
-            Some(earliest.saturating_sub(MAX_DATE_LEAD_NANOS)),
-            Some(0),
+        for scope in [
+            Scope::InUse,
+            Scope::During(Some(earliest.saturating_sub(MAX_DATE_LEAD_NANOS)), None),
+            Scope::During(Some(0), None),
         ] {
             let with_time_left = self.with_deadline(due.saturating_duration_since(Instant::now()));
             let mut found = with_time_left
-                .look_up(Some(Sender::Own), (since, None), &missing)
-                .await?;
+                .look_up(Some(Sender::Own), scope, &missing)
+                .await?
+                .found;
             found.entries.retain(|entry| entry.position < end);
             owners.extend(found.entries);
             missing.retain(|&id| !owners.contains(id));
@@ -553,40 +535,6 @@ impl Client {
             }
         }
         Ok(owners)
-    }
-
-    async fn look_up(
-        &self,
-        sender: Option<Sender>,
-        (since, until): (Option<u64>, Option<u64>),
-        ids: &[Uuid],
-    ) -> Result<Found> {
-        let own_only = sender == Some(Sender::Own);
-        let sender_bank = sender.and_then(Sender::to_wire);
-        self.read(ids.len(), |services| async move {
-            let ids = ids.iter().copied().map(id_to_wire).collect();
-            let request = api::GetTransfersRequest {
-                ids,
-                own_only,
-                sender_bank,
-                since,
-                until,
-                ..Default::default()
-            };
-            let answer = services.ledger.get_transfers(request).await?;
-            let found = answer.view();
-            let not_in_window: Option<_> = found
-                .not_in_window
-                .iter()
-                .map(|id| id_from_wire(id))
-                .collect();
-            Ok(Found {
-                entries: Entry::all_from_wire(&found.entries).ok_or_else(Failure::bad_answer)?,
-                not_in_window: not_in_window.ok_or_else(Failure::bad_answer)?,
-                window_start: found.window_start,
-            })
-        })
-        .await
     }
 
     async fn command(&self, command: impl FnOnce(Caller) -> Command) -> Result<Answered> {
@@ -630,4 +578,8 @@ impl Client {
     fn due(&self) -> Instant {
         Instant::now() + self.deadline
     }
+}
+
+fn ids_and_dates(transfers: &[Transfer]) -> Vec<Wanted> {
+    transfers.iter().map(|it| (it.id, it.created_at)).collect()
 }

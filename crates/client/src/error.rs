@@ -4,6 +4,7 @@
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::request::Request;
 use crate::{Outcome, Receipt, Receipts};
@@ -59,6 +60,13 @@ pub enum Error {
     /// offers a level. Nothing ran. The message says what must change first.
     #[error("{0}")]
     Precondition(String),
+    /// Earlier uses of random IDs could be ruled out only by a search of the archive that would
+    /// outlast the deadline. Nothing ran. Allow a longer deadline, or use version 7 IDs.
+    #[error("a random ID may have been used before the ID window, and searching the archive for it can take {} s", .needs.as_secs() + 1)]
+    SearchTooLong {
+        /// The deadline that the search needs.
+        needs: Duration,
+    },
 }
 
 /// A write whose outcome is unknown. It holds the whole request, so that the identical request can
@@ -119,12 +127,14 @@ impl Request {
 
 impl Receipt {
     /// Returns the position if the item was accepted, and otherwise [`Error::IdConflict`],
-    /// [`Error::TooOld`] or [`Error::Refused`].
+    /// [`Error::TooOld`] or [`Error::Refused`]. [`Outcome::TooManyUndatedIds`] is not final, so it
+    /// gives [`Error::Precondition`].
     pub fn accepted(self) -> Result<u64> {
         match self.outcome {
             Outcome::Accepted => Ok(self.position),
             Outcome::DuplicateId => Err(Error::IdConflict(self)),
             Outcome::TooOld => Err(Error::TooOld(self)),
+            Outcome::TooManyUndatedIds => Err(Error::Precondition(self.outcome.to_string())),
             _ => Err(Error::Refused(self)),
         }
     }
@@ -140,9 +150,10 @@ impl Receipts {
     pub fn all_accepted(&self) -> Result<u64> {
         let decisive = self.iter().min_by_key(|receipt| match receipt.outcome {
             Outcome::DuplicateId | Outcome::TooOld => 0,
-            Outcome::ChainFailed => 2,
-            Outcome::Accepted => 3,
-            _ => 1,
+            Outcome::TooManyUndatedIds => 1,
+            Outcome::ChainFailed => 3,
+            Outcome::Accepted => 4,
+            _ => 2,
         });
         decisive.map_or(Ok(self.first_position), Receipt::accepted)
     }

@@ -76,5 +76,5 @@ pub use replica::Replica;
 pub use route::Stats;
 pub use settlement::{BankPosition, BankState, Cycle, Positions, Returnable, Totals};
 pub use signed_receipt::{Checkpoint, ReceiptKeys, ReceiptQuery, VerifiedReceipt};
-pub use transfer::{Original, Transfer, TransferKind};
+pub use transfer::{Original, Transfer, TransferKind, new_transfer_id};
 pub use uuid::Uuid;

@@ -97,7 +97,7 @@ impl Original {
 
 /// A payment, a hold, the closing of a hold, or the return of a payment.
 ///
-/// Each transfer is created with a random ID. If a payment must survive a crash of *your* process,
+/// Each transfer is created with a [new ID](new_transfer_id). If a payment must survive a crash of *your* process,
 /// give it an ID that you have stored ([`Transfer::with_id`]). When it is resent with the same ID
 /// and contents, it runs once and returns its original outcome. The same applies to a post or a
 /// void, which has its own ID.
@@ -105,7 +105,8 @@ impl Original {
 pub struct Transfer {
     /// The transfer's ID, in the sending bank's own namespace. The first entry to use an ID
     /// reserves it, even if that entry is refused. The ID stays reserved for as long as that entry
-    /// is in the ID window (the recent history in which IDs are remembered).
+    /// is in the ID window (the recent history in which IDs are remembered), or for good if the
+    /// transfer has no date.
     pub id: Uuid,
     /// What the transfer does.
     #[serde(flatten)]
@@ -128,15 +129,15 @@ pub struct Transfer {
     pub reason: String,
     /// When the sender first created the transfer, in nanoseconds since 1970. If this is older than
     /// the ID window (the recent history in which IDs are remembered), the transfer is refused with
-    /// [`Outcome::TooOld`](crate::Outcome::TooOld). Without a date, such a late retry would be paid
-    /// again as a new transfer.
+    /// [`Outcome::TooOld`](crate::Outcome::TooOld). A version 7 ID has such a date in it. Any other ID
+    /// with no date is kept for good, within [`Limit::UndatedIds`](crate::Limit::UndatedIds).
     pub created_at: Option<u64>,
 }
 
 impl Transfer {
     /// A transfer that moves `amount` at once.
     pub fn new(debit: AccountId, credit: AccountId, amount: u64) -> Self {
-        let id = Uuid::new_v4();
+        let id = new_transfer_id();
         let kind = TransferKind::Immediate;
         Self {
             id,
@@ -295,6 +296,21 @@ impl Transfer {
             created_at: Some(wire.created_at).filter(|&date| date != 0),
         })
     }
+}
+
+/// Makes a transfer ID: a version 7 UUID, with the current time and 74 random bits. The ledger never
+/// pays such an ID twice, however late it is sent again, and finds it quickly at any age.
+pub fn new_transfer_id() -> Uuid {
+    // `Uuid::now_v7` would make all threads share a lock, to order the IDs of one millisecond.
+    let [_, _, _, _, _, _, random @ ..] = Uuid::new_v4().into_bytes();
+    let milliseconds = nanos_since_1970(SystemTime::now()) / 1_000_000;
+    uuid::Builder::from_unix_timestamp_millis(milliseconds, &random).into_uuid()
+}
+
+/// The date in a version 7 UUID, in nanoseconds since 1970.
+pub(crate) fn date_in(id: Uuid) -> Option<u64> {
+    let is_version_7 = id.get_version_num() == 7 && id.get_variant() == uuid::Variant::RFC4122;
+    is_version_7.then(|| ((id.as_u128() >> 80) as u64).saturating_mul(1_000_000))
 }
 
 /// The current time in nanoseconds since 1970, rounded down to a whole second because such a time

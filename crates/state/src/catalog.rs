@@ -11,6 +11,7 @@ use mendlog_store::{Damage, Geometry, Store, Table};
 
 use crate::client_table::ClientTables;
 use crate::index::{self, Key, Run};
+use crate::kept_ids::KeptIds;
 use crate::open_segment::OpenSegment;
 use crate::{Epoch, SegmentIndex};
 
@@ -29,8 +30,11 @@ pub(crate) struct Catalog {
     pub segments: Arc<[SegmentIndex]>,
     /// The index runs, oldest first. Together they cover every written segment in the ID window.
     /// Runs from before the window stay here until their epoch has been compacted into a single
-    /// run.
+    /// run, and its undated IDs are in `kept_ids`.
     pub runs: Vec<Run>,
+    pub kept_ids: KeptIds,
+    /// The kept part of each of `runs` that is before the ID window, and not yet in `kept_ids`.
+    pub uncopied: Vec<Run>,
     /// The segments that are still in memory. The last one is being appended to.
     pub open_segments: Vec<Arc<OpenSegment>>,
 }
@@ -90,9 +94,10 @@ impl Catalog {
     /// only once it has been recorded in [`Epoch::run`], which is how it will later be found in the
     /// archive.
     pub fn drop_forgotten_runs(&mut self) {
+        let (copied, _) = self.kept_ids.at_most(self.horizon_epochs);
         let is_forgotten = |run: &&Run| {
             let number = run.segments().start / self.geometry.epoch_segments();
-            number < self.horizon_epochs && self.epoch_run(number) == Some(run.table())
+            number < copied && self.epoch_run(number) == Some(run.table())
         };
         let count = self.runs.iter().take_while(is_forgotten).count();
         self.runs.drain(..count);
@@ -161,6 +166,32 @@ impl Catalog {
         self.index_of(self.horizon_epochs..u32::MAX)
     }
 
+    /// The runs that have the IDs which are kept for good, of the epochs before the ID
+    /// window. Until an epoch's have been copied, they are found in the epoch's own runs.
+    pub fn kept(&self) -> impl Iterator<Item = &Run> {
+        let (_, runs) = self.kept_ids.at_most(self.horizon_epochs);
+        runs.iter().chain(&self.uncopied)
+    }
+
+    /// The segments that have left the ID window and are still in memory, whose kept IDs are in no
+    /// run yet. There are some only if epochs are very short, and flushing is far behind.
+    pub fn unwritten_before_window(&self) -> &[Arc<OpenSegment>] {
+        let count = self.open_segments.len() - self.window().open_segments.len();
+        &self.open_segments[..count]
+    }
+
+    /// Brings [`Self::uncopied`] up to date.
+    pub fn note_uncopied(&mut self) {
+        let (copied, _) = self.kept_ids.at_most(self.horizon_epochs);
+        let runs = self.index_of(copied..self.horizon_epochs).runs;
+        self.uncopied = runs.iter().filter_map(Run::kept_part).collect();
+    }
+
+    /// Every run whose keys are still in use.
+    pub fn live_runs(&self) -> impl Iterator<Item = &Run> {
+        self.kept().chain(self.window().runs)
+    }
+
     /// Returns the segment that is being appended to.
     pub fn open(&self) -> &Arc<OpenSegment> {
         self.open_segments
@@ -176,18 +207,14 @@ impl Catalog {
 
     /// Looks keys up in every finished segment of the ID window: the written segments, through
     /// their index runs, as well as the unwritten ones that [`finished`](Self::finished) returns.
-    /// The segment that is being appended to is not searched.
+    /// The IDs that are kept for good are searched too, but not the segment being appended to.
     pub fn look_up_finished(
         &self,
         store: &Store,
         keys: &[Key],
     ) -> Result<Vec<Option<Position>>, Damage> {
-        let window = self.window();
-        let mut found = index::look_up(store, window.runs, keys)?;
-        window
-            .finished()
-            .iter()
-            .for_each(|open_segment| open_segment.look_up(keys, &mut found));
+        let mut found = index::look_up(store, self.live_runs(), keys)?;
+        self.look_up_unwritten(keys, &mut found);
         Ok(found)
     }
 
@@ -198,12 +225,17 @@ impl Catalog {
         store: &Store,
         keys: &[Key],
     ) -> Option<Vec<Option<Position>>> {
-        let window = self.window();
-        let mut found = index::look_up_cached(store, window.runs, keys)?;
-        window
-            .finished()
-            .iter()
-            .for_each(|open_segment| open_segment.look_up(keys, &mut found));
+        let mut found = index::look_up_cached(store, self.live_runs(), keys)?;
+        self.look_up_unwritten(keys, &mut found);
         Some(found)
+    }
+
+    fn look_up_unwritten(&self, keys: &[Key], found: &mut [Option<Position>]) {
+        for segment in self.unwritten_before_window() {
+            segment.look_up_kept(keys, found);
+        }
+        for segment in self.window().finished() {
+            segment.look_up(keys, found);
+        }
     }
 }

@@ -26,6 +26,7 @@ mod epoch;
 pub mod feed;
 mod feed_pages;
 pub mod index;
+mod kept_ids;
 mod leaf;
 mod manifest;
 mod memo;
@@ -52,7 +53,8 @@ pub use payload::{
     seal_with_seed, weight,
 };
 pub use query::{
-    Answer, BankLimits, Found, HoldStatus, LimitValue, NoProof, Query, ReceiptOf, Returnable,
+    Answer, BankLimits, ForgottenIds, Found, HoldStatus, LimitValue, NoProof, Query, ReceiptOf,
+    Returnable,
 };
 pub use receipt_tree::{SignedHead, TreeHead};
 pub use segment_index::SegmentIndex;

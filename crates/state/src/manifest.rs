@@ -14,6 +14,7 @@ use mendlog_store::{
 };
 
 use crate::epoch::{SegmentRow, advances};
+use crate::index::schedule;
 use crate::receipt_tree::TreeState;
 use crate::work::{self, BoxedWork, STEP_BLOCKS, malformed};
 use crate::{ArchiveMarks, Checkpoint, Epoch, SegmentIndex};
@@ -32,6 +33,8 @@ pub struct Manifest {
     pub segments: Vec<SegmentIndex>,
     /// The index runs that cover the ID window, oldest first.
     pub runs: Vec<Table>,
+    /// The runs of the IDs that are kept for good, from before the ID window, oldest first.
+    pub kept_ids: Box<[Table]>,
     /// All the account tables, oldest first.
     pub account_tables: Vec<Table>,
     /// The client tables, oldest first.
@@ -65,6 +68,9 @@ pub(crate) struct Listing {
     /// only from [`Level::RECEIPTS`] on.
     #[borsh(skip)]
     pub tree: Option<TreeState>,
+    /// [`Self::encode`] appends this field only from [`Level::FINALITY`] on.
+    #[borsh(skip)]
+    pub kept_ids: Vec<Table>,
     /// The stores that the log had recorded. [`Self::encode`] appends this field only from
     /// [`Level::FINALITY`] on.
     #[borsh(skip)]
@@ -161,7 +167,8 @@ impl Manifest {
     /// tables. The tables that replicas delete soonest come first, starting with the manifest
     /// itself.
     pub fn tables(&self) -> impl Iterator<Item = Table> {
-        let older = self.runs.iter().rev().chain(&self.account_tables).copied();
+        let runs = self.kept_ids.iter().chain(&self.runs);
+        let older = runs.rev().chain(&self.account_tables).copied();
         let older = self.client_tables.iter().rev().copied().chain(older);
         [self.checkpoint.manifest, self.snapshot]
             .into_iter()
@@ -199,7 +206,12 @@ impl Manifest {
         let forgotten = self.epochs.get(..horizon as usize);
         let segments = self.checkpoint.manifest.name.end;
         let covered = end_of(&self.runs, horizon * geometry.epoch_segments());
-        forgotten.is_some_and(|epochs| epochs.iter().all(|epoch| epoch.run.is_some()))
+        let mut kept_spans = schedule::kept_runs(horizon, geometry);
+        let is_next_kept = |Table { name, .. }: &Table| {
+            name.kind == TableKind::KeptIds && kept_spans.any(|it| it == (name.first..name.end))
+        };
+        self.kept_ids.iter().all(is_next_kept)
+            && forgotten.is_some_and(|epochs| epochs.iter().all(|epoch| epoch.run.is_some()))
             && end_of(&self.client_tables, 0).is_some_and(|end| end <= segments)
             && covered == Some(segments)
             && self
@@ -223,7 +235,8 @@ impl Listing {
         };
         let mut bytes = bytes.expect("a Vec takes any write");
         if self.level >= Level::FINALITY {
-            borsh::to_writer(&mut bytes, &*self.stores).expect("a Vec takes any write");
+            borsh::to_writer(&mut bytes, &(&*self.stores, &self.kept_ids))
+                .expect("a Vec takes any write");
         }
         bytes
     }
@@ -235,6 +248,7 @@ impl Listing {
         }
         if listing.level >= Level::FINALITY {
             listing.stores = Arc::new(StoreSet::deserialize(&mut bytes).ok()?);
+            listing.kept_ids = BorshDeserialize::deserialize(&mut bytes).ok()?;
         }
         bytes.is_empty().then_some(listing)
     }
@@ -310,6 +324,7 @@ impl Listing {
             epochs,
             segments,
             runs: self.runs,
+            kept_ids: self.kept_ids.into(),
             account_tables: self.account_tables,
             client_tables: self.client_tables,
             snapshot: self.snapshot,

@@ -163,6 +163,13 @@ impl OpenSegment {
         }
     }
 
+    /// Marks the transfer IDs that the entries at these ascending positions own as kept for good.
+    pub fn keep(&self, positions: &[Position]) {
+        let mut keys = self.keys.write();
+        let keys = Arc::get_mut(&mut keys).expect("only the open segment takes keys");
+        positions.iter().for_each(|&position| keys.keep(position));
+    }
+
     /// For each key in `wanted` that this segment has, sets the matching item of `found` to the
     /// key's position. Items that are already set are not changed.
     pub fn look_up(&self, wanted: &[Key], found: &mut [Option<Position>]) {
@@ -191,6 +198,22 @@ impl OpenSegment {
                 .iter()
                 .for_each(|&wanted| keys.get_any_bank(wanted, found));
         }
+    }
+
+    /// Like [`Self::look_up`], among the transfer IDs that are kept for good.
+    pub fn look_up_kept(&self, wanted: &[Key], found: &mut [Option<Position>]) {
+        let keys = self.keys.read();
+        for (&key, found) in wanted.iter().zip(found) {
+            *found = found.or_else(|| keys.get(key).filter(|&at| keys.is_kept(key, at)));
+        }
+    }
+
+    /// Like [`Self::look_up_any_bank`], among the transfer IDs that are kept for good.
+    pub fn look_up_kept_any_bank(&self, wanted: &[AnyBankKey], found: &mut Vec<Position>) {
+        let mut all = Vec::new();
+        self.look_up_any_bank(wanted, &mut all);
+        let keys = self.keys.read();
+        found.extend(all.into_iter().filter(|&at| keys.keeps_id_at(at)));
     }
 
     /// Returns the head of the log at the segment's last batch.

@@ -30,6 +30,14 @@ pub enum Query {
     Transfers(Vec<TransferId>),
     /// Looks up transfers by ID, among those of one given sender.
     TransfersFrom(Caller, Vec<TransferId>),
+    /// Like `Transfers` or `TransfersFrom`, but also finds the IDs that are kept for good from before
+    /// the ID window, and says where any others may be.
+    TransfersOrKept {
+        /// The sender whose IDs are looked up, if only one's are.
+        sender: Option<Caller>,
+        /// The transfer IDs to look up. The answer is in the same order.
+        ids: Vec<TransferId>,
+    },
     /// Looks up transfers by ID among the entries that were logged in a time range, even if they
     /// have left the ID window.
     TransfersDuring {
@@ -177,6 +185,7 @@ impl Query {
             Self::Accounts(ids) => ids.len(),
             Self::Transfers(ids)
             | Self::TransfersFrom(_, ids)
+            | Self::TransfersOrKept { ids, .. }
             | Self::TransfersDuring { ids, .. } => ids.len(),
             Self::Holds(positions) => positions.len(),
             Self::Statement {
@@ -197,6 +206,17 @@ impl Query {
     }
 }
 
+/// The history that may hold forgotten transfer IDs which have no date in them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ForgottenIds {
+    /// When those IDs were logged, or `None` if there are none.
+    pub times: Option<RangeInclusive<Timestamp>>,
+    /// How many epochs before the ID window a search of that time reads.
+    pub epochs: u32,
+    /// The time after which undated IDs have been kept for good, or `None` below level 4.
+    pub kept_since: Option<Timestamp>,
+}
+
 /// The result of a [`Query`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Answer {
@@ -214,6 +234,8 @@ pub enum Found {
     /// The entries that were found, and the start of the ID window at the answer's position. An ID
     /// that was not found may still have been used before the start of the window.
     Transfers(Vec<Entry>, Horizon),
+    /// The answer to [`Query::TransfersOrKept`].
+    TransfersOrKept(Vec<Entry>, Horizon, ForgottenIds),
     /// A search of the archive has found more than [`MAX_SEARCH_ENTRIES`](crate::MAX_SEARCH_ENTRIES)
     /// entries, and was given up.
     TooMany,

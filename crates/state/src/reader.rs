@@ -130,6 +130,26 @@ impl<'a> LogReader<'a> {
             .collect())
     }
 
+    /// Looks keys up among the transfer IDs that are kept for good, from before the ID window.
+    pub fn look_up_kept(&self, keys: &[Key]) -> Result<Vec<Option<Position>>, Damage> {
+        let mut found = index::look_up(self.store, self.catalog.kept(), keys)?;
+        for segment in self.catalog.unwritten_before_window() {
+            segment.look_up_kept(keys, &mut found);
+        }
+        let is_applied = |position: &Position| *position <= self.position;
+        Ok(found.into_iter().map(|it| it.filter(is_applied)).collect())
+    }
+
+    /// Like [`Self::look_up_any_bank`], among the transfer IDs that are kept for good.
+    pub fn look_up_kept_any_bank(&self, wanted: &[AnyBankKey]) -> Result<Vec<Position>, Damage> {
+        let mut found = index::look_up_any_bank(self.store, self.catalog.kept(), wanted)?;
+        for segment in self.catalog.unwritten_before_window() {
+            segment.look_up_kept_any_bank(wanted, &mut found);
+        }
+        found.retain(|&position| position <= self.position);
+        Ok(found)
+    }
+
     /// Looks keys up in the index run of an epoch that has left the ID window.
     fn look_up_unloaded(&self, run: Table, keys: &[Key]) -> Result<Vec<Option<Position>>, Damage> {
         let Some(memo) = self.memo else {
@@ -146,17 +166,17 @@ impl<'a> LogReader<'a> {
         keys.iter().map(find).collect()
     }
 
-    /// Fetches, in parallel, the archived blocks that looking `key` up in each of `epochs` will need.
-    pub fn prefetch_look_ups(&self, epochs: &[u32], key: Key) {
+    /// Fetches, in parallel, the archived blocks that looking each key up in its epoch will need.
+    pub fn prefetch_look_ups(&self, look_ups: impl Iterator<Item = (u32, Key)>) {
         if !self.store.is_read_through() {
             return;
         }
-        let runs: Vec<Table> = epochs
-            .iter()
-            .filter(|&&epoch| !self.memo.is_some_and(|memo| memo.has_searched(key, epoch)))
-            .flat_map(|&epoch| self.catalog.index_of(epoch..epoch + 1).unloaded)
+        let run = |epoch| self.catalog.index_of(epoch..epoch + 1).unloaded.pop();
+        let look_ups: Vec<(Table, Key)> = look_ups
+            .filter(|&(epoch, key)| !self.memo.is_some_and(|memo| memo.has_searched(key, epoch)))
+            .filter_map(|(epoch, key)| Some((run(epoch)?, key)))
             .collect();
-        index::prefetch_unloaded(self.store, &runs, key);
+        index::prefetch_unloaded(self.store, &look_ups);
     }
 
     fn epoch_of_run(&self, run: Table) -> u32 {

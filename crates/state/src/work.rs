@@ -86,6 +86,19 @@ pub(crate) fn each<T: Send + 'static>(mut works: Vec<BoxedWork<T>>) -> BoxedWork
     })
 }
 
+/// Defers `set_up` to the work's first step, so that it runs on a job's thread and not on the
+/// caller's.
+pub(crate) fn lazily<T: 'static>(
+    set_up: impl FnOnce() -> BoxedWork<T> + Send + 'static,
+) -> BoxedWork<T> {
+    let mut set_up = Some(set_up);
+    let mut work = None;
+    steps(move || {
+        work.get_or_insert_with(|| set_up.take().expect("it is set up once")())
+            .step()
+    })
+}
+
 /// Writes a table. Each call of `fill` adds a step's worth of leaves, and says whether they were
 /// the last.
 pub(crate) fn write_table(

@@ -24,11 +24,13 @@ pub enum TableKind {
     Epoch = 6,
     /// Each client's lowest and highest request number in each epoch of a range.
     Clients = 8,
+    /// A run of the transfer IDs that are kept for good, from epochs that have left the ID window.
+    KeptIds = 9,
 }
 
 impl TableKind {
     /// Every kind, for parsing names and headers.
-    pub(crate) const ALL: [Self; 7] = [
+    pub(crate) const ALL: [Self; 8] = [
         Self::SegmentIndex,
         Self::Run,
         Self::Snapshot,
@@ -36,6 +38,7 @@ impl TableKind {
         Self::AccountTable,
         Self::Epoch,
         Self::Clients,
+        Self::KeptIds,
     ];
 
     fn word(self) -> &'static str {
@@ -47,6 +50,7 @@ impl TableKind {
             Self::AccountTable => "account_table",
             Self::Epoch => "epoch",
             Self::Clients => "clients",
+            Self::KeptIds => "kept_ids",
         }
     }
 }

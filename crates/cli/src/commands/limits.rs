@@ -98,6 +98,10 @@ struct Values {
     /// How many of the last 30 days' payments a bank may have returned
     #[arg(long, value_name = "N", value_parser = parse_value)]
     returned_payments: Option<Value>,
+    /// How many undated transfer IDs a bank may use, which are kept for good. The default applies
+    /// to the operator too
+    #[arg(long, value_name = "N", value_parser = parse_value)]
+    undated_ids: Option<Value>,
 }
 
 /// A limit's new value, or `None` to reset it to the default.
@@ -148,6 +152,7 @@ async fn set(
         (Limit::NewClientsPerHour, values.new_clients_per_hour),
         (Limit::OwnAccounts, values.own_accounts),
         (Limit::ReturnedPayments, values.returned_payments),
+        (Limit::UndatedIds, values.undated_ids),
     ];
     let control = |(limit, value): (Limit, Option<Value>)| {
         value.map(|Value(value)| Control::SetLimit {
@@ -192,6 +197,8 @@ fn table(banks: &[BankLimits]) -> String {
             cell(Limit::NewClientsPerHour),
             cell(Limit::OwnAccounts),
             cell(Limit::ReturnedPayments),
+            bank.undated_ids.to_string(),
+            cell(Limit::UndatedIds),
         ]
     });
     let headings = [
@@ -203,6 +210,8 @@ fn table(banks: &[BankLimits]) -> String {
         ">NEW CLIENTS/H",
         ">OWN ACCOUNTS",
         ">RETURNS",
+        ">UNDATED IDS",
+        ">UNDATED LIMIT",
     ];
     let mut text = output::table(headings, rows);
     if banks

@@ -1,10 +1,10 @@
 //! `mendlog lookup`: shows transfers and their outcomes, by ID.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::time::SystemTime;
 
 use mendlog_client::{
-    Client, Entry, Found, Hold, HoldState, MAX_LIST_ITEMS, Outcome, Search, TransferKind, Uuid,
+    Client, Entry, Hold, HoldState, MAX_LIST_ITEMS, Outcome, Search, Sender, TransferKind, Uuid,
 };
 
 use crate::connect::Cluster;
@@ -17,7 +17,8 @@ use crate::times::parse_time;
 #[derive(clap::Args)]
 #[command(after_help = "\
 Each bank has its own IDs. This shows your own transfer if you have one, and otherwise every other sender's
-that you may see. If the ledger has an archive, this searches only the ID window, unless you give a time.
+that you may see. It searches the archive too, and exits with 4 only if there is no such transfer at any age.
+If it cannot tell, it exits with 6, or with 5 if the archive does not answer.
 For a hold, it also shows whether that is open, posted, voided or expired, and by which entry.
 
 Examples:
@@ -51,48 +52,115 @@ pub async fn run(args: Args) -> Result {
         ..args.sender.search()
     };
     let client = args.cluster.client()?;
-    let Found {
-        entries,
-        not_in_window,
-        window_start,
-    } = client.search_transfers(search, &args.ids).await?;
+    let mut entries = Vec::new();
+    let searched = match (args.since, args.until) {
+        (None, None) => find(&client, search.sender, &args.ids, &mut entries).await,
+        _ => find_during(&client, search, &args.ids, &mut entries).await,
+    };
     args.format
         .print(&with_holds(&client, &entries).await?, |all| {
             let cards = all.iter().filter_map(|it| card(it.entry, it.hold.as_ref()));
             cards.collect::<Vec<_>>().join("\n\n")
         })?;
-    if !not_in_window.is_empty() {
-        let ids: Vec<String> = not_in_window.iter().map(Uuid::to_string).collect();
-        return Err(
-            Error::new(format!("not in the ID window: {}", ids.join(", ")))
-                .help(format!(
-                    "it begins at {}; to look before that, give --since",
-                    output::time(window_start)
-                ))
-                .exit(Exit::NotFound),
-        );
+    searched?;
+    Error::if_any_missing("transfer", missing(&args.ids, &entries).iter())
+}
+
+/// Looks IDs up at any age. After an error, `entries` has what was found without the archive.
+async fn find(
+    client: &Client,
+    sender: Option<Sender>,
+    ids: &[Uuid],
+    entries: &mut Vec<Entry>,
+) -> Result {
+    *entries = client.transfers_in_use(sender, ids).await?.entries;
+    // A transfer that was too old may be the repeat of one that was paid.
+    let decided = entries
+        .iter()
+        .filter(|it| it.outcome != Some(Outcome::TooOld));
+    let doubtful = missing(ids, decided);
+    if doubtful.is_empty() {
+        return Ok(());
     }
-    let found = |id: Uuid| {
-        entries
-            .iter()
-            .filter_map(Entry::transfer)
-            .any(|transfer| transfer.id == id)
+    let older = client
+        .find_transfers(sender, &doubtful)
+        .await
+        .map_err(|error| {
+            Error::from(error)
+                .during(format!("cannot tell what became of {}", list(&doubtful)))
+                .help("if you know when it was sent, give --since and --until")
+        })?;
+    let known: HashSet<u64> = entries.iter().map(|entry| entry.position).collect();
+    entries.extend(
+        older
+            .entries
+            .into_iter()
+            .filter(|it| !known.contains(&it.position)),
+    );
+    let paid: HashSet<_> = entries
+        .iter()
+        .filter(|entry| entry.outcome == Some(Outcome::Accepted))
+        .map(|entry| (entry.sender_bank, id_of(entry)))
+        .collect();
+    entries.retain(|it| {
+        it.outcome != Some(Outcome::TooOld) || !paid.contains(&(it.sender_bank, id_of(it)))
+    });
+    entries.sort_by_cached_key(|it| {
+        (
+            ids.iter().position(|&id| Some(id) == id_of(it)),
+            it.position,
+        )
+    });
+    Ok(())
+}
+
+/// Looks IDs up in a range of time. It fails if an ID that is not found there may have been used at
+/// another time, since a script would take "no such transfer" as a reason to pay again.
+async fn find_during(
+    client: &Client,
+    search: Search,
+    ids: &[Uuid],
+    entries: &mut Vec<Entry>,
+) -> Result {
+    *entries = client.search_transfers(search, ids).await?.entries;
+    let absent = missing(ids, &*entries);
+    if absent.is_empty() {
+        return Ok(());
+    }
+    let elsewhere = client.transfers_in_use(search.sender, &absent).await?;
+    if elsewhere.entries.is_empty() && elsewhere.not_in_window.is_empty() {
+        return Ok(());
+    }
+    let time = |time: Option<SystemTime>, otherwise: &str| {
+        time.map_or(otherwise.to_owned(), |it| {
+            humantime::format_rfc3339(it).to_string()
+        })
     };
-    let missing = args.ids.iter().filter(|&&id| !found(id));
-    let all_found = Error::if_any_missing("transfer", missing);
-    if args.since.is_none() && args.until.is_none() {
-        return all_found;
-    }
-    all_found.map_err(|error| {
-        let time = |time: Option<SystemTime>, otherwise: &str| {
-            time.map_or(otherwise.to_owned(), |it| humantime::format_rfc3339(it).to_string())
-        };
-        let since = time(args.since, "the start of the log");
-        let until = time(args.until, "its end");
-        error
-            .during(format!("from {since} to {until}"))
-            .help("that does not show that it never ran: a transfer can be logged from an hour before its date, and at any time after")
-    })
+    let since = time(search.since, "the start of the log");
+    let until = time(search.until, "its end");
+    Err(Error::new(format!("from {since} to {until}: there is no transfer {}", list(&absent)))
+        .help("that does not show that it never ran: to search all history, leave out --since and --until")
+        .exit(Exit::IdConflict))
+}
+
+/// The IDs that none of `entries` has.
+fn missing<'a>(ids: &[Uuid], entries: impl IntoIterator<Item = &'a Entry>) -> Vec<Uuid> {
+    let found: HashSet<Uuid> = entries.into_iter().filter_map(id_of).collect();
+    ids.iter()
+        .copied()
+        .filter(|id| !found.contains(id))
+        .collect()
+}
+
+fn id_of(entry: &Entry) -> Option<Uuid> {
+    entry.transfer().map(|transfer| transfer.id)
+}
+
+fn list(ids: &[Uuid]) -> String {
+    ids.iter()
+        .map(Uuid::to_string)
+        .collect::<Vec<_>>()
+        .join(", ")
 }
 
 /// An entry that the look-up found. If it is an accepted hold, the hold's current state is shown

@@ -44,10 +44,14 @@ impl World {
 
     pub fn apply(&mut self, operations: &[Operation]) -> Vec<Posting> {
         let transfers = operations.iter().map(Operation::as_transfer);
-        let taken =
-            Vec::from_iter(transfers.map(|it| {
-                it.is_some_and(|transfer| !self.owned.insert((self.caller, transfer.id)))
-            }));
+        let refuses_undated = self.ledger.room_for_undated_ids(self.caller) == 0;
+        let mut claim = |transfer: &Transfer| {
+            if refuses_undated && self.ledger.is_undated(transfer, self.time) {
+                return self.owned.contains(&(self.caller, transfer.id));
+            }
+            !self.owned.insert((self.caller, transfer.id))
+        };
+        let taken = Vec::from_iter(transfers.map(|it| it.is_some_and(&mut claim)));
         // Start with one posting in `out`, to check that `apply` only appends.
         let mut out = vec![Outcome::Overflow.into()];
         self.ledger.apply(
@@ -60,12 +64,6 @@ impl World {
         );
         self.next = self.next + operations.len() as u64;
         assert_eq!(out.remove(0), Outcome::Overflow.into());
-        for (operation, posting) in operations.iter().zip(&out) {
-            if posting.outcome == Outcome::TooManyUndatedIds {
-                self.owned
-                    .remove(&(self.caller, operation.as_transfer().unwrap().id));
-            }
-        }
         out
     }
 

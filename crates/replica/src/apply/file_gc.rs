@@ -118,6 +118,11 @@ impl FileGc {
                     TableKind::Run if name.first / geometry.epoch_segments() < horizon_epochs => {
                         false
                     }
+                    TableKind::KeptIds => schedule::is_kept_run_needed(
+                        &(name.first..name.end),
+                        horizon_epochs,
+                        geometry,
+                    ),
                     TableKind::Clients => is_uncompacted(name, segments, &client_tables),
                     _ => is_part(name, segments, geometry),
                 })
@@ -190,15 +195,18 @@ fn is_obsolete(cx: &Context, checkpoints: &CheckpointSet, name: TableName) -> bo
         .manifests
         .as_ref()
         .and_then(|manifests| manifests.previous.as_ref());
+    let geometry = cx.store.geometry();
+    let horizon_epochs = checkpoints
+        .manifest()
+        .map_or(0, |it| it.horizon_epochs(geometry));
     // A newer checkpoint may have been written but not installed yet. Keep any table that such a
     // checkpoint could list, even if the state machine no longer uses the table.
     let may_be_listed = match name.kind {
         TableKind::SegmentIndex | TableKind::Epoch | TableKind::AccountTable => true,
+        TableKind::KeptIds => {
+            schedule::is_kept_run_needed(&(name.first..name.end), horizon_epochs, geometry)
+        }
         TableKind::Run => {
-            let geometry = cx.store.geometry();
-            let horizon_epochs = checkpoints
-                .manifest()
-                .map_or(0, |it| it.horizon_epochs(geometry));
             name.first / geometry.epoch_segments() >= horizon_epochs
                 && schedule::is_needed(&(name.first..name.end), checkpoints.segments(), geometry)
         }

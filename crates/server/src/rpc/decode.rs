@@ -80,9 +80,15 @@ pub fn transfer_ids(caller: Caller, request: &api::GetTransfersRequestView) -> R
         }
     };
     if let Some(times) = times(request.since, request.until)? {
+        if request.include_kept {
+            return Err(ConnectError::invalid_argument(
+                "include_kept must not be set with since or until",
+            ));
+        }
         return Ok(Query::TransfersDuring { sender, ids, times });
     }
     Ok(match sender {
+        _ if request.include_kept => Query::TransfersOrKept { sender, ids },
         None => Query::Transfers(ids),
         Some(sender) => Query::TransfersFrom(sender, ids),
     })

@@ -240,6 +240,7 @@ fn kind_and_size(call: &Call) -> (CallKind, usize) {
             _,
             Query::Transfers(ids)
             | Query::TransfersFrom(_, ids)
+            | Query::TransfersOrKept { ids, .. }
             | Query::TransfersDuring { ids, .. },
         ) => (CallKind::Read, entries(ids.len())),
         Call::Read(_, Query::Statement { limit, .. } | Query::StatementDuring { limit, .. }) => {

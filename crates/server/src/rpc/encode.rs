@@ -132,6 +132,18 @@ pub fn entry(entry: Entry) -> api::Entry {
     message
 }
 
+/// Encodes where a look-up's IDs may have been used and forgotten.
+pub fn forgotten_ids(forgotten: mendlog_state::ForgottenIds) -> api::ForgottenIds {
+    let times = forgotten.times.as_ref();
+    api::ForgottenIds {
+        since: times.map_or(0, |times| times.start().0),
+        until: times.map_or(0, |times| times.end().0),
+        epochs: forgotten.epochs,
+        kept_since: forgotten.kept_since.map(|time| time.0),
+        ..Default::default()
+    }
+}
+
 fn outcome(outcome: Outcome) -> EnumValue<api::Outcome> {
     i32::from(outcome as u8).into()
 }

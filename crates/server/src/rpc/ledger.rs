@@ -248,15 +248,17 @@ impl api::LedgerService for Ledger {
                 mendlog_state::MAX_SEARCH_ENTRIES
             )));
         }
-        let Found::Transfers(entries, horizon) = answer.found else {
-            return Err(encode::mismatch());
+        let (entries, horizon, forgotten) = match answer.found {
+            Found::Transfers(entries, horizon) => (entries, horizon, None),
+            Found::TransfersOrKept(entries, horizon, forgotten) => {
+                (entries, horizon, Some(forgotten))
+            }
+            _ => return Err(encode::mismatch()),
         };
-        Response::ok(encode::transfers(
-            request.view(),
-            answer.position,
-            entries,
-            horizon,
-        ))
+        Response::ok(api::GetTransfersResponse {
+            forgotten: forgotten.map(encode::forgotten_ids).into(),
+            ..encode::transfers(request.view(), answer.position, entries, horizon)
+        })
     }
 
     async fn get_holds(

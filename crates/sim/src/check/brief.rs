@@ -35,6 +35,7 @@ impl Display for Brief<'_, Call> {
                 _,
                 Query::Transfers(ids)
                 | Query::TransfersFrom(_, ids)
+                | Query::TransfersOrKept { ids, .. }
                 | Query::TransfersDuring { ids, .. },
             ) => {
                 write!(f, "look up {} transfers", ids.len())

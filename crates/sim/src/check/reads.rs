@@ -30,13 +30,23 @@ pub(crate) fn is_right(
         }
         (_, Found::Transfers(_, horizon)) if *horizon != model.window.horizon => false,
         (Query::Transfers(ids), Found::Transfers(entries, _)) => {
-            look_up(model, log, caller, (None, None), ids) == *entries
+            look_up(model, log, caller, (None, None), false, ids) == *entries
         }
         (Query::TransfersFrom(sender, ids), Found::Transfers(entries, _)) => {
-            look_up(model, log, caller, (Some(*sender), None), ids) == *entries
+            look_up(model, log, caller, (Some(*sender), None), false, ids) == *entries
+        }
+        (
+            Query::TransfersOrKept { sender, ids },
+            Found::TransfersOrKept(entries, horizon, forgotten),
+        ) => {
+            *horizon == model.window.horizon
+                && look_up(model, log, caller, (*sender, None), true, ids) == *entries
+                && ids
+                    .iter()
+                    .all(|&id| covers_forgotten_uses(model, log, *sender, id, forgotten))
         }
         (Query::TransfersDuring { sender, ids, times }, Found::Transfers(entries, _)) => {
-            look_up(model, log, caller, (*sender, Some(times)), ids) == *entries
+            look_up(model, log, caller, (*sender, Some(times)), false, ids) == *entries
         }
         (
             &Query::Statement {
@@ -146,7 +156,7 @@ fn entry_for_receipt(model: &Model, log: &[Entry], caller: Caller, of: ReceiptOf
     let position = match of {
         ReceiptOf::Position(position) => position,
         ReceiptOf::Transfer(sender, id) => {
-            let found = look_up(model, log, caller, (Some(sender), None), &[id]);
+            let found = look_up(model, log, caller, (Some(sender), None), false, &[id]);
             found.first()?.position
         }
     };
@@ -252,12 +262,33 @@ fn accepted_transfer(entry: &Entry) -> Option<Transfer> {
     }
 }
 
+/// Whether `forgotten` leads a caller to every payment under a random ID that has been forgotten.
+fn covers_forgotten_uses(
+    model: &Model,
+    log: &[Entry],
+    sender: Option<Caller>,
+    id: TransferId,
+    forgotten: &mendlog_state::ForgottenIds,
+) -> bool {
+    model.owners(id).iter().all(|&(owner, position)| {
+        let entry = &log[position.0 as usize - 1];
+        let is_lost = position <= model.window.horizon.position
+            && !model.kept.contains_key(&position)
+            && super::id_window::date_in(id).is_none()
+            && sender.is_none_or(|sender| sender == owner)
+            && matches!(entry.result, Some((_, Outcome::Accepted)));
+        let mut times = forgotten.times.iter();
+        !is_lost || forgotten.epochs > 0 && times.any(|times| times.contains(&entry.time))
+    })
+}
+
 /// The expected answer to `GetTransfers`.
 fn look_up(
     model: &Model,
     log: &[Entry],
     caller: Caller,
     (sender, times): (Option<Caller>, Option<&RangeInclusive<Timestamp>>),
+    include_kept: bool,
     ids: &[TransferId],
 ) -> Vec<Entry> {
     let mut answer = Vec::new();
@@ -266,6 +297,7 @@ fn look_up(
             Some(times) => is_searched_during(&log[position.0 as usize - 1], times),
             None => {
                 position > model.window.horizon.position
+                    || include_kept && model.kept.contains_key(&position)
                     || model.open_hold(sender.unwrap_or(caller), id) == Some(position)
             }
         };

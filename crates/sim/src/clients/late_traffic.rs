@@ -107,8 +107,8 @@ impl LateTraffic {
         TransferId(milliseconds << 80 | 7 << 76 | 2 << 62 | id.0 >> 66)
     }
 
-    /// With probability 1/2, returns a query that looks transfers up within a random time range. It
-    /// asks for `ids`, and for a few transfer IDs from earlier requests.
+    /// With probability 1/2, returns a query that looks transfers up within a random time range,
+    /// or among the kept IDs too. It asks for `ids`, and for a few transfer IDs from earlier requests.
     pub fn search(&mut self, sender: Caller, ids: &[TransferId]) -> Option<Query> {
         if self.rng.one_in(2) {
             return None;
@@ -119,6 +119,12 @@ impl LateTraffic {
             .into_iter()
             .flat_map(Request::operations);
         let old = old.filter_map(|it| Some(it.as_transfer()?.id)).take(3);
+        if self.rng.one_in(3) {
+            return Some(Query::TransfersOrKept {
+                sender: self.rng.one_in(2).then_some(sender),
+                ids: ids.iter().copied().chain(old).collect(),
+            });
+        }
         let since = Timestamp(self.rng.within(self.start.0 - 2_000_000_000..=self.now.0));
         Some(Query::TransfersDuring {
             sender: self.rng.one_in(2).then_some(sender),

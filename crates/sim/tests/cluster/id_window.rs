@@ -65,7 +65,7 @@ fn dated_now(cluster: &Cluster, transfer: Transfer) -> Transfer {
 }
 
 #[test]
-fn after_the_window_only_an_undated_payment_in_a_new_request_is_paid_again() {
+fn after_the_window_no_payment_in_a_new_request_is_paid_again() {
     let mut cluster = Cluster::led_by(A, with_window());
     let request = cluster.request(transfer(1, 2, 1));
     let receipt = cluster.write(&request);
@@ -87,13 +87,12 @@ fn after_the_window_only_an_undated_payment_in_a_new_request_is_paid_again() {
         assert_eq!(answer, Err(Rejection::NumberUsed));
     }
     assert_eq!(outcome(&mut cluster, dated), Outcome::TooOld);
-    assert_eq!(outcome(&mut cluster, undated), Outcome::Accepted);
     assert_eq!(outcome(&mut cluster, undated), Outcome::DuplicateId);
-    assert_eq!(cluster.balance(2), 121);
+    assert_eq!(cluster.balance(2), 111);
 
     let search = Query::TransfersDuring {
         sender: Some(Caller::Operator),
-        ids: vec![undated.id],
+        ids: vec![dated.id],
         times: Timestamp(0)..=Timestamp(u64::MAX),
     };
     assert!(matches!(cluster.read(search), Found::Transfers(both, _) if both.len() == 2));
@@ -693,4 +692,28 @@ fn a_client_that_has_left_memory_gets_its_holds_first_answer_while_the_clocks_ar
         assert_eq!(cluster.ask(replica, new.clone()), Err(in_doubt));
         assert_eq!(cluster.ask(replica, old.clone()), Ok(first_answer.clone()));
     }
+}
+
+#[test]
+fn kept_ids_that_are_lost_from_every_disk_and_the_archive_are_recomputed() {
+    let mut cluster = Cluster::led_by(A, with_window());
+    let undated = cluster.commit(transfer(1, 2, 10)).transfer;
+    forget(&mut cluster);
+    cluster.assert_archived();
+    cluster.stop([A, B, C]);
+    for nth in 0..2 {
+        cluster.bucket(nth).remove("/kept_ids-");
+    }
+    for replica in [A, B, C] {
+        let is_kept = |file: &FileName| matches!(file, FileName::Table(name) if name.kind == TableKind::KeptIds);
+        let kept: Vec<FileName> = cluster.files(replica).into_iter().filter(is_kept).collect();
+        assert!(!kept.is_empty());
+        cluster.tamper([replica], |drive| {
+            kept.iter().for_each(|&file| drive.medium.lose_file(file))
+        });
+    }
+    cluster.start([A, B, C]).run_for(seconds(60));
+
+    assert_eq!(outcome(&mut cluster, undated), Outcome::DuplicateId);
+    cluster.assert_converges().assert_guarantees_hold();
 }

@@ -55,6 +55,12 @@ impl Run {
             end: last.segments().end,
             ..first.table.name
         };
+        Self::merge(store, name, runs)
+    }
+
+    /// Merges runs into the table `name`. Of a run's [`kept_part`](Self::kept_part), only the kept
+    /// keys are taken.
+    pub(crate) fn merge(store: &Store, name: TableName, runs: Vec<Self>) -> BoxedWork<Self> {
         let sources = runs.into_iter().map(Source::on_disk).collect();
         Build::start(
             store,
@@ -106,16 +112,12 @@ impl Work for Build {
                 sorted,
             } => {
                 let mut piece = Vec::with_capacity(memtable.len().min(STEP_PAIRS));
-                while let Some(chunk) = memtable
-                    .chunks()
-                    .get(*next_chunk)
-                    .filter(|_| piece.len() < STEP_PAIRS)
-                {
-                    piece.extend_from_slice(chunk);
+                while *next_chunk < memtable.chunk_count() && piece.len() < STEP_PAIRS {
+                    piece.extend(memtable.chunk(*next_chunk));
                     *next_chunk += 1;
                 }
                 sorted.push(Source::in_memory(piece));
-                if *next_chunk == memtable.chunks().len() {
+                if *next_chunk == memtable.chunk_count() {
                     self.stage =
                         Stage::Merging(Box::new(Merge::new(self.name, std::mem::take(sorted))));
                 }
@@ -135,6 +137,7 @@ impl Work for Build {
                     return Ok(Some(Run {
                         table: self.writer.finish()?,
                         summary: summary.clone(),
+                        only_kept: false,
                     }));
                 }
             }
@@ -206,7 +209,14 @@ impl Merge {
             .map(Pair::key)
             .min();
         for source in &mut self.sources {
-            self.pending.extend_from_slice(source.take_before(limit));
+            let only_kept = source.run.as_ref().is_some_and(|(run, _)| run.only_kept);
+            let pairs = source.take_before(limit);
+            if only_kept {
+                self.pending
+                    .extend(pairs.iter().filter(|pair| pair.is_kept()));
+            } else {
+                self.pending.extend_from_slice(pairs);
+            }
         }
         sort(&mut self.pending);
         self.pending.dedup_by_key(|pair| pair.key());

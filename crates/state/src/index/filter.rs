@@ -208,6 +208,9 @@ impl FilterBuilder {
     /// Returns the finished filter.
     pub(super) fn finish(mut self) -> Filter {
         self.close_shard();
+        // A run of kept IDs may have far fewer keys than its inputs, for which room was reserved.
+        self.filter.tiles.shrink_to_fit();
+        self.filter.shards.shrink_to_fit();
         self.filter
     }
 

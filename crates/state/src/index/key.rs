@@ -70,6 +70,12 @@ impl Key {
         Self::scrambled(2, 0, hold.0)
     }
 
+    /// Whether the key stands for a transfer ID.
+    #[inline]
+    pub(super) fn is_transfer(self) -> bool {
+        matches!(self.kind, 0 | BANK_TRANSFER)
+    }
+
     /// Scrambles the bits with three Feistel rounds, which are invertible whatever the round
     /// function is.
     fn scrambled(kind: u8, high: u64, low: u64) -> Self {
@@ -152,7 +158,7 @@ pub(super) fn scale(word: u64, range: u64) -> u64 {
 }
 
 /// A key and the log position that it maps to, packed in three words. Pairs sort by key, and then
-/// by position.
+/// by position. The last word has the key's kind, the position, and [`Pair::is_kept`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Pair {
     high: u64,
@@ -161,14 +167,15 @@ pub(super) struct Pair {
 }
 
 impl Pair {
-    /// The highest position that fits in a pair, which allows for 70,000 years of entries at two
+    /// The highest position that fits in a pair, which allows for 35,000 years of entries at two
     /// million a second.
-    pub(super) const LAST_POSITION: u64 = u64::MAX >> 2;
+    pub(super) const LAST_POSITION: u64 = u64::MAX >> 3;
 
     /// Packs a key and a position.
     #[inline]
     pub(super) fn new(key: Key, position: Position) -> Self {
-        let kind_and_position = u64::from(key.kind) << 62 | position.0.min(Self::LAST_POSITION);
+        let kind_and_position =
+            u64::from(key.kind) << 62 | position.0.min(Self::LAST_POSITION) << 1;
         Self {
             high: key.high,
             low: key.low,
@@ -189,7 +196,20 @@ impl Pair {
     /// Returns the position.
     #[inline]
     pub(super) fn position(&self) -> Position {
-        Position(self.kind_and_position & Self::LAST_POSITION)
+        Position(self.kind_and_position >> 1 & Self::LAST_POSITION)
+    }
+
+    /// Whether the key is a transfer ID that must be kept after its entry has left the ID window.
+    #[inline]
+    pub(super) fn is_kept(&self) -> bool {
+        self.kind_and_position & 1 == 1
+    }
+
+    /// Returns this pair, marked as [kept](Self::is_kept) if `is_kept` is true.
+    #[inline]
+    pub(super) fn kept_if(mut self, is_kept: bool) -> Self {
+        self.kind_and_position |= u64::from(is_kept);
+        self
     }
 }
 

@@ -17,6 +17,9 @@ use super::ribbon::{MAX_PLANES, Tile};
 
 const KEY_BYTES: usize = 16;
 const SHAPE_BYTES: usize = 24;
+/// Added to a run's count of keys, to say that each pair has a bit for [`Pair::is_kept`]. No key is
+/// kept below level 4, so earlier runs never have it.
+const HAS_KEPT: u64 = 1 << 63;
 /// One four-word record of a run's summary. A record holds four fence pointers, one filter shard's
 /// header, or one tile of filter bits.
 type Record = [u64; 4];
@@ -50,6 +53,8 @@ pub(super) struct Shape {
     pub(super) keys: usize,
     earliest: u64,
     latest: u64,
+    /// Whether any pair is [kept](Pair::is_kept).
+    pub(super) has_kept: bool,
 }
 
 impl Shape {
@@ -59,6 +64,7 @@ impl Shape {
             keys: 1,
             earliest: pair.position().0,
             latest: pair.position().0,
+            has_kept: pair.is_kept(),
         }
     }
 
@@ -71,6 +77,7 @@ impl Shape {
                 keys: self.keys + other.keys,
                 earliest: self.earliest.min(other.earliest),
                 latest: self.latest.max(other.latest),
+                has_kept: self.has_kept || other.has_kept,
             },
         }
     }
@@ -78,19 +85,29 @@ impl Shape {
     /// Reads the shape from any leaf of the summary.
     pub(super) fn read(leaf: &Block) -> Result<Self, Damage> {
         let [keys, earliest, latest] = words(leaf.body().get(..SHAPE_BYTES).ok_or(garbled(leaf))?);
+        let has_kept = keys & HAS_KEPT != 0;
+        let keys = keys & !HAS_KEPT;
         let sane = keys < 1 << 40 && earliest <= latest && latest <= Pair::LAST_POSITION;
         sane.then_some(Self {
             keys: keys as usize,
             earliest,
             latest,
+            has_kept,
         })
         .ok_or(garbled(leaf))
     }
 
     /// Returns the encoded size of a pair, in bytes: the key's 128 bits, and the fewest bytes that
-    /// hold its kind and its position relative to `earliest`.
+    /// hold its flags and its position relative to `earliest`.
     fn pair_bytes(self) -> usize {
-        KEY_BYTES + (((self.latest - self.earliest) << 2 | 3).ilog2() / 8 + 1) as usize
+        KEY_BYTES
+            + (((self.latest - self.earliest) << self.flag_bits() | 3).ilog2() / 8 + 1) as usize
+    }
+
+    /// How many bits lie below a pair's position: two for its kind, and one if it may be kept.
+    #[inline]
+    fn flag_bits(self) -> u32 {
+        2 + u32::from(self.has_kept)
     }
 
     /// Returns how many pairs fit in a leaf.
@@ -111,7 +128,8 @@ impl Shape {
         let mut body = vec![0; pairs.len() * size + size_of::<Pair>()];
         for (nth, pair) in pairs.iter().enumerate() {
             let key = pair.key();
-            let tail = (pair.position().0 - self.earliest) << 2 | u64::from(key.kind);
+            let flags = u64::from(pair.is_kept()) << 2 | u64::from(key.kind);
+            let tail = (pair.position().0 - self.earliest) << self.flag_bits() | flags;
             let bytes = [key.high, key.low, tail].map(u64::to_le_bytes);
             body[nth * size..][..size_of::<Pair>()].copy_from_slice(bytes.as_flattened());
         }
@@ -152,7 +170,7 @@ impl Pairs<'_> {
         let [high, low] = words(bytes);
         let [last_word] = words(&bytes[self.size - 8..]);
         let tail = last_word >> (8 * (size_of::<Pair>() - self.size));
-        let position = self.shape.earliest + (tail >> 2);
+        let position = self.shape.earliest + (tail >> self.shape.flag_bits());
         if position > self.shape.latest {
             return Err(garbled(self.leaf));
         }
@@ -163,7 +181,8 @@ impl Pairs<'_> {
                 kind: tail as u8 & 3,
             },
             Position(position),
-        ))
+        )
+        .kept_if(self.shape.has_kept && tail & 4 != 0))
     }
 }
 
@@ -218,7 +237,7 @@ impl Summary {
             }
         };
         let shape = [
-            self.shape.keys as u64,
+            self.shape.keys as u64 | if self.shape.has_kept { HAS_KEPT } else { 0 },
             self.shape.earliest,
             self.shape.latest,
         ];

@@ -27,6 +27,10 @@ pub struct Memtable {
     /// `index` because [`Index`] limits how many slots may share a tag. There is no such limit
     /// here, since all the banks that use one transfer ID get the same tag.
     collisions: BTreeMap<Tag, Vec<Slot>>,
+    /// A bitmap of the entries whose transfer IDs are kept for good. Its first bit stands for the
+    /// position `first_kept`.
+    kept: Vec<u64>,
+    first_kept: Position,
 }
 
 impl Memtable {
@@ -39,6 +43,8 @@ impl Memtable {
             len: 0,
             index: Index::new(Pages::Small),
             collisions: BTreeMap::new(),
+            kept: Vec::new(),
+            first_kept: Position(0),
         }
     }
 
@@ -102,9 +108,41 @@ impl Memtable {
         true
     }
 
-    /// Returns all the pairs, in insertion order.
-    pub(super) fn chunks(&self) -> &[Vec<Pair>] {
-        &self.chunks
+    /// Marks the transfer ID that the entry at `position` has claimed as kept for good. Positions
+    /// must be given in order.
+    #[inline]
+    pub fn keep(&mut self, position: Position) {
+        if self.kept.is_empty() {
+            self.first_kept = position;
+        }
+        let bit = (position - self.first_kept) as usize;
+        self.kept.resize(bit / 64 + 1, 0);
+        self.kept[bit / 64] |= 1 << (bit % 64);
+    }
+
+    /// Whether `key`, which maps to `position`, is a transfer ID that is kept for good.
+    #[inline]
+    pub fn is_kept(&self, key: Key, position: Position) -> bool {
+        key.is_transfer() && self.keeps_id_at(position)
+    }
+
+    /// Whether the entry at `position` owns its transfer ID for good.
+    #[inline]
+    pub fn keeps_id_at(&self, position: Position) -> bool {
+        let bit = position.0.wrapping_sub(self.first_kept.0) as usize;
+        let word = self.kept.get(bit / 64).unwrap_or(&0);
+        word >> (bit % 64) & 1 == 1
+    }
+
+    /// How many chunks hold the pairs.
+    pub(super) fn chunk_count(&self) -> usize {
+        self.chunks.len()
+    }
+
+    /// Returns the pairs of one chunk, in insertion order.
+    pub(super) fn chunk(&self, nth: usize) -> impl Iterator<Item = Pair> {
+        let pairs = self.chunks[nth].iter();
+        pairs.map(|pair| pair.kept_if(self.is_kept(pair.key(), pair.position())))
     }
 
     #[inline]

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use mendlog_store::{Damage, Fault, Store, Table};
 
+use super::key::Pair;
 use super::layout::{Shape, Summary, garbled};
 use crate::{BoxedWork, Work};
 
@@ -18,6 +19,8 @@ pub(super) const STEP_LEAVES: usize = 256;
 pub struct Run {
     pub(super) table: Table,
     pub(super) summary: Arc<Summary>,
+    /// Whether this value stands only for the run's [kept part](Self::kept_part).
+    pub(super) only_kept: bool,
 }
 
 impl Run {
@@ -29,6 +32,21 @@ impl Run {
             summary: None,
             unread: 0..0,
         })
+    }
+
+    /// Returns a view of the run that has only the transfer IDs which are kept for good, or `None`
+    /// if there are none.
+    pub(crate) fn kept_part(&self) -> Option<Self> {
+        self.summary.shape.has_kept.then(|| Self {
+            only_kept: true,
+            ..self.clone()
+        })
+    }
+
+    /// Whether a pair of the run's table belongs to this view of it.
+    #[inline]
+    pub(super) fn shows(&self, pair: &Pair) -> bool {
+        pair.is_kept() || !self.only_kept
     }
 
     /// Returns the table that stores the run.
@@ -112,6 +130,7 @@ impl Work for Opening {
         Ok(whole.map(|summary| Run {
             table: self.table,
             summary: Arc::new(summary),
+            only_kept: false,
         }))
     }
 }

@@ -125,6 +125,23 @@ pub fn is_listed(span: &Span, segments: u32, geometry: Geometry) -> bool {
     is_needed(span, segments, geometry) && group.due() <= u64::from(segments)
 }
 
+/// The runs of kept IDs that cover the first `epochs` epochs, oldest first. There is one for each
+/// bit that is set in that number, so there are few, and an ID is seldom written again.
+pub fn kept_runs(epochs: u32, geometry: Geometry) -> impl Iterator<Item = Span> {
+    let sizes = (0..u32::BITS).rev().map(move |bit| epochs & 1 << bit);
+    sizes.filter(|&size| size > 0).map(move |size| {
+        let end = epochs - epochs % size;
+        let segments = |epochs: u32| epochs.saturating_mul(geometry.epoch_segments());
+        segments(end - size)..segments(end)
+    })
+}
+
+/// Whether `span` can be among the [`kept_runs`] of `epochs` epochs, or of more.
+pub fn is_kept_run_needed(span: &Span, epochs: u32, geometry: Geometry) -> bool {
+    span.end / geometry.epoch_segments() > epochs
+        || kept_runs(epochs, geometry).any(|listed| listed == *span)
+}
+
 /// How many segments a run of each tier covers, from the lowest tier up. A run of the highest tier
 /// covers an epoch.
 fn sizes(geometry: Geometry) -> Vec<u64> {

@@ -49,18 +49,18 @@ pub fn look_up_any_bank_unloaded(
     Ok(found)
 }
 
-/// Fetches the blocks that looking `key` up in each of `runs` will need. The searches advance
+/// Fetches the blocks that looking each key up in its run will need. The searches advance
 /// together, one leaf at a time, so that they share round trips to the archive. What cannot be
 /// fetched is left for the look-ups themselves to read and report.
-pub fn prefetch_unloaded(store: &Store, runs: &[Table], key: Key) {
+pub fn prefetch_unloaded(store: &Store, look_ups: &[(Table, Key)]) {
     let mut fetched = Vec::new();
     // One round fetches the runs' shapes, and each other round one guess.
     for _ in 0..=GUESSES {
-        let paths = |&run: &Table| {
+        let paths = |&(run, key): &(Table, Key)| {
             let leaf = next_uncached_leaf(store, run, key)?;
             Some(run.uncached_paths(store, &[leaf]))
         };
-        let wanted: Vec<_> = runs.iter().filter_map(paths).flatten().collect();
+        let wanted: Vec<_> = look_ups.iter().filter_map(paths).flatten().collect();
         if wanted == fetched || wanted.is_empty() {
             return;
         }

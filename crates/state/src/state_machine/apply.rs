@@ -73,6 +73,8 @@ struct Results {
     /// earlier segments, and the IDs of requests that a retry could not find through their first
     /// transfer's ID.
     keys: Vec<(Key, Position)>,
+    /// The entries that own their transfer IDs for good.
+    kept: Vec<Position>,
     annotations: Annotations,
     /// The last position before the open segment.
     segment_start: Position,
@@ -152,6 +154,7 @@ impl StateMachine {
         let clients = clients.unwrap_or_else(|| self.0.clients.write());
         Self::note_requests(clients, decoded, &search_result, &mut results);
         open.claim(&results.keys, |_| {});
+        open.keep(&results.kept);
         open.annotate(&results.annotations);
         open.append(&decoded.batch, &results.records, &results.recipients);
         open.append_cycles(&state.ledger.take_closed_cycles());
@@ -292,6 +295,7 @@ impl StateMachine {
             records: vec![OutcomeRecord::PLACEHOLDER; decoded.entries()],
             recipients: vec![Recipients::NONE; decoded.entries()],
             keys: Vec::new(),
+            kept: Vec::new(),
             annotations: Annotations::default(),
             segment_start: catalog.open().start.position,
         };
@@ -459,6 +463,7 @@ impl Results {
                 continue;
             };
             let position = group.first + nth as u64;
+            self.kept.extend(posting.keeps_id.then_some(position));
             for (account, side, link) in [
                 (transfer.debit, Side::Debit, posting.debit),
                 (transfer.credit, Side::Credit, posting.credit),

@@ -41,7 +41,7 @@ impl StateMachine {
         if keys.is_empty() {
             return 0;
         }
-        stride * index::count_reads(&self.0.store, self.catalog().window().runs, &keys)
+        stride * index::count_reads(&self.0.store, self.catalog().live_runs(), &keys)
     }
 
     /// Looks up a request's IDs before it is logged. Keep the result until the request is applied.

@@ -128,7 +128,7 @@ fn look_up_forgotten(reader: &LogReader, hold: &PlacedHold) -> Result<Option<Pos
     let others: Vec<u32> = others.collect();
     let key = Key::closing(hold.position);
     for epochs in likely.chunks(1).chain(others.chunks(PARALLEL_EPOCHS)) {
-        reader.prefetch_look_ups(epochs, key);
+        reader.prefetch_look_ups(epochs.iter().map(|&epoch| (epoch, key)));
         for &epoch in epochs {
             let found = reader.look_up_in(epoch..epoch + 1, &[key])?[0];
             if found.is_some() {

@@ -5,7 +5,8 @@
 //! own entry if there is one, and otherwise all matching entries that the caller may see. Because
 //! all matches are returned, a bank cannot hide another bank's payment by using the same ID first.
 //!
-//! Both of those queries search the ID window. `TransfersDuring` searches a range of time instead.
+//! Both of those queries search the ID window, and `TransfersOrKept` adds the undated IDs from before
+//! it. `TransfersDuring` searches a range of time instead.
 //! A sender may have reused an ID within that range, so the query returns every use that the caller
 //! may see.
 
@@ -14,34 +15,41 @@ use std::ops::{Range, RangeInclusive};
 
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{
-    Caller, MAX_DATE_LEAD, MAX_ITEMS, Operation, Outcome, TransferId, WindowState,
+    BankId, Caller, MAX_DATE_LEAD, MAX_ITEMS, Operation, Outcome, TransferId, WindowState,
 };
 use mendlog_store::Damage;
 
 use crate::index::{AnyBankKey, Key};
 use crate::reader::LogReader;
-use crate::{Entry, Found, StateMachine};
+use crate::{Entry, ForgottenIds, Found, StateMachine};
 
 impl StateMachine {
-    /// Answers `caller`'s look-up of transfer IDs in the ID window.
+    /// Answers `caller`'s look-up of transfer IDs in the ID window, and if `include_kept` is true
+    /// also among the IDs that are kept for good.
     pub(crate) fn transfers(
         &self,
         caller: Caller,
         sender: Option<Caller>,
         ids: &[TransferId],
+        include_kept: bool,
     ) -> Result<(Position, Found), Damage> {
-        let (position, (horizon, old_holds)) = self.with_ledger(|ledger| {
+        let (position, (horizon, old_holds, forgotten)) = self.with_ledger(|ledger| {
             let horizon = ledger.window().horizon;
             let mut old_holds = BTreeMap::new();
             for &id in ids.iter().filter(|_| horizon.epochs > 0) {
                 let hold = ledger.open_hold(sender.unwrap_or(caller), id);
                 old_holds.extend(hold.filter(|&it| it <= horizon.position).map(|it| (id, it)));
             }
-            (horizon, old_holds)
+            // A bank is not told when one other sender was active.
+            let whose = sender.filter(|&it| it == caller || caller == Caller::Operator);
+            let forgotten = include_kept
+                .then(|| (ledger.forgotten_random_ids(whose), ledger.keeps_ids_since()));
+            (horizon, old_holds, forgotten)
         });
         let window = horizon.epochs..u32::MAX;
         let candidates = self.read(position, |reader| {
-            let owners = owners(reader, window.clone(), sender.unwrap_or(caller), ids)?;
+            let owner = sender.unwrap_or(caller);
+            let owners = owners(reader, window.clone(), include_kept, owner, ids)?;
             let mut positions = Vec::new();
             let mut not_own = Vec::new();
             for (id, owner) in ids.iter().zip(owners) {
@@ -51,14 +59,29 @@ impl StateMachine {
                 }
             }
             if sender.is_none() {
-                positions.extend(all_owners(reader, window.clone(), not_own)?);
+                positions.extend(all_owners(reader, window.clone(), include_kept, not_own)?);
             }
             Ok(positions)
         })?;
         let visible = self.visible_at(position, caller, sender, candidates)?;
+        let entries = in_order_asked(visible, ids);
+        let Some((times, kept_since)) = forgotten else {
+            return Ok((position, Found::Transfers(entries, horizon)));
+        };
+        let epochs = self.read(position, |reader| {
+            let ranges = times
+                .iter()
+                .flat_map(|it| epochs_during(reader, horizon.epochs, it));
+            Ok(ranges.filter(|it| it.start < horizon.epochs).count() as u32)
+        })?;
+        let forgotten = ForgottenIds {
+            times,
+            epochs,
+            kept_since,
+        };
         Ok((
             position,
-            Found::Transfers(in_order_asked(visible, ids), horizon),
+            Found::TransfersOrKept(entries, horizon, forgotten),
         ))
     }
 
@@ -178,10 +201,26 @@ pub(super) fn candidates_in(
     ids: &[TransferId],
 ) -> Result<Vec<Position>, Damage> {
     let Some(sender) = sender else {
-        return all_owners(reader, epochs, ids.to_vec());
+        return all_owners(reader, epochs, false, ids.to_vec());
     };
-    let positions = owners(reader, epochs, sender, ids)?;
+    let positions = owners(reader, epochs, false, sender, ids)?;
     Ok(positions.into_iter().flatten().collect())
+}
+
+/// Fetches together what [`candidates_in`] will need from the archive, for each ID in its epoch.
+pub(super) fn prefetch_candidates(
+    reader: &LogReader,
+    sender: Option<Caller>,
+    ids: impl Iterator<Item = (u32, TransferId)>,
+) {
+    // All banks' keys for one ID are adjacent, so any bank stands for them all.
+    let everyone = [Caller::Operator, Caller::Bank(BankId(0))];
+    let senders = sender.as_ref().map_or(&everyone[..], std::slice::from_ref);
+    reader.prefetch_look_ups(ids.flat_map(|(epoch, id)| {
+        senders
+            .iter()
+            .map(move |&it| (epoch, Key::transfer(it, id)))
+    }));
 }
 
 /// For each transfer ID, the position of the entry in these epochs with which the given sender used
@@ -189,24 +228,35 @@ pub(super) fn candidates_in(
 fn owners(
     reader: &LogReader,
     epochs: Range<u32>,
+    include_kept: bool,
     sender: Caller,
     ids: &[TransferId],
 ) -> Result<Vec<Option<Position>>, Damage> {
     let keys: Vec<Key> = ids.iter().map(|&id| Key::transfer(sender, id)).collect();
-    reader.look_up_in(epochs, &keys)
+    let mut owners = reader.look_up_in(epochs, &keys)?;
+    if include_kept {
+        for (owner, kept) in owners.iter_mut().zip(reader.look_up_kept(&keys)?) {
+            *owner = owner.or(kept);
+        }
+    }
+    Ok(owners)
 }
 
 /// The positions of every sender's entries with these IDs in these epochs, in no order.
 fn all_owners(
     reader: &LogReader,
     epochs: Range<u32>,
+    include_kept: bool,
     mut ids: Vec<TransferId>,
 ) -> Result<Vec<Position>, Damage> {
     ids.sort_unstable();
     ids.dedup();
-    let of_operator = owners(reader, epochs.clone(), Caller::Operator, &ids)?;
+    let of_operator = owners(reader, epochs.clone(), include_kept, Caller::Operator, &ids)?;
     let keys: Vec<AnyBankKey> = ids.into_iter().map(AnyBankKey::new).collect();
     let mut positions = reader.look_up_any_bank(epochs, &keys)?;
+    if include_kept {
+        positions.extend(reader.look_up_kept_any_bank(&keys)?);
+    }
     positions.extend(of_operator.into_iter().flatten());
     Ok(positions)
 }

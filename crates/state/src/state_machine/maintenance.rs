@@ -104,6 +104,8 @@ pub(crate) struct Maintenance {
     checkpointed_clients: Vec<Table>,
     /// Whether the next client table is being written.
     is_writing_clients: bool,
+    /// Whether the next runs of kept IDs are being written.
+    is_writing_kept_ids: bool,
     /// The checkpoints in progress, oldest first. Only an end-of-epoch (base) checkpoint may begin
     /// while another checkpoint is in progress.
     checkpoints: VecDeque<PendingCheckpoint>,
@@ -156,6 +158,7 @@ impl StateMachine {
             .or_else(|| self.client_table_task(maintenance))
             .or_else(|| self.checkpoint_task(maintenance))
             .or_else(|| self.compaction_task(maintenance))
+            .or_else(|| self.kept_ids_task(maintenance))
     }
 
     /// Like [`next_maintenance_task`](Self::next_maintenance_task), but only for the task that hashes
@@ -236,6 +239,7 @@ impl StateMachine {
         let segments = maintenance.catalog.segments.clone();
         let others = maintenance
             .runs()
+            .chain(maintenance.catalog.kept_ids.all().map(Run::table))
             .chain(maintenance.account_tables.iter().copied())
             .chain(maintenance.catalog.clients.tables.iter().copied())
             .collect();
@@ -251,6 +255,11 @@ impl StateMachine {
         match name.kind {
             TableKind::SegmentIndex | TableKind::Epoch | TableKind::AccountTable => true,
             TableKind::Run => maintenance.needs_run(name),
+            TableKind::KeptIds => schedule::is_kept_run_needed(
+                &(name.first..name.end),
+                maintenance.checkpointed_horizon_epochs,
+                maintenance.geometry,
+            ),
             TableKind::Clients => {
                 let mut listed = maintenance.checkpointed_clients.iter();
                 name.end > maintenance.checkpointed || listed.any(|table| table.name == name)
@@ -390,6 +399,33 @@ impl StateMachine {
         ))
     }
 
+    /// Returns the task that copies undated IDs out of epochs that leave the ID window. Only one
+    /// runs at a time, since each one's output is an input of the next.
+    fn kept_ids_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
+        let catalog = &maintenance.catalog;
+        let horizon = catalog.horizon_epochs;
+        if maintenance.is_writing_kept_ids || horizon == 0 {
+            return None;
+        }
+        // Copying reads an epoch's whole run. So work one epoch ahead of the horizon, and the next
+        // checkpoint after it moves need not wait.
+        let (written, _) = catalog.kept_ids.at_most(u32::MAX);
+        let of_checkpoints = maintenance.checkpoints.iter().map(|it| it.horizon_epochs);
+        let mut wanted = of_checkpoints.chain([horizon, horizon + 1]);
+        let epochs = wanted.find(|&epochs| epochs > written)?;
+        let writing = catalog
+            .kept_ids
+            .write(&self.0.store, epochs, &catalog.runs)?;
+        maintenance.is_writing_kept_ids = true;
+        let install = move |state_machine: &Self, runs| {
+            let mut maintenance = state_machine.0.maintenance.lock();
+            maintenance.is_writing_kept_ids = false;
+            maintenance.revise_catalog(|catalog| catalog.kept_ids.insert(epochs, runs));
+            None
+        };
+        Some(self.task(MaintenanceKind::Compaction, writing, install))
+    }
+
     fn account_table_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
         let number = maintenance.account_tables.len() as u32;
         if number >= maintenance.account_tables_full
@@ -453,6 +489,11 @@ impl StateMachine {
                 .map(|span| maintenance.run(span))
                 .collect::<Option<Vec<_>>>()?;
         runs.retain(|run| run.name.first / geometry.epoch_segments() >= pending.horizon_epochs);
+        let (copied, kept_ids) = maintenance.catalog.kept_ids.at_most(pending.horizon_epochs);
+        if copied < pending.horizon_epochs {
+            return None;
+        }
+        let kept_ids = kept_ids.iter().map(Run::table).collect();
         let client_tables = pending.client_tables.clone()?;
         let account_tables = maintenance
             .account_tables
@@ -465,6 +506,7 @@ impl StateMachine {
             epochs: Vec::new(),
             segments: Vec::new(),
             runs,
+            kept_ids,
             account_tables,
             client_tables,
             snapshot,
@@ -503,8 +545,9 @@ impl StateMachine {
                 let mut maintenance = state_machine.0.maintenance.lock();
                 maintenance.checkpoints.pop_front();
                 maintenance.checkpointed = count;
-                maintenance.checkpointed_horizon_epochs =
-                    manifest.horizon_epochs(maintenance.geometry);
+                let horizon = manifest.horizon_epochs(maintenance.geometry);
+                maintenance.checkpointed_horizon_epochs = horizon;
+                let _old = maintenance.revise_catalog(|it| it.kept_ids.drop_before(horizon));
                 maintenance.checkpointed_clients = manifest.client_tables.clone();
                 if manifest.epochs.len() > maintenance.catalog.epochs.len() {
                     let epochs = maintenance
@@ -587,12 +630,7 @@ impl StateMachine {
         set_up: impl FnOnce(&Self) -> BoxedWork<T> + Send + 'static,
     ) -> BoxedWork<T> {
         let state_machine = self.clone();
-        let mut set_up = Some(set_up);
-        let mut work = None;
-        work::steps(move || {
-            work.get_or_insert_with(|| set_up.take().expect("it is set up once")(&state_machine))
-                .step()
-        })
+        work::lazily(move || set_up(&state_machine))
     }
 }
 
@@ -611,6 +649,7 @@ impl Maintenance {
             checkpointed_horizon_epochs: catalog.horizon_epochs,
             checkpointed_clients: catalog.clients.tables.clone(),
             is_writing_clients: false,
+            is_writing_kept_ids: false,
             compacted_through: catalog.written(),
             flush_tasks_begun: 2 * catalog.written(),
             catalog: Arc::new(catalog),
@@ -711,6 +750,7 @@ impl Maintenance {
         let mut catalog = Catalog::clone(&self.catalog);
         change(&mut catalog);
         catalog.note_compacted_epochs();
+        catalog.note_uncopied();
         let old = std::mem::replace(&mut self.catalog, Arc::new(catalog));
         while self.has_runs_for(self.compacted_through + 1) {
             self.compacted_through += 1;

@@ -33,7 +33,7 @@ use std::sync::{Arc, Weak};
 
 use mendlog_base::{Hash, Head, Level, Position, Timestamp};
 use mendlog_ledger::{Clients, Ledger, QueueId, RequestId, Seen, StoreSet, Transfer, WindowState};
-use mendlog_store::{Damage, Flaw, Store};
+use mendlog_store::{Damage, Flaw, Store, TableKind};
 use parking_lot::{Mutex, RwLock};
 
 pub use self::apply::{Receipt, RequestResult};
@@ -51,6 +51,7 @@ use self::snapshot::{CheckpointMark, Scan};
 use crate::catalog::Catalog;
 use crate::client_table::ClientTables;
 use crate::index::Run;
+use crate::kept_ids::KeptIds;
 use crate::memo::Memo;
 use crate::open_segment::OpenSegment;
 use crate::reader::LogReader;
@@ -175,7 +176,8 @@ impl Loaded {
     /// more.
     fn add(&mut self, put: impl FnOnce(&mut Self)) -> Option<StateMachine> {
         put(self);
-        let has_all_runs = self.runs.len() == self.manifest.runs.len();
+        let has_all_runs =
+            self.runs.len() == self.manifest.runs.len() + self.manifest.kept_ids.len();
         let (ledger, clients) = self.snapshot.take_if(|_| has_all_runs)?;
         let mut runs = std::mem::take(&mut self.runs);
         runs.sort_by_key(|run| run.segments().start);
@@ -235,8 +237,9 @@ impl StateMachine {
         };
         let snapshot = snapshot::load(&store, &manifest, seed);
         let runs: Vec<_> = manifest
-            .runs
+            .kept_ids
             .iter()
+            .chain(&manifest.runs)
             .map(|&table| Run::open(&store, table))
             .collect();
         let loaded = Arc::new(Mutex::new(Loaded {
@@ -300,12 +303,16 @@ impl StateMachine {
             ledger.open_cycle().number,
             seed,
         ))];
+        let horizon_epochs = ledger.window().horizon.epochs;
+        let (kept, runs) = runs
+            .into_iter()
+            .partition(|run| run.table().name.kind == TableKind::KeptIds);
         let shared = Shared {
             maintenance: Mutex::new(Maintenance::new(
                 store.geometry(),
                 Catalog {
                     geometry: store.geometry(),
-                    horizon_epochs: ledger.window().horizon.epochs,
+                    horizon_epochs,
                     clients: ClientTables {
                         tables: client_tables,
                         ..ClientTables::default()
@@ -313,6 +320,8 @@ impl StateMachine {
                     epochs,
                     segments,
                     runs,
+                    kept_ids: KeptIds::new(horizon_epochs, kept),
+                    uncopied: Vec::new(),
                     open_segments,
                 },
                 account_tables,
@@ -366,11 +375,9 @@ impl StateMachine {
 
     /// Returns the bytes of memory used by the ID index's runs, without blocking.
     pub fn index_bytes(&self) -> u64 {
-        self.catalog()
-            .runs
-            .iter()
-            .map(|run| run.memory() as u64)
-            .sum()
+        let catalog = self.catalog();
+        let runs = catalog.kept_ids.all().chain(&catalog.runs);
+        runs.map(|run| run.memory() as u64).sum()
     }
 
     /// Returns expiry transfers for up to `MAX_EXPIRIES` overdue holds, shared fairly among banks.

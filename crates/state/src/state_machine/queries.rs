@@ -26,8 +26,13 @@ impl StateMachine {
                 accounts.retain(|state| may_see(caller, state));
                 (position, Found::Accounts(accounts))
             }
-            Query::Transfers(ref ids) => self.transfers(caller, None, ids)?,
-            Query::TransfersFrom(sender, ref ids) => self.transfers(caller, Some(sender), ids)?,
+            Query::Transfers(ref ids) => self.transfers(caller, None, ids, false)?,
+            Query::TransfersFrom(sender, ref ids) => {
+                self.transfers(caller, Some(sender), ids, false)?
+            }
+            Query::TransfersOrKept { sender, ref ids } => {
+                self.transfers(caller, sender, ids, true)?
+            }
             Query::TransfersDuring {
                 sender,
                 ref ids,

@@ -155,7 +155,7 @@ impl StateMachine {
         match of {
             ReceiptOf::Position(wanted) => Ok((self.position(), Some(wanted))),
             ReceiptOf::Transfer(sender, id) => {
-                let (position, found) = self.transfers(caller, Some(sender), &[id])?;
+                let (position, found) = self.transfers(caller, Some(sender), &[id], false)?;
                 let Found::Transfers(entries, _) = found else {
                     unreachable!("a look-up of transfers finds transfers");
                 };

@@ -19,7 +19,9 @@ use mendlog_base::{Hash, Position, Timestamp};
 use mendlog_ledger::{Caller, MAX_ITEMS, TransferId};
 use mendlog_store::Damage;
 
-use super::lookup::{candidates_in, epochs_during, in_order_asked, is_during, searched_times};
+use super::lookup::{
+    candidates_in, epochs_during, in_order_asked, is_during, prefetch_candidates, searched_times,
+};
 use crate::memo::Memo;
 use crate::{Answer, Entry, Found, Query, StateMachine};
 
@@ -122,7 +124,9 @@ impl Query {
         let (sender, ids, times) = match self {
             Self::TransfersDuring { sender, ids, times } => (sender, ids, times),
             Self::Holds(holds) => return memo_key(&Vec::from_iter(holds.iter().map(|it| it.0))),
-            Self::Transfers(ids) | Self::TransfersFrom(_, ids) => {
+            Self::Transfers(ids)
+            | Self::TransfersFrom(_, ids)
+            | Self::TransfersOrKept { ids, .. } => {
                 let halves = ids.iter().flat_map(|id| [id.0 as u64, (id.0 >> 64) as u64]);
                 return memo_key(&Vec::from_iter(halves));
             }
@@ -229,6 +233,19 @@ impl StateMachine {
             let found = Found::TooMany;
             Ok(Some(Answer { position, found }))
         };
+        let upcoming = ranges.iter().flat_map(|epochs| {
+            let epoch = epochs.start;
+            let first = if epoch == progress.next.epoch {
+                progress.next.id
+            } else {
+                0
+            };
+            search.ids[first..].iter().map(move |&id| (epoch, id))
+        });
+        self.read(position, |reader| {
+            prefetch_candidates(reader, search.sender, upcoming.clone().take(STEP_PROBES));
+            Ok(())
+        })?;
         let mut probes = 0;
         for epochs in &ranges {
             step.to = step.to.max(Probe {

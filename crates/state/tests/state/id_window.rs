@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use fastrand::Rng;
-use mendlog_base::{Position, Timestamp, View};
+use mendlog_base::{Level, Position, Timestamp, View};
 use mendlog_ledger::{
     Caller, ClientId, Control, Horizon, IdWindow, Operation, Outcome, Request, RequestId, Transfer,
     TransferId, TransferKind,
@@ -23,7 +23,7 @@ use crate::rig::{Rig, TINY};
 use crate::traffic::{Traffic, account, payment, request, transfer};
 
 /// A geometry whose epochs have four blocks.
-const GEOMETRY: Geometry = Geometry {
+pub const GEOMETRY: Geometry = Geometry {
     epoch_tiers: 1,
     ..TINY
 };
@@ -36,8 +36,8 @@ const FILLER: u128 = 1000;
 
 /// A test harness that deletes the files that its state machine no longer needs, after copying the
 /// index runs to a simulated archive.
-struct Archived {
-    rig: Rig,
+pub struct Archived {
+    pub rig: Rig,
     archive: Store,
     filler: u64,
 }
@@ -53,7 +53,11 @@ impl BlockSource for ArchiveSource {
 
 impl Archived {
     fn new(geometry: Geometry) -> Self {
-        let rig = Rig::new(geometry);
+        Self::at_level(geometry, Level::FIRST)
+    }
+
+    pub fn at_level(geometry: Geometry, level: Level) -> Self {
+        let rig = Rig::at_level(geometry, level);
         let archive = Store::new(
             Arc::new(MemoryDisk::default()),
             rig.store.ledger(),
@@ -86,14 +90,14 @@ impl Archived {
         batch
     }
 
-    fn commit_control(&mut self, control: Control) {
+    pub fn commit_control(&mut self, control: Control) {
         let batch = self.seal_control(control);
         self.rig.replay(&batch).unwrap();
     }
 
     /// Logs an `Archived` entry that covers every epoch that has ended, whether or not that epoch's
     /// files have been written.
-    fn log_archived(&mut self) {
+    pub fn log_archived(&mut self) {
         let geometry = self.rig.store.geometry();
         let epoch_blocks = u64::from(geometry.segment_blocks * geometry.epoch_segments());
         let epochs = (self.rig.head().blocks / epoch_blocks) as u32;
@@ -131,7 +135,7 @@ impl Archived {
 
     /// Commits filler requests until the start of the ID window could move past everything logged
     /// so far, and returns that new start.
-    fn age(&mut self) -> Horizon {
+    pub fn age(&mut self) -> Horizon {
         let position = self.rig.head().position;
         loop {
             self.fill();
@@ -145,7 +149,7 @@ impl Archived {
 
     /// Commits filler requests until everything logged so far has left the ID window, and its index
     /// runs have been removed from the disk.
-    fn forget(&mut self) {
+    pub fn forget(&mut self) {
         let horizon = self.age();
         self.commit_control(Control::MoveHorizon(horizon));
         (0..8).for_each(|_| self.fill());
@@ -170,7 +174,7 @@ impl Archived {
 
     /// Commits one request, and returns its outcomes. Returns `None` if the request did not run,
     /// because it was a retry or its number had lapsed.
-    fn send(&mut self, request: &Request) -> Option<Vec<Outcome>> {
+    pub fn send(&mut self, request: &Request) -> Option<Vec<Outcome>> {
         self.rig.commit(std::slice::from_ref(request));
         match &self.rig.log[self.rig.log.len() - 1].1[0] {
             RequestResult::Ran(receipt) => Some(receipt.outcomes.to_vec()),
@@ -178,12 +182,12 @@ impl Archived {
         }
     }
 
-    fn outcome(&mut self, client: u128, number: u64, transfer: Transfer) -> Outcome {
+    pub fn outcome(&mut self, client: u128, number: u64, transfer: Transfer) -> Outcome {
         self.send(&request(client, number, [Operation::Transfer(transfer)]))
             .unwrap()[0]
     }
 
-    fn restart(&mut self) {
+    pub fn restart(&mut self) {
         let newest = self.rig.checkpoints.values().last().copied();
         for batch in self.rig.reopen(newest, 5).unwrap() {
             self.rig.replay(&batch).unwrap();
@@ -483,12 +487,20 @@ fn draw_request(traffic: &mut Traffic, now: Timestamp) -> Request {
 /// timing must produce the same checkpoints.
 #[test]
 fn outcomes_and_checkpoints_do_not_depend_on_timing_while_the_horizon_moves() {
-    for seed in 0..12 {
+    for seed in 0..36 {
         let geometry = Geometry {
             clients: [3, 500][seed as usize % 2],
             ..GEOMETRY
         };
-        let mut archived = Archived::new(geometry);
+        let level = if seed < 12 {
+            Level::FIRST
+        } else {
+            Level::FINALITY
+        };
+        let mut archived = Archived::at_level(geometry, level);
+        if seed >= 24 {
+            archived.send(&crate::kept_ids::limit_undated_ids(1, 20));
+        }
         let mut traffic = Traffic::new(seed);
         let mut rng = Rng::with_seed(!seed);
         for _ in 0..60 {

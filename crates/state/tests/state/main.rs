@@ -10,6 +10,7 @@ mod faults;
 mod feeds;
 mod id_window;
 mod inline;
+mod kept_ids;
 mod model;
 mod rig;
 mod traffic;

@@ -1,10 +1,10 @@
 //! A reference model of the state machine: a list of entries that is searched linearly. It uses the
 //! real ledger for the business rules.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use mendlog_base::{Position, Timestamp};
+use mendlog_base::{Level, Position, Timestamp};
 use mendlog_ledger::{
     AccountId, Caller, ClientId, Control, Horizon, Ledger, Operation, Outcome, PlacedHold, Request,
     RequestId, Transfer, TransferId, TransferKind,
@@ -17,14 +17,19 @@ pub struct Model {
     /// For each sender and transfer ID, the position of the entry that most recently claimed the
     /// ID.
     ids: BTreeMap<(Caller, TransferId), Position>,
+    /// The entries that own their IDs for good.
+    kept: BTreeSet<Position>,
     opened_at: BTreeMap<AccountId, Position>,
     requests: BTreeMap<RequestId, (Request, Receipt)>,
 }
 
 impl Model {
-    pub fn new() -> Self {
+    pub fn new(level: Level) -> Self {
+        let mut ledger = Ledger::new(0);
+        ledger.set_level(level);
         Self {
-            ledger: Ledger::new(0),
+            ledger,
+            kept: BTreeSet::new(),
             log: Vec::new(),
             ids: BTreeMap::new(),
             opened_at: BTreeMap::new(),
@@ -93,13 +98,17 @@ impl Model {
         let caller = request.map_or(Caller::Operator, |id| id.caller);
         let first = Position(self.log.len() as u64 + 1);
         let horizon = self.horizon().position;
+        let refuses_undated = self.ledger.room_for_undated_ids(caller) == 0;
         let is_taken = |(operation, nth): (&Operation, u64)| {
             let Some(transfer) = operation.as_transfer() else {
                 return false;
             };
             let owner = self.ids.entry((caller, transfer.id)).or_default();
-            let is_taken = *owner > horizon || self.ledger.open_hold(caller, transfer.id).is_some();
-            if !is_taken {
+            let is_taken = *owner > horizon
+                || self.kept.contains(owner)
+                || self.ledger.open_hold(caller, transfer.id).is_some();
+            let stays_unused = refuses_undated && self.ledger.is_undated(transfer, time);
+            if !is_taken && !stays_unused {
                 *owner = first + nth;
             }
             is_taken
@@ -110,6 +119,8 @@ impl Model {
             .apply(caller, time, first, operations, &taken, &mut postings);
         for (&operation, posting) in operations.iter().zip(&postings) {
             self.push(time, request, Some((operation, posting.outcome)));
+            self.kept
+                .extend(posting.keeps_id.then_some(Position(self.log.len() as u64)));
             if let (Operation::Account(account), Outcome::Accepted) = (operation, posting.outcome) {
                 self.opened_at
                     .insert(account.id, Position(self.log.len() as u64));
@@ -210,7 +221,10 @@ impl Model {
                 }
                 Found::Transfers(found, self.horizon())
             }
-            Query::Positions(_) | Query::Cycle { .. } | Query::Returnable(_) => {
+            Query::TransfersOrKept { .. }
+            | Query::Positions(_)
+            | Query::Cycle { .. }
+            | Query::Returnable(_) => {
                 unreachable!("the simulator's model checks {query:?}")
             }
             Query::Receipt { .. } | Query::Consistency { .. } => {

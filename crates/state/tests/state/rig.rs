@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use mendlog_base::{Hash, Head, Position, View};
+use mendlog_base::{Hash, Head, Level, Position, View};
 use mendlog_ledger::{Caller, Request};
 use mendlog_state::{
     Checkpoint, Found, MaintenanceTask, Manifest, Query, RequestResult, Resolved, StateMachine,
@@ -42,15 +42,19 @@ pub struct Rig {
 
 impl Rig {
     pub fn new(geometry: Geometry) -> Self {
+        Self::at_level(geometry, Level::FIRST)
+    }
+
+    pub fn at_level(geometry: Geometry, level: Level) -> Self {
         let disk = Arc::new(MemoryDisk::default());
-        let store = Store::new(disk.clone(), LedgerId(7), geometry, 0);
+        let store = Store::new(disk.clone(), LedgerId(7).founded_at(level), geometry, 0);
         let state_machine = StateMachine::open(&store, None, 1).finish().unwrap();
         let (log, checkpoints, maintenance) = Default::default();
         Self {
             disk,
             store,
             state_machine,
-            model: Model::new(),
+            model: Model::new(level),
             log,
             checkpoints,
             maintenance,

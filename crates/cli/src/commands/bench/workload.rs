@@ -1,4 +1,4 @@
-//! Generates the benchmark's transfers: random IDs, a Zipf distribution over accounts, and holds
+//! Generates the benchmark's transfers: version 7 IDs, a Zipf distribution over accounts, and holds
 //! that are later posted or voided.
 
 use std::collections::VecDeque;

@@ -1,0 +1,287 @@
+//! Finds transfers by ID at any age, and reads no more of the archive than it must.
+//!
+//! The replicas' own index has the ID window, and the undated IDs from before it. Any other ID may
+//! have been forgotten. A version 7 ID says where to look for it. For a random one, the ledger says
+//! in which stretch of history the sender has forgotten any, which is often none.
+
+use std::collections::HashSet;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use mendlog_api as api;
+use uuid::Uuid;
+
+use crate::link::Failure;
+use crate::transfer::{date_in, date_now, id_from_wire, id_to_wire, nanos_since_1970};
+use crate::{Client, Entry, Error, Found, Outcome, Period, Result, Sender};
+
+/// How far a transfer's date may be ahead of the ledger's clock, in nanoseconds.
+pub(crate) const MAX_DATE_LEAD_NANOS: u64 = 3600 * 1_000_000_000;
+
+/// The time allowed for looking for one ID in one epoch of the archive. A replica makes 32 such
+/// look-ups together, in up to eight round trips, so this allows 100 ms for a round trip.
+const TIME_PER_EPOCH: Duration = Duration::from_millis(25);
+
+/// What one call to `GetTransfers` searches.
+#[derive(Clone, Copy)]
+pub(crate) enum Scope {
+    /// The ID window, and the undated IDs from before it.
+    InUse,
+    /// What was logged from one time to another, or the ID window if neither is given.
+    During(Option<u64>, Option<u64>),
+}
+
+impl Scope {
+    /// Only the ID window.
+    pub const WINDOW: Self = Self::During(None, None);
+}
+
+/// An ID to find, and its transfer's date if the caller vouches for that.
+pub(crate) type Wanted = (Uuid, Option<u64>);
+
+/// The answer to one call to `GetTransfers`.
+pub(crate) struct LookUp {
+    pub found: Found,
+    /// Whether the ledger keeps new undated IDs for good.
+    pub keeps_undated: bool,
+    /// When random IDs were logged that have been forgotten, and how many epochs that covers.
+    forgotten: Option<(RangeInclusive<u64>, u32)>,
+}
+
+/// Where the archive may have a use of an ID that the replicas have forgotten.
+#[derive(PartialEq)]
+enum Place {
+    Nowhere,
+    /// At this time or later, and probably soon after.
+    From(u64),
+    /// Among the sender's forgotten random IDs.
+    AmongRandomIds,
+}
+
+impl LookUp {
+    fn place_of(&self, (id, created_at): Wanted) -> Place {
+        let window_start = self.found.window_start;
+        let own_date = date_in(id).filter(|&date| date <= date_now() + MAX_DATE_LEAD_NANOS);
+        let Some(date) = own_date.into_iter().chain(created_at).min() else {
+            return match self.forgotten {
+                Some(_) => Place::AmongRandomIds,
+                None => Place::Nowhere,
+            };
+        };
+        let earliest = date.saturating_sub(MAX_DATE_LEAD_NANOS);
+        // Below level 4, an entry could leave the window before the date in its ID had.
+        let may_have_left_early = created_at.is_none() && earliest < self.found.kept_since;
+        if window_start > 0 && (date <= window_start || may_have_left_early) {
+            Place::From(earliest)
+        } else {
+            Place::Nowhere
+        }
+    }
+}
+
+impl Client {
+    /// Like [`search_transfers`](Self::search_transfers) in the ID window, but also finds undated
+    /// IDs of any age. [`Found::not_in_window`] lists only the IDs that may have been used and
+    /// forgotten, for which [`find_transfers`](Self::find_transfers) would search the archive.
+    pub async fn transfers_in_use(&self, sender: Option<Sender>, ids: &[Uuid]) -> Result<Found> {
+        let mut in_use = self.look_up(sender, Scope::InUse, ids).await?;
+        let mut doubtful = std::mem::take(&mut in_use.found.not_in_window);
+        doubtful.retain(|&id| in_use.place_of((id, None)) != Place::Nowhere);
+        in_use.found.not_in_window = doubtful;
+        Ok(in_use.found)
+    }
+
+    /// Finds the entries that have used from 1 to 10,000 IDs, however long ago and with whichever
+    /// date, oldest first. No money has moved under an ID for which this finds nothing. `sender` is
+    /// as in a [`Search`](crate::Search).
+    ///
+    /// If the sender has used random IDs with dates, the archive must be searched over all that
+    /// time. This fails at once with [`Error::SearchTooLong`] if that would outlast the deadline.
+    pub async fn find_transfers(&self, sender: Option<Sender>, ids: &[Uuid]) -> Result<Found> {
+        self.find_transfers_during(sender, Period::default(), ids)
+            .await
+    }
+
+    /// Like [`find_transfers`](Self::find_transfers), but searches the archive only for what was
+    /// logged in a period. IDs that are still in use are found whenever they were logged.
+    pub async fn find_transfers_during(
+        &self,
+        sender: Option<Sender>,
+        period: Period,
+        ids: &[Uuid],
+    ) -> Result<Found> {
+        let wanted: Vec<Wanted> = ids.iter().map(|&id| (id, None)).collect();
+        Ok(self.find(sender, period, &wanted).await?.whole())
+    }
+
+    /// Looks the IDs up in the replicas' index, and then in the archive unless they were accepted.
+    /// A refusal is not enough: it may be the late retry of a transfer that was paid.
+    pub(crate) async fn find(
+        &self,
+        sender: Option<Sender>,
+        period: Period,
+        wanted: &[Wanted],
+    ) -> Result<Uses> {
+        let ids: Vec<Uuid> = wanted.iter().map(|&(id, _)| id).collect();
+        let in_use = self.look_up(sender, Scope::InUse, &ids).await?;
+        let accepted = accepted_ids(&in_use.found.entries);
+        let mut random = Vec::new();
+        let mut dated = Vec::new();
+        for &(id, date) in wanted.iter().filter(|(id, _)| !accepted.contains(id)) {
+            match in_use.place_of((id, date)) {
+                Place::Nowhere => {}
+                Place::From(earliest) => dated.push((earliest, id)),
+                Place::AmongRandomIds => random.push(id),
+            }
+        }
+        let until = period.until.map_or(u64::MAX, nanos_since_1970);
+        let times = period.since.map_or(0, nanos_since_1970)..=until.min(in_use.found.window_start);
+        let searches = async {
+            let mut archived = self.search_random(sender, &in_use, &times, &random).await?;
+            archived.extend(self.search_dated(sender, &times, dated).await?);
+            Ok(archived)
+        };
+        match searches.await {
+            Ok(archived) => Ok(Uses { in_use, archived }),
+            Err(Error::Unavailable(cause)) => Err(Error::Unavailable(format!(
+                "the archive could not be searched for earlier uses of these IDs, so nothing was sent: {cause}"
+            ))),
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn search_random(
+        &self,
+        sender: Option<Sender>,
+        in_use: &LookUp,
+        times: &RangeInclusive<u64>,
+        ids: &[Uuid],
+    ) -> Result<Vec<Entry>> {
+        let Some((forgotten, epochs)) = &in_use.forgotten else {
+            return Ok(Vec::new());
+        };
+        let since = *forgotten.start().max(times.start());
+        let until = *forgotten.end().min(times.end());
+        if ids.is_empty() || since > until {
+            return Ok(Vec::new());
+        }
+        let share = (until - since + 1) as f64 / (forgotten.end() - forgotten.start() + 1) as f64;
+        let needs = TIME_PER_EPOCH.mul_f64((f64::from(*epochs) * share).ceil() * ids.len() as f64);
+        if needs > self.deadline {
+            return Err(Error::SearchTooLong { needs });
+        }
+        let scope = Scope::During(Some(since), Some(until));
+        Ok(self.look_up(sender, scope, ids).await?.found.entries)
+    }
+
+    /// Searches forward from each ID's earliest time in growing steps, until it is found accepted.
+    async fn search_dated(
+        &self,
+        sender: Option<Sender>,
+        times: &RangeInclusive<u64>,
+        mut missing: Vec<(u64, Uuid)>,
+    ) -> Result<Vec<Entry>> {
+        const FIRST_STEP: u64 = 4 * MAX_DATE_LEAD_NANOS;
+        let mut entries = Vec::new();
+        let mut since = *times.start();
+        let mut step = FIRST_STEP;
+        while let Some(&(earliest, _)) = missing.iter().min() {
+            if earliest > since {
+                since = earliest;
+                step = FIRST_STEP;
+            }
+            let until = since.saturating_add(step).min(*times.end());
+            if since > until {
+                break;
+            }
+            let due = missing.iter().filter(|&&(earliest, _)| earliest <= until);
+            let ids: Vec<Uuid> = due.map(|&(_, id)| id).collect();
+            let scope = Scope::During(Some(since), Some(until));
+            let found = self.look_up(sender, scope, &ids).await?.found.entries;
+            let accepted = accepted_ids(&found);
+            missing.retain(|(_, id)| !accepted.contains(id));
+            entries.extend(found);
+            since = until + 1;
+            step = step.saturating_mul(8);
+        }
+        Ok(entries)
+    }
+
+    /// Makes one call to `GetTransfers`.
+    pub(crate) async fn look_up(
+        &self,
+        sender: Option<Sender>,
+        scope: Scope,
+        ids: &[Uuid],
+    ) -> Result<LookUp> {
+        let (since, until) = match scope {
+            Scope::InUse => (None, None),
+            Scope::During(since, until) => (since, until),
+        };
+        self.read(ids.len(), |services| async move {
+            let request = api::GetTransfersRequest {
+                ids: ids.iter().copied().map(id_to_wire).collect(),
+                own_only: sender == Some(Sender::Own),
+                sender_bank: sender.and_then(Sender::to_wire),
+                since,
+                until,
+                include_kept: matches!(scope, Scope::InUse),
+                ..Default::default()
+            };
+            let answer = services.ledger.get_transfers(request).await?;
+            LookUp::from_wire(answer.view()).ok_or_else(Failure::bad_answer)
+        })
+        .await
+    }
+}
+
+impl LookUp {
+    fn from_wire(wire: &api::GetTransfersResponseView) -> Option<Self> {
+        let window_start = wire.window_start;
+        let kept_since = wire.forgotten.kept_since;
+        let forgotten = match wire.forgotten.as_option() {
+            Some(it) => (it.epochs > 0).then_some((it.since..=it.until, it.epochs)),
+            // A replica of the previous release does not say, so any old ID may be forgotten.
+            None => (window_start > 0).then_some((0..=window_start, 0)),
+        };
+        let not_in_window = wire.not_in_window.iter().map(|id| id_from_wire(id));
+        Some(Self {
+            found: Found {
+                entries: Entry::all_from_wire(&wire.entries)?,
+                not_in_window: not_in_window.collect::<Option<_>>()?,
+                window_start,
+                kept_since: kept_since.map_or(window_start, |time| time.min(window_start)),
+            },
+            keeps_undated: kept_since.is_some(),
+            forgotten,
+        })
+    }
+}
+
+/// The uses of some IDs that the ledger still knows of, and those that only the archive has.
+pub(crate) struct Uses {
+    pub in_use: LookUp,
+    pub archived: Vec<Entry>,
+}
+
+impl Uses {
+    /// Both kinds together, oldest first.
+    pub fn whole(self) -> Found {
+        let mut found = self.in_use.found;
+        found.entries.extend(self.archived);
+        found.entries.sort_by_key(|entry| entry.position);
+        found.entries.dedup_by_key(|entry| entry.position);
+        found.not_in_window.clear();
+        found
+    }
+}
+
+fn accepted_ids(entries: &[Entry]) -> HashSet<Uuid> {
+    let accepted = entries
+        .iter()
+        .filter(|entry| entry.outcome == Some(Outcome::Accepted));
+    accepted
+        .filter_map(Entry::transfer)
+        .map(|transfer| transfer.id)
+        .collect()
+}
