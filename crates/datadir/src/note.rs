@@ -9,8 +9,9 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use mendlog_base::{Hash, ReplicaId};
+use mendlog_base::{Hash, Level, ReplicaId, View};
 use mendlog_store::{BLOCK_SIZE, Disk, FileName, LedgerId, NoteKind};
+use mendlog_vsr::Lineage;
 
 /// The most bytes in a note. It bounds the read that a damaged length could ask for.
 const MAX_SIZE: usize = 8 << 20;
@@ -26,6 +27,17 @@ pub struct Move {
     pub sequence: u64,
     /// The digest of that environment.
     pub to: u64,
+}
+
+/// The contents of the `lineage` note.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct LineageNote {
+    /// The incarnation that the names belong to. A recovery or a restore begins with none.
+    pub incarnation: u64,
+    /// The last view that the replica had followed when it wrote the note.
+    pub view: View,
+    /// The cold starts that the disk's log may have been through.
+    pub lineage: Lineage,
 }
 
 /// Whose note it is: the replica and its ledger.
@@ -82,6 +94,29 @@ pub fn read_environments(
         }
     }
     (found, known.unwrap_or_default())
+}
+
+/// Reads the `lineage` note of a disk whose log is that of `log_view`, and whose ledger is at `level`.
+/// `incarnation` is `None` if the disk has no superblock.
+pub fn read_lineage(
+    disk: &dyn Disk,
+    owner: Owner,
+    incarnation: Option<u64>,
+    log_view: View,
+    level: Level,
+) -> (Found, Lineage) {
+    let (mut found, note) = read::<LineageNote>(disk, owner, NoteKind::Lineage);
+    let Some(mut note) = note.filter(|note| incarnation.is_none_or(|it| it == note.incarnation))
+    else {
+        found.needs_writing = true;
+        return (found, Lineage::unknown_through(log_view));
+    };
+    // An earlier release installs views, and leaves the note as it is.
+    if level < Level::FINALITY && note.view < log_view {
+        note.lineage.doubt_through(log_view);
+        found.needs_writing = true;
+    }
+    (found, note.lineage)
 }
 
 /// Writes and flushes both copies of a note, one after the other.

@@ -76,6 +76,11 @@ impl Note {
         self.has_failed = false;
     }
 
+    /// Whether the contents have changed since the last write began, or that write has failed.
+    pub fn is_dirty(&self) -> bool {
+        self.is_dirty
+    }
+
     /// Whether a change is on its way to the disk. It is not once an attempt has failed.
     pub fn is_pending(&self) -> bool {
         (self.is_dirty || self.is_writing) && !self.has_failed

@@ -12,17 +12,20 @@ pub enum WaitKind {
     Store,
     /// A store holds entries that the disks lack. The subject is the disks' last position.
     OldDisks,
+    /// No log is sure to be the right one for a new view. The subject names the latest log.
+    Log,
 }
 
 impl WaitKind {
     /// Every kind of wait.
-    pub const ALL: &[Self] = &[Self::Store, Self::OldDisks];
+    pub const ALL: &[Self] = &[Self::Store, Self::OldDisks, Self::Log];
 
     /// The kind's name in the API and in metrics.
     pub fn label(self) -> &'static str {
         match self {
             Self::Store => "store",
             Self::OldDisks => "old_disks",
+            Self::Log => "log",
         }
     }
 
@@ -48,6 +51,7 @@ impl Decision {
         match self.kind {
             WaitKind::Store => format!("mendlog waive-store '{}'", subject.replace('\'', r"'\''")),
             WaitKind::OldDisks => format!("mendlog accept-disks --position {subject}"),
+            WaitKind::Log => format!("mendlog accept-log {subject}"),
         }
     }
 }
@@ -64,6 +68,10 @@ pub struct Wait {
 impl fmt::Display for Wait {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let command = self.decision.command();
-        write!(f, "{}; to go on regardless, run `{command}`", self.doubt)
+        let purpose = match self.decision.kind {
+            WaitKind::Log => "to start from it",
+            _ => "to go on regardless",
+        };
+        write!(f, "{}; {purpose}, run `{command}`", self.doubt)
     }
 }

@@ -226,6 +226,8 @@ pub enum Mark {
     ForkRefused,
     /// A replica was started on the disk of a copy of the cluster that had pruned.
     PrunedForkMounted,
+    /// A cold start with wrong disks waited until the operator accepted a log.
+    LogAccepted,
     /// A replica took a checkpoint.
     CheckpointMade,
     /// A job ran on the replica's own thread.

@@ -45,7 +45,7 @@ impl Backup {
     /// Starts following a view. `counted` are the processes that took part in its view change.
     pub fn follow(common: &mut Common, view: View, start: Head, counted: &[BootId]) -> Self {
         common.set_view(view);
-        common.request_install(view, start, counted);
+        common.request_install(view, start, counted, None);
         let path = if counted.contains(&common.boot) {
             CatchUpPath::Counted
         } else {

@@ -3,7 +3,7 @@
 //!
 //! 1. It collects `DoViewChange` reports from a majority, and waits for more until the reports can
 //!    be trusted (rules 3 and 6).
-//! 2. It fetches the best log that the reports describe (rule 8).
+//! 2. It fetches the logs that [`choose`] asks for, until that has chosen one (rule 8).
 //! 3. In a second round, `ConfirmViewChange`, it asks every voter whether the voter's report is
 //!    still true (rule 7).
 //!
@@ -18,7 +18,10 @@ use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 use crate::common::{Common, RetryTimer};
 use crate::config::{FAILURES_BEFORE_LONG_FETCH, FETCH_STEPS, MAX_VOUCHED_BLOCKS, SKIPPED_VIEWS};
 use crate::election_timer::is_too_far_behind;
-use crate::{BootId, Effect, LogState, Message, Reason, Report, TrustLevel};
+use crate::{
+    Availability, BootId, Choice, Effect, Evidence, Fetched, Findings, Lineage, LogState, Logs,
+    Message, Reason, Report, Stalemate, StartName, TrustLevel, choose,
+};
 
 /// One attempt at a view change.
 pub(crate) struct Candidate {
@@ -28,34 +31,29 @@ pub(crate) struct Candidate {
     /// When the last report arrived. The second round's timeout is extended by the time that the
     /// slowest voter took to answer the first round.
     last_promise_at: Instant,
-    /// The heads of the reported logs of which no intact copy could be fetched.
-    unobtainable: Vec<Head>,
-    /// The heads of the longer logs that were tried as a [tail](Self::tail), and cannot be one.
-    failed_tails: Vec<Head>,
-    /// Whether the last fetch began as that of a tail.
-    fetches_tail: bool,
-    /// The voters whose commit points the caller could not compare with the local log. Their disks
-    /// may hold another log, so they count as empty (rule 17).
-    pub unchecked: ReplicaSet,
-    /// The processes whose logs may have been written in a copy of the cluster (rule 17).
-    pub doubted: Vec<BootId>,
-    /// Whether a fetch has failed without every peer having said that it lacks the log.
-    pub has_silent_peer: bool,
+    pub findings: Findings,
+    /// The last doubt that the caller was told of.
+    stalemate: Option<Stalemate>,
     stage: Stage,
     /// When the current stage began.
     since: Instant,
     retry_timer: RetryTimer,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(PartialEq)]
 enum Stage {
     /// Waiting for enough reports.
     Gathering,
     /// Fetching the log that ends at this head.
     Fetching(Head),
-    /// The second round: waiting for the `pending` voters to answer `ConfirmViewChange`. `start` is
-    /// the chosen log. A new voter's `DoViewChange` is ignored at this stage.
-    Confirming { start: Head, pending: ReplicaSet },
+    /// The second round: waiting for the `pending` voters to answer `ConfirmViewChange`. A new
+    /// voter's `DoViewChange` is ignored at this stage.
+    Confirming {
+        election: Election,
+        pending: ReplicaSet,
+    },
+    /// The chosen log does not continue this replica's committed log.
+    Forked,
 }
 
 /// The state of a view change after a poll.
@@ -66,6 +64,7 @@ pub(crate) enum ViewChangeResult {
 }
 
 /// The outcome of a successful view change.
+#[derive(Clone, PartialEq)]
 pub(crate) struct Election {
     /// The log that the view starts from.
     pub start: Head,
@@ -76,6 +75,8 @@ pub(crate) struct Election {
     /// Whether too few of the voters had caught up since their last restart, so that the choice of
     /// log relied on suspect replicas.
     pub cold_start: bool,
+    /// The cold starts that the view descends from, including itself if it is one.
+    pub lineage: Lineage,
 }
 
 impl Candidate {
@@ -90,12 +91,8 @@ impl Candidate {
             began: common.now,
             reports: BTreeMap::new(),
             last_promise_at: common.now,
-            unobtainable: Vec::new(),
-            failed_tails: Vec::new(),
-            fetches_tail: false,
-            unchecked: ReplicaSet::NONE,
-            doubted: Vec::new(),
-            has_silent_peer: false,
+            findings: Findings::default(),
+            stalemate: None,
             stage: Stage::Gathering,
             since: common.now,
             retry_timer: RetryTimer::default(),
@@ -108,6 +105,7 @@ impl Candidate {
         if !matches!(self.stage, Stage::Confirming { .. }) && !self.reports.contains_key(&from) {
             self.reports.insert(from, report);
             self.last_promise_at = common.now;
+            self.findings.forget_examined();
         }
     }
 
@@ -121,43 +119,43 @@ impl Candidate {
         self.reports.get(&from).is_none_or(|first| *first == report)
     }
 
-    /// Handles the result of a fetch. If no intact copy of the log could be fetched, the reports of
-    /// that log are ignored and another log is chosen (rule 8).
-    pub fn on_fetched(&mut self, common: &mut Common, head: Head, intact: bool) {
+    /// Handles the result of a fetch. The second round begins if that log is now the choice. If no
+    /// intact copy of it could be had, the reports of it are set aside (rule 8).
+    pub fn on_fetched(&mut self, common: &mut Common, fetched: Fetched) {
+        let head = fetched.head();
         if self.stage != Stage::Fetching(head) {
             return;
         }
-        if !intact && (self.fetches_tail || self.base_of(common, head).is_some()) {
-            self.failed_tails.push(head);
-            self.enter(common, Stage::Gathering);
-        } else if !intact {
-            self.unobtainable.push(head);
-            let holders = self
-                .reports
-                .iter()
-                .filter(|(_, report)| report.head == head);
-            common
-                .effects
-                .extend(holders.map(|(&holder, _)| Effect::SetAside(holder)));
-            self.enter(common, Stage::Gathering);
-        } else if self.choose(common) == Some(head) {
-            let pending = self
-                .reports
-                .keys()
-                .copied()
-                .collect::<ReplicaSet>()
-                .without(common.me);
-            self.enter(
-                common,
-                Stage::Confirming {
-                    start: head,
-                    pending,
-                },
-            );
-            self.retry_timer = RetryTimer::default();
-        } else {
-            self.enter(common, Stage::Gathering);
+        let is_whole = matches!(fetched, Fetched::Whole(_));
+        let holders = self.reports.iter().filter(|(_, it)| it.head == head);
+        // An empty replica may only have guessed the hash of its last block.
+        let is_guess = (holders.clone()).all(|(_, it)| it.trust_level == TrustLevel::Empty);
+        match fetched {
+            Fetched::Whole(examined) => self.findings.add(examined),
+            Fetched::Apart(examined) if !is_guess => self.findings.add(examined),
+            Fetched::Apart(_) | Fetched::Unobtainable(_) => {
+                self.findings.set_aside(head);
+                let effects = holders.map(|(&holder, _)| Effect::SetAside(holder));
+                common.effects.extend(effects);
+            }
         }
+        let stage = match self.choose(common) {
+            Choice::Start { head: chosen, .. } if chosen == head && !is_whole => Stage::Forked,
+            Choice::Start {
+                head: chosen,
+                lineage,
+                is_cold,
+            } if chosen == head => {
+                self.retry_timer = RetryTimer::default();
+                let voters: ReplicaSet = self.reports.keys().copied().collect();
+                Stage::Confirming {
+                    election: self.election(common, head, lineage, is_cold),
+                    pending: voters.without(common.me),
+                }
+            }
+            _ => Stage::Gathering,
+        };
+        self.enter(common, stage);
     }
 
     /// Moves to the next stage if it can, and repeats the requests that are due.
@@ -174,26 +172,17 @@ impl Candidate {
         if is_too_far_behind(common, log_state, commit) {
             return ViewChangeResult::Failed(Reason::TooFarBehind);
         }
-        match (self.stage, self.choose(common)) {
-            (Stage::Confirming { start, pending }, _) if pending.is_empty() => {
-                return self.conclude(common, log_state, start);
-            }
-            (Stage::Gathering, Some(_)) if self.may_reuse_view(common) => {
-                common.has_skipped_views = true;
-                let skipped = SKIPPED_VIEWS + common.boot.0 % SKIPPED_VIEWS;
-                common.seen = common.seen.max(View(self.view.0.saturating_add(skipped)));
-                *self = Self::campaign(common);
-            }
-            (Stage::Gathering, Some(best)) => {
-                common.effects.push(Effect::Fetch(best));
-                self.fetches_tail = self.base_of(common, best).is_some();
-                self.enter(common, Stage::Fetching(best));
+        match &self.stage {
+            Stage::Gathering => self.gather(common),
+            Stage::Confirming { election, pending } if pending.is_empty() => {
+                return self.conclude(common, log_state, election.clone());
             }
             _ => {}
         }
         if common.now >= self.gives_up_at(common) {
             return ViewChangeResult::Failed(match self.stage {
-                Stage::Gathering => Reason::TooFewPromises,
+                Stage::Gathering if self.stalemate.is_none() => Reason::TooFewPromises,
+                Stage::Gathering | Stage::Forked => Reason::ForkedLog,
                 Stage::Fetching(_) => Reason::FetchTimeout,
                 Stage::Confirming { .. } => Reason::ConfirmTimeout,
             });
@@ -217,18 +206,9 @@ impl Candidate {
         ViewChangeResult::Undecided
     }
 
-    /// The commit point in each report.
-    pub fn commits(&self) -> impl Iterator<Item = (ReplicaId, Head)> {
-        self.reports
-            .iter()
-            .map(|(&replica, report)| (replica, report.commit))
-    }
-
-    /// The boot ID in each report.
-    pub fn boots(&self) -> impl Iterator<Item = (ReplicaId, BootId)> {
-        self.reports
-            .iter()
-            .map(|(&replica, report)| (replica, report.boot))
+    /// The report of each replica that has promised, including this one.
+    pub fn reports(&self) -> Vec<(ReplicaId, Report)> {
+        self.reports.clone().into_iter().collect()
     }
 
     /// When the requests are next repeated.
@@ -236,162 +216,59 @@ impl Candidate {
         self.retry_timer.next()
     }
 
-    /// The log that a longer one, which ends at `head`, must include if the view is to start from it.
-    pub fn base_of(&self, common: &Common, head: Head) -> Option<Head> {
-        let (_, base) = self.choose_base(common)?;
-        (base.blocks < head.blocks).then_some(base)
+    /// Acts on what the reports allow so far.
+    fn gather(&mut self, common: &mut Common) {
+        match self.choose(common) {
+            Choice::TooFew => {}
+            Choice::Start { .. } | Choice::Examine(_) if self.may_reuse_view(common) => {
+                common.has_skipped_views = true;
+                let skipped = SKIPPED_VIEWS + common.boot.0 % SKIPPED_VIEWS;
+                common.seen = common.seen.max(View(self.view.0.saturating_add(skipped)));
+                *self = Self::campaign(common);
+            }
+            Choice::Start { head, .. } | Choice::Examine(head) => {
+                let is_cold = self.is_cold(common);
+                common.effects.push(Effect::Fetch { head, is_cold });
+                self.enter(common, Stage::Fetching(head));
+            }
+            Choice::Doubt(doubt) => {
+                let witnesses = self.findings.witnesses(&self.reports);
+                let stalemate = Stalemate {
+                    view: self.view,
+                    doubt,
+                    reports: witnesses.iter().map(|it| (it.replica, it.report)).collect(),
+                };
+                if self.stalemate.as_ref() != Some(&stalemate) {
+                    self.stalemate = Some(stalemate.clone());
+                    common.effects.push(Effect::Stalemate(stalemate));
+                }
+            }
+        }
     }
 
-    /// A log view that a majority reports, and the ends of their logs, if a suspect's later view
-    /// outranks them all.
-    pub fn outranked_majority(&self, common: &Common) -> Option<(View, Vec<(ReplicaId, Head)>)> {
-        let (best, _) = self.choose_base(common)?;
-        // One old disk can make a bare majority of three or five. The process that led that view
-        // knows that nothing beyond its own commit point was acknowledged in it, or before it.
-        let is_odd = common.quorums.cold_start() > common.quorums.majority();
-        let known = common.led.filter(|_| is_odd);
-        let outranked = self.reports.iter().filter(|(_, report)| {
-            best.trust_level != TrustLevel::CaughtUp
-                && report.trust_level.is_sound()
-                && report.log_view < best.log_view
-                && Some(report.log_view) != known
-                && !self.doubted.contains(&report.boot)
-        });
-        outranked.clone().find_map(|(_, first)| {
-            let alike = (outranked.clone()).filter(|(_, it)| it.log_view == first.log_view);
-            let heads: Vec<_> = alike.map(|(&voter, it)| (voter, it.head)).collect();
-            (heads.len() >= common.quorums.majority()).then_some((first.log_view, heads))
-        })
-    }
-
-    /// The log to start the view from, or `None` until the reports can be trusted.
-    fn choose(&self, common: &Common) -> Option<Head> {
-        let (best, base) = self.choose_base(common)?;
-        Some(self.tail(common, best, base).unwrap_or(base))
-    }
-
-    /// A longer log than `base` to try first, if too few replicas have the view of the `best` report
-    /// to show that it is not a copy's (rule 17). One replica may then be the only holder here of an
-    /// acknowledged entry. Keeping more loses nothing, and the caller checks by hash that it is more.
-    /// A tail that cannot be fetched holds nothing up, since it is far more likely to be one that
-    /// this cluster's own view has dropped.
-    fn tail(&self, common: &Common, best: &Report, base: Head) -> Option<Head> {
-        let reports = self.reports.values();
-        let in_view = (reports.clone())
-            .filter(|report| report.trust_level.is_sound() && report.log_view >= best.log_view);
-        let is_own_view = best.trust_level == TrustLevel::CaughtUp
-            || in_view.count() >= common.quorums.witnesses();
-        let longer = reports.filter(|report| {
-            report.head.blocks > base.blocks
-                && !self.doubted.contains(&report.boot)
-                && !self.unobtainable.contains(&report.head)
-                && !self.failed_tails.contains(&report.head)
-        });
-        let longer = longer.max_by_key(|report| report.rank());
-        longer.filter(|_| !is_own_view).map(|report| report.head)
-    }
-
-    /// Chooses the highest-ranking report, leaving out the logs that could not be fetched, and the
-    /// log that the view must include. Returns `None` unless the remaining reports can be trusted
-    /// (rules 6 and 8).
-    fn choose_base(&self, common: &Common) -> Option<(&Report, Head)> {
-        let remaining = self
-            .reports
-            .iter()
-            .filter(|(_, report)| !self.unobtainable.contains(&report.head));
+    fn choose(&self, common: &Common) -> Choice {
+        if !self.has_majority(common) {
+            return Choice::TooFew;
+        }
         let all_heard = self.reports.len() == common.quorums.everyone().len();
-        let grace_over = all_heard || common.now >= self.began + common.timing.grace;
-        let best = self.best(common, remaining.clone().map(|(_, report)| report))?;
-        let head = self.extend(common, best, remaining.clone().map(|(_, report)| report));
-        let checked = remaining.filter(|&(&voter, _)| self.is_checked(common, voter));
-        let trust_levels = checked.map(|(_, report)| report.trust_level_beside(best));
-        let has_every_answer = all_heard && self.unchecked.is_empty() && !self.has_silent_peer;
-        let mut set_aside = self.unobtainable.iter();
-        let drops_nothing = set_aside.all(|&head| self.may_drop(head, best));
-        let trusted = common.quorums.trust(trust_levels.clone(), grace_over)
-            || has_every_answer
-                && drops_nothing
-                && common.quorums.trust_without_others(trust_levels);
-        // Never choose a log that is shorter than a commit point that a voter reported. Within the
-        // faults that the cluster is designed to survive, the best log is always long enough. After
-        // worse faults it might not be, and waiting is better than losing entries.
-        (self.has_majority(common) && trusted && head.blocks >= self.commit().blocks)
-            .then_some((best, head))
+        let evidence = Evidence {
+            witnesses: &self.findings.witnesses(&self.reports),
+            logs: &self.findings,
+            is_grace_over: all_heard || common.now >= self.began + common.timing.grace,
+            has_every_answer: all_heard && !self.findings.has_silent_peer,
+            accepted: self.findings.accepted,
+        };
+        choose(common.quorums, &evidence)
     }
 
-    /// Whether a log that was set aside is sure to hold no intact entry that `best` lacks. That is so
-    /// if its last block is the only one not known to be committed. But an empty replica has seen every
-    /// entry of that block, and may only have the wrong hash for it.
-    fn may_drop(&self, head: Head, best: &Report) -> bool {
-        let committed = self.commit().blocks;
-        let mut reports = self.reports.values();
-        match reports.find(|it| it.head == head && it.trust_level == TrustLevel::Empty) {
-            Some(remnant) => head.blocks <= committed || remnant.rank() == best.rank(),
-            None => head.blocks <= committed + 1,
-        }
-    }
-
-    /// The end of the `best` log, or of a longer one if a witness set has committed all of `best`
-    /// and holds more. Keeping more loses nothing. Those entries may have been acknowledged, if
-    /// `best` got its later view in a copy of the cluster (rule 17).
-    fn extend<'a>(
-        &self,
-        common: &Common,
-        best: &'a Report,
-        reports: impl Iterator<Item = &'a Report> + Clone,
-    ) -> Head {
-        let longer = reports.filter(|report| {
-            report.trust_level.is_sound()
-                && !self.doubted.contains(&report.boot)
-                && report.commit.blocks >= best.head.blocks
-                && report.head.blocks > best.head.blocks
+    /// Whether the reports that are not set aside are too few to settle the choice by themselves.
+    fn is_cold(&self, common: &Common) -> bool {
+        let usable = self.reports.iter().filter(|&(&voter, report)| {
+            self.findings.availability(report.head) != Availability::Unobtainable
+                && !self.findings.unchecked.contains(voter)
         });
-        let is_needed = best.trust_level != TrustLevel::CaughtUp
-            && longer.clone().count() >= common.quorums.witnesses();
-        let longer = longer.max_by_key(|report| report.rank());
-        longer.filter(|_| is_needed).unwrap_or(best).head
-    }
-
-    /// The highest-ranking of these reports, apart from any whose rank the others show to be
-    /// worthless. A disk from a copy of the cluster can have a higher view than the cluster's own.
-    fn best<'a>(
-        &self,
-        common: &Common,
-        reports: impl Iterator<Item = &'a Report> + Clone,
-    ) -> Option<&'a Report> {
-        // A witness set of caught-up replicas holds every acknowledged entry, so whatever a suspect
-        // has beyond their logs was never acknowledged by this cluster.
-        let caught_up = reports
-            .clone()
-            .filter(|report| report.trust_level == TrustLevel::CaughtUp);
-        if caught_up.clone().count() >= common.quorums.witnesses() {
-            return caught_up.max_by_key(|report| report.rank());
-        }
-        let competing = reports.filter(|report| !self.is_disproved(common, report));
-        let is_doubted = |report: &&Report| self.doubted.contains(&report.boot);
-        let others = competing.clone().filter(|report| !is_doubted(report));
-        let best = others.clone().max_by_key(|report| report.rank())?;
-        // A doubted log is never chosen. But it may also be the last to hold entries that old disks
-        // have lost, so nor is another chosen in its place, unless that is sure to hold them all.
-        let committed = others.map(|report| report.commit.blocks).max()?;
-        let has_more = |report: &Report| {
-            report.rank() > best.rank()
-                && report.head != best.head
-                && report.head.blocks > committed
-        };
-        (!competing.filter(is_doubted).any(has_more)).then_some(best)
-    }
-
-    /// Whether a report outranks a witness set of others, and yet lacks entries that each of them
-    /// has committed. A later view of this cluster would have started with those entries. The
-    /// report still counts toward a trusted set, as an old disk's would.
-    fn is_disproved(&self, common: &Common, report: &Report) -> bool {
-        let contradicts = |other: &&Report| {
-            other.trust_level.is_sound()
-                && other.rank() < report.rank()
-                && other.commit.blocks > report.head.blocks
-        };
-        self.reports.values().filter(contradicts).count() >= common.quorums.witnesses()
+        let trust_levels = usable.map(|(_, report)| report.trust_level);
+        !common.quorums.trust(trust_levels, false)
     }
 
     /// Whether an earlier process of this replica may have led this view. That is so if the choice
@@ -405,28 +282,40 @@ impl Candidate {
         !common.has_skipped_views && !common.quorums.trust(remembered, true)
     }
 
-    /// Whether a voter's committed log is known to be this replica's too. Two caught-up replicas
-    /// need no comparison, since each has compared its log with a view's.
-    fn is_checked(&self, common: &Common, voter: ReplicaId) -> bool {
-        let is_caught_up = self.reports[&voter].trust_level == TrustLevel::CaughtUp;
-        !self.unchecked.contains(voter) || common.caught_up && is_caught_up
-    }
-
-    /// Finishes the view change with `start` as the new view's log. Fails if this replica's own
-    /// report has changed since the first round.
-    fn conclude(&self, common: &Common, log_state: &LogState, start: Head) -> ViewChangeResult {
-        if common.report(log_state) != self.reports.get(&common.me).copied() {
-            return ViewChangeResult::Failed(Reason::ReportChanged);
+    /// The outcome of the view change, if its second round succeeds.
+    fn election(
+        &self,
+        common: &Common,
+        start: Head,
+        mut lineage: Lineage,
+        cold_start: bool,
+    ) -> Election {
+        if cold_start {
+            lineage.begin(StartName {
+                view: self.view,
+                candidate: common.boot,
+            });
         }
-        ViewChangeResult::Elected(Election {
+        Election {
             start,
             commit: self.commit(),
             counted: self.reports.values().map(|report| report.boot).collect(),
-            cold_start: !common.quorums.trust(
-                self.reports.values().map(|report| report.trust_level),
-                false,
-            ),
-        })
+            cold_start,
+            lineage,
+        }
+    }
+
+    /// Finishes the view change. Fails if this replica's own report has changed since the first round.
+    fn conclude(
+        &self,
+        common: &Common,
+        log_state: &LogState,
+        election: Election,
+    ) -> ViewChangeResult {
+        if common.report(log_state) != self.reports.get(&common.me).copied() {
+            return ViewChangeResult::Failed(Reason::ReportChanged);
+        }
+        ViewChangeResult::Elected(election)
     }
 
     fn has_majority(&self, common: &Common) -> bool {
@@ -452,6 +341,7 @@ impl Candidate {
                 self.since + common.step_timeout() + (self.last_promise_at - self.began)
             }
             Stage::Fetching(_) => self.since + common.timeout_for_steps(FETCH_STEPS),
+            Stage::Forked => self.since,
         }
     }
 

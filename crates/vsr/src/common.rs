@@ -6,8 +6,8 @@ use std::time::Duration;
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
 use crate::{
-    BootId, HardState, LogState, Message, Quorums, Reason, Remnant, Report, Timing, TrustLevel,
-    Vouched,
+    BootId, HardState, Lineage, LogState, Message, Quorums, Reason, Remnant, Report, Stalemate,
+    Timing, TrustLevel, Vouched,
 };
 
 /// An action for the caller to carry out. The caller must also keep flushing
@@ -20,7 +20,13 @@ pub enum Effect {
     /// Get an intact copy of the log that ends at this head, from this disk or any peer's, without
     /// changing this replica's own log. Then call [`Node::fetched`](crate::Node::fetched). This
     /// request replaces any earlier fetch.
-    Fetch(Head),
+    Fetch {
+        /// The end of the log.
+        head: Head,
+        /// Whether this is a cold start. If not, only the voters' commit points need be compared with
+        /// the log, and its last view need not be read.
+        is_cold: bool,
+    },
     /// Make this replica's log match the view's (rule 9), truncating it at the first mismatch. A
     /// backup gets the missing blocks from its peers, and a primary from what it fetched.
     InstallView {
@@ -33,6 +39,8 @@ pub enum Effect {
         installed: bool,
         /// The processes that took part in the view change.
         voters: Vec<BootId>,
+        /// On the view's primary, the view's lineage. The caller passes it on to the backups.
+        lineage: Option<Lineage>,
     },
     /// The current view's log is committed up to this head.
     Commit(Head),
@@ -67,6 +75,8 @@ pub enum Effect {
     /// The candidate is ignoring the given voter's report, because no intact copy of the log that
     /// it reported could be fetched (rule 8).
     SetAside(ReplicaId),
+    /// The candidate can choose no log, and the operator should be told why.
+    Stalemate(Stalemate),
 }
 
 /// The state that a replica keeps whatever its role.
@@ -84,8 +94,6 @@ pub(crate) struct Common {
     pub caught_up: bool,
     /// The log that this replica reports while it is empty, if that outranks its own.
     pub remnant: Option<Remnant>,
-    /// The last view that this process has led, and whose starting log it has seen committed.
-    pub led: Option<View>,
     /// The highest view that any peer has mentioned. This replica campaigns only for a higher one.
     pub seen: View,
     /// Whether this process has skipped the views that an earlier one may have led.
@@ -160,6 +168,12 @@ impl Common {
     /// flushed and no write to the log is pending (rule 5), since the reported head could otherwise
     /// still change.
     pub fn report(&self, log_state: &LogState) -> Option<Report> {
+        (log_state.quiet && log_state.durable.hard_state == self.hard_state)
+            .then(|| self.durable_report(log_state))
+    }
+
+    /// What the disk holds now.
+    pub fn durable_report(&self, log_state: &LogState) -> Report {
         let trust_level = self.trust_level();
         let (mut log_view, mut head) = log_state.durable.reported();
         if let Some(remnant) = self.remnant
@@ -174,24 +188,30 @@ impl Common {
             head = if is_longer { remnant.head } else { committed };
         }
         let commit = log_state.commit.max(self.hard_state.vouched_commit());
-        let report = Report {
+        Report {
             boot: self.boot,
             trust_level,
             log_view,
             head,
             // A full disk may have refused blocks that the other replicas have committed.
             commit: commit.min(head),
-        };
-        (log_state.quiet && log_state.durable.hard_state == self.hard_state).then_some(report)
+        }
     }
 
     /// Asks the caller to make the log match a view's.
-    pub fn request_install(&mut self, view: View, start: Head, voters: &[BootId]) {
+    pub fn request_install(
+        &mut self,
+        view: View,
+        start: Head,
+        voters: &[BootId],
+        lineage: Option<Lineage>,
+    ) {
         self.effects.push(Effect::InstallView {
             view,
             start,
             installed: self.hard_state.log_view == view,
             voters: voters.to_vec(),
+            lineage,
         });
     }
 

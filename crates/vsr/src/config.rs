@@ -32,6 +32,9 @@ pub(crate) const MAX_VOUCHED_BLOCKS: u64 = 8192;
 /// After this many failed view changes, a candidate fetches that many more blocks than usual.
 pub(crate) const FAILURES_BEFORE_LONG_FETCH: u32 = 4;
 
+/// The most cold starts that a [`Lineage`](crate::Lineage) names, so that it fits in one block.
+pub(crate) const MAX_COLD_STARTS: usize = 200;
+
 /// How many multiples of [`Timing::timeout`] a replica that is unfit to lead waits before it
 /// campaigns, so that a fitter replica can win first.
 const UNFIT_DELAY_TIMEOUTS: u32 = 6;

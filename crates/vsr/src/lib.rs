@@ -12,8 +12,8 @@
 //!    primary too (`election_timer`).
 //! 2. The candidate sends `StartViewChange`. Each voter flushes a promise, and reports its log in
 //!    `DoViewChange` (`candidate`, `voter`).
-//! 3. The candidate fetches the best log, and checks with `ConfirmViewChange` that the promises
-//!    still stand.
+//! 3. The candidate chooses a log and fetches it (`choose`), and checks with `ConfirmViewChange`
+//!    that the promises still stand.
 //! 4. It becomes the primary. Its heartbeats make the backups install that log (`primary`,
 //!    `backup`).
 //!
@@ -25,23 +25,28 @@
 //! | Rule | Subject | Module |
 //! |---|---|---|
 //! | 1, 2 | A replica starts as suspect, or as empty if its disk is blank | `common` |
-//! | 3 | Which sets of reports can be trusted | `quorum` |
+//! | 3 | Which sets of reports can be trusted | `quorum`, `choose` |
 //! | 4 | A reply names the process that asked | `message`, `node` |
 //! | 5 | Promising a view | `node`, `voter` |
-//! | 6, 7, 8 | The two rounds of a view change, and choosing the log | `candidate` |
+//! | 6, 7 | The two rounds of a view change | `candidate` |
+//! | 8 | Choosing the log | `choose` |
 //! | 9, 10, 11 | Installing a view, and catching up | `common`, `backup` |
 //! | 12 | Committing, and the read index | `primary`, `read_index` |
 //! | 13, 14 | Acking only what the superblock records | `log_state`, and the caller |
 //! | 15 | Replacing a primary that makes no progress | `primary`, `election_timer` |
+//! | 19 | Naming cold starts, to keep out a copy's entries | `lineage`, `choose` |
 
 #![warn(missing_docs)]
 
 mod ack_tracker;
 mod backup;
 mod candidate;
+mod choose;
 mod common;
 mod config;
 mod election_timer;
+mod findings;
+mod lineage;
 mod log_state;
 mod message;
 mod node;
@@ -51,8 +56,11 @@ mod read_index;
 mod reason;
 mod voter;
 
+pub use choose::{Availability, Cause, Choice, Doubt, Evidence, Logs, Part, Witness, choose};
 pub use common::Effect;
 pub use config::Timing;
+pub use findings::{Examined, Fetched, Findings, Stalemate};
+pub use lineage::{Lineage, StartName};
 pub use log_state::{Durable, HardState, LogState, Matched, Remnant, Vouched};
 pub use message::{BootId, Message, Progress, ReadId, Report, TrustLevel};
 pub use node::{Node, RoleInfo};

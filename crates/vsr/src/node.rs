@@ -13,7 +13,8 @@ use crate::primary::Primary;
 use crate::read_index::ReadIndexRequests;
 use crate::voter::Voter;
 use crate::{
-    BootId, Effect, HardState, LogState, Message, Quorums, ReadId, Reason, Remnant, Timing,
+    BootId, Effect, Fetched, Findings, HardState, LogState, Message, Quorums, ReadId, Reason,
+    Remnant, Report, Timing,
 };
 
 /// One replica's part in the protocol.
@@ -41,7 +42,7 @@ enum Role {
     /// The replica has just started or resigned, and follows no view.
     Idle,
     Voter(Voter),
-    Candidate(Candidate),
+    Candidate(Box<Candidate>),
     Backup(Backup),
     Primary(Box<Primary>),
 }
@@ -96,7 +97,6 @@ impl Node {
             hard_state,
             caught_up: false,
             remnant: None,
-            led: None,
             seen,
             has_skipped_views: false,
             failed_view_changes: 0,
@@ -449,76 +449,32 @@ impl Node {
         true
     }
 
-    /// On a candidate, each voter's commit point. The protocol chooses a log by view and length
-    /// alone, so the caller must check by hash that the fetched log contains these commit points
-    /// (rule 17).
-    pub fn voters_commits(&self) -> Vec<(ReplicaId, Head)> {
-        let Role::Candidate(candidate) = &self.role else {
-            return Vec::new();
-        };
-        candidate
-            .commits()
-            .filter(|&(voter, _)| voter != self.common.me)
-            .collect()
+    /// What this replica would report in a view change if no write were pending.
+    pub fn report(&self, log_state: &LogState) -> Report {
+        self.common.durable_report(log_state)
     }
 
-    /// On a candidate, names the voters whose commit points the caller could not check. Their
-    /// reports count as those of empty replicas until a later call leaves them out (rule 17).
-    pub fn set_unchecked_voters(&mut self, voters: ReplicaSet) {
-        if let Role::Candidate(candidate) = &mut self.role {
-            candidate.unchecked = voters;
+    /// On a candidate, the report of each replica that has promised, including its own.
+    pub fn reports(&self) -> Vec<(ReplicaId, Report)> {
+        match &self.role {
+            Role::Candidate(candidate) => candidate.reports(),
+            _ => Vec::new(),
         }
     }
 
-    /// On a candidate, each voter's boot ID.
-    pub fn voters_boots(&self) -> Vec<(ReplicaId, BootId)> {
-        let Role::Candidate(candidate) = &self.role else {
-            return Vec::new();
-        };
-        let boots = candidate.boots();
-        boots.filter(|it| it.0 != self.common.me).collect()
-    }
-
-    /// On a candidate, names the processes whose logs may have been written in a copy of the
-    /// cluster. No such log is chosen, and nor is one that may lack its entries (rule 17).
-    pub fn set_doubted_voters(&mut self, boots: Vec<BootId>) {
-        if let Role::Candidate(candidate) = &mut self.role {
-            candidate.doubted = boots;
+    /// On a candidate, the facts that it needs beside the reports. Bring them up to date before each
+    /// call of [`poll`](Self::poll) or [`fetched`](Self::fetched).
+    pub fn findings(&mut self) -> Option<&mut Findings> {
+        match &mut self.role {
+            Role::Candidate(candidate) => Some(&mut candidate.findings),
+            _ => None,
         }
-    }
-
-    /// On a candidate, call before reporting a failed fetch if some peer did not answer it. That
-    /// peer may still have the log (rule 3).
-    pub fn note_silent_peer(&mut self) {
-        if let Role::Candidate(candidate) = &mut self.role {
-            candidate.has_silent_peer = true;
-        }
-    }
-
-    /// On a candidate that has fetched the log that ends at `head`: a shorter log that it must
-    /// include, if there is one. The caller must check that by hash, and otherwise report the fetch
-    /// as failed (rule 17).
-    pub fn base_of(&self, head: Head) -> Option<Head> {
-        let Role::Candidate(candidate) = &self.role else {
-            return None;
-        };
-        candidate.base_of(&self.common, head)
-    }
-
-    /// On a candidate: a log view that a majority reports, and the ends of their logs, if a suspect's
-    /// later view outranks them all. The caller must check that the chosen log is not a copy's that
-    /// would replace their entries (rule 17).
-    pub fn outranked_majority(&self) -> Option<(View, Vec<(ReplicaId, Head)>)> {
-        let Role::Candidate(candidate) = &self.role else {
-            return None;
-        };
-        candidate.outranked_majority(&self.common)
     }
 
     /// Reports the result of an [`Effect::Fetch`].
-    pub fn fetched(&mut self, head: Head, intact: bool) {
+    pub fn fetched(&mut self, fetched: Fetched) {
         if let Role::Candidate(candidate) = &mut self.role {
-            candidate.on_fetched(&mut self.common, head, intact);
+            candidate.on_fetched(&mut self.common, fetched);
         }
     }
 
@@ -606,7 +562,7 @@ impl Node {
                 .election_timer
                 .should_campaign(&mut self.common, log_state)
         {
-            self.role = Role::Candidate(Candidate::campaign(&mut self.common));
+            self.role = Role::Candidate(Box::new(Candidate::campaign(&mut self.common)));
         }
         if let Some(view) = self.active_view()
             && let Some(read) = self.reads.next_request(&self.common, view)

@@ -95,8 +95,9 @@ impl Primary {
             commit,
             counted,
             cold_start,
+            lineage,
         } = election;
-        common.request_install(view, start, &counted);
+        common.request_install(view, start, &counted, Some(lineage));
         common.effects.extend([
             Effect::Commit(commit),
             Effect::Leading {
@@ -188,9 +189,6 @@ impl Primary {
     pub fn poll(&mut self, common: &mut Common, log_state: &LogState) -> Result<(), Reason> {
         common.install(self.view, self.start, log_state);
         common.mark_caught_up(self.view, self.start, log_state);
-        if log_state.commit.blocks >= self.start.blocks {
-            common.led = Some(self.view);
-        }
         self.count_acks(common, log_state);
         let head = self.head(log_state);
         // Count the reachable replicas, including this one, that have caught up since their last

@@ -40,6 +40,28 @@ pub struct AcceptDisks {
     cluster: Cluster,
 }
 
+/// Let a cluster start from the latest log, when its disks disagree and none is from a copy
+///
+/// The replicas cannot tell old disks from those of a copy of the cluster, such as a staging one.
+/// Old disks are harmless here, and you need not know which they are. A copy's disk is not: its
+/// entries could replace real ones. So first start every replica that is down, and stop any whose
+/// disk is a copy's.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  mendlog accept-log 81234-5f0c9a7e21d4b386")]
+pub struct AcceptLog {
+    /// The log, as `mendlog status` names it
+    log: String,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+/// Runs `mendlog accept-log`.
+pub async fn accept_log(args: AcceptLog) -> Result {
+    send(&args.cluster, WaitKind::Log, &args.log).await
+}
+
 /// Runs `mendlog waive-store`.
 pub async fn waive_store(args: WaiveStore) -> Result {
     send(&args.cluster, WaitKind::Store, &args.store).await

@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use mendlog_base::{Head, Instant, View};
 use mendlog_datadir::walk::{ReadAhead, Walked, last_block, walk_back, walk_overflow};
-use mendlog_state::raised_level;
 use mendlog_store::{Address, Batch, Block, BlockRef, Damage, LogBlock};
 
 use crate::Lane;
@@ -25,6 +24,8 @@ pub(crate) struct Fetch {
     head: Head,
     /// This replica's commit point, where the fetch stops.
     floor: Head,
+    /// Whether the fetch is for a cold start, which needs the view of the log's last block.
+    is_cold: bool,
     /// Once the last block of `floor` has been read: the view that wrote it, if it was intact.
     floor_view: Option<Option<View>>,
     began: Instant,
@@ -38,8 +39,17 @@ pub(crate) struct Fetch {
     read_ahead: ReadAhead,
     /// Whether the fetch has failed without every peer having said that it lacks the block.
     pub has_silent_peer: bool,
-    /// Whether the fetch has failed because the log does not continue from `floor`.
-    pub misses_floor: bool,
+}
+
+/// How a fetch has ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum FetchResult {
+    /// The log continues from the floor, and all its later blocks have been fetched.
+    Whole,
+    /// The log ends before the floor, or has another block there.
+    Apart,
+    /// Some block could not be had.
+    Unobtainable,
 }
 
 enum Stage {
@@ -51,18 +61,19 @@ enum Stage {
     Reading(Instant),
     /// The repairer is asking the peers for `next`.
     Asking,
-    /// The fetch has ended. The value holds the batches if the fetch succeeded.
-    Over(Option<Vec<Batch>>),
+    /// The fetch has ended. The value holds the batches beyond the floor, if all were fetched.
+    Over(Vec<Batch>),
 }
 
 impl Fetch {
     /// A fetch of the log that ends at `head`.
-    pub fn new(head: Head, commit: Head, began: Instant) -> Self {
+    pub fn new(head: Head, commit: Head, is_cold: bool, began: Instant) -> Self {
         let next = last_block(head);
         let read_ahead = ReadAhead::default();
         Self {
             head,
             floor: commit,
+            is_cold,
             floor_view: None,
             began,
             next,
@@ -71,7 +82,6 @@ impl Fetch {
             stage: Stage::Ready,
             read_ahead,
             has_silent_peer: false,
-            misses_floor: false,
         }
     }
 
@@ -80,22 +90,21 @@ impl Fetch {
         self.head
     }
 
-    /// Advances the fetch. When the fetch ends, this returns, once, the chosen log's head and
-    /// whether the whole log was obtained. Otherwise it returns `None`. `base` is the log that it
-    /// must [extend](Self::extends), if there is one.
-    pub fn poll(
-        &mut self,
-        cx: &mut Context,
-        repairer: &mut Repairer,
-        base: Option<Head>,
-    ) -> Option<(Head, bool)> {
+    /// Whether the fetch is for a cold start.
+    pub fn is_cold(&self) -> bool {
+        self.is_cold
+    }
+
+    /// Advances the fetch. When the fetch ends, this returns the result, once.
+    pub fn poll(&mut self, cx: &mut Context, repairer: &mut Repairer) -> Option<FetchResult> {
         if let Stage::Asking = self.stage {
             match repairer.collect(&self.next) {
                 Collected::Pending => return None,
                 Collected::Found(blocks) => self.gather(blocks),
                 Collected::Failed(denied) => {
                     self.has_silent_peer = denied != cx.peers();
-                    return self.conclude(None);
+                    self.stage = Stage::Over(Vec::new());
+                    return Some(FetchResult::Unobtainable);
                 }
             }
         }
@@ -106,7 +115,8 @@ impl Fetch {
             .head
             .blocks
             .saturating_sub(self.floor.blocks + self.blocks.len() as u64);
-        if left == 0 && base == Some(self.floor) && self.floor_view.is_none() {
+        let ends_at_floor = self.head == self.floor && self.floor.blocks > 0;
+        if self.is_cold && ends_at_floor && self.floor_view.is_none() {
             let next = self.next;
             self.stage = Stage::Reading(cx.now);
             cx.run(Lane::Read, "fetch", move |store| {
@@ -115,13 +125,7 @@ impl Fetch {
             return None;
         }
         if left == 0 {
-            let batches = Batch::split(self.blocks.drain(..).rev());
-            let joins = batches
-                .first()
-                .is_none_or(|first| first.follows(self.floor));
-            self.misses_floor = !joins;
-            let whole = batches.last().map_or(self.floor, Batch::head) == self.head;
-            return self.conclude((joins && whole).then_some(batches));
+            return Some(self.conclude());
         }
         let next = self.next;
         self.stage = Stage::Reading(cx.now);
@@ -186,45 +190,20 @@ impl Fetch {
         }
     }
 
-    /// Whether the fetched log conflicts with the log that ends at `head`, by having a different
-    /// block at the index of `head`'s last block.
-    pub fn contradicts(&self, head: Head) -> bool {
-        let Stage::Over(Some(batches)) = &self.stage else {
-            return false;
-        };
-        let theirs = last_block(head);
-        let mut names = batches
-            .iter()
-            .flat_map(Batch::blocks)
-            .map(|block| block.block().name());
-        names.any(|ours| ours.address == theirs.address && ours != theirs)
+    /// Whether the fetched log includes the log that ends at `point`. That is known only from the
+    /// floor on.
+    pub fn includes(&self, point: Head) -> Option<bool> {
+        let theirs = last_block(point);
+        let fetched = self.batches().iter().flat_map(Batch::blocks);
+        let mut names = fetched.map(|it| it.block().name()).chain([self.next]);
+        let ours = names.find(|ours| ours.address == theirs.address)?;
+        Some(ours == theirs)
     }
 
-    /// The view that wrote the last block of the fetched log, if that is known. If nothing had to be
-    /// fetched, it is known only if the log was given to [`poll`](Self::poll) as its own base.
+    /// The view that wrote the last block of the fetched log, if that block has been read.
     pub fn last_view(&self) -> Option<View> {
-        let Stage::Over(Some(batches)) = &self.stage else {
-            return None;
-        };
-        (batches.last().map(|it| it.stamp().view)).or(self.floor_view.flatten())
-    }
-
-    /// Whether the fetched log includes the log that ends at `base`, and after that does not
-    /// raise the level. What follows must also be from the view that wrote the end of `base`, if
-    /// that is known. A view's first batch is recorded before it is acknowledged (rule 17), whereas
-    /// a copy of the cluster begins with a view of its own.
-    pub fn extends(&self, base: Head) -> bool {
-        let Stage::Over(Some(batches)) = &self.stage else {
-            return false;
-        };
-        let (before, after) =
-            batches.split_at(batches.partition_point(|it| it.start() < base.blocks));
-        let view = (before.last().map(|it| it.stamp().view)).or(self.floor_view.flatten());
-        if view.is_some_and(|view| after.iter().any(|it| it.stamp().view != view)) {
-            return false;
-        }
-        let is_raise = |batch: &Batch| raised_level(&batch.blocks()[0]).is_some();
-        before.last().map_or(self.floor, Batch::head) == base && !after.iter().any(is_raise)
+        let last = self.batches().last();
+        last.map(|it| it.stamp().view).or(self.floor_view.flatten())
     }
 
     /// The blocks that were missing or damaged on the local disk and were requested from peers,
@@ -235,7 +214,7 @@ impl Fetch {
 
     /// The fetched batches, oldest first.
     pub fn into_batches(self) -> Vec<Batch> {
-        if let Stage::Over(Some(batches)) = self.stage {
+        if let Stage::Over(batches) = self.stage {
             batches
         } else {
             Vec::new()
@@ -258,9 +237,25 @@ impl Fetch {
         self.stage = Stage::Ready;
     }
 
-    fn conclude(&mut self, batches: Option<Vec<Batch>>) -> Option<(Head, bool)> {
-        let intact = batches.is_some();
+    fn batches(&self) -> &[Batch] {
+        match &self.stage {
+            Stage::Over(batches) => batches,
+            _ => &[],
+        }
+    }
+
+    /// Ends a fetch that has got every block beyond the floor.
+    fn conclude(&mut self) -> FetchResult {
+        let batches = Batch::split(self.blocks.drain(..).rev());
+        let joins = batches.first().is_none_or(|it| it.follows(self.floor));
+        let end = batches.last().map_or(self.floor, Batch::head);
         self.stage = Stage::Over(batches);
-        Some((self.head, intact))
+        if self.next != last_block(self.floor) {
+            FetchResult::Apart
+        } else if joins && end == self.head {
+            FetchResult::Whole
+        } else {
+            FetchResult::Unobtainable
+        }
     }
 }

@@ -34,7 +34,7 @@ use mendlog_vsr::Matched;
 
 pub(crate) use block_server::BlockServer;
 pub(crate) use commit_record::CommitRecorder;
-pub(crate) use fetch::Fetch;
+pub(crate) use fetch::{Fetch, FetchResult};
 pub(crate) use overflow::Overflow;
 pub(crate) use puller::LogPuller;
 pub(crate) use relay::{Audience, RelayPicker, pass_on};
@@ -605,11 +605,21 @@ impl Log {
             let start_blocks = self.install.as_ref().map_or(0, |it| it.start_blocks);
             let last = last.filter(|_| self.writing_end >= start_blocks);
             self.marked_end = last.map(|_| self.writing_end);
+            let is_over_unknown_log = first.batch.start() < self.debris_end
+                && first.batch.start() < cx.store.unknown_log().blocks.end;
+            let replacing = is_over_unknown_log.then(|| blocks.clone());
             let write = match last {
                 Some(last) => cx.store.plan_marked_append(blocks, last),
                 None => cx.store.plan_write(&blocks),
             };
-            return cx.write(write, Purpose::Append(hashes));
+            let Some(blocks) = replacing else {
+                return cx.write(write, Purpose::Append(hashes));
+            };
+            return cx.run(Lane::Log, "append", move |store| {
+                let set_aside = store.set_aside_before_writing(&blocks);
+                let written = set_aside.and_then(|()| write.perform(store.disk()));
+                Finished::Appended(written.map(|()| hashes))
+            });
         }
         // Overwriting a damaged range takes several steps: the old blocks are read first, and a
         // copy of them may be saved. So it runs as a job, and not as a single `Write`.

@@ -10,7 +10,7 @@ use std::io;
 use mendlog_base::{Head, Instant, Level, View};
 use mendlog_store::{Batch, OVERFLOW_BLOCKS};
 
-use super::Fetch;
+use super::{Fetch, FetchResult};
 use crate::Lane;
 use crate::context::Context;
 use crate::job::Finished;
@@ -59,19 +59,15 @@ impl Overflow {
         if self.fetch.is_none() {
             match start.blocks.saturating_sub(commit.blocks) {
                 0 => return self.stored = Some(view),
-                1..=OVERFLOW_BLOCKS => self.fetch = Some(Fetch::new(start, commit, cx.now)),
+                1..=OVERFLOW_BLOCKS => self.fetch = Some(Fetch::new(start, commit, false, cx.now)),
                 _ => return,
             }
         }
-        let Some((_, is_whole)) = self
-            .fetch
-            .as_mut()
-            .and_then(|it| it.poll(cx, repairer, None))
-        else {
+        let Some(result) = self.fetch.as_mut().and_then(|it| it.poll(cx, repairer)) else {
             return;
         };
         let batches = self.fetch.take().map(Fetch::into_batches);
-        if !is_whole {
+        if result != FetchResult::Whole {
             repairer.forget_unobtainable();
             self.not_before = cx.now + cx.tuning.heartbeat;
             return cx.wake_by(Some(self.not_before));

@@ -21,7 +21,7 @@ use mendlog_ledger::{BankId, Request};
 use mendlog_receipt::{Signature, TreeHash};
 use mendlog_state::Receipt;
 use mendlog_store::{Batch, Block, BlockRef, ClusterId};
-use mendlog_vsr::BootId;
+use mendlog_vsr::{BootId, Lineage, Report, Stalemate};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(crate) use finding::{Fact, Finding};
@@ -165,6 +165,11 @@ pub(crate) enum Body {
     /// The first view in which the sender's process served. If it voted in a later one, that was no
     /// cold start.
     ServingSince { view: View } = 35,
+
+    /// A `DoViewChange` with its sender's lineage, or a `Heartbeat` with its view's.
+    WithLineage(Box<(mendlog_vsr::Message, Lineage)>) = 60,
+    /// The sender's account of its disk, for peers that it does not vote for too.
+    Testimony(Box<Testimony>) = 61,
 }
 
 impl Body {
@@ -197,6 +202,7 @@ impl Body {
             | Self::Clock { .. }
             | Self::Archived { .. }
             | Self::WindowCapacity { .. } => WireVersion::SAFEGUARDS,
+            Self::WithLineage(_) | Self::Testimony(_) => WireVersion::FINALITY,
         }
     }
 
@@ -204,10 +210,28 @@ impl Body {
     pub fn commit(&self) -> Option<Head> {
         match self {
             Self::Protocol(message) => message.commit(),
+            Self::WithLineage(pair) => pair.0.commit(),
             Self::Prepare { commit, .. } | Self::Expect { commit, .. } => Some(*commit),
             _ => None,
         }
     }
+}
+
+/// What a replica says of its disk, with its gossip.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Testimony {
+    /// What the sender would report in a view change.
+    pub report: Report,
+    /// The cold starts that it knows of.
+    pub lineage: Lineage,
+    /// Whether its disk has all those names.
+    pub is_flushed: bool,
+    /// The last view whose lineage its process has been given.
+    pub following: View,
+    /// The peers whose committed log it has found to differ from its own.
+    pub diverged: ReplicaSet,
+    /// Why no view forms, if it knows of a doubt.
+    pub stalemate: Option<Stalemate>,
 }
 
 /// A division of the free room in a tight ID window between the banks.
@@ -376,6 +400,8 @@ impl Message {
     pub fn kind(&self) -> &'static str {
         match &self.body {
             Body::Protocol(message) => message.kind(),
+            Body::WithLineage(pair) => pair.0.kind(),
+            Body::Testimony(_) => "testimony",
             Body::Gossip(_) => "gossip",
             Body::Forward { .. } => "forward",
             Body::Answer { .. } => "answer",

@@ -346,6 +346,7 @@ impl Replica {
         let is_steady = is_serving(gossip.role)
             && (self.peers.gossip(&self.cx)).all(|(_, it)| is_serving(it.role));
         self.environments.announce(&mut self.cx, is_steady);
+        self.testify(is_steady);
         let sent_alarms = self
             .peers
             .gossip(&self.cx)
@@ -358,6 +359,18 @@ impl Replica {
             gossip.applied,
             self.log.heard_commit().position,
         );
+    }
+
+    /// Tells the peers what a candidate needs to know of this disk even if it gets no vote from it.
+    fn testify(&mut self, is_steady: bool) {
+        let report = self.node.report(&self.log_state());
+        let Some(mut testimony) = self.lineages.testify(&self.cx, report, is_steady) else {
+            return;
+        };
+        testimony.diverged = self.divergence.peers(&self.cx);
+        testimony.stalemate = self.candidacy.stalemate(&self.cx).cloned();
+        let body = Body::Testimony(Box::new(testimony));
+        self.cx.broadcast(self.cx.peers(), body);
     }
 
     /// Runs the checks that are needed only about once in each gossip period: the extra timeout,

@@ -6,8 +6,8 @@
 //!
 //! Many messages carry their sender's commit point. The replica with the longer committed log
 //! compares that point with its own hash at the same index, and sends its hash back if the sender
-//! needs it. A peer whose log differs is ignored. If so many peers differ that this replica could
-//! never be in a majority, this replica stops.
+//! needs it. A peer whose log differs is ignored, except as a witness in a view change. If so many
+//! peers differ that this replica's disk must be the wrong one, this replica stops.
 //!
 //! A hash may be out of reach, because that part of the history is pruned or damaged. That is never
 //! taken for agreement: the voter is not counted, and the checkpoint is not taken.
@@ -103,6 +103,16 @@ pub(crate) enum Check {
     Impossible,
 }
 
+/// Whether the local committed log includes another log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Inclusion {
+    Known(bool),
+    /// The local hash is being read from the disk.
+    Pending,
+    /// The other log is longer, or the local hash is damaged, or is pruned and has not been read.
+    Unknown,
+}
+
 /// What a peer's gossip says about its log.
 #[derive(Clone, Copy)]
 struct Claim {
@@ -131,8 +141,8 @@ struct Peer {
     /// from the disk, and whether it matched. It is remembered so that the read is not repeated.
     /// A full disk reports an earlier commit point than it gossips, so `matched` would not do.
     looked_up: Option<(BlockRef, bool)>,
-    /// The last end of this peer's log that was compared, and whether the local hash differed.
-    compared_head: Option<(BlockRef, bool)>,
+    /// The last end of this peer's log that was compared, and the result.
+    compared_head: Option<(BlockRef, Inclusion)>,
     /// The peer's last commit point that matched a hash from the disk or the archive.
     matched: Option<BlockRef>,
     /// The peer's latest gossip that is known to have been sent after this replica started.
@@ -192,6 +202,13 @@ impl Divergence {
     /// Whether a peer's committed log has been seen to fork from this replica's.
     pub fn has_diverged(&self, peer: ReplicaId) -> bool {
         self.peers[peer.index()].differs.is_some()
+    }
+
+    /// The lowest block index at which a peer's committed log is known to differ, if a difference has
+    /// been seen after `since`.
+    pub fn fork_seen_after(&self, peer: ReplicaId, since: Instant) -> Option<u64> {
+        let (index, seen_at) = self.peers[peer.index()].differs?;
+        (seen_at > since).then_some(index)
     }
 
     /// Whether the peer's committed log includes this replica's commit point, according to a recent
@@ -254,24 +271,32 @@ impl Divergence {
         self.compare(cx, Comparison::new(peer, theirs, Source::DoViewChange), own)
     }
 
-    /// Whether the local committed log has another block where a voter's log ends. Returns `None`
-    /// while the local hash is being read. One that is pruned or damaged shows no difference.
-    pub fn contradicts_head(
+    /// Compares the end of a replica's log with the local committed log.
+    pub fn compare_head(
         &mut self,
         cx: &mut Context,
-        peer: ReplicaId,
+        replica: ReplicaId,
         head: Head,
         own: OwnLog,
-    ) -> Option<bool> {
+    ) -> Inclusion {
         let theirs = last_block(head);
         let result = |it: &Self| {
-            let (compared, differs) = it.peers[peer.index()].compared_head?;
-            (compared == theirs).then_some(differs)
+            let (compared, inclusion) = it.peers[replica.index()].compared_head?;
+            (compared == theirs).then_some(inclusion)
         };
-        result(self).or_else(|| {
-            let check = self.compare(cx, Comparison::new(peer, theirs, Source::Head), own);
-            (check != Check::Pending).then(|| result(self) == Some(true))
+        result(self).unwrap_or_else(|| {
+            match self.compare(cx, Comparison::new(replica, theirs, Source::Head), own) {
+                Check::Pending => Inclusion::Pending,
+                Check::Done | Check::Impossible => result(self).unwrap_or(Inclusion::Unknown),
+            }
         })
+    }
+
+    /// Lets the comparisons of heads that have failed be tried again, in another view change.
+    pub fn retry_heads(&mut self) {
+        for peer in &mut self.peers {
+            peer.compared_head.take_if(|it| it.1 == Inclusion::Unknown);
+        }
     }
 
     /// When the oldest running job that reads a hash from the local disk began, if one is running.
@@ -311,8 +336,10 @@ impl Divergence {
         let ours = found.ok().or_else(kept);
         let peer = &mut self.peers[comparison.peer.index()];
         if comparison.source == Source::Head {
-            let differs = ours.is_some_and(|it| it != comparison.theirs);
-            peer.compared_head = Some((comparison.theirs, differs));
+            let inclusion = ours.map_or(Inclusion::Unknown, |it| {
+                Inclusion::Known(it == comparison.theirs)
+            });
+            peer.compared_head = Some((comparison.theirs, inclusion));
             return damage;
         }
         if comparison.source == Source::DoViewChange {
@@ -423,8 +450,9 @@ impl Divergence {
         })
     }
 
-    /// A reason to stop if every majority includes a peer whose log has recently been seen to
-    /// differ.
+    /// A reason to stop if the logs of a majority have recently been seen to differ, or those of a
+    /// witness set of which one is caught up. Three suspects may all have wrong disks, and this
+    /// replica must then stay up to keep them from starting a view without its entries (rule 8).
     fn differs_from_witnesses(&self, cx: &Context) -> Option<StopReason> {
         let lately = |peer: &ReplicaId| {
             self.peers[peer.index()]
@@ -435,9 +463,13 @@ impl Divergence {
         let indexes = peers
             .iter()
             .filter_map(|peer| self.peers[peer.index()].differs);
-        let (block, _) = indexes
-            .max()
-            .filter(|_| peers.len() >= cx.quorums.witnesses())?;
+        let caught_up = self.claiming(cx, |claim| claim.trust_level == TrustLevel::CaughtUp);
+        let needed = if peers.iter().any(|peer| caught_up.contains(peer)) {
+            cx.quorums.witnesses()
+        } else {
+            cx.quorums.majority()
+        };
+        let (block, _) = indexes.max().filter(|_| peers.len() >= needed)?;
         Some(StopReason::Diverged { peers, block })
     }
 
@@ -526,7 +558,7 @@ impl Divergence {
     /// that voter. Its report is compared too, since that may name another block than its gossip.
     fn compare_pruned(&mut self, cx: &mut Context, comparison: Comparison, own: OwnLog) {
         let is_gossip = matches!(comparison.source, Source::Gossip { .. });
-        if !is_gossip && comparison.source != Source::DoViewChange {
+        if !is_gossip && !matches!(comparison.source, Source::DoViewChange | Source::Head) {
             return;
         }
         let comparison = Comparison {
@@ -555,7 +587,7 @@ impl Divergence {
                 let peer = &mut self.peers[comparison.peer.index()];
                 if is_gossip {
                     peer.matched = Some(ours);
-                } else {
+                } else if comparison.source == Source::DoViewChange {
                     peer.looked_up = Some((comparison.theirs, ours == comparison.theirs));
                 }
                 self.conclude(cx, comparison, ours);
@@ -592,7 +624,10 @@ impl Divergence {
     fn conclude(&mut self, cx: &mut Context, comparison: Comparison, ours: BlockRef) {
         let peer = &mut self.peers[comparison.peer.index()];
         if comparison.source == Source::Head {
-            peer.compared_head = Some((comparison.theirs, ours != comparison.theirs));
+            peer.compared_head = Some((
+                comparison.theirs,
+                Inclusion::Known(ours == comparison.theirs),
+            ));
             return;
         }
         let index = ours.address.index();

@@ -178,11 +178,6 @@ impl Environments {
             .collect()
     }
 
-    /// The replicas in reach that are doubted.
-    pub fn doubted(&self, cx: &Context) -> ReplicaSet {
-        self.doubted_beside(cx, ReplicaSet::NONE, ReplicaSet::NONE)
-    }
-
     /// The replicas that have moved, from an environment which at least as many replicas deny as
     /// know. Those that are `voting` count however long ago they spoke, and the `silent` deny all.
     fn doubted_beside(&self, cx: &Context, voting: ReplicaSet, silent: ReplicaSet) -> ReplicaSet {

@@ -6,9 +6,10 @@ use std::collections::BTreeSet;
 use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_ledger::Request;
 use mendlog_store::{Address, NoteKind};
-use mendlog_vsr::{BootId, RoleInfo};
+use mendlog_vsr::{self as vsr, BootId, RoleInfo};
 
 use super::Replica;
+use super::lineage::Lineages;
 use crate::apply::Swept;
 use crate::archive::{Discovery, removable};
 use crate::config::MAX_BLOCK_INDEX;
@@ -87,6 +88,16 @@ impl Replica {
                 self.warm_view.hear(from, message.boot, view);
                 self.review_warm_view();
             }
+            self.lineages.hear(from, &message);
+            if let Body::Testimony(testimony) = &message.body {
+                self.lineages.on_testimony(from, message.boot, testimony);
+            }
+            if let Some(view) = Lineages::withheld_view(&self.cx, &message)
+                && view >= self.node.hard_state().view
+                && !self.lineages.has_reached(view)
+            {
+                return;
+            }
             self.deliver(from, message.body);
         }
     }
@@ -118,7 +129,12 @@ impl Replica {
             Finished::Appended(result) => self.log.on_appended(cx, result),
             Finished::TailChecked(walked) => self.log.on_checked(cx, &walked),
             Finished::Fetched(from, walked, overflowed) => {
-                if let Some(fetch) = self.fetch.as_mut().or(self.overflow.fetch.as_mut()) {
+                if let Some(fetch) = self
+                    .candidacy
+                    .fetch
+                    .as_mut()
+                    .or(self.overflow.fetch.as_mut())
+                {
                     fetch.on_walked(cx, from, walked, overflowed, repairer);
                 }
             }
@@ -154,6 +170,12 @@ impl Replica {
             }
             Finished::NoteWritten(NoteKind::Environment, result) => {
                 self.environments.on_written(cx, result)
+            }
+            Finished::NoteWritten(NoteKind::Lineage, result) => {
+                self.lineages.on_written(cx, result)
+            }
+            Finished::NoteWritten(NoteKind::UnknownLog, result) => {
+                self.unknown_log.on_written(cx, result)
             }
             Finished::NoteWritten(NoteKind::Time, result) => self.time_note.on_written(cx, result),
             Finished::NoteWritten(NoteKind::Division, result) => {
@@ -297,6 +319,18 @@ impl Replica {
                 self.node.receive(from, message, &self.log_state());
                 self.run_protocol_effects();
             }
+            Body::WithLineage(pair) => {
+                let (message, lineage) = *pair;
+                if let vsr::Message::Heartbeat { view, .. } = message {
+                    self.lineages.on_heartbeat(view, lineage);
+                } else if let vsr::Message::DoViewChange { view, report, .. } = message
+                    && view == self.node.hard_state().view
+                    && let Some(findings) = self.node.findings()
+                {
+                    findings.lineages.insert(report.boot.0, lineage);
+                }
+                self.deliver(from, Body::Protocol(message));
+            }
             Body::Gossip(gossip) => {
                 self.clocks.on_clock_sample(cx, from, gossip.clock_sample);
                 let is_alarmed = gossip.alarms.archive_lost;
@@ -416,6 +450,7 @@ impl Replica {
             // `Self::receive` has already handled these.
             Body::Announce(_)
             | Body::CommitHash(_)
+            | Body::Testimony(_)
             | Body::EarlierHash(_)
             | Body::ServingSince { .. }
             | Body::RecordCommit { .. }

@@ -80,7 +80,7 @@ impl Replica {
             "only a primary has a sequencer, and only for its own view"
         );
         assert!(
-            self.fetch.is_none() || role == RoleInfo::Candidate,
+            self.candidacy.fetch.is_none() || role == RoleInfo::Candidate,
             "only a candidate fetches a log"
         );
         if let Some(sequencer) = &self.sequencer {

@@ -1,6 +1,7 @@
 //! The [`Replica`], which owns every other module. It routes each input to the module concerned
 //! (`inputs`), and polls the modules in a fixed order (`Replica::poll_parts`).
 
+mod candidacy;
 mod condition;
 mod divergence;
 mod environment;
@@ -8,12 +9,15 @@ mod environment;
 mod hash_seed_tests;
 mod inputs;
 mod invariants;
+mod lineage;
 mod parting;
 mod serving;
+mod stalemate;
 mod standby;
 mod trouble;
 #[cfg(test)]
 mod unknown_entry_tests;
+mod unknown_log;
 mod unreadable;
 mod warm_view;
 
@@ -28,11 +32,14 @@ use mendlog_datadir::superblock::{
 use mendlog_ledger::{IdWindow, WindowState};
 use mendlog_state::Query;
 use mendlog_store::superblock::{DirectoryId, Doubt, Writer};
-use mendlog_store::{Disk, Store};
+use mendlog_store::{Disk, LedgerId, Store};
 use mendlog_vsr::{self as vsr, BootId, LogState, Node, Quorums, Reason, RoleInfo};
 
-use divergence::{Agreement, Check, Divergence, OwnLog};
+use candidacy::Candidacy;
+use divergence::{Agreement, Divergence, OwnLog};
 use environment::Environments;
+use lineage::Lineages;
+use unknown_log::UnknownLogNote;
 use unreadable::Unreadable;
 use warm_view::WarmView;
 
@@ -90,6 +97,8 @@ pub struct Replica {
     reported_id_window: Option<WindowState>,
     divergence: Divergence,
     environments: Environments,
+    lineages: Lineages,
+    unknown_log: UnknownLogNote,
     /// The calls for a scrub or a state hash that arrived while this replica was on [`standby`],
     /// each with its deadline.
     deferred: VecDeque<(Instant, CallToken, Call)>,
@@ -103,11 +112,7 @@ pub struct Replica {
     log: Log,
     relay_picker: RelayPicker,
     puller: LogPuller,
-    fetch: Option<Fetch>,
-    /// The last log that this replica has refused as a candidate, since a majority holds others.
-    refused_log: Option<Head>,
-    /// The last best log that a longer one, from the log view of a majority, was seen to fork from.
-    forked_base: Option<Head>,
+    candidacy: Candidacy,
     overflow: Overflow,
     block_server: BlockServer,
     applier: Applier,
@@ -265,7 +270,7 @@ impl Replica {
         let mut replica = Self::assemble(
             cx,
             superblock_writer,
-            (founder, environments),
+            (founder, environments, ledger),
             archiver,
             Notary::new(receipt_key),
             used,
@@ -298,7 +303,7 @@ impl Replica {
     fn assemble(
         mut cx: Context,
         superblock_writer: SuperblockWriter,
-        (founder, environments): (Founder, Environments),
+        (founder, environments, ledger): (Founder, Environments, LedgerId),
         mut archiver: Archiver,
         notary: Notary,
         used: UsedBlocks,
@@ -333,6 +338,8 @@ impl Replica {
             reported_id_window: None,
             divergence: Divergence::open(&cx, &state, archiver.is_configured()),
             environments,
+            lineages: Lineages::open(&cx, ledger, superblock_writer.durable().reported().0),
+            unknown_log: UnknownLogNote::open(&cx, ledger, &state, used),
             deferred: VecDeque::new(),
             stopped: None,
             pending_mark: None,
@@ -351,9 +358,7 @@ impl Replica {
             log,
             relay_picker: RelayPicker::default(),
             puller: LogPuller::default(),
-            fetch: None,
-            refused_log: None,
-            forked_base: None,
+            candidacy: Candidacy::default(),
             overflow: Overflow::default(),
             block_server: BlockServer::default(),
             reload_actions: ReloadActions::default(),
@@ -473,6 +478,18 @@ impl Replica {
         if self.log.is_anchored() {
             self.environments.poll(&mut self.cx);
         }
+        let is_whole = self.node.is_caught_up()
+            && self.applier.checkpoints.gap.is_none()
+            && self.applier.has_removed_to_floor();
+        let verified = is_whole.then(|| self.log.flushed().blocks);
+        self.unknown_log.poll(&mut self.cx, verified);
+    }
+
+    /// Adds the current view's cold starts to this disk's (rule 19). Call it only if that view's log
+    /// is known to continue this disk's.
+    fn poll_lineages(&mut self) {
+        let (log_view, _) = self.superblock_writer.durable().reported();
+        self.lineages.poll(&mut self.cx, log_view);
     }
 
     fn poll_archive(&mut self) {
@@ -547,7 +564,7 @@ impl Replica {
             return;
         };
         self.log.on_primary_head(&mut self.cx, target);
-        if self.has_stopped_copying(target) {
+        if self.has_stopped_copying(target) || !self.unknown_log.is_noted() {
             return;
         }
         let starved = self.puller.is_starved(&self.cx);
@@ -621,7 +638,8 @@ impl Replica {
         }
         // The disk is about to hold entries, so it must first say where it got them (rule 17).
         self.environments.poll(&mut self.cx);
-        if self.environments.is_noted() {
+        self.poll_lineages();
+        if self.environments.is_noted() && self.lineages.is_noted() {
             let commit = self.log.heard_commit();
             let required = self.superblock_writer.state().critical.levels.required;
             self.overflow
@@ -652,7 +670,7 @@ impl Replica {
 
     /// Ends any fetch for the overflow area.
     fn abandon_overflow(&mut self) {
-        if self.overflow.fetch.take().is_some() && self.fetch.is_none() {
+        if self.overflow.fetch.take().is_some() && self.candidacy.fetch.is_none() {
             self.repairer.retain(|_, cause| cause != Cause::Candidacy);
         }
     }
@@ -691,7 +709,7 @@ impl Replica {
     /// Polls the protocol and carries out its effects. An effect can change the state of the log,
     /// so this repeats until the effects make no further change.
     fn poll_protocol(&mut self) {
-        if self.fetch.as_ref().is_some_and(|fetch| {
+        if self.candidacy.fetch.as_ref().is_some_and(|fetch| {
             fetch.is_hung(
                 &self.cx,
                 &self.peers.detector,
@@ -702,8 +720,10 @@ impl Replica {
             self.fitness.on_fetch_stalled();
         }
         loop {
-            self.doubt_voters();
-            self.poll_fetch();
+            if self.log.is_anchored() {
+                self.poll_lineages();
+            }
+            self.poll_candidacy();
             self.poll_commit_recorder();
             let deadline = self.node.poll(&self.log_state());
             if !self.run_protocol_effects() && !self.poll_commit_recorder() {
@@ -721,112 +741,38 @@ impl Replica {
             .poll(&mut self.cx, &mut self.node, &self.log, durable)
     }
 
-    /// On a candidate, tells the protocol whose logs may have been written in a copy of the cluster
-    /// (rule 17).
-    fn doubt_voters(&mut self) {
-        if self.node.role_info() == RoleInfo::Candidate && Note::are_kept(&self.cx) {
-            let voters = self.node.voters_boots();
-            let doubted = self.environments.doubted_voters(&self.cx, &voters);
-            self.node.set_doubted_voters(doubted);
+    /// On a candidate, gives the protocol the facts from which it chooses a log (rule 8).
+    fn poll_candidacy(&mut self) {
+        let cx = &mut self.cx;
+        let reports = self.node.reports();
+        let Some(findings) = self.node.findings() else {
+            return;
+        };
+        if Note::are_kept(cx) {
+            let voters = reports.iter().filter(|it| it.0 != cx.me);
+            let voters: Vec<_> = voters
+                .map(|(voter, report)| (*voter, report.boot))
+                .collect();
+            findings.doubted = self.environments.doubted_voters(cx, &voters);
         }
-    }
-
-    /// Advances a candidate's fetch of the log that it has chosen. The candidate gives up unless
-    /// that log includes every voter's commit point, by hash (rule 17). Commit points up to this
-    /// replica's own are checked against the local log, and later ones against the fetched blocks.
-    /// A voter whose commit point cannot be checked counts as empty.
-    fn poll_fetch(&mut self) {
-        let Some(fetch) = &mut self.fetch else { return };
+        if Lineages::are_kept(cx) {
+            findings
+                .lineages
+                .insert(cx.boot.0, self.lineages.own().clone());
+        }
         let own = OwnLog {
             log: &self.log,
             checkpoints: &self.applier.checkpoints,
             archiver: &self.archiver,
         };
-        let commits = self.node.voters_commits();
-        let mut are_compared = true;
-        let mut unchecked = ReplicaSet::NONE;
-        for &(voter, commit) in &commits {
-            let divergence = &mut self.divergence;
-            match divergence.compare_promise(&mut self.cx, voter, commit, own) {
-                Check::Pending => are_compared = false,
-                Check::Impossible => unchecked.insert(voter),
-                Check::Done => {}
-            }
-        }
-        self.node.set_unchecked_voters(unchecked);
-        let base = self.node.base_of(fetch.head());
-        let outranked = self.node.outranked_majority();
-        let heads = outranked.iter().flat_map(|(_, heads)| heads);
-        let mut contradicted = ReplicaSet::NONE;
-        for &(voter, head) in heads.clone() {
-            match (self.divergence).contradicts_head(&mut self.cx, voter, head, own) {
-                None => are_compared = false,
-                Some(true) => contradicted.insert(voter),
-                Some(false) => {}
-            }
-        }
-        let fetched = if are_compared {
-            let own_base = outranked.as_ref().map(|_| fetch.head());
-            let base = base.or(own_base.filter(|it| it.blocks > 0));
-            fetch.poll(&mut self.cx, &mut self.repairer, base)
-        } else {
-            let jobs = [
-                self.divergence.looking_up_since(),
-                self.applier.checking_log_since(),
-            ];
-            fetch.wait_for_comparison(jobs.into_iter().flatten().min());
-            None
-        };
-        // A tail from an earlier view is kept only if it follows the best log. Nor may it bring back
-        // a raise: the view that dropped it may have refused it too, and replicas may have gone back.
-        // Nothing waits for a tail, so it does not matter if its holder was silent.
-        if let Some(((head, _), base)) = fetched.zip(base)
-            && !fetch.extends(base)
-        {
-            let has_forked = fetch.misses_floor || fetch.contradicts(base);
-            if has_forked && heads.clone().any(|it| it.1 == head) {
-                self.forked_base = Some(base);
-            }
-            return self.node.fetched(head, false);
-        }
-        // An earlier release acknowledges entries before any disk records their commit. But a later
-        // view of this cluster would have kept what a majority holds.
-        if let Some(((head, true), (view, heads))) = fetched.zip(outranked) {
-            // A log that is merely shorter may have dropped what no disk could read. But then a
-            // majority would have installed its view before it wrote anything.
-            let has_gone_on = fetch.last_view() > Some(view) || self.forked_base == Some(head);
-            let is_lacked = |&&(voter, theirs): &&(ReplicaId, Head)| {
-                has_gone_on && theirs.blocks > head.blocks
-                    || fetch.contradicts(theirs)
-                    || contradicted.contains(voter)
-            };
-            // One old disk can make a bare majority of three or five. That must not stop a holder
-            // whose own log has reached the level at which every commit is recorded first.
-            let own = self.applier.checkpoints.state_machine();
-            let is_raised = own.is_some_and(|it| it.stats().level >= Level::SAFEGUARDS);
-            let needed = if is_raised && heads.iter().any(|it| it.0 == self.cx.me) {
-                self.cx.quorums.cold_start()
-            } else {
-                self.cx.quorums.majority()
-            };
-            if heads.iter().filter(is_lacked).count() >= needed {
-                self.refused_log = Some(head);
-                return self.node.give_up(Reason::ForkedLog);
-            }
-        }
-        let has_forked = |&(voter, commit): &(ReplicaId, Head)| {
-            self.divergence.has_diverged(voter) || fetched.is_some() && fetch.contradicts(commit)
-        };
-        let lacks_recorded =
-            fetched.is_some() && fetch.contradicts(self.commit_recorder.commit(&self.log));
-        if commits.iter().any(has_forked) || lacks_recorded {
-            self.node.give_up(Reason::ForkedLog);
-        } else if let Some((head, intact)) = fetched {
-            if fetch.has_silent_peer {
-                self.node.note_silent_peer();
-            }
-            self.node.fetched(head, intact);
-        }
+        self.candidacy.poll(
+            cx,
+            &mut self.node,
+            &mut self.divergence,
+            &mut self.repairer,
+            own,
+            self.applier.checking_log_since(),
+        );
     }
 
     /// What the protocol needs to know about the local log and superblock.
@@ -847,7 +793,7 @@ impl Replica {
                 .log
                 .matched()
                 .filter(|_| has_flushed && self.log.is_anchored())
-                .filter(|_| self.environments.is_noted()),
+                .filter(|_| self.environments.is_noted() && self.lineages.is_noted()),
             overflowed: self.overflow.stored(),
             checked: self.applier.may_count(
                 &self.cx,
@@ -899,21 +845,27 @@ impl Replica {
             let cx = &mut self.cx;
             changed |= matches!(
                 effect,
-                vsr::Effect::Fetch(_) | vsr::Effect::InstallView { .. }
+                vsr::Effect::Fetch { .. } | vsr::Effect::InstallView { .. }
             );
             match effect {
                 vsr::Effect::Send(to, message) if to.contains(cx.me) => to_self.push(message),
-                vsr::Effect::Send(to, message) => cx.broadcast(to, Body::Protocol(message)),
-                vsr::Effect::Fetch(head) => {
+                vsr::Effect::Send(to, message) => self.lineages.send(cx, to, message),
+                vsr::Effect::Fetch { head, is_cold } => {
                     self.repairer.retain(|_, cause| cause != Cause::Candidacy);
-                    self.fetch = Some(Fetch::new(head, self.log.commit(), cx.now));
+                    self.candidacy.fetch =
+                        Some(Fetch::new(head, self.log.commit(), is_cold, cx.now));
                 }
                 vsr::Effect::InstallView {
                     view,
                     start,
                     installed,
                     voters,
-                } => self.begin_install(view, start, installed, voters),
+                    lineage,
+                } => {
+                    self.lineages.on_view(view, lineage);
+                    self.candidacy.on_view(view);
+                    self.begin_install(view, start, installed, voters);
+                }
                 vsr::Effect::Commit(head) => self.log.on_commit(cx, head),
                 vsr::Effect::Leading {
                     view,
@@ -936,11 +888,15 @@ impl Replica {
                     cx.counters.abandoned_candidacies.add(reason);
                     cx.event(Event::Withdrew { view, reason });
                 }
-                vsr::Effect::CaughtUp(view) => cx.event(Event::Rejoined(view)),
+                vsr::Effect::CaughtUp(view) => {
+                    self.candidacy.on_settled();
+                    cx.event(Event::Rejoined(view));
+                }
+                vsr::Effect::Stalemate(stalemate) => self.candidacy.on_stalemate(stalemate),
                 vsr::Effect::SetAside(replica) => cx.event(Event::SetAside(replica)),
             }
         }
-        if self.node.role_info() != RoleInfo::Candidate && self.fetch.take().is_some() {
+        if self.node.role_info() != RoleInfo::Candidate && self.candidacy.fetch.take().is_some() {
             self.repairer.retain(|_, cause| cause != Cause::Candidacy);
         }
         for message in to_self {
@@ -978,7 +934,7 @@ impl Replica {
         }
         let cx = &mut self.cx;
         self.applier.drop_uncommitted(self.log.commit());
-        if let Some(fetch) = self.fetch.as_ref().filter(|_| primary == cx.me) {
+        if let Some(fetch) = self.candidacy.fetch.as_ref().filter(|_| primary == cx.me) {
             self.log.mark_hole(cx, fetch.borrowed());
         }
         let log_view = self.node.hard_state().log_view;
@@ -989,6 +945,7 @@ impl Replica {
         cx.counters.views += 1;
         if primary == cx.me {
             let fetched = self
+                .candidacy
                 .fetch
                 .take()
                 .map(Fetch::into_batches)
@@ -1338,6 +1295,8 @@ impl Replica {
             .filter(|_| !self.superblock_writer.is_writing())
             // Note the environment before writing any block that was received in it (rule 17).
             .filter(|_| self.environments.is_noted() || !self.log.is_anchored())
+            // The same goes for the names of its cold starts (rule 19).
+            .filter(|_| self.lineages.is_noted())
             // Record a view before writing any of its blocks. Startup takes an end mark of a later
             // view as a sign that a superblock is lost (rule 14).
             .filter(|critical| critical.hard_state.view >= wanted.critical.hard_state.view)

@@ -1,8 +1,8 @@
 //! Gathers the facts from which [`Permits`] are decided, and routes the operator's decisions.
 
-use super::Replica;
+use super::{Replica, stalemate};
 use crate::permits::{Facts, Permit, Permits};
-use crate::{Blocked, Decision, Wait};
+use crate::{Blocked, Decision, Wait, WaitKind};
 
 impl Replica {
     /// Decides afresh what may be served.
@@ -35,11 +35,15 @@ impl Replica {
 
     /// The doubt that keeps this replica from serving, if any part of it has one.
     fn wait(&self) -> Option<Wait> {
-        None
+        self.stalemate().and_then(stalemate::wait)
     }
 
     /// Passes the operator's decision to the part that waits for it. Returns false if none does.
     pub(super) fn end_wait(&mut self, decision: &Decision) -> bool {
-        self.wait().is_some_and(|wait| wait.decision == *decision)
+        let is_awaited = self.wait().is_some_and(|wait| wait.decision == *decision);
+        if is_awaited && decision.kind == WaitKind::Log {
+            self.candidacy.accept();
+        }
+        is_awaited
     }
 }

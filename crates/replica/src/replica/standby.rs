@@ -138,6 +138,12 @@ impl Replica {
         };
         self.divergence
             .observe(&mut self.cx, from, &message.body, own);
+        // A forked peer is still a witness (rule 8).
+        match &message.body {
+            Body::Gossip(_) => self.candidacy.on_gossip(&self.cx, from, message.boot),
+            Body::Testimony(testimony) => self.candidacy.on_testimony(&self.cx, from, testimony),
+            _ => {}
+        }
         if self.divergence.has_diverged(from) {
             // The peer's log has forked. Mark the peer as unreachable, so that its earlier gossip
             // is no longer used either.

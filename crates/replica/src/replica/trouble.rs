@@ -3,9 +3,9 @@
 
 use mendlog_base::{Position, ReplicaSet};
 use mendlog_store::{BLOCK_SIZE, BlockRef};
-use mendlog_vsr::TrustLevel;
+use mendlog_vsr::{Stalemate, TrustLevel};
 
-use super::Replica;
+use super::{Replica, stalemate};
 use crate::cluster::acks::AckFailure;
 use crate::message::Alarms;
 use crate::request::WindowRoom;
@@ -22,9 +22,6 @@ const CLOSED: &str =
 const ARCHIVE_GOES_FURTHER: &str = "has later entries than the disks that the cluster started from; if those are old \
     copies, stop every replica and start on the current disks; if a copy of the cluster wrote those entries, stop the \
     copy, and";
-const DOUBTED: &str = "if they are from a copy of the cluster, stop those replicas and move \
-    their directories aside; if this cluster did run there, start its other replicas, or delete \
-    the files `environment-0` and `environment-1` in those directories and restart them";
 const OWN_DISK_FULL: &str = "this replica's disk is full, and the others go on without it; it catches up when there is room";
 const DISK_STALLED: &str = "this replica acknowledges nothing, because writes to its disk fail or do not finish; its \
     log has any errors; repair or replace the disk";
@@ -57,8 +54,8 @@ impl Replica {
                 ));
             }
             None if self.health.is_full(&self.cx) => return Some(OWN_DISK_FULL.into()),
-            None if let Some(why) = self.why_doubted() => why,
             None if let Some(why) = self.why_unchecked() => return Some(why),
+            None if let Some(stalemate) = self.stalemate() => stalemate::describe(stalemate),
             None if let Some(failure) = self.acks.failure(&self.cx) => {
                 return Some(match failure {
                     AckFailure::DiskStalled => DISK_STALLED.into(),
@@ -101,31 +98,13 @@ impl Replica {
         clocks.into_iter().chain(id_window).collect()
     }
 
-    /// Why no view forms, if the best log is on a disk that may be from a copy (rule 17).
-    fn why_doubted(&self) -> Option<String> {
+    /// The doubt that keeps a view from forming, once an ordinary view change would have ended.
+    pub(super) fn stalemate(&self) -> Option<&Stalemate> {
         let cx = &self.cx;
-        if self.active.is_some() || cx.now - self.active_since < cx.tuning.normal_view_change() {
-            return None;
-        }
-        let doubted = self.environments.doubted(cx);
-        let (log_view, head) = self.superblock_writer.durable().reported();
-        let own = (log_view, head.blocks);
-        let ranks = self.peers.gossip(cx).map(|(peer, it)| (it.rank, peer));
-        let (_, best) = ranks.chain([(own, cx.me)]).max()?;
-        // An empty replica of three or five may report a log that its gossip does not show.
-        let gossiped = self
-            .peers
-            .gossip(cx)
-            .map(|(peer, it)| (peer, it.trust_level));
-        let mut trust_levels = gossiped.chain([(cx.me, self.node.trust_level())]);
-        let may_have_remnant = cx.quorums.cold_start() > cx.quorums.majority()
-            && trust_levels.any(|(it, level)| doubted.contains(it) && level == TrustLevel::Empty);
-        (doubted.contains(best) || may_have_remnant).then(|| {
-            format!(
-                "the disks of replicas {doubted:?} last ran with other addresses or another CA than \
-                 the rest know of, and may have entries that the rest lack; {DOUBTED}"
-            )
-        })
+        let is_overdue = cx.now - self.active_since >= cx.tuning.normal_view_change();
+        self.candidacy
+            .stalemate(cx)
+            .filter(|_| self.active.is_none() && is_overdue)
     }
 
     /// Why this replica cannot take part, if its peers cannot compare its log with theirs (rule 17).
@@ -293,31 +272,9 @@ impl Replica {
                     "none has lost anything, so look for slow or failing links and disks",
                 )
             };
-            let lacking = self.why_best_log_is_short().unwrap_or_default();
             format!(
                 "replicas {reachable:?} have not been able to form a view; it takes {needed} whose disks are not \
-                 empty, and hold between them all that may have been acknowledged; {lacking}{advice}"
-            )
-        })
-    }
-
-    /// Names the replica with the best log, if that lacks what another has committed (rule 8).
-    fn why_best_log_is_short(&self) -> Option<String> {
-        let (log_view, head) = self.superblock_writer.durable().reported();
-        let peers = self.peers.gossip(&self.cx);
-        let ranks = peers.clone().map(|(peer, it)| (it.rank, peer));
-        let ((_, blocks), best) = ranks.chain([((log_view, head.blocks), self.cx.me)]).max()?;
-        if self.refused_log.is_some_and(|it| it.blocks == blocks) {
-            return Some(format!(
-                "replica {best} has the latest view but lacks entries that a majority holds, so \
-                 stop it if its disk is from a copy of the cluster; "
-            ));
-        }
-        let commits = peers.map(|(_, it)| it.commit.blocks);
-        (commits.fold(self.log.commit().blocks, u64::max) > blocks).then(|| {
-            format!(
-                "replica {best} has the latest view but lacks entries that another has committed, so \
-                 stop it if its disk is from a copy of the cluster; "
+                 empty, and hold between them all that may have been acknowledged; {advice}"
             )
         })
     }

@@ -19,6 +19,7 @@ mod special_scenarios;
 mod startup;
 mod targeted_faults;
 mod upgrades;
+mod wrong_disks;
 
 use std::time::Duration;
 
@@ -32,6 +33,7 @@ use mendlog_store::BLOCK_SIZE;
 use nemesis::Nemesis;
 pub use special_scenarios::check_write_to_full_disks;
 use upgrades::Upgrades;
+pub use wrong_disks::simulate_wrong_disks;
 
 use crate::check::{Guarantee, ensure};
 use crate::clients::{Clients, LateTraffic};
@@ -127,6 +129,8 @@ pub fn simulate_with(seed: u64, replicas: u8, trace: Trace, change: fn(Setup) ->
         clients.send_late_traffic(Rng::new(seed.rotate_left(17)));
     }
     cluster.clients = Some(clients);
+    // No disk in this run is a copy's, so the latest log may always be accepted.
+    cluster.always_end_waits(mendlog_replica::WaitKind::Log);
     let upgrades = Upgrades::draw(seed, &mut cluster.world);
     cluster.start(cluster.all());
     draw_subscribers(&mut cluster, Rng::new(seed.rotate_left(41)));
@@ -180,6 +184,9 @@ pub fn simulate_with(seed: u64, replicas: u8, trace: Trace, change: fn(Setup) ->
     let mut coverage = world.coverage.clone();
     if seed % 8 == 5 && replicas > 2 {
         coverage.add(&simulate_fork(seed, replicas, setup.trace));
+    }
+    if seed % 4 == 2 && replicas > 2 {
+        coverage.add(&simulate_wrong_disks(seed, replicas, setup.trace));
     }
     let entries = world.truth.commit_position().0;
     let shipped_timeouts = setup.has_shipped_timeouts();

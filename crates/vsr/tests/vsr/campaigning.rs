@@ -175,7 +175,11 @@ fn a_slow_fetch_is_waited_for_but_not_for_ever() {
         );
     }
     rig.node.poll(&rig.log_state);
-    assert!(rig.node.take_effects().contains(&Effect::Fetch(head(5))));
+    let fetch = Effect::Fetch {
+        head: head(5),
+        is_cold: false,
+    };
+    assert!(rig.node.take_effects().contains(&fetch));
 
     assert_eq!(rig.time_until(gives_up), 16 * TIMEOUT);
 }

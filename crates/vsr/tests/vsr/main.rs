@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use mendlog_base::{Head, Instant, Position, ReplicaId, View};
 use mendlog_vsr::{
-    BootId, Durable, Effect, HardState, LogState, Matched, Message, Node, Progress, Quorums,
-    Report, RoleInfo, Timing, TrustLevel,
+    BootId, Durable, Effect, Examined, Fetched, HardState, LogState, Matched, Message, Node,
+    Progress, Quorums, Report, RoleInfo, Timing, TrustLevel,
 };
 
 const HEARTBEAT: u64 = 10;
@@ -44,6 +44,15 @@ fn report(replica: u8, blocks: u64) -> Report {
         head: head(blocks),
         commit: head(0),
     }
+}
+
+/// A fetched log, which includes every shorter one.
+fn whole(log: Head) -> Fetched {
+    Fetched::Whole(Examined {
+        head: log,
+        last_view: None,
+        includes: (0..log.blocks).map(|blocks| (head(blocks), true)).collect(),
+    })
 }
 
 /// A test harness for one node. The node starts with a log of five blocks, and its disk writes and
@@ -146,7 +155,7 @@ impl Rig {
             self.log_state.durable.hard_state = self.node.hard_state();
             for effect in &effects {
                 match *effect {
-                    Effect::Fetch(head) => self.node.fetched(head, true),
+                    Effect::Fetch { head, .. } => self.node.fetched(whole(head)),
                     Effect::InstallView { view, start, .. } => self.hold(view, start),
                     _ => {}
                 }

@@ -13,6 +13,7 @@ mod environments;
 mod first_commits;
 mod founding;
 mod levels;
+mod log_choice;
 mod rejoining;
 mod view_change;
 

@@ -1,0 +1,250 @@
+//! Gathers the facts from which a candidate chooses its view's log (rule 8). The choice itself is
+//! [`mendlog_vsr::choose`].
+//!
+//! This module fetches each log that the protocol asks for, and compares it by hash with every
+//! reported head and commit point. It also keeps what the operator needs if no log can be chosen:
+//! the latest stalemate, whichever replica was its candidate, and the log that the operator accepts.
+
+use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
+use mendlog_vsr::{BootId, Examined, Fetched, Node, Reason, Report, Stalemate, TrustLevel};
+
+use super::divergence::{Check, Divergence, Inclusion, OwnLog};
+use crate::cluster::failure_detector::is_recent;
+use crate::context::Context;
+use crate::log::{Fetch, FetchResult};
+use crate::message::Testimony;
+use crate::repair::Repairer;
+
+/// This replica's part in choosing a view's log.
+#[derive(Default)]
+pub(super) struct Candidacy {
+    /// The log that this replica has last been asked to fetch, while it is a candidate.
+    pub fetch: Option<Fetch>,
+    /// Each peer's last testimony, and when it arrived.
+    testimonies: [Option<(Box<Testimony>, Instant)>; ReplicaId::LIMIT as usize],
+    /// The process whose gossip has last come from each peer, even a forked one.
+    gossiping: [Option<Process>; ReplicaId::LIMIT as usize],
+    stalemate: Option<Stalemate>,
+    /// The last view that this process has seen start. It has ended every earlier stalemate.
+    started: View,
+    /// The log that the operator has accepted. A restart forgets it, and the wait then goes on.
+    accepted: Option<Head>,
+}
+
+#[derive(Clone, Copy)]
+struct Process {
+    boot: BootId,
+    first_heard_at: Instant,
+    last_heard_at: Instant,
+}
+
+impl Candidacy {
+    /// Notes that a peer's process is running.
+    pub fn on_gossip(&mut self, cx: &Context, from: ReplicaId, boot: BootId) {
+        let known = self.gossiping[from.index()].filter(|it| it.boot == boot);
+        self.gossiping[from.index()] = Some(Process {
+            boot,
+            first_heard_at: known.map_or(cx.now, |it| it.first_heard_at),
+            last_heard_at: cx.now,
+        });
+    }
+
+    /// Keeps what a peer says of its log. Call it for forked peers too.
+    pub fn on_testimony(&mut self, cx: &Context, from: ReplicaId, testimony: &Testimony) {
+        if let Some(stalemate) = &testimony.stalemate {
+            self.on_stalemate(stalemate.clone());
+        }
+        self.testimonies[from.index()] = Some((Box::new(testimony.clone()), cx.now));
+    }
+
+    /// Keeps a candidate's reason for starting no view, unless a later view change has replaced it.
+    pub fn on_stalemate(&mut self, stalemate: Stalemate) {
+        let known = self.stalemate.as_ref().map_or(View(0), |it| it.view);
+        if stalemate.view > self.started && stalemate.view >= known {
+            self.stalemate = Some(stalemate);
+        }
+    }
+
+    /// Notes that a view has started.
+    pub fn on_view(&mut self, view: View) {
+        self.started = view;
+        self.stalemate = None;
+    }
+
+    /// Forgets the operator's decision, which has had its effect once this replica has caught up.
+    /// A view that fails before then may leave the same doubt behind.
+    pub fn on_settled(&mut self) {
+        self.accepted = None;
+    }
+
+    /// Why no view forms, if that is a doubt about processes which are all still running.
+    pub fn stalemate(&self, cx: &Context) -> Option<&Stalemate> {
+        let is_running = |&(replica, report): &(ReplicaId, Report)| {
+            let heard = self.gossiping.get(replica.index()).copied().flatten();
+            (replica, report.boot) == (cx.me, cx.boot)
+                || heard.is_some_and(|it| it.boot == report.boot && is_recent(cx, it.last_heard_at))
+        };
+        (self.stalemate.as_ref()).filter(|it| it.reports.iter().all(is_running))
+    }
+
+    /// Lets the view start from the stalemate's acceptable log, at the operator's word.
+    pub fn accept(&mut self) {
+        self.accepted = self.stalemate.as_ref().and_then(|it| it.doubt.acceptable);
+    }
+
+    /// On a candidate, brings the protocol's findings up to date, and advances the fetch.
+    /// `checking_log_since` is when the job began that is reading the local log's hashes, if one is.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        node: &mut Node,
+        divergence: &mut Divergence,
+        repairer: &mut Repairer,
+        own: OwnLog,
+        checking_log_since: Option<Instant>,
+    ) {
+        let voters = node.reports();
+        let forked = self.forked_reports(cx, divergence);
+        let Some(findings) = node.findings() else {
+            return;
+        };
+        findings.forked = forked.iter().copied().collect();
+        for &(peer, report) in &forked {
+            let testimony = self.testimonies[peer.index()].iter();
+            findings
+                .lineages
+                .extend(testimony.map(|it| (report.boot.0, it.0.lineage.clone())));
+        }
+        findings.forks = self.forks(divergence, &forked, &voters);
+        findings.accepted = self.accepted;
+        let Some(fetch) = &mut self.fetch else { return };
+
+        // The fetch stops at this replica's commit point. Earlier points are compared with its log.
+        let reports = voters.iter().chain(&forked);
+        let mut earlier = Comparisons::default();
+        earlier.add_commits(cx, divergence, own, &voters, node.is_caught_up());
+        if fetch.is_cold() {
+            earlier.add_heads(cx, divergence, own, reports.clone());
+        }
+        if voters.iter().any(|it| divergence.has_diverged(it.0)) {
+            return node.give_up(Reason::ForkedLog);
+        }
+        let result = if earlier.is_pending {
+            let jobs = [divergence.looking_up_since(), checking_log_since];
+            fetch.wait_for_comparison(jobs.into_iter().flatten().min());
+            None
+        } else {
+            fetch.poll(cx, repairer)
+        };
+        if let Some(findings) = node.findings() {
+            findings.unchecked = earlier.unchecked;
+            findings.has_silent_peer |= fetch.has_silent_peer;
+        }
+        let Some(result) = result else { return };
+        divergence.retry_heads();
+
+        let points = reports.flat_map(|(_, report)| [report.head, report.commit]);
+        let compared = points.filter_map(|point| Some((point, fetch.includes(point)?)));
+        let mut examined = Examined {
+            head: fetch.head(),
+            last_view: fetch.last_view(),
+            includes: compared.collect(),
+        };
+        node.fetched(match result {
+            FetchResult::Whole => {
+                examined.includes.extend(earlier.includes);
+                Fetched::Whole(examined)
+            }
+            FetchResult::Apart => Fetched::Apart(examined),
+            FetchResult::Unobtainable => Fetched::Unobtainable(examined.head),
+        });
+    }
+
+    /// Pairs each forked peer's head with the voters' commit points that lie beyond the fork. A
+    /// difference that was seen before the peer's process started may be from another disk.
+    fn forks(
+        &self,
+        divergence: &Divergence,
+        forked: &[(ReplicaId, Report)],
+        voters: &[(ReplicaId, Report)],
+    ) -> Vec<(Head, Head)> {
+        let mut forks = Vec::new();
+        for &(peer, report) in forked {
+            if let Some(process) = self.gossiping[peer.index()].filter(|it| it.boot == report.boot)
+                && let Some(index) = divergence.fork_seen_after(peer, process.first_heard_at)
+            {
+                let commits = voters.iter().map(|(_, it)| it.commit);
+                let lacked = commits.filter(|commit| commit.blocks > index);
+                forks.extend(lacked.map(|commit| (report.head, commit)));
+            }
+        }
+        forks
+    }
+
+    /// The recent reports of the peers that ignore this replica, or that it ignores, because their
+    /// committed logs differ.
+    fn forked_reports(&self, cx: &Context, divergence: &Divergence) -> Vec<(ReplicaId, Report)> {
+        let report = |peer: ReplicaId| {
+            let (testimony, at) = self.testimonies[peer.index()].as_ref()?;
+            let has_forked = divergence.has_diverged(peer) || testimony.diverged.contains(cx.me);
+            (has_forked && is_recent(cx, *at)).then_some((peer, testimony.report))
+        };
+        cx.peers().iter().filter_map(report).collect()
+    }
+}
+
+/// How the reported points compare with this replica's committed log.
+#[derive(Default)]
+struct Comparisons {
+    includes: Vec<(Head, bool)>,
+    /// The voters whose commit points cannot be compared.
+    unchecked: ReplicaSet,
+    /// Whether a local hash is still being read.
+    is_pending: bool,
+}
+
+impl Comparisons {
+    /// Compares the voters' commit points. One that differs marks its voter as diverged.
+    fn add_commits(
+        &mut self,
+        cx: &mut Context,
+        divergence: &mut Divergence,
+        own: OwnLog,
+        voters: &[(ReplicaId, Report)],
+        is_caught_up: bool,
+    ) {
+        let me = cx.me;
+        for &(voter, report) in voters.iter().filter(|it| it.0 != me) {
+            match divergence.compare_promise(cx, voter, report.commit, own) {
+                Check::Pending => self.is_pending = true,
+                // Two caught-up replicas have each compared their logs with a view's.
+                Check::Impossible if is_caught_up && report.trust_level == TrustLevel::CaughtUp => {
+                }
+                Check::Impossible => self.unchecked.insert(voter),
+                Check::Done if report.commit.blocks <= own.log.commit().blocks => {
+                    self.includes.push((report.commit, true))
+                }
+                Check::Done => {}
+            }
+        }
+    }
+
+    fn add_heads<'a>(
+        &mut self,
+        cx: &mut Context,
+        divergence: &mut Divergence,
+        own: OwnLog,
+        reports: impl Iterator<Item = &'a (ReplicaId, Report)>,
+    ) {
+        for &(replica, Report { head, .. }) in reports {
+            if self.includes.iter().any(|it| it.0 == head) {
+                continue;
+            }
+            match divergence.compare_head(cx, replica, head, own) {
+                Inclusion::Pending => self.is_pending = true,
+                Inclusion::Known(is_included) => self.includes.push((head, is_included)),
+                Inclusion::Unknown => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Tells the operator why no log can be chosen for a view, and what ends the wait.
+//! `docs/operations.md` quotes these messages.
+
+use std::time::Duration;
+
+use mendlog_base::{Head, ReplicaId, ReplicaSet};
+use mendlog_vsr::{Cause, Report, Stalemate, TrustLevel};
+
+use crate::{Decision, Wait, WaitKind};
+
+const STOP_COPIES: &str =
+    "if a disk is from a copy of the cluster, stop its replica and move its directory aside";
+
+/// The wait that `mendlog accept-log` can end, if any log is acceptable.
+pub(super) fn wait(stalemate: &Stalemate) -> Option<Wait> {
+    let decision = Decision {
+        kind: WaitKind::Log,
+        subject: log_name(stalemate.doubt.acceptable?),
+    };
+    let doubt = describe(stalemate);
+    Some(Wait { doubt, decision })
+}
+
+/// The name by which `mendlog accept-log` knows a log: its last position, and part of its hash.
+fn log_name(head: Head) -> String {
+    format!("{}-{:016x}", head.position, head.hash.short())
+}
+
+/// Says what is in doubt, and lists the logs. If there is an acceptable log, the text ends with the
+/// condition on which the operator may accept it.
+pub(super) fn describe(stalemate: &Stalemate) -> String {
+    let doubt = stalemate.doubt;
+    let suspects = doubt.suspects;
+    let cause = match doubt.cause {
+        Cause::Conflict => format!(
+            "some disk is old or is a copy's, and replicas {suspects:?} may have acknowledged \
+             entries that another log would replace"
+        ),
+        Cause::LacksCommit => format!(
+            "replica {} has the latest view but lacks entries that another has committed",
+            suspects.iter().next().unwrap_or(ReplicaId(0))
+        ),
+        Cause::UnknownStart => format!(
+            "replicas {suspects:?} have entries from after a start that the rest know nothing of, \
+             so either their disks are a copy's, or others are old"
+        ),
+        Cause::OtherEnvironment => format!(
+            "the disks of replicas {suspects:?} last ran with other addresses or another CA than \
+             the rest know of, and may have entries that the rest lack"
+        ),
+        Cause::BareMajority => format!(
+            "replicas {suspects:?} have lost their state, and the rest are too few to show that \
+             none of their own disks is old"
+        ),
+        Cause::LostTail => format!(
+            "the logs of replicas {suspects:?} have lost their last blocks, and too few replicas \
+             have the later view that dropped those blocks"
+        ),
+    };
+    let advice = match (doubt.acceptable, doubt.is_bare_majority) {
+        (None, _) => "erase no disk".to_string(),
+        (Some(head), true) => format!(
+            "if no disk is a copy's or has been rolled back, the log that ends at position {} has \
+             every acknowledged entry",
+            head.position
+        ),
+        (Some(head), false) => format!(
+            "if no disk is a copy's, the log that ends at position {} is the latest",
+            head.position
+        ),
+    };
+    let logs = list_logs(&stalemate.reports);
+    format!("{cause} ({logs}); start any replica that is down; {STOP_COPIES}; {advice}")
+}
+
+/// Describes each distinct log, and names its holders.
+fn list_logs(reports: &[(ReplicaId, Report)]) -> String {
+    let mut logs: Vec<(String, ReplicaSet)> = Vec::new();
+    for &(replica, report) in reports {
+        let Report { log_view, head, .. } = report;
+        let log = match report.trust_level {
+            TrustLevel::Empty if head.blocks == 0 => "empty".to_string(),
+            _ => format!(
+                "view {log_view}, log {}, last entry at Unix time {}",
+                log_name(head),
+                Duration::from_nanos(head.time.0).as_secs()
+            ),
+        };
+        match logs.iter_mut().find(|it| it.0 == log) {
+            Some((_, holders)) => holders.insert(replica),
+            None => logs.push((log, [replica].into_iter().collect())),
+        }
+    }
+    let lines = logs
+        .iter()
+        .map(|(log, holders)| format!("{holders:?}: {log}"));
+    lines.collect::<Vec<_>>().join("; ")
+}

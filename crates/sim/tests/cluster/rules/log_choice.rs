@@ -1,0 +1,196 @@
+//! Rules 8 and 19: a cold start with wrong disks takes the right log, or waits for the operator.
+//! Each copy here has started cold, at the real cluster's addresses.
+//!
+//! The numbered rules are in `docs/design/protocol.md`.
+
+use mendlog_base::Level;
+use mendlog_replica::{Call, Decision, Lane, Reply, WaitKind};
+use mendlog_sim::{
+    Cluster, Coverage, Image, Mark, Paid, Setup, Trace, millis, seconds, simulate_wrong_disks,
+    transfer,
+};
+use mendlog_store::NoteKind;
+
+use super::divergence::{change_views, forget};
+use crate::fixtures::*;
+
+/// Starts a copy of a cluster cold. It changes views, and takes a payment from account 2.
+fn staging(mut copy: Cluster) -> [Image; 6] {
+    change_views(copy.reboot(ALL).assert_converges(), 3).commit(transfer(2, 1, 7));
+    copy.assert_converges().run_for(millis(300)).crash(ALL);
+    ALL.map(|it| copy.disk_image(it))
+}
+
+#[test]
+fn rule_8_two_wrong_disks_and_two_that_are_behind_do_not_outvote_the_holders() {
+    let staging = staging(six());
+    for (candidate, is_old) in ALL.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut cluster = six();
+        let old = cluster.run_for(seconds(1)).disk_image(C);
+        let x = cluster.stop([E, F]).commit(transfer(1, 2, 100));
+        cluster.crash(ALL).mount_foreign([B, C], &staging);
+        if is_old {
+            cluster.roll_back(C, &old);
+        }
+
+        // Without the names, only the forked holders' own reports stand in the copy's way.
+        forget(&mut cluster, ALL, &[NoteKind::Lineage]);
+        cluster.nominate(candidate).start(ALL).run_for(seconds(5));
+        assert_eq!(cluster.heal().run_for(seconds(5)).leader(), None);
+        assert_eq!(cluster.find_wait(WaitKind::Log), None);
+        let trouble = cluster.status(E).trouble;
+        assert!(trouble.contains("stop its replica"), "{trouble}");
+        cluster.stop([B, C]).assert_holds(x);
+    }
+}
+
+#[test]
+fn rule_8_the_last_holder_does_not_stop_because_three_disks_of_a_copy_differ() {
+    let mut cluster = six();
+    let x = cluster.stop([E, F]).commit(transfer(1, 2, 100));
+    let own = cluster.crash(ALL).disk_image(B);
+
+    cluster.mount_foreign([B, C, D], &staging(six()));
+    forget(&mut cluster, ALL, &[NoteKind::Lineage]);
+    assert_eq!(cluster.start(ALL).run_for(seconds(20)).leader(), None);
+    assert_eq!(cluster.status(A).stopped, None);
+    cluster.crash([B, C, D]).run_for(seconds(1));
+    cluster.roll_back(B, &own).start([B]).assert_holds(x);
+}
+
+#[test]
+fn rule_19_a_copy_that_extends_an_idle_clusters_log_brings_in_no_payment() {
+    let starts: [fn() -> Cluster; 2] = [six, || before_the_raise(Setup::of(6))];
+    for start in starts {
+        let staging = staging(start());
+        for (copies, started) in [
+            (&[E][..], &ALL[..]),
+            (&[E], &[A, B, C, E]),
+            (&[D, E, F], &ALL),
+        ] {
+            let mut cluster = start();
+            let own = cluster.crash(ALL).disk_image(E);
+            cluster.mount_foreign(copies.to_vec(), &staging);
+            cluster.start(started.to_vec()).assert_waits(WaitKind::Log);
+            let trouble = cluster.status(A).trouble;
+            assert!(trouble.contains("the rest know nothing of"), "{trouble}");
+
+            cluster.crash(copies.to_vec()).run_for(seconds(1));
+            assert_eq!(cluster.roll_back(E, &own).start([E]).balance(1), 0);
+        }
+    }
+}
+
+#[test]
+fn rule_19_a_copys_harmless_disk_does_not_vouch_for_a_later_one() {
+    let mut copy = six();
+    let harmless = copy.reboot(ALL).assert_converges().disk_image(E);
+    copy.commit(transfer(2, 1, 7));
+    change_views(&mut copy, 12).crash(ALL);
+    let mut cluster = six();
+
+    cluster.crash(ALL).roll_back(E, &harmless);
+    cluster.start(ALL).assert_converges().crash(ALL);
+    cluster.mount_foreign([F], &ALL.map(|it| copy.disk_image(it)));
+    cluster.start(ALL).assert_waits(WaitKind::Log);
+    assert_eq!(cluster.stop([F]).balance(1), 0);
+}
+
+/// Leaves a payment only on E. The cluster has started cold since A, B and C's disks were copied,
+/// while D and F were down.
+fn with_three_old_disks() -> (Cluster, Paid) {
+    let mut cluster = six();
+    let old = ALL.map(|it| cluster.disk_image(it));
+    let x = (cluster.crash(ALL).start([A, B, C, E])).commit(transfer(1, 2, 100));
+    for replica in cluster.crash(ALL).all_but([D, E, F]) {
+        cluster.roll_back(replica, &old[usize::from(replica)]);
+    }
+    (cluster, x)
+}
+
+#[test]
+fn rule_8_only_the_operator_ends_a_wait_and_only_by_naming_the_latest_log() {
+    let (mut cluster, x) = with_three_old_disks();
+    cluster.start(ALL).run_for(seconds(600));
+    for replica in ALL {
+        let trouble = cluster.status(replica).trouble;
+        let command = format!("mendlog accept-log {}-", x.position);
+        assert!(trouble.contains(&command), "{trouble}");
+    }
+    for replica in [A, B, C] {
+        cluster.reboot([replica]).run_for(seconds(5));
+    }
+    cluster.reboot(ALL).assert_waits(WaitKind::Log);
+
+    let (replica, _) = cluster.find_wait(WaitKind::Log).unwrap();
+    let another = Decision {
+        kind: WaitKind::Log,
+        subject: format!("{}-{:016x}", x.position, 0),
+    };
+    let reply = cluster.ask(replica, Call::EndWait(another));
+    assert_eq!(reply, Ok(Reply::WaitEnded { was_waiting: false }));
+    cluster.assert_waits(WaitKind::Log).end_wait(WaitKind::Log);
+    cluster.assert_converges().assert_holds(x);
+    cluster.reboot(ALL).assert_serves();
+}
+
+#[test]
+fn rule_8_a_wait_does_not_end_because_the_last_holder_restarts() {
+    let (mut cluster, x) = with_three_old_disks();
+    cluster.start(ALL).assert_waits(WaitKind::Log);
+
+    cluster.crash([E]).run_for(seconds(20)).start([E]);
+    cluster.end_wait(WaitKind::Log).assert_holds(x);
+}
+
+#[test]
+fn rule_19_a_replica_notes_a_cold_start_before_it_stores_an_entry() {
+    let mut cluster = six();
+    cluster.crash(ALL).start([A, B, C, D]);
+    let x = cluster.commit(transfer(1, 2, 100));
+
+    cluster.stall([F], Lane::Read).start([F]);
+    cluster.assert_stay_suspect([F], seconds(2));
+    assert!(cluster.status(F).durable < x.position);
+    cluster.unstall([F], Lane::Read).assert_converges();
+}
+
+#[test]
+fn rule_19_a_lost_note_or_an_earlier_release_denies_no_cold_start() {
+    for is_note_lost in [true, false] {
+        let mut cluster = before_the_raise(Setup::of(6));
+        if !is_note_lost {
+            cluster.install([B], Level::SAFEGUARDS);
+        }
+        cluster.crash(ALL).nominate(A).start([A, B, C, D]);
+        let x = cluster.commit(transfer(1, 2, 100));
+        cluster.write_uncommitted(A, [], transfer(1, 2, 7));
+        cluster.crash(ALL).heal().install([B], Level::NEWEST);
+        if is_note_lost {
+            forget(&mut cluster, [B], &[NoteKind::Lineage]);
+        }
+
+        cluster.start([A, B, E, F]).assert_serves().assert_holds(x);
+    }
+}
+
+#[test]
+fn case_15_a_different_four_serve_after_the_first_four_have_taken_a_payment() {
+    let mut cluster = six();
+    cluster.write_uncommitted(A, [B], transfer(1, 2, 7));
+    cluster.crash(ALL).heal().start([C, D, E, F]);
+    let x = cluster.commit(transfer(1, 2, 100));
+
+    cluster.run_for(seconds(2)).crash(ALL).start([A, B, E, F]);
+    cluster.assert_serves().assert_holds(x);
+}
+
+#[test]
+fn rule_8_as_many_wrong_disks_as_the_bounds_allow_lose_nothing_and_bring_in_nothing() {
+    let mut coverage = Coverage::default();
+    for seed in 0..40 {
+        let replicas = [6, 6, 6, 5, 3][seed as usize % 5];
+        coverage.add(&simulate_wrong_disks(seed, replicas, Trace::OnFailure));
+    }
+    assert!(coverage.reached(Mark::LogAccepted) > 0);
+}

@@ -1,0 +1,146 @@
+//! What the caller has found out about the replicas in a view change, and about their logs.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::{Head, ReplicaId, ReplicaSet, View};
+
+use crate::{Availability, BootId, Doubt, Lineage, Logs, Part, Report, Witness};
+
+/// The facts that a candidate needs beside the voters' reports. The caller keeps them up to date
+/// through [`Node::findings`](crate::Node::findings). Each attempt at a view change begins with none.
+#[derive(Default)]
+pub struct Findings {
+    /// The lineage of each process that has given one, by its boot ID.
+    pub lineages: BTreeMap<u64, Lineage>,
+    /// The reports of the peers that do not vote because their committed logs have forked from ours.
+    pub forked: BTreeMap<ReplicaId, Report>,
+    /// Pairs of a forked peer's head, and a voter's commit point that its log is known to lack.
+    pub forks: Vec<(Head, Head)>,
+    /// The voters whose commit points cannot be compared with the local log (rule 17).
+    pub unchecked: ReplicaSet,
+    /// The processes whose disks last ran in an environment that the others deny (rule 17).
+    pub doubted: Vec<BootId>,
+    /// Whether a fetch has failed without every peer having said that it lacks the log.
+    pub has_silent_peer: bool,
+    /// The log that the operator has accepted.
+    pub accepted: Option<Head>,
+    examined: Vec<Examined>,
+    unobtainable: Vec<Head>,
+}
+
+/// What a fetch has shown about one log.
+#[derive(Clone, Debug, Default)]
+pub struct Examined {
+    /// The end of the log.
+    pub head: Head,
+    /// The view that wrote its last block, if that block was read.
+    pub last_view: Option<View>,
+    /// The reported heads and commit points that were compared with it, and whether it has each.
+    pub includes: Vec<(Head, bool)>,
+}
+
+/// The result of an [`Effect::Fetch`](crate::Effect::Fetch).
+#[derive(Clone, Debug)]
+pub enum Fetched {
+    /// The caller has the whole log, and could start a view from it.
+    Whole(Examined),
+    /// The log does not continue the caller's committed log.
+    Apart(Examined),
+    /// No intact copy of the log that ends at this head could be had.
+    Unobtainable(Head),
+}
+
+/// A view change that has ended in a [`Doubt`], as it is shown to the operator.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Stalemate {
+    /// The view that was not started.
+    pub view: View,
+    /// Why it was not.
+    pub doubt: Doubt,
+    /// The reports on which that rests.
+    pub reports: Vec<(ReplicaId, Report)>,
+}
+
+impl Fetched {
+    pub(crate) fn head(&self) -> Head {
+        match self {
+            Self::Whole(examined) | Self::Apart(examined) => examined.head,
+            Self::Unobtainable(head) => *head,
+        }
+    }
+}
+
+impl Findings {
+    pub(crate) fn add(&mut self, examined: Examined) {
+        self.examined.retain(|it| it.head != examined.head);
+        self.examined.push(examined);
+    }
+
+    pub(crate) fn set_aside(&mut self, head: Head) {
+        self.unobtainable.push(head);
+    }
+
+    /// Forgets the comparisons, which do not cover a report that has just arrived.
+    pub(crate) fn forget_examined(&mut self) {
+        self.examined.clear();
+    }
+
+    /// The `voters`, and then the forked peers.
+    pub(crate) fn witnesses(&self, voters: &BTreeMap<ReplicaId, Report>) -> Vec<Witness> {
+        let forked = self.forked.iter().filter(|it| !voters.contains_key(it.0));
+        let witness = |(&replica, &report): (&ReplicaId, &Report)| Witness {
+            replica,
+            report,
+            lineage: match self.lineages.get(&report.boot.0) {
+                Some(lineage) => lineage.clone(),
+                None => Lineage::unknown_through(report.log_view),
+            },
+            part: if !voters.contains_key(&replica) {
+                Part::Forked
+            } else if self.unchecked.contains(replica) {
+                Part::Unchecked
+            } else {
+                Part::Voter
+            },
+            is_doubted: self.doubted.contains(&report.boot),
+        };
+        voters.iter().chain(forked).map(witness).collect()
+    }
+}
+
+impl Examined {
+    fn includes(&self, point: Head) -> Option<bool> {
+        let compared = self.includes.iter().find(|it| it.0 == point);
+        (point == self.head)
+            .then_some(true)
+            .or(compared.map(|it| it.1))
+    }
+}
+
+impl Logs for Findings {
+    fn includes(&self, log: Head, point: Head) -> Option<bool> {
+        if self.forks.contains(&(log, point)) {
+            return Some(false);
+        }
+        // Up to its end, `log` is the same as any examined log that includes it.
+        let examined = self.examined.iter();
+        examined
+            .filter(|it| it.includes(log) == Some(true))
+            .find_map(|it| it.includes(point))
+    }
+
+    fn last_view(&self, log: Head) -> Option<View> {
+        self.examined.iter().find(|it| it.head == log)?.last_view
+    }
+
+    fn availability(&self, log: Head) -> Availability {
+        if self.unobtainable.contains(&log) {
+            Availability::Unobtainable
+        } else if self.examined.iter().any(|it| it.head == log) {
+            Availability::Examined
+        } else {
+            Availability::Untried
+        }
+    }
+}
