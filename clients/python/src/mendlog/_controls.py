@@ -52,6 +52,11 @@ def set_account_range(bank: int, first: int, last: int) -> api.Control:
     return api.Control(set_account_range=api.SetAccountRange(bank=bank, first=first, last=last))
 
 
+def set_access(*, allowed: bool, bank: int | None = None, certificate_serial: str | None = None) -> api.Control:
+    """Denies a bank, or the certificate with a serial number in hex, access to every replica, or allows it again."""
+    return api.Control(set_access=api.SetAccess(bank=bank, certificate_serial=certificate_serial, allowed=allowed))
+
+
 def close_cycle(cycle: int) -> api.Control:
     """Ends a settlement cycle. It is refused unless that cycle is open, so sending it twice cannot close two."""
     return api.Control(close_cycle=api.CloseCycle(cycle=cycle))

@@ -91,6 +91,22 @@ public sealed interface Control {
   record AcceptArchiveLoss(int epochs) implements Control {}
 
   /**
+   * Denies a bank access to every replica, with any of its certificates, or allows it again.
+   *
+   * @param bank the bank's number
+   * @param allowed whether it may make calls
+   */
+  record SetBankAccess(int bank, boolean allowed) implements Control {}
+
+  /**
+   * Denies one certificate access to every replica, or allows it again.
+   *
+   * @param serial the certificate's serial number, in hex
+   * @param allowed whether calls may be made with it
+   */
+  record SetCertificateAccess(String serial, boolean allowed) implements Control {}
+
+  /**
    * A control that the cluster logged itself, such as a record of archiving, or one that is newer
    * than this client. It cannot be sent.
    *

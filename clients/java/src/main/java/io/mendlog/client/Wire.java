@@ -187,6 +187,10 @@ final class Wire {
       var builder = wire.getSetLimitBuilder().setLimit(LIMITS.encode(set.limit()));
       set.bank().ifPresent(builder::setBank);
       set.value().ifPresent(builder::setValue);
+    } else if (control instanceof Control.SetBankAccess set) {
+      wire.getSetAccessBuilder().setBank(set.bank()).setAllowed(set.allowed());
+    } else if (control instanceof Control.SetCertificateAccess set) {
+      wire.getSetAccessBuilder().setCertificateSerial(set.serial()).setAllowed(set.allowed());
     } else if (control instanceof Control.Open open) {
       wire.getOpenBuilder().setIncarnation(open.incarnation());
     } else if (control instanceof Control.AcceptArchiveLoss accept) {
@@ -269,6 +273,12 @@ final class Wire {
             optional(set.hasBank(), set.getBank()),
             LIMITS.decode(set.getLimit()),
             optional(set.hasValue(), set.getValue()));
+      }
+      case SET_ACCESS -> {
+        var set = wire.getSetAccess();
+        yield set.getBank() != 0
+            ? new Control.SetBankAccess(set.getBank(), set.getAllowed())
+            : new Control.SetCertificateAccess(set.getCertificateSerial(), set.getAllowed());
       }
       case OPEN -> new Control.Open(wire.getOpen().getIncarnation());
       case ACCEPT_ARCHIVE_LOSS ->

@@ -77,9 +77,19 @@ class ValuesTest {
             new Control.SetAccountRange(6, 600, 699),
             new Control.CloseCycle(7),
             new Control.SetLimit(OptionalInt.empty(), Limit.OWN_ACCOUNTS, OptionalLong.of(0)),
+            new Control.SetBankAccess(17, false),
+            new Control.SetCertificateAccess("A1B", true),
             new Control.Open(8),
             new Control.AcceptArchiveLoss(9));
     controls.forEach(control -> assertEquals(control, Wire.decode(Wire.encode(control))));
+  }
+
+  @Test
+  void anEntryWithANewerControlIsStillRead() throws Exception {
+    // Position 7 has an accepted control whose kind is field 999.
+    byte[] bytes = {0x08, 0x07, 0x28, 0x01, 0x4a, 0x03, (byte) 0xba, 0x3e, 0x00};
+    Entry entry = Wire.decode(io.mendlog.v1.Entry.parseFrom(bytes));
+    assertEquals(Control.Other.class, entry.control().orElseThrow().getClass());
   }
 
   @Test
