@@ -341,10 +341,35 @@ pub enum Outcome {
 }
 
 impl Outcome {
-    /// Returns the outcome to show to a bank that did not send the entry. Refusals for a closed or
-    /// frozen account, a suspension, a net debit cap or the limit on returns would reveal the
-    /// sender's private state, so they become `CounterpartyUnavailable`.
+    /// Returns the outcome to show to a bank that did not send the entry. A refusal that depends on
+    /// the sender's funds, standing or limits would reveal its private state, so it becomes
+    /// `CounterpartyUnavailable`. So does any outcome that is not listed here.
+    ///
+    /// Receipts' leaves have this outcome from level 4, so it must not change for an existing one.
     pub fn for_counterparty(self) -> Self {
+        match self {
+            Self::Accepted
+            | Self::DuplicateId
+            | Self::AccountNotFound
+            | Self::NotPermitted
+            | Self::CurrencyMismatch
+            | Self::HoldNotOpen
+            | Self::HoldMismatch
+            | Self::ChainFailed
+            | Self::TooOld
+            | Self::HoldIdInUse
+            | Self::ReturnTooLate
+            | Self::OriginalNotFound
+            | Self::ReturnExceedsOriginal
+            | Self::AccountNotEmpty
+            | Self::ReleaseInProgress => self,
+            _ => Self::CounterpartyUnavailable,
+        }
+    }
+
+    /// Returns the outcome in the receipt's leaf of an entry from before level 4, which hides less
+    /// than [`Self::for_counterparty`] does.
+    pub fn in_early_leaf(self) -> Self {
         match self {
             Self::AccountClosed
             | Self::AccountFrozen

@@ -40,10 +40,28 @@ impl Entry {
         self.request.map(|request| request.caller)
     }
 
+    /// Whether the entry is left out of `viewer`'s feed although it names one of its accounts.
+    /// Another sender's refused attempt to open that account says what the sender wanted for itself.
+    pub(crate) fn is_hidden_from(&self, viewer: Caller) -> bool {
+        let is_refused_opening = matches!(
+            self.result,
+            Some((Operation::Account(_), outcome)) if outcome != Outcome::Accepted
+        );
+        is_refused_opening && viewer != Caller::Operator && self.sender() != Some(viewer)
+    }
+
+    /// Removes the entries that are hidden from `viewer`, and redacts the others.
+    pub(crate) fn screen(entries: &mut Vec<Self>, viewer: Caller) {
+        entries.retain(|entry| !entry.is_hidden_from(viewer));
+        for entry in entries {
+            entry.redact_for(viewer);
+        }
+    }
+
     /// Clears the fields that `viewer` may not see. Call this on every entry before returning it to
     /// a caller. A bank is not shown another sender's client ID and request number, which would
-    /// reveal how much traffic that sender has. A bank is also not told that another sender is
-    /// frozen, suspended or at its net debit cap.
+    /// reveal how much traffic that sender has. A bank is also not told that another sender lacks
+    /// funds, or is frozen, suspended or at a limit.
     pub fn redact_for(&mut self, viewer: Caller) {
         if let Some(request) = &mut self.request
             && viewer != Caller::Operator

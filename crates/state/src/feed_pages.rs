@@ -109,9 +109,7 @@ pub(crate) fn bank_page(
         *outcome = record.outcome();
     }
     let mut entries = reader.entries_with(&found, Caching::Keep)?;
-    entries
-        .iter_mut()
-        .for_each(|entry| entry.redact_for(Caller::Bank(bank)));
+    Entry::screen(&mut entries, Caller::Bank(bank));
     Ok(Page { entries, through })
 }
 

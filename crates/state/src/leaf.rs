@@ -8,7 +8,8 @@
 
 use mendlog_base::{Position, Timestamp, varint};
 use mendlog_ledger::{
-    Account, AccountRange, Caller, Control, Operation, Subject, Transfer, TransferId, TransferKind,
+    Account, AccountRange, Caller, Control, Operation, Outcome, Subject, Transfer, TransferId,
+    TransferKind,
 };
 use mendlog_receipt::{Opening, TreeHash, hash_leaves, leaf_hash, start_leaf};
 
@@ -29,6 +30,7 @@ const USUAL_ENTRY_SIZE: usize = 160;
 /// Encodes and hashes leaves. It is fastest when given consecutive positions.
 pub struct LeafEncoder {
     salt_key: [u8; 32],
+    masked_from: Option<Position>,
     /// The time and the group of positions whose salts are in `salts`.
     group: Option<(Timestamp, u64)>,
     salts: [[u8; SALT_SIZE]; SALTS_PER_GROUP],
@@ -37,9 +39,10 @@ pub struct LeafEncoder {
 
 impl LeafEncoder {
     /// Creates an encoder whose salts are derived from `secret`. Every replica must use the same
-    /// secret, and no bank may learn it.
-    pub fn new(secret: &[u8; 32]) -> Self {
+    /// secret, and no bank may learn it. `masked_from` is the first position at level 4, if any.
+    pub fn new(secret: &[u8; 32], masked_from: Option<Position>) -> Self {
         Self {
+            masked_from,
             salt_key: blake3::derive_key("mendlog salts of receipt leaves", secret),
             group: None,
             salts: [[0; SALT_SIZE]; SALTS_PER_GROUP],
@@ -60,11 +63,27 @@ impl LeafEncoder {
         (self.leaf.clone(), opening)
     }
 
+    /// Whether the leaf of `entry` gives a reason for its refusal that only its sender may know.
+    pub(crate) fn reveals_reason(&self, entry: &Entry) -> bool {
+        let outcome = entry.result.as_ref().map(|result| result.1);
+        self.outcome_in_leaf(entry) != outcome.map(Outcome::for_counterparty)
+    }
+
+    #[inline]
+    fn outcome_in_leaf(&self, entry: &Entry) -> Option<Outcome> {
+        let outcome = entry.result.as_ref()?.1;
+        Some(match self.masked_from {
+            Some(first) if first <= entry.position => outcome.for_counterparty(),
+            _ => outcome.in_early_leaf(),
+        })
+    }
+
     fn encode(&mut self, entry: &Entry) -> Opening {
         let opening = self.opening(entry);
         self.leaf.clear();
         start_leaf(&mut self.leaf, opening);
-        Message(&mut self.leaf).entry(entry);
+        let outcome = self.outcome_in_leaf(entry);
+        Message(&mut self.leaf).entry(entry, outcome);
         opening
     }
 
@@ -106,10 +125,10 @@ pub(crate) struct LeafHasher {
 }
 
 impl LeafHasher {
-    /// Creates a hasher whose salts are derived from `secret`.
-    pub fn new(secret: &[u8; 32]) -> Self {
+    /// Creates a hasher of the leaves that `encoder` makes.
+    pub fn new(encoder: LeafEncoder) -> Self {
         Self {
-            encoder: LeafEncoder::new(secret),
+            encoder,
             openings: Vec::new(),
             entries: std::array::from_fn(|_| Vec::with_capacity(USUAL_ENTRY_SIZE)),
             hashes: Vec::new(),
@@ -120,7 +139,7 @@ impl LeafHasher {
     pub fn push(&mut self, entry: &Entry) {
         let bytes = &mut self.entries[self.openings.len()];
         bytes.clear();
-        Message(bytes).entry(entry);
+        Message(bytes).entry(entry, self.encoder.outcome_in_leaf(entry));
         self.openings.push(self.encoder.opening(entry));
         if self.openings.len() == LEAVES_PER_PASS {
             self.hash_waiting();
@@ -164,11 +183,11 @@ static HEX: [[u8; 2]; 256] = {
 struct Message<'a>(&'a mut Vec<u8>);
 
 impl Message<'_> {
-    fn entry(&mut self, entry: &Entry) {
+    fn entry(&mut self, entry: &Entry, outcome: Option<Outcome>) {
         self.number(1, entry.position.0);
         self.number(2, entry.time.0);
-        if let Some((operation, outcome)) = &entry.result {
-            self.number(5, outcome.for_counterparty() as u8);
+        self.number(5, outcome.map_or(0, |outcome| outcome as u8));
+        if let Some((operation, _)) = &entry.result {
             match operation {
                 Operation::Account(account) => self.nested(6, |m| m.account(account)),
                 Operation::Transfer(transfer) => self.nested(7, |m| m.transfer(transfer)),
@@ -417,7 +436,8 @@ mod tests {
             certificate: None,
             result: None,
         };
-        let (mut encoder, mut hasher) = (LeafEncoder::new(&[7; 32]), LeafHasher::new(&[7; 32]));
+        let mut encoder = LeafEncoder::new(&[7; 32], None);
+        let mut hasher = LeafHasher::new(LeafEncoder::new(&[7; 32], None));
         for count in [0, 1, 63, 64, 65, 200] {
             (1..=count).for_each(|position| hasher.push(&entry(position)));
             let alone = (1..=count).map(|position| encoder.hash(&entry(position)));

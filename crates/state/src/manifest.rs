@@ -237,6 +237,10 @@ impl Listing {
         if self.level >= Level::FINALITY {
             borsh::to_writer(&mut bytes, &(&*self.stores, &self.kept_ids))
                 .expect("a Vec takes any write");
+            if let Some(tree) = &self.tree {
+                borsh::to_writer(&mut bytes, &tree.start.masked_from)
+                    .expect("a Vec takes any write");
+            }
         }
         bytes
     }
@@ -249,6 +253,11 @@ impl Listing {
         if listing.level >= Level::FINALITY {
             listing.stores = Arc::new(StoreSet::deserialize(&mut bytes).ok()?);
             listing.kept_ids = BorshDeserialize::deserialize(&mut bytes).ok()?;
+        }
+        if let Some(tree) = &mut listing.tree
+            && listing.level >= Level::FINALITY
+        {
+            tree.start.masked_from = BorshDeserialize::deserialize(&mut bytes).ok()?;
         }
         bytes.is_empty().then_some(listing)
     }

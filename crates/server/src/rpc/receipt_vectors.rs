@@ -216,7 +216,7 @@ struct Log(Vec<(Vec<u8>, Opening)>);
 
 impl Log {
     fn new(entries: &[Entry]) -> Self {
-        let mut encoder = LeafEncoder::new(&SECRET);
+        let mut encoder = LeafEncoder::new(&SECRET, None);
         Self(entries.iter().map(|entry| encoder.leaf(entry)).collect())
     }
 
@@ -775,7 +775,7 @@ impl Vectors {
 
 #[test]
 fn a_leaf_has_the_entry_that_the_api_shows_to_a_payee() {
-    let mut encoder = LeafEncoder::new(&SECRET);
+    let mut encoder = LeafEncoder::new(&SECRET, Some(Position(1)));
     for mut entry in entries() {
         let (leaf, _) = encoder.leaf(&entry);
         assert_eq!(encoder.hash(&entry), leaf_hash(&leaf));
@@ -792,8 +792,8 @@ fn a_salt_depends_on_the_secret_the_position_and_the_time_alone() {
         time: Timestamp(time),
         ..entry((None, 0))
     };
-    let salt = |secret, entry: &Entry| LeafEncoder::new(secret).leaf(entry).1.salt;
-    let mut reused = LeafEncoder::new(&SECRET);
+    let salt = |secret, entry: &Entry| LeafEncoder::new(secret, None).leaf(entry).1.salt;
+    let mut reused = LeafEncoder::new(&SECRET, None);
     let mut seen = std::collections::BTreeSet::new();
     for entry in
         (1..200).flat_map(|position| [at(position, 1), at(position, 2), at(position + 200, 2)])

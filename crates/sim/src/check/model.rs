@@ -14,7 +14,7 @@ use mendlog_ledger::{
     Operation, Original, Outcome, RecordStore, RequestId, SetLimit, StoreName, StoreState,
     Transfer, TransferId, TransferKind,
 };
-use mendlog_state::{BankLimits, LimitValue, Returnable};
+use mendlog_state::{BankLimits, Entry, LimitValue, Returnable};
 
 use super::id_window::WindowModel;
 use super::scheme::{SchemeModel, is_too_late};
@@ -44,6 +44,7 @@ pub(crate) struct Model {
     /// The key for the message authentication codes (MACs) by which a return proves its original
     /// payment. These codes are the only thing that the model computes with the product's own code.
     pub(super) mac_key: Option<MacKey>,
+    founding_level: Level,
 }
 
 /// What identifies a hold to a post, void or expiry: its ID, debit account and credit account.
@@ -85,7 +86,16 @@ impl Model {
     pub(crate) fn new(level: Level) -> Self {
         let mut model = Self::default();
         model.money.level = level;
+        model.founding_level = level;
         model
+    }
+
+    /// The first position of `log` at level 4, from which a leaf hides a lack of funds.
+    pub(crate) fn masked_from(&self, log: &[Entry]) -> Option<Position> {
+        let level_set_by = |entry: &Entry| entry.result?.0.raises_level();
+        let is_final =
+            |it: &&Entry| level_set_by(it).max(Some(self.founding_level)) >= Some(Level::FINALITY);
+        log.iter().find(is_final).map(|entry| entry.position)
     }
 
     /// Takes note of an accepted change that the primary made to the set of stores.

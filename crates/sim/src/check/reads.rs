@@ -151,7 +151,7 @@ pub(crate) fn is_right(
 }
 
 /// The entry that `GetReceipt` must show, if any. A bank may have a receipt for what it sent, and
-/// for what is in its feed.
+/// for what is in its feed, unless the leaf is from before level 4 and gives a private reason.
 fn entry_for_receipt(model: &Model, log: &[Entry], caller: Caller, of: ReceiptOf) -> Option<Entry> {
     let position = match of {
         ReceiptOf::Position(position) => position,
@@ -164,7 +164,13 @@ fn entry_for_receipt(model: &Model, log: &[Entry], caller: Caller, of: ReceiptOf
     if entry.sender() == Some(caller) {
         return Some(entry.clone());
     }
-    feed(model, std::slice::from_ref(entry), caller).pop()
+    let is_revealing = caller != Caller::Operator
+        && entry
+            .result
+            .is_some_and(|it| matches!(it.1 as u8, 8 | 9 | 11))
+        && model.masked_from(log).is_none_or(|first| position < first);
+    let shown = feed(model, std::slice::from_ref(entry), caller).pop();
+    shown.filter(|_| !is_revealing)
 }
 
 /// The expected answer to `GetStatement`: up to `limit` of the account's accepted transfers, newest
@@ -330,8 +336,8 @@ fn look_up(
 }
 
 /// Returns an entry as `caller` may see it. In another sender's entry, a bank sees who the sender
-/// is. It does not see the client ID or the request number, nor which freeze, suspension or cap
-/// caused a refusal.
+/// is. It does not see the client ID or the request number, nor that a lack of funds, a freeze, a
+/// suspension or a limit caused a refusal.
 fn shown_to(caller: Caller, entry: &Entry) -> Entry {
     let request = entry.request.map(
         |id| match caller == Caller::Operator || caller == id.caller {
@@ -347,7 +353,9 @@ fn shown_to(caller: Caller, entry: &Entry) -> Entry {
     let result = entry
         .result
         .map(|(operation, outcome)| match outcome as u8 {
-            16..=18 | 23 | 24 if !is_own => (operation, Outcome::CounterpartyUnavailable),
+            8 | 9 | 11 | 16..=18 | 23..=25 | 28.. if !is_own => {
+                (operation, Outcome::CounterpartyUnavailable)
+            }
             _ => (operation, outcome),
         });
     Entry {
@@ -359,11 +367,14 @@ fn shown_to(caller: Caller, entry: &Entry) -> Entry {
 
 /// The entries in `stretch`, a range of the log, that belong in a caller's feed. The operator's
 /// feed has every entry. A bank's feed has the transfers and account openings, accepted or not,
-/// that name an account which the bank owned when the entry was logged.
+/// that name an account which the bank owned when the entry was logged. It lacks other senders'
+/// refused openings.
 pub(crate) fn feed(model: &Model, stretch: &[Entry], caller: Caller) -> Vec<Entry> {
     let is_due = |entry: &&Entry| {
         let was_theirs = |id| model.may_see(caller, id) && model.opened_at[&id] <= entry.position;
-        caller == Caller::Operator || names(entry, was_theirs)
+        let is_private = entry.sender() != Some(caller)
+            && matches!(entry.result, Some((Operation::Account(_), it)) if it != Outcome::Accepted);
+        caller == Caller::Operator || names(entry, was_theirs) && !is_private
     };
     stretch
         .iter()

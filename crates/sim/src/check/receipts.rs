@@ -80,7 +80,9 @@ impl SignedTrees {
         let (last, checkpoint) = self.kept.first_key_value()?;
         let first = Position(last.0 + 1 - checkpoint.size);
         let key = key.expect("a tree begins only once the ledger has a key");
-        let mut encoder = LeafEncoder::new(&key.receipt_secret());
+        let founding_level = mendlog_store::LedgerId(checkpoint.origin.ledger).founding_level();
+        let masked_from = super::model::Model::new(founding_level).masked_from(log);
+        let mut encoder = LeafEncoder::new(&key.receipt_secret(), masked_from);
         let mut frontier = Frontier::default();
         let entries = &log[first.0 as usize - 1..];
         let mut frontiers = Vec::with_capacity(entries.len());

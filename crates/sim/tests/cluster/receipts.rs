@@ -170,6 +170,89 @@ fn payments_are_answered_while_no_replica_can_hash_or_sign() {
 }
 
 #[test]
+fn no_feed_look_up_or_receipt_shows_another_banks_lack_of_funds_or_its_refused_account() {
+    let mut cluster = before_the_raise(Setup::of(6).tiny());
+    let [payer, payee] = [11, 12].map(|bank| Caller::Bank(BankId(bank)));
+    let opening = |id, bank| {
+        Operation::Account(Account {
+            bank: BankId(bank),
+            overdraft_limit: 0,
+            ..account(id)
+        })
+    };
+    cluster.commit_all([opening(11, 11), opening(12, 12)]);
+    let send = |cluster: &mut Cluster, number, operation| {
+        let id = RequestId {
+            caller: payer,
+            client: ClientId(77),
+            number,
+        };
+        cluster
+            .write(&Request::new(id, &[operation]).unwrap())
+            .first
+    };
+    let payment = |id| {
+        Operation::Transfer(Transfer {
+            id: TransferId(id),
+            ..transfer(11, 12, 5)
+        })
+    };
+    let early = send(&mut cluster, 1, payment(1));
+    cluster.commit_all([Operation::Control(Control::RaiseLevel(
+        mendlog_base::Level::FINALITY,
+    ))]);
+    let late = send(&mut cluster, 2, payment(2));
+    let taken = send(&mut cluster, 3, opening(12, 11));
+
+    let hidden = Outcome::CounterpartyUnavailable;
+    let outcomes = |found| match found {
+        Found::Log { entries, .. } | Found::Transfers(entries, ..) => {
+            entries.iter().map(|it| it.result.unwrap().1).collect()
+        }
+        // A leaf's entry has its position, its time, and then the outcome's tag and value.
+        Found::Receipt(found) => {
+            let mut varints = found.1.leaf[33..].split_inclusive(|byte| *byte < 0x80);
+            vec![Outcome::from_number(varints.nth(5).unwrap()[0]).unwrap()]
+        }
+        Found::NoProof(NoProof::NoEntry) => Vec::new(),
+        other => panic!("{other:?}"),
+    };
+    let feed = Query::Log {
+        after: Position(early.0 - 1),
+        limit: 100,
+    };
+    let look_up = Query::TransfersFrom(payer, vec![TransferId(1), TransferId(2)]);
+    // The second round reads from a checkpoint, which must say where the leaves changed.
+    for _ in 0..2 {
+        for (caller, query, expected) in [
+            (payee, feed.clone(), vec![hidden; 2]),
+            (payee, look_up.clone(), vec![hidden; 2]),
+            (payee, receipt_query(early), vec![]),
+            (payee, receipt_query(late), vec![hidden]),
+            (payee, receipt_query(taken), vec![]),
+            (
+                payer,
+                receipt_query(early),
+                vec![Outcome::InsufficientFunds],
+            ),
+            (payer, receipt_query(taken), vec![Outcome::DuplicateId]),
+        ] {
+            assert_eq!(
+                outcomes(ask(&mut cluster, B, caller, query.clone())),
+                expected,
+                "{query:?}"
+            );
+        }
+        receipt(&mut cluster, B, late);
+        while cluster.status(B).checkpoint <= taken {
+            cluster.commit_all([Operation::Transfer(transfer(1, 2, 1)); 500]);
+        }
+        cluster.stop([B]).start([B]).assert_converges();
+    }
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
 fn a_bank_gets_receipts_only_for_what_it_may_see_and_a_payee_cannot_open_the_request() {
     let mut cluster = six();
     let [payer, payee, stranger] = [11, 12, 13].map(|bank| Caller::Bank(BankId(bank)));

@@ -186,7 +186,7 @@ impl Tail {
                 break;
             }
         }
-        entries.iter_mut().for_each(|entry| entry.redact_for(feed));
+        Entry::screen(&mut entries, feed);
         Some(Page { entries, through })
     }
 }

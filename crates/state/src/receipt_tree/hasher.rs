@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use mendlog_base::Head;
 use mendlog_base::memory::Burst;
+use mendlog_base::{Head, Level};
 use mendlog_ledger::MacKey;
 use mendlog_receipt::{Frontier, TreeHash};
 use mendlog_store::Batch;
@@ -132,11 +132,16 @@ impl TreeQueue {
         records: Vec<OutcomeRecord>,
         segment: &Arc<OpenSegment>,
         key: MacKey,
+        level: Level,
     ) {
-        self.start.get_or_insert_with(|| TreeStart {
+        let start = self.start.get_or_insert_with(|| TreeStart {
             first: parent.position + 1,
             secret: ReceiptSecret(key.receipt_secret()),
+            masked_from: None,
         });
+        if level >= Level::FINALITY {
+            start.masked_from.get_or_insert(parent.position + 1);
+        }
         self.blocks += batch.blocks().len();
         self.steps
             .push_back(Step::Batch(batch.clone(), records, segment.clone()));
@@ -217,7 +222,7 @@ fn is_signing_point(parent: Head, head: Head) -> bool {
 impl Task {
     /// Hashes the task's batches, and appends the nodes that are to be stored to their segments.
     pub fn run(mut self) -> Hashed {
-        let mut leaves = LeafHasher::new(&self.tree.start.secret.0);
+        let mut leaves = LeafHasher::new(self.tree.start.encoder());
         let mut heads = Vec::new();
         let mut ended = BTreeMap::new();
         // Consecutive batches are hashed together. They are all in one segment, because a step

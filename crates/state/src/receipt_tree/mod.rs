@@ -20,6 +20,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::Position;
 use mendlog_receipt::{Frontier, SignedCheckpoint, TreeHash};
 
+use crate::leaf::LeafEncoder;
 pub(crate) use hasher::TreeQueue;
 pub(crate) use proofs::Prover;
 
@@ -34,15 +35,24 @@ impl fmt::Debug for ReceiptSecret {
     }
 }
 
-/// The facts about a tree that are fixed when it begins.
+/// The facts about a tree that decide its leaves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct TreeStart {
     /// The position of the entry whose leaf has index 0.
     pub first: Position,
     pub secret: ReceiptSecret,
+    /// The tree's first position at level 4, from which a leaf hides its sender's lack of funds. A
+    /// manifest stores this field apart, and only from that level.
+    #[borsh(skip)]
+    pub masked_from: Option<Position>,
 }
 
 impl TreeStart {
+    /// An encoder of this tree's leaves.
+    pub fn encoder(&self) -> LeafEncoder {
+        LeafEncoder::new(&self.secret.0, self.masked_from)
+    }
+
     /// The number of leaves that the tree has once the entry at `position` has been added.
     pub fn size_at(&self, position: Position) -> u64 {
         (position.0 + 1).saturating_sub(self.first.0)

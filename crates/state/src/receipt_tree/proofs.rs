@@ -13,7 +13,6 @@ use mendlog_store::Damage;
 use super::TreeStart;
 use super::segment::{STORED_LEVEL, find_in_frontier, offset_in_frontier, offset_of_stored};
 use crate::feed_pages::whole_page;
-use crate::leaf::LeafEncoder;
 use crate::reader::LogReader;
 
 /// Builds one proof, along the path from one leaf to the root of a signed tree.
@@ -99,7 +98,7 @@ fn hash_leaves(
     start: TreeStart,
     indexes: Range<u64>,
 ) -> Result<Vec<TreeHash>, Damage> {
-    let mut encoder = LeafEncoder::new(&start.secret.0);
+    let mut encoder = start.encoder();
     let mut hashes = Vec::new();
     let mut after = Position(start.first.0 + indexes.start - 1);
     let last = Position(start.first.0 + indexes.end - 1);

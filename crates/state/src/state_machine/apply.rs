@@ -162,7 +162,14 @@ impl StateMachine {
             && let Some(key) = state.ledger.key()
         {
             let tree = &mut self.0.maintenance.lock().tree;
-            tree.push(parent, &decoded.batch, results.records, open, key);
+            tree.push(
+                parent,
+                &decoded.batch,
+                results.records,
+                open,
+                key,
+                state.level,
+            );
         }
         self.0.change_trackers.note_changes(&decoded.operations);
         state.position = head.position;
@@ -182,11 +189,10 @@ impl StateMachine {
             self.0.published.lock().window_use = Arc::new(window_use);
         }
         let stats = Stats::at(&state.ledger, state.archive, state.level);
-        self.0
-            .published
-            .lock()
-            .limits
-            .clone_from(state.ledger.limits());
+        let mut published = self.0.published.lock();
+        published.limits.clone_from(state.ledger.limits());
+        published.denials.clone_from(state.ledger.denials());
+        drop(published);
         let account_tables = account_table::count(&state.ledger, self.0.store.geometry());
         drop(state);
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use mendlog_base::Position;
 use mendlog_ledger::{
-    BankId, Caller, Ledger, Limit, Limits, RequestId, Seen, StoreSet, UndatedIds,
+    BankId, Caller, Denials, Ledger, Limit, Limits, RequestId, Seen, StoreSet, UndatedIds,
 };
 
 use crate::{BankLimits, LimitValue, StateMachine, WindowUse};
@@ -21,6 +21,8 @@ pub type HoldCounts = Arc<[(BankId, u64)]>;
 pub(crate) struct Published {
     /// The limits as of the last batch applied.
     pub limits: Arc<Limits>,
+    /// The denials as of the last batch applied.
+    pub denials: Arc<Denials>,
     /// The archive's stores as of the last batch applied.
     pub stores: Arc<StoreSet>,
     /// See [`StateMachine::window_use`].
@@ -36,6 +38,11 @@ impl StateMachine {
     /// Returns the archive's stores as of the last batch applied. It does not block.
     pub fn stores(&self) -> Arc<StoreSet> {
         self.0.published.lock().stores.clone()
+    }
+
+    /// Returns the denials as of the last batch applied. It does not block.
+    pub fn denials(&self) -> Arc<Denials> {
+        self.0.published.lock().denials.clone()
     }
 
     /// Returns the limits as of the last batch applied. It does not block.

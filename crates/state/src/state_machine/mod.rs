@@ -330,6 +330,7 @@ impl StateMachine {
             stats: Mutex::new(Stats::at(&ledger, archive, level)),
             published: Mutex::new(Published {
                 limits: ledger.limits().clone(),
+                denials: ledger.denials().clone(),
                 stores: stores.clone(),
                 window_use: Arc::new(WindowUse::of(&ledger, head.position)),
                 ..Published::default()

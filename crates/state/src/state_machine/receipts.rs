@@ -9,7 +9,6 @@ use mendlog_receipt::{Consistency, Receipt};
 use mendlog_store::Damage;
 
 use super::lookup::entries_at;
-use crate::leaf::LeafEncoder;
 use crate::receipt_tree::{Prover, TreeStart};
 use crate::{Entry, Found, NoProof, ReceiptOf, SignedHead, StateMachine, TreeHead};
 
@@ -71,6 +70,12 @@ impl StateMachine {
         let Some(mut entry) = self.entry_visible_to(caller, position, wanted)? else {
             return refuse(NoProof::NoEntry);
         };
+        let mut encoder = start.encoder();
+        let may_open = caller == Caller::Operator || entry.sender() == Some(caller);
+        // A leaf has been signed as it is, so it cannot be redacted.
+        if !may_open && encoder.reveals_reason(&entry) {
+            return refuse(NoProof::NoEntry);
+        }
         let Some(signed) = self.signed_head_covering(wanted) else {
             return refuse(NoProof::Unsigned(wanted));
         };
@@ -78,8 +83,7 @@ impl StateMachine {
         let proof = self.read(signed.head.position, |reader| {
             Prover::new(reader, start, &signed.head.frontier, wanted)?.inclusion()
         })?;
-        let (leaf, opening) = LeafEncoder::new(&start.secret.0).leaf(&entry);
-        let may_open = caller == Caller::Operator || entry.sender() == Some(caller);
+        let (leaf, opening) = encoder.leaf(&entry);
         let receipt = Receipt {
             leaf,
             opening: (with_request && may_open).then_some(opening),
@@ -179,7 +183,7 @@ impl StateMachine {
                 Caller::Bank(bank) if !is_sender => reader.is_in_feed(bank, wanted)?,
                 Caller::Bank(_) | Caller::Operator => true,
             };
-            Ok(entry.filter(|_| is_visible))
+            Ok(entry.filter(|entry| is_visible && !entry.is_hidden_from(caller)))
         })
     }
 }

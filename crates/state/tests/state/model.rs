@@ -179,6 +179,7 @@ impl Model {
                     number: 0,
                     ..id
                 }),
+                result: entry.result.map(|it| (it.0, it.1.for_counterparty())),
                 ..entry.clone()
             },
             _ => entry.clone(),
@@ -345,7 +346,11 @@ impl Model {
             Query::Log { after, limit } => {
                 let in_feed = |entry: &&Entry| {
                     let was_theirs = |id| may_see(id) && self.opened_at[&id] <= entry.position;
-                    caller == Caller::Operator || accounts_of(entry).into_iter().any(was_theirs)
+                    let is_private = transfer_of(entry).is_none()
+                        && !has_outcome(entry, Outcome::Accepted)
+                        && entry.sender() != Some(caller);
+                    caller == Caller::Operator
+                        || accounts_of(entry).into_iter().any(was_theirs) && !is_private
                 };
                 let page = self.log.iter().skip(after.0 as usize).take(limit);
                 Found::Log {
