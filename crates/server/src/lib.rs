@@ -45,11 +45,12 @@ mod status;
 mod status_cache;
 mod threads;
 
-pub use archive::{ArchiveUrl, ArchiveUrlError, IfAbsent, OpenStoreError};
+pub use archive::{ArchiveUrl, ArchiveUrlError, IfAbsent, OpenStoreError, with_retries};
 pub use disk::{ARCHIVE_URLS_FILE, DirectoryError, FileDisk, IoInUse, IoMode};
 pub use inbox::Handle;
 pub use net::knock::{Listening, knock};
 pub use net::security::{CertIdentity, Identity, Security, TlsError, TlsFiles};
 pub use receipt_key::{KeyPlace, RECEIPT_KEY_FILE, ReceiptKeyFile};
+pub use rpc::{COMPARING_STORES, STAYS_CLOSED};
 pub use scratch::ScratchDirectory;
 pub use server::{Options, Server, StartError};

@@ -186,6 +186,7 @@ impl Server {
             version,
             pages.for_operator(),
             watch.clone(),
+            rpc::OpenGate::new(disk.clone()),
         );
         let client_threads =
             client_threads.map_or_else(default_client_threads, |threads| threads.get().into());

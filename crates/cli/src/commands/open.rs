@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use mendlog_client::Control;
+use mendlog_client::{Client, Control, Error as ClientError};
+use mendlog_server::{COMPARING_STORES, STAYS_CLOSED};
 use serde_json::json;
 
 use super::status;
@@ -15,8 +16,15 @@ use crate::output::Format;
 /// After `mendlog restore` the cluster answers reads, refuses writes and lets no hold expire, so
 /// that you can check it and tell the banks. Holds whose time ran out meanwhile expire as soon as
 /// it is opened.
+///
+/// A replica first compares its stores with the log, which takes minutes with a large archive. The
+/// ledger stays closed if a store does not answer, or holds entries that the restore neither kept
+/// nor listed as given up.
 #[derive(clap::Args)]
 pub struct Args {
+    /// Give up the entries that an earlier attempt listed, with the token that it printed
+    #[arg(long, value_name = "TOKEN")]
+    confirm: Option<String>,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -32,7 +40,6 @@ pub async fn run(args: Args) -> Result {
     let reports = status::ask(&args.cluster.replicas()?).await;
     let statuses = reports.iter().flat_map(|report| &report.status);
     let foundings: BTreeSet<_> = statuses
-        .clone()
         .map(|it| &it.founding)
         .filter(|it| !it.is_empty())
         .collect();
@@ -42,7 +49,10 @@ pub async fn run(args: Args) -> Result {
                 .help("give the restored cluster's only; `mendlog status` shows which those are"),
         );
     }
-    let Some(latest) = statuses.max_by_key(|status| status.applied_position) else {
+    let answered = reports
+        .iter()
+        .filter_map(|it| Some((&it.address, it.status.as_ref()?)));
+    let Some((address, latest)) = answered.max_by_key(|it| it.1.applied_position) else {
         return Err(Error::new("no replica gave its status").help("run this again"));
     };
     let incarnation = latest.incarnation;
@@ -52,12 +62,40 @@ pub async fn run(args: Args) -> Result {
             .format
             .print_one(&unchanged, || "The ledger is already open.".to_owned());
     }
-    let position = client
-        .apply_controls(vec![Control::Open { incarnation }])
-        .await?
-        .all_accepted()?;
+    let control = match args.confirm {
+        Some(token) => Control::OpenGivingUp { incarnation, token },
+        None => Control::Open { incarnation },
+    };
+    // Each replica that is asked lists the whole archive, so ask the others only if this one fails.
+    let one = Client::new([address], args.cluster.options()?)?;
+    let opened = match open(&one, &control).await {
+        Err(error) if refusal(&error).is_none() => open(&client, &control).await,
+        result => result,
+    };
+    let position = opened.map_err(|error| refusal(&error).unwrap_or_else(|| error.into()))?;
     args.format.print_one_written(
         &json!({"incarnation": incarnation, "position": position}),
         || format!("Opened the ledger at position {position}, in incarnation {incarnation}."),
     )
+}
+
+/// A replica's reason for keeping the ledger closed, if `error` has one. After a retry, the client
+/// reports it as the cause of an unknown outcome.
+fn refusal(error: &ClientError) -> Option<Error> {
+    let text = error.to_string();
+    let refusal = Error::new(&text[text.find(STAYS_CLOSED)?..]);
+    Some(refusal.help("docs/archive.md says what to do, under \"If the ledger stays closed\""))
+}
+
+/// Logs an `Open`, and returns its position. The deadline does not run while a replica says that it
+/// is comparing the stores.
+async fn open(client: &Client, control: &Control) -> std::result::Result<u64, ClientError> {
+    loop {
+        match client.apply_controls(vec![control.clone()]).await {
+            Err(error) if error.to_string().contains(COMPARING_STORES) => {
+                eprintln!("Waiting: {COMPARING_STORES}.");
+            }
+            receipts => return receipts?.all_accepted(),
+        }
+    }
 }

@@ -35,6 +35,7 @@ impl Replica {
             role: self.role(),
             durable: self.superblock_writer.durable().head.position,
             commit: self.log.commit().position,
+            durable_commit: (self.log.commit()).min(self.superblock_writer.durable().head),
             applied: self.applied().position,
             checkpoint: checkpoints
                 .current

@@ -5,7 +5,7 @@ mod archive;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Level, Position, ReplicaId, ReplicaSet, View};
+use mendlog_base::{Head, Level, Position, ReplicaId, ReplicaSet, View};
 use mendlog_ledger::WindowState;
 use mendlog_receipt::PublicKey;
 use mendlog_state::HoldCounts;
@@ -39,6 +39,8 @@ pub struct Status {
     pub durable: Position,
     /// The last entry that the replica holds and knows to be committed.
     pub commit: Position,
+    /// The end of the log that is both committed and on this disk.
+    pub durable_commit: Head,
     /// The last entry that the state machine has applied.
     pub applied: Position,
     /// The last entry that the newest checkpoint covers.

@@ -8,6 +8,7 @@ mod directory;
 mod http;
 mod proxy;
 mod response;
+mod retrying;
 mod s3;
 mod url;
 
@@ -17,6 +18,7 @@ use std::time::{Duration, Instant};
 
 use mendlog_archive::{Bucket, BucketError, Outage, OutageCause};
 use parking_lot::Mutex;
+pub use retrying::with_retries;
 use tokio::runtime;
 use tokio::sync::Semaphore;
 pub use url::{ArchiveUrl, ArchiveUrlError};

@@ -15,7 +15,7 @@ use connectrpc::{
 use futures::StreamExt;
 use mendlog_api as api;
 use mendlog_base::{Position, Timestamp};
-use mendlog_ledger::Request;
+use mendlog_ledger::{ClientId, Operation, Request, RequestId};
 use mendlog_replica::{Call, Reply};
 use mendlog_state::{Answer, Found, Query};
 
@@ -24,11 +24,13 @@ use super::feed::Feed;
 use super::pipeline::TransferStream;
 use super::request_body::BodyAccount;
 use super::subscribers::Subscribers;
-use super::{CallerContext, controls, decode, encode, enquiries, receipts, settlement};
+use super::{CallerContext, Shared, controls, decode, encode, enquiries, receipts, settlement};
 use crate::config::OFFLOAD_ITEMS;
 
 /// One client thread's instance of `LedgerService`.
 pub struct Ledger {
+    /// The state that all the client threads share.
+    pub shared: Arc<Shared>,
     /// The thread's channel to the driver.
     pub dispatcher: Arc<Dispatcher>,
     /// The state that `ReadLog` calls share.
@@ -36,6 +38,37 @@ pub struct Ledger {
 }
 
 impl Ledger {
+    /// Fails unless this `Open` may be logged, and first logs what it gives up.
+    async fn admit_open(
+        &self,
+        caller_context: &CallerContext,
+        open: &api::OpenView<'_>,
+    ) -> Result<(), ConnectError> {
+        // After a linearizable read, the status shows every entry that came before this call.
+        read(&self.dispatcher, caller_context, Query::Limits(None)).await?;
+        let status = self.shared.replica.status().await;
+        if !status.closed || open.incarnation != status.incarnation {
+            return Ok(());
+        }
+        let gate = &self.shared.open_gate;
+        let record = gate
+            .admit(&self.shared.config, &status, open.confirm)
+            .await?;
+        if record.is_empty() {
+            return Ok(());
+        }
+        let random = getrandom::u64().map_err(|it| ConnectError::unavailable(it.to_string()))?;
+        let id = RequestId {
+            caller: caller_context.caller,
+            client: ClientId(u128::from(open.incarnation) << 64 | u128::from(random)),
+            number: 1,
+        };
+        let operations = Vec::from_iter(record.into_iter().map(Operation::Control));
+        let request = Request::new(id, &operations).map_err(|it| ConnectError::internal(it.0))?;
+        let request = request.with_certificate(caller_context.certificate);
+        self.write(caller_context, request).await.map(drop)
+    }
+
     async fn read(&self, context: &RequestContext, query: Query) -> Result<Answer, ConnectError> {
         if let Some(account) = context
             .extensions()
@@ -132,7 +165,13 @@ impl api::LedgerService for Ledger {
         request: ServiceRequest<'_, api::ApplyControlsRequest>,
     ) -> ServiceResult<api::WriteResponse> {
         let caller_context = CallerContext::operator(&context, "apply controls, such as limits")?;
-        let request = decode::controls(caller_context.caller, request.view())?;
+        let message = request.view();
+        let request = decode::controls(caller_context.caller, message)?;
+        for control in message.controls.iter() {
+            if let Some(api::control::KindView::Open(open)) = &control.kind {
+                self.admit_open(caller_context, open).await?;
+            }
+        }
         self.write(
             caller_context,
             request.with_certificate(caller_context.certificate),

@@ -24,6 +24,7 @@ mod http2;
 mod ledger;
 mod metered;
 mod offload_thread;
+mod open_gate;
 mod pipeline;
 mod response_body;
 mod shared_scan;
@@ -75,6 +76,7 @@ pub use connections::{Connections, Usage};
 use dispatch::Dispatcher;
 pub use dispatch::{BUFFERED_CALLS, Replies};
 use offload_thread::OffloadThread;
+pub use open_gate::{COMPARING_STORES, OpenGate, STAYS_CLOSED};
 use subscribers::Subscribers;
 
 use session::Session;
@@ -95,6 +97,7 @@ pub struct Shared {
     version: &'static str,
     pages: OperatorPages,
     directory: DirectoryWatch,
+    open_gate: OpenGate,
 }
 
 impl Shared {
@@ -109,6 +112,7 @@ impl Shared {
         version: &'static str,
         pages: OperatorPages,
         directory: DirectoryWatch,
+        open_gate: OpenGate,
     ) -> Arc<Self> {
         Arc::new(Self {
             config,
@@ -119,6 +123,7 @@ impl Shared {
             version,
             pages,
             directory,
+            open_gate,
         })
     }
 }
@@ -240,6 +245,7 @@ fn service(
 ) -> ConnectRpcService {
     let router = Router::new()
         .add_service(Arc::new(ledger::Ledger {
+            shared: shared.clone(),
             dispatcher: dispatcher.clone(),
             subscribers,
         }))

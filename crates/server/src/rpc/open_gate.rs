@@ -1,0 +1,164 @@
+//! The check that comes before an `Open` control: a restored ledger stays closed while a store holds
+//! entries that its log lacks and that nobody has given up.
+//!
+//! The check runs here and not in `mendlog open`, so that it covers every client, and uses the
+//! stores that the cluster really has. It can take minutes, so it runs on a thread of its own and
+//! outlives the call that began it. A retry of that call collects the result.
+
+use std::fmt::Write;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use connectrpc::ConnectError;
+use mendlog_checker::{CheckError, KeptLog, Review, Sources};
+use mendlog_ledger::Control;
+use mendlog_replica::{Config, Founding, Status};
+use mendlog_store::Disk;
+use tokio::sync::{Mutex, oneshot};
+use tokio::time::timeout;
+
+use crate::archive::with_retries;
+
+/// The message with which an `Open` fails while the check goes on.
+pub const COMPARING_STORES: &str = "the stores are still being compared with the log";
+/// How the message begins with which an `Open` is refused.
+pub const STAYS_CLOSED: &str = "the ledger stays closed";
+
+/// How long a call waits for the check before it tells the client to try again.
+const CALL_WAIT: Duration = Duration::from_secs(1);
+/// How long a finished check may wait to be collected. After that it is made again, since the
+/// stores may have changed.
+const RESULT_LIFETIME: Duration = Duration::from_secs(10);
+/// The most losses that a refusal lists. A gRPC error must fit in a header.
+const MAX_LISTED: usize = 10;
+
+/// When a check ended, and what it found.
+type Finished = (Instant, Result<Review, CheckError>);
+
+/// Decides whether a closed ledger may be opened.
+pub struct OpenGate {
+    disk: Arc<dyn Disk>,
+    /// The check that has begun, and whose result no call has collected.
+    pending: Mutex<Option<oneshot::Receiver<Finished>>>,
+}
+
+impl OpenGate {
+    /// Creates the gate of the replica that runs on `disk`.
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        Self {
+            disk,
+            pending: Mutex::default(),
+        }
+    }
+
+    /// Fails unless the ledger may be opened. Returns the controls to log first, which record what
+    /// the token `confirm` gives up.
+    pub(super) async fn admit(
+        &self,
+        config: &Config,
+        status: &Status,
+        confirm: &str,
+    ) -> Result<Vec<Control>, ConnectError> {
+        let Some(founding) = status
+            .founding
+            .filter(|_| !config.archive.buckets.is_empty())
+        else {
+            return Ok(Vec::new());
+        };
+        // Its payments would look archived, and no restore would keep them.
+        if founding.is_rehearsal() {
+            return Err(ConnectError::failed_precondition(format!(
+                "{STAYS_CLOSED}, since it is a rehearsal with an archive; to make test payments, \
+                 start it without --archive"
+            )));
+        }
+        let review = timeout(CALL_WAIT, self.review(config, status, founding)).await;
+        let review = review.map_err(|_| ConnectError::unavailable(COMPARING_STORES))??;
+        if review.unrecorded.is_empty() {
+            return Ok(Vec::new());
+        }
+        let token = review.token(founding.incarnation);
+        let is_confirmed = confirm.parse() == Ok(token);
+        for loss in &review.unrecorded {
+            tracing::warn!(%token, is_confirmed, %loss, "opening the ledger gives this up");
+        }
+        if is_confirmed {
+            return Ok(review.controls(founding.incarnation, status.level));
+        }
+        let mut text = format!("{STAYS_CLOSED}, since opening it would give up:");
+        for loss in review.unrecorded.iter().take(MAX_LISTED) {
+            _ = write!(text, "\n  {loss}");
+        }
+        if let more @ 1.. = review.unrecorded.len().saturating_sub(MAX_LISTED) {
+            _ = write!(text, "\n  and {more} more, which this replica's log lists");
+        }
+        _ = write!(
+            text,
+            "\nTo give that up, run `mendlog open --confirm {token}`"
+        );
+        Err(ConnectError::failed_precondition(text))
+    }
+
+    /// Waits for a fresh result. If this is cancelled, the check goes on.
+    async fn review(
+        &self,
+        config: &Config,
+        status: &Status,
+        founding: Founding,
+    ) -> Result<Review, ConnectError> {
+        let failure = |error: &dyn std::error::Error| {
+            ConnectError::unavailable(format!("cannot compare the stores with the log: {error}"))
+        };
+        let mut pending = self.pending.lock().await;
+        loop {
+            if let Some(receiver) = &mut *pending {
+                let finished = receiver.await;
+                *pending = None;
+                let (ended_at, result) = finished.map_err(|it| failure(&it))?;
+                if ended_at.elapsed() < RESULT_LIFETIME {
+                    return result.map_err(|it| failure(&it));
+                }
+            }
+            let stores = config.archive.buckets.iter().cloned();
+            let sources = Sources {
+                ledger: founding.ledger,
+                geometry: config.cluster.geometry,
+                disks: Vec::new(),
+                stores: stores.map(with_retries).collect(),
+                gone: Vec::new(),
+            };
+            let log = KeptLog {
+                head: status.durable_commit,
+                blocks: Vec::new(),
+                disks: vec![self.disk.clone()],
+            };
+            let (sender, receiver) = oneshot::channel();
+            let run = move || {
+                let result = review_those_that_answer(sources, &log, founding);
+                _ = sender.send((Instant::now(), result));
+            };
+            let thread = std::thread::Builder::new().name("open check".into());
+            thread.spawn(run).map_err(|it| failure(&it))?;
+            *pending = Some(receiver);
+        }
+    }
+}
+
+/// Reviews the stores. One that does not answer is listed as gone, so that the operator can give it
+/// up like any other loss.
+fn review_those_that_answer(
+    mut sources: Sources,
+    log: &KeptLog,
+    founding: Founding,
+) -> Result<Review, CheckError> {
+    loop {
+        match mendlog_checker::review(&sources, log, founding.incarnation, founding.first_view()) {
+            Err(CheckError::Store { name, outage }) => {
+                tracing::warn!(store = name, %outage, "cannot compare a store with the log");
+                sources.stores.retain(|it| it.name() != name);
+                sources.gone.push(name);
+            }
+            result => return result,
+        }
+    }
+}

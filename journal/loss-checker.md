@@ -1,0 +1,72 @@
+# The loss checker
+
+## The problem
+
+`recover` and `restore` called a plan safe if no known objection fired, and the code that chose a log also checked it. A review found eight silent losses after
+about a hundred fixes (issue 37, H5). In three of them `archive verify` passed afterwards, because nothing recorded what had been given up on purpose.
+The one thorough search, for a second log under one prefix, took days on a year's archive, so flags skipped it.
+
+## What the checker is told
+
+| Option | Verdict |
+|---|---|
+| A function from index to hash, supplied by the planner | Least code and no second read of the tail, but a planner that is wrong about its own log would pass |
+| The kept head, and nothing else (chosen) | The checker walks back to a checkpoint itself. That reads the tail again: up to 25 GB from a store, or much less from a disk |
+
+It is told no commit points or views either. So it lists uncommitted tails and torn blocks, which is noise. But each such excuse is a rule that can be wrong, and 8 of the
+42 sorted bugs trusted a number in place of the blocks.
+
+## Minutes for a year
+
+A year at 60,000 transfers a second is 6,500 epochs, 41 billion log blocks and about 120 million keys (2.5 timed uploads and 1.3 part boundaries a second).
+My first guess was that the listing took the days. It is 120,000 pages, which is five hours in sequence but three minutes with 128 in flight. The days are the
+*comparison*: each key needs the kept log's hash, and the block maps come to 1 TB in 3.3 million tables.
+
+| Option | Calls for a year | Verdict |
+|---|---|---|
+| Compare every key | 10 million, and 1 TB | What there was |
+| Trust an epoch whose marker is on the kept log, unless there is a `-forked` record | 6,500 | Seconds, but it is `--quick-search` made the default. A lost record hides a fork |
+| A new prefix for each cold start, from level 4 | One for each prefix | Old archives gain nothing, every reader must find the prefix of a block, and a cloned running cluster still shares one |
+| List every key, and compare only where the listing leaves room for a second log (chosen) | 160,000 listings, and a 4 KiB read for each overlap | No new layout, and the same speed for old archives |
+
+Read-back history holds one whole log, so another log's objects must overlap it. Honest overlaps come from changes of uploader, at most one in 15 s, so two million a year.
+The last 64 GiB before the newest read-back marker, and all after it, are compared key by key anyway. That costs 400 MB of block maps, and makes the check exact for any smaller ledger.
+
+What is left: in older history, a second log whose objects exactly replace lost objects of the kept log is not seen by the listing. `archive verify` finds the damage.
+
+Counted in `crates/checker/tests/checker/cost.rs`, with parts of two blocks so that history grows old quickly:
+
+| Keys | Listings | Reads | Bytes |
+|---|---|---|---|
+| 20,200 | 86 | 322 | 1.29 MB |
+| 40,400 | 126 | 532 | 2.11 MB |
+
+The difference is two listings for each group, one read for each overlap, and one for each epoch marker. **The ten minutes for a year are calculated from those counts, and were not
+measured on a real store.** The time is linear in keys, so a year at a million entries a second (700 million keys) would take about half an hour. If that is too long, the next step
+is for the read-back statement to carry a hash of its epoch's keys, and to accept that a later write into that epoch is left to `archive verify`.
+
+Two mistakes that the tests caught: I looked for an object's successor only in the very next key, so two logs that crossed a part boundary gave an extra tip. And I first
+called both objects of an overlap suspect, which doubled the reads (410 for 200 overlaps). Only the one whose last block is covered needs it.
+
+## The record
+
+The token alone cannot tell a deliberate loss from another, since a later check has no old disks and so cannot compute the same list.
+
+| Option | Verdict |
+|---|---|
+| The list as an object in the stores, and its hash in the log | Works at every level. But the object can be lost, a restore with no store has nowhere to put it, and accepting a late loss needs a key that can write |
+| The token in the `Restored` request's client ID | Needs no new level, but has no room for the list |
+| A `GaveUp` control for each loss in a store, with the token and the tip's hash (chosen) | It changes no state, so snapshots are untouched, and `mendlog log` shows the positions |
+
+Below level 4, and for restores by the last release, the `-superseded` object stands in: a restore writes it only to stores that it has read.
+A loss that turns up after the ledger is open cannot be recorded, since the checker reads the record only as far as `Open`. `archive verify` then fails until the store is replaced.
+
+## Where the gate is
+
+| Option | Verdict |
+|---|---|
+| In `mendlog open` | The operator's arguments would define the evidence again, that machine may have no key to the stores, and the API would bypass it |
+| In the replica | The simulator would run it, but a job of minutes and 128 calls does not fit the archive's lane |
+| In the server's handling of `Open` (chosen) | Covers every client, with the cluster's own stores. The decision is still in the deterministic crate, but the simulator's opens are not gated |
+
+A check that fails on one dropped call in a million would never finish, so the commands' retrying bucket moved into the server.
