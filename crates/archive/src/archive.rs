@@ -6,6 +6,7 @@
 //! covers a block until one gives the expected hash.
 
 mod audit;
+mod inventory;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -18,6 +19,7 @@ use mendlog_store::{Address, BLOCK_SIZE, Block, BlockRef, Geometry, LedgerId, Lo
 use parking_lot::Mutex;
 
 pub use audit::ListedLog;
+pub use inventory::Stock;
 
 use crate::bucket::{list_all, list_keys};
 use crate::key::{EpochKey, Prefix};
@@ -86,7 +88,7 @@ struct Cache {
     /// The other incarnations in the bucket, newest first, as of the last listing.
     others: Vec<Prefix>,
     /// The objects that could not be read, by key. See [`Archive::take_unreadable`].
-    unreadable: BTreeMap<String, Outage>,
+    unreadable: BTreeMap<String, (Address, Outage)>,
 }
 
 /// An incarnation whose log is the same as this incarnation's for the first `shared_blocks` blocks.
@@ -169,8 +171,9 @@ impl Archive {
         *self.cache.lock() = Cache::default();
     }
 
-    /// The objects of blocks that have been found unreadable since the last call, by key.
-    pub fn take_unreadable(&self) -> BTreeMap<String, Outage> {
+    /// The objects that reads by hash have found unreadable since the last call, by key. Each
+    /// comes with a block that was wanted from it.
+    pub fn take_unreadable(&self) -> BTreeMap<String, (Address, Outage)> {
         std::mem::take(&mut self.cache.lock().unreadable)
     }
 
@@ -523,6 +526,13 @@ impl Archive {
             }
             let blocks = match self.get_blocks(object, first..last + 1) {
                 Err(outage) if outage.cause == OutageCause::Unreadable => {
+                    let known = &mut self.cache.lock().unreadable;
+                    if known.len() < REMEMBERED_UNREADABLE {
+                        known.insert(
+                            object.key.clone(),
+                            (run[0].address.at(first), outage.clone()),
+                        );
+                    }
                     unreadable.insert(object.key.clone(), outage);
                     continue;
                 }
@@ -544,13 +554,6 @@ impl Archive {
         let range = offset(indexes.start)..offset(indexes.end);
         match unreadable::get(self.bucket(), &object.key, Some(range)) {
             Err(BucketError::NotFound) => Ok(Bytes::new()),
-            Err(BucketError::Unavailable(outage)) if outage.cause == OutageCause::Unreadable => {
-                let known = &mut self.cache.lock().unreadable;
-                if known.len() < REMEMBERED_UNREADABLE {
-                    known.insert(object.key.clone(), outage.clone());
-                }
-                Err(outage)
-            }
             other => other.map_err(BucketError::into_outage),
         }
     }

@@ -25,7 +25,7 @@ mod reader;
 mod roster;
 mod unreadable;
 
-pub use archive::{Archive, ListedEpochMarker, ListedLog, Miss};
+pub use archive::{Archive, ListedEpochMarker, ListedLog, Miss, Stock};
 pub use bucket::{Bucket, BucketError, Outage, OutageCause, PutMode, Task};
 pub use key::{Object, part_blocks};
 pub use memory::MemoryBucket;

@@ -518,6 +518,14 @@ pub enum Event {
         /// How many blocks were uploaded again.
         blocks: u64,
     },
+    /// One object of a bucket cannot be read, although others can.
+    #[error("in {bucket}, {}; its blocks will be uploaded again from another copy", outage.detail)]
+    ObjectUnreadable {
+        /// The bucket's name.
+        bucket: String,
+        /// The failure, whose detail names the object.
+        outage: Outage,
+    },
     /// A bucket now holds the checkpoint at the end of an epoch (a base checkpoint), and all
     /// history before it.
     #[error("the first {epochs} epochs have been uploaded to {bucket}")]

@@ -175,6 +175,8 @@ pub struct Tuning {
     /// The disk space to keep in reserve. With fewer free bytes than this, a replica reports its
     /// disk as full. With fewer than half as many, it stops growing its log and tables.
     pub reserve_bytes: u64,
+    /// Whether history may be deleted from the disk although the archive has only one bucket.
+    pub prunes_with_one_store: bool,
     /// The assumed accuracy of the monotonic clock. A value of 1000 means that the clock gains or
     /// loses at most one part in 1000.
     pub clock_accuracy: u64,
@@ -208,6 +210,7 @@ impl Default for Tuning {
             scrub_period: Duration::from_secs(24 * 3600),
             throttles_background_work: true,
             reserve_bytes: 512 << 20,
+            prunes_with_one_store: true,
             clock_accuracy: 1000,
             last_position: Position((1 << 45) - (1 << 32)),
         }
@@ -929,6 +932,20 @@ pub(crate) const UPLOAD_ALL_EPOCHS_WITHIN: u32 = 4;
 /// How fast the whole cluster may read from each bucket to scrub it, in bytes a second. The value
 /// comes to 2 TB a day.
 pub(crate) const ARCHIVE_SCRUB_RATE: f64 = 24e6;
+
+/// How long a replica rests after a survey of a bucket, for each listing call that it made. At this
+/// pace six replicas list a year's archive about three times a day.
+pub(crate) const SURVEY_REST_PER_LISTING: Duration = Duration::from_secs(1);
+
+/// For how long a peer's download of an epoch spares this replica its own before it prunes. It covers
+/// the differences between the replicas' clocks, and is far less than a standard epoch takes to read.
+pub(crate) const RECHECK_SHARED_FOR: Duration = Duration::from_secs(10);
+
+/// The most steps of passes that are set aside for one bucket. A pass that fails more waits.
+pub(crate) const MAX_DEFERRED_STEPS: usize = 64;
+
+/// The shortest time between two reports of the same unreadable object.
+pub(crate) const UNREADABLE_REPORT_PERIOD: Duration = Duration::from_secs(600);
 
 /// How many times, a probe period apart, a search for a base checkpoint may find objects missing
 /// before the replica replays the whole log instead. Its disk may have no room for that.

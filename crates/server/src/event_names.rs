@@ -65,6 +65,7 @@ replica_events! {
     BucketRecovered => "ArchiveStoreRecovered", "A store that was failing can be used again";
     BucketEmptied => "ArchiveStoreEmptied", "A store has lost its contents, and will be filled again";
     BucketRepaired => "ArchiveStoreRepaired", "Blocks that were missing or damaged in a store were uploaded again";
+    ObjectUnreadable => "ArchiveObjectUnreadable", "One object in a store cannot be read, and will be uploaded again";
     EpochUploaded => "EpochSealed", "An epoch of history has been uploaded in full to a store";
     EpochReadBack => "EpochReadBack", "An uploaded epoch has been read back from a store and verified";
     AwaitingArchive => "AwaitingArchive", "Only the archive may have an intact copy of a block, and it is not answering";

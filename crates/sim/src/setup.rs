@@ -158,6 +158,7 @@ impl Setup {
             scrub_period: seconds(rng.of(&[5, 20, 24 * 3600])),
             throttles_background_work: !rng.one_in(4),
             reserve_bytes: rng.of(&[64 << 10, 1 << 20, 512 << 20]),
+            prunes_with_one_store: true,
             // Let replicas assume that their clocks drift by up to one part in 25 (4%), because
             // clocks in random runs drift far more than real clocks.
             clock_accuracy: 25,

@@ -62,6 +62,10 @@ pub struct Args {
     #[arg(long, value_name = "TIME", env = "MENDLOG_KEEP", default_value = "24h")]
     #[arg(value_parser = humantime::parse_duration)]
     keep: Duration,
+    /// Delete archived history from this disk even if --archive gives only one store, which then has
+    /// the only copy. --insecure implies it
+    #[arg(long, env = "MENDLOG_PRUNE_WITH_ONE_STORE", value_parser = clap::builder::BoolishValueParser::new())]
+    prune_with_one_store: bool,
     /// Sign receipts with this Ed25519 key, as made by `openssl genpkey -algorithm ed25519`. Each
     /// replica needs its own [default: a key that the replica makes beside --tls-key, or with
     /// --insecure, in --data]
@@ -202,7 +206,10 @@ impl Args {
                 cluster,
                 me,
                 environment: self.environment(),
-                tuning: self.tuning.tuning()?,
+                tuning: mendlog_replica::Tuning {
+                    prunes_with_one_store: self.prune_with_one_store || self.security.insecure,
+                    ..self.tuning.tuning()?
+                },
                 archive: self.archive()?,
                 key_seed: mendlog_ledger::KeySeed(rand::random()),
                 uptime: None,

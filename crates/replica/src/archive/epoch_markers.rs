@@ -30,39 +30,12 @@ pub(super) struct EpochMarkers {
     verified: u32,
     /// How many listings in a row have left out the newest verified epoch marker.
     omissions: u32,
-    /// Whether the markers may have outlived their history. If so, none counts as verified until
-    /// this replica has read the bucket back from the first epoch.
-    is_in_doubt: bool,
 }
 
 impl EpochMarkers {
     /// How many different replicas must read an epoch marker back for it to count as verified.
     pub fn readers_needed(cx: &Context) -> usize {
         EPOCH_READERS.min(cx.quorums.everyone().len())
-    }
-
-    /// Forgets the markers, but not that they are in doubt.
-    pub fn forget(&mut self) {
-        *self = Self {
-            is_in_doubt: self.is_in_doubt,
-            ..Self::default()
-        };
-    }
-
-    /// Forgets the markers, and counts none as verified until [`Self::end_doubt`].
-    pub fn doubt(&mut self) {
-        self.is_in_doubt = true;
-        self.forget();
-    }
-
-    /// Whether this replica has yet to read the bucket back from the first epoch.
-    pub fn is_in_doubt(&self) -> bool {
-        self.is_in_doubt
-    }
-
-    /// Records that this replica has read the bucket back from the first epoch.
-    pub fn end_doubt(&mut self) {
-        self.is_in_doubt = false;
     }
 
     /// Handles the result of listing the bucket's epoch markers that cover at least `from` epochs.
@@ -104,7 +77,7 @@ impl EpochMarkers {
             }
             let known = self.matched.entry(epochs).or_default();
             *known = known.iter().chain(readers.iter()).collect();
-            if known.len() >= Self::readers_needed(cx) && !self.is_in_doubt {
+            if known.len() >= Self::readers_needed(cx) {
                 self.verified = self.verified.max(epochs);
             }
         }

@@ -24,6 +24,8 @@
 //! | `epoch_markers` | Tracks a bucket's epoch markers, and which replicas have read them back |
 //! | `passes` | Decides when this replica makes a pass |
 //! | `pass`, `task` | Go through an epoch's blocks, and upload those that the bucket lacks |
+//! | `inventory` | Lists old epochs, to find history that a bucket has lost |
+//! | `recorded` | Keeps the log's set of stores up to date, and proves the others whole before one is dropped |
 //! | `prune` | Decides how much archived history this replica deletes from its disk |
 //! | `removal` | Has the buckets checked again just before pruned files are removed |
 //! | `recompute` | Replays an epoch whose index every bucket has lost, and uploads the index |
@@ -39,13 +41,16 @@ mod backlog;
 mod base_finder;
 mod epoch_markers;
 mod first_look;
+mod inventory;
 mod log_audit;
 mod log_upload;
+mod news;
 mod pass;
 mod passes;
 mod probe;
 mod prune;
 mod recompute;
+mod recorded;
 mod removal;
 mod succession;
 mod target;
@@ -57,8 +62,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_archive::{Archive, BucketId, Identity, Miss, Reader};
-use mendlog_base::{Hash, Head, Instant, ReplicaId, ReplicaSet, View};
-use mendlog_ledger::Control;
+use mendlog_base::{Hash, Head, Instant, Level, ReplicaId, ReplicaSet, View};
+use mendlog_ledger::{Control, RecordStore, StoreSet};
 use mendlog_state::{ArchiveMarks, Checkpoint, Epoch};
 use mendlog_store::{Address, Damage, FileName, Store};
 
@@ -67,6 +72,7 @@ use base_finder::BaseFinder;
 use first_look::{FirstLook, Looked};
 pub(crate) use prune::{Conditions, Pruner, removable};
 use recompute::{Attempt, REPLAYING, Recompute};
+use recorded::Recorded;
 use removal::Removal;
 use succession::Lineage;
 use target::{Outcome, Target};
@@ -102,6 +108,13 @@ pub(crate) struct Archiver {
     lineage: Lineage,
     first_look: FirstLook,
     base_finder: BaseFinder,
+    recorded: Recorded,
+    /// What this replica would log about the stores, if it is the primary.
+    store_change: Option<RecordStore>,
+    /// What the operator must put right about the stores.
+    store_warning: Option<String>,
+    /// Whether pruning would leave one copy of the history, and the operator has not allowed that.
+    has_too_few_stores: bool,
 }
 
 /// The archiver's state once it knows which ledger it holds, and so which keys to use.
@@ -181,6 +194,14 @@ impl<'a> ReplicaContext<'a> {
     fn marks(&self) -> ArchiveMarks {
         marks(self.checkpoints)
     }
+
+    /// The stores that the applied log records, or else the newest checkpoint.
+    fn stores(&self) -> Arc<StoreSet> {
+        let applied = self.checkpoints.state_machine().map(|it| it.stores());
+        applied
+            .or_else(|| Some(self.checkpoints.manifest()?.stores.clone()))
+            .unwrap_or_default()
+    }
 }
 
 /// The archive's state according to the applied log: how many epochs are marked as archived, and
@@ -229,6 +250,10 @@ impl Archiver {
             lineage: Lineage::default(),
             first_look: FirstLook::default(),
             base_finder: BaseFinder::default(),
+            recorded: Recorded::default(),
+            store_change: None,
+            store_warning: None,
+            has_too_few_stores: false,
         }
     }
 
@@ -337,13 +362,14 @@ impl Archiver {
     }
 
     /// How many epochs are uploaded and read back in every bucket, according to this replica's own
-    /// listings. The count is zero while any bucket is failing. Only these epochs may be deleted
-    /// from the local disk.
+    /// listings. The count is zero while any bucket is failing, or the settings leave out a store
+    /// that the log records. Only these epochs may be deleted from the local disk.
     pub fn verified_epochs(&self) -> u32 {
         self.targets()
             .iter()
             .map(Target::verified_epochs)
             .min()
+            .filter(|_| self.recorded.absent().is_none())
             .unwrap_or(0)
     }
 
@@ -397,12 +423,14 @@ impl Archiver {
         self.continued_from.is_some() || audits.any(|it| it.outage().is_some())
     }
 
-    /// What to tell the operator about an archived index that has no intact copy. A loss of entries
-    /// is reported instead, if there is one.
+    /// What to tell the operator about an archived index that has no intact copy, unless entries
+    /// are lost too, or else about the stores.
     pub fn warning(&self) -> Option<String> {
         let is_shared = self.targets().iter().all(Target::is_shared);
         let warning = self.recompute.warning();
-        warning.filter(|_| is_shared && self.lost_block.is_none())
+        warning
+            .filter(|_| is_shared && self.lost_block.is_none())
+            .or_else(|| self.store_warning.clone())
     }
 
     /// Whether the state machine must be closed, because a replay needs its memory.
@@ -435,6 +463,9 @@ impl Archiver {
 
     /// How many epochs' files may be removed from the disk now. See [`removal`].
     pub fn removable_epochs(&self) -> u32 {
+        if self.has_too_few_stores {
+            return 0;
+        }
         self.verified_epochs().min(self.removal.epochs())
     }
 
@@ -457,7 +488,7 @@ impl Archiver {
     }
 
     /// The `Archived` entry that a primary should log, if more epochs have been verified in the
-    /// buckets than the log records.
+    /// buckets than the log records. A change to the set of stores comes first.
     ///
     /// The primary also accepts a peer's report of verified epochs. Otherwise a primary that cannot
     /// reach a bucket would stop all pruning, and the disks would fill. Trusting the report is
@@ -468,6 +499,12 @@ impl Archiver {
         peers: &Peers,
         checkpoints: &CheckpointSet,
     ) -> Option<Control> {
+        if let Some(change) = self.store_change
+            && let Some(state_machine) = checkpoints.state_machine()
+            && state_machine.stores().revision() == change.revision
+        {
+            return Some(Control::RecordStore(change));
+        }
         let buckets = self.connected.as_ref()?.targets.len();
         let peers = peers.gossip(cx).map(|(_, gossip)| &gossip.archive);
         let told = peers
@@ -485,7 +522,7 @@ impl Archiver {
             .connected
             .iter_mut()
             .flat_map(|connected| &mut connected.targets);
-        targets.for_each(|target| target.passes.request_scrub());
+        targets.for_each(Target::request_scrub);
     }
 
     /// Schedules a check of a pruned block that a read could not find in the archive, without
@@ -499,10 +536,17 @@ impl Archiver {
 
     /// Starts the probes, uploads and passes that are due. The buckets are reviewed once per
     /// [`ARCHIVE_REVIEW_PERIOD`], and after each finished job.
-    pub fn poll(&mut self, cx: &mut Context, replica: ReplicaContext) {
+    pub fn poll(&mut self, cx: &mut Context, mut replica: ReplicaContext) {
         let Some(founding) = cx.founding.filter(|_| self.is_configured()) else {
+            if cx.founding.is_some() && cx.now >= self.review_at {
+                self.review_at = cx.now + ARCHIVE_REVIEW_PERIOD;
+                self.recorded = Recorded::new(replica.stores(), &[]);
+                self.review_stores(cx, replica);
+            }
             return;
         };
+        // A rehearsal reads the history, and writes to no bucket.
+        replica.is_trusted &= !founding.is_rehearsal();
         if std::mem::replace(&mut self.was_trusted, replica.is_trusted) != replica.is_trusted {
             self.review_at = cx.now;
         }
@@ -523,6 +567,10 @@ impl Archiver {
             target.unlogged_ancestor = self.lineage.unlogged_ancestor;
             target.passed_over.clone_from(&self.lineage.passed_over);
         }
+        self.recorded = Recorded::new(replica.stores(), &connected.targets);
+        for (nth, target) in connected.targets.iter_mut().enumerate() {
+            target.set_record(self.recorded.record_of(nth));
+        }
         let lost_block = connected.review(cx, replica, &self.recompute);
         for target in &mut connected.targets {
             for (epoch, block) in target.passes.take_lost_tables() {
@@ -538,6 +586,36 @@ impl Archiver {
         self.review_loss(cx, replica, lost_block);
         self.review_cold_start(replica);
         self.review_removal(cx, replica);
+        self.review_stores(cx, replica);
+    }
+
+    /// Works out what to log about the stores, and what to tell the operator.
+    fn review_stores(&mut self, cx: &Context, replica: ReplicaContext) {
+        let level = replica
+            .checkpoints
+            .state_machine()
+            .map(|it| it.stats().level);
+        let may_log =
+            replica.is_trusted && replica.primary == Some(cx.me) && level >= Some(Level::FINALITY);
+        self.store_change = (self.connected.as_mut())
+            .and_then(|it| self.recorded.next_change(cx, replica, &mut it.targets))
+            .filter(|_| may_log);
+
+        let absent = self.recorded.absent().map(|name| {
+            format!(
+                "the ledger relies on the store {name}, which --archive leaves out, so no history is deleted; \
+                 put it back, or run `mendlog archive drop '{name}'`"
+            )
+        });
+        self.has_too_few_stores =
+            self.config.buckets.len() == 1 && !cx.tuning.prunes_with_one_store;
+        let too_few = (self.has_too_few_stores && replica.would_prune).then_some(
+            "old history stays on the disk, since one store would be its only copy; \
+             add a second store, or start with --prune-with-one-store",
+        );
+        self.store_warning = absent
+            .or_else(|| self.targets().iter().find_map(|it| it.warning(cx)))
+            .or(too_few.map(String::from));
     }
 
     /// Acts on a first look that has found the log of the cold start to be continued. A backup may
@@ -589,13 +667,13 @@ impl Archiver {
     }
 
     /// Has each bucket recheck the epoch that is to be removed next.
-    fn review_removal(&mut self, cx: &Context, replica: ReplicaContext) {
+    fn review_removal(&mut self, cx: &mut Context, replica: ReplicaContext) {
         let next = self.removal.next(pruned_epochs(cx), replica.would_prune);
         let epoch = next.and_then(|number| replica.epochs().get(number as usize));
         let is_verified = next.is_some_and(|number| number < self.verified_epochs());
         let mut is_rechecked = is_verified;
         for target in self.connected.iter_mut().flat_map(|it| &mut it.targets) {
-            is_rechecked &= target.passes.recheck(cx, epoch, is_verified);
+            is_rechecked &= target.recheck(cx, epoch, is_verified);
         }
         self.removal.is_next_rechecked = is_rechecked;
     }
@@ -709,6 +787,7 @@ impl Archiver {
             ended_epochs: checkpoints.epochs().len() as u32,
             archived_epochs: marks(checkpoints).archived_epochs,
             loss: self.loss(checkpoints).filter(|_| is_halted),
+            recorded: self.recorded.records().to_vec(),
             buckets,
         })
     }

@@ -7,7 +7,7 @@ use mendlog_base::{Instant, ReplicaId};
 use mendlog_state::{Checkpoint, Epoch};
 use mendlog_store::{Address, Damage, Flaw};
 
-use super::task::{Failure, Task, Work};
+use super::task::{EpochContents, Failure, Task, Work};
 use crate::config::{CONCLUSIVE_TRIES, MAX_PASS_RETRY_WAIT, PASS_RETRY_STEP, PASS_STALL_TIMEOUT};
 
 /// A pass that is under way.
@@ -23,6 +23,8 @@ pub(super) struct Pass {
     /// `epochs` is how many epochs the next epoch marker will cover, and the pass is dropped once
     /// that marker exists.
     pub is_for_log_tail: bool,
+    /// Whether a step has been skipped, because its blocks are nowhere to be had.
+    pub has_given_up: bool,
     tasks: VecDeque<Task>,
     running: usize,
     /// The steps that have failed. They are retried one at a time, and no other step starts until
@@ -93,6 +95,7 @@ impl Pass {
             epochs,
             only: None,
             is_for_log_tail: true,
+            has_given_up: false,
             tasks: tasks.into(),
             running: 0,
             failed: VecDeque::new(),
@@ -105,14 +108,36 @@ impl Pass {
         }
     }
 
-    /// Creates a pass over one epoch's log and the tables that are pruned with it.
-    pub fn over_history(id: u64, now: Instant, epoch: Epoch) -> Self {
+    /// Creates a pass over one epoch's log and the tables that are pruned with it, which the step
+    /// `first` lists.
+    pub fn over_history(id: u64, now: Instant, epoch: Epoch, first: Work) -> Self {
         let task = |epoch, work| Task { epoch, work };
-        let tasks = vec![task(Some(epoch), Work::ListEpoch(epoch))];
+        let tasks = vec![task(Some(epoch), first)];
         Self {
             is_for_log_tail: false,
             finish: Some(task(None, Work::Identify)),
             ..Self::over_log_tail(id, now, epoch.number + 1, tasks)
+        }
+    }
+
+    /// Creates a pass over all that a bucket should hold because of one epoch.
+    pub fn over_contents(id: u64, now: Instant, me: ReplicaId, contents: EpochContents) -> Self {
+        let EpochContents { epoch, earlier, .. } = contents;
+        let mut pass = Self::over_history(id, now, epoch, Work::ListEpoch(epoch));
+        if contents.is_marked {
+            let base = epoch.base;
+            let task = |work| Task { epoch: None, work };
+            pass.tasks.push_back(task(Work::ListBase { base, earlier }));
+            pass.finish = Some(task(Work::Finish(base, me)));
+        }
+        pass
+    }
+
+    /// Creates a pass that tries these steps of earlier passes again.
+    pub fn over_steps(id: u64, now: Instant, tasks: Vec<Task>) -> Self {
+        Self {
+            is_for_log_tail: false,
+            ..Self::over_log_tail(id, now, u32::MAX, tasks)
         }
     }
 
@@ -239,6 +264,7 @@ impl Pass {
         if self.is_retrying {
             return false;
         }
+        self.has_given_up = true;
         let skipped = self.failed.pop_front();
         let lacks_table = self
             .obstacle

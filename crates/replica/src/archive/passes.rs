@@ -1,5 +1,6 @@
 //! Decides which passes this replica makes over one bucket: to upload an epoch, to
-//! read an epoch back, to scrub, and to recheck an epoch before deleting it.
+//! read an epoch back, to scrub, to recheck an epoch before deleting it, to mend one that the bucket
+//! has lost, and to prove one whole before another store is dropped.
 //!
 //! Each base checkpoint is uploaded by one replica and read back by two. A replica starts a pass
 //! when its turn comes, unless enough other replicas gossip that they are already making that pass.
@@ -13,19 +14,29 @@ use mendlog_store::{Address, BlockRef, Damage, Flaw};
 
 use super::epoch_markers::EpochMarkers;
 use super::pass::{Obstacle, Pass};
-use super::task::{Failure, Goal, Progress, Task, list_log};
+use super::task::{EpochContents, Failure, Goal, Progress, Task, Work, list_log};
 use super::turns::BucketPeers;
 use super::{Pacer, ReplicaContext, draw};
 use crate::Event;
-use crate::config::{ARCHIVE_SCRUB_RATE, MAX_PASS_STEPS, UPLOAD_ALL_EPOCHS_WITHIN};
+use crate::config::{
+    ARCHIVE_SCRUB_RATE, BUCKET_PROBE_PERIOD, MAX_DEFERRED_STEPS, MAX_PASS_STEPS,
+    UPLOAD_ALL_EPOCHS_WITHIN,
+};
 use crate::context::Context;
 
-const GOALS: [Goal; 4] = [Goal::Upload, Goal::ReadBack, Goal::Scrub, Goal::Recheck];
+const GOALS: [Goal; 6] = [
+    Goal::Upload,
+    Goal::ReadBack,
+    Goal::Scrub,
+    Goal::Recheck,
+    Goal::Mend,
+    Goal::Prove,
+];
 
 /// This replica's passes over one bucket.
 pub(super) struct Passes {
     /// The state of this replica's pass for each [`Goal`], indexed by goal.
-    slots: [Slot; 4],
+    slots: [Slot; GOALS.len()],
     numbered: u64,
     /// The position of the archive scrub: how many epochs the last scrubbed epoch marker covers.
     /// The scrub continues with the next marker. It is `None` until a random starting point has
@@ -47,6 +58,30 @@ pub(super) struct Passes {
     rechecked: Option<u32>,
     /// The blocks of tables that passes have just given up, each with the number of its epoch.
     lost_tables: Vec<(u32, BlockRef)>,
+    deferred: Deferred,
+    /// The revision of the set of stores for which the proof's pass was begun.
+    proof_revision: u32,
+}
+
+/// The steps that need a block whose every other copy is unreadable or out of reach. They are set
+/// aside, so that the rest of the bucket is still scrubbed and mended, and are tried again later.
+#[derive(Default)]
+struct Deferred {
+    tasks: Vec<Task>,
+    /// A block that one of them needs. It is `None` once all have succeeded.
+    block: Option<Address>,
+    /// Whether the pass for [`Goal::Mend`] is trying them again.
+    is_retrying: bool,
+    retry_at: Instant,
+}
+
+/// How a pass over one epoch ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Ending {
+    /// The bucket now has every block.
+    Whole,
+    /// Some blocks are in no bucket.
+    GaveUp,
 }
 
 #[derive(Default)]
@@ -62,6 +97,8 @@ struct Slot {
     abandoned_epochs: u32,
     /// Whether the pass has just failed to find one of the base checkpoint's own tables.
     lacks_base: bool,
+    /// The `epochs` of the last pass that ran to its end, and how it ended.
+    ended: Option<(u32, Ending)>,
 }
 
 /// A step to run as a job.
@@ -98,6 +135,8 @@ impl Passes {
             missing: None,
             rechecked: None,
             lost_tables: Vec::new(),
+            deferred: Deferred::default(),
+            proof_revision: 0,
         }
     }
 
@@ -111,6 +150,7 @@ impl Passes {
             };
         }
         self.to_patch.clear();
+        self.deferred = Deferred::default();
         self.missing = None;
         self.rechecked = None;
         if self.is_scrub_requested {
@@ -140,22 +180,85 @@ impl Passes {
         self.to_patch = holes;
     }
 
-    /// Rechecks the epoch that is to be removed next, if any, and returns whether that is done.
-    /// `is_verified` says whether every bucket is healthy and has that epoch verified. If not, no
-    /// recheck begins, and a finished one is forgotten, since it would be old when it was used.
-    pub fn recheck(&mut self, cx: &Context, epoch: Option<&Epoch>, is_verified: bool) -> bool {
-        let number = epoch.map(|epoch| epoch.number);
+    /// Abandons the recheck of any epoch but this one, and forgets a finished one unless the epoch
+    /// `is_verified`. Returns whether a finished one is left.
+    pub fn keep_recheck(&mut self, number: Option<u32>, is_verified: bool) -> bool {
         let slot = &mut self.slots[Goal::Recheck as usize];
         slot.pass.take_if(|pass| Some(pass.epochs - 1) != number);
         self.rechecked
             .take_if(|&mut it| Some(it) != number || !is_verified);
-        if let Some(&epoch) = epoch.filter(|_| is_verified && self.rechecked.is_none())
-            && slot.pass.is_none()
-        {
-            self.numbered += 1;
-            slot.pass = Some(Pass::over_history(self.numbered, cx.now, epoch));
-        }
         self.rechecked.is_some()
+    }
+
+    /// Begins a recheck with this step, unless one is under way. Returns whether it did.
+    pub fn begin_recheck(&mut self, cx: &Context, epoch: Epoch, first: Work) -> bool {
+        let pass = &mut self.slots[Goal::Recheck as usize].pass;
+        let is_idle = pass.is_none();
+        if is_idle {
+            self.numbered += 1;
+            *pass = Some(Pass::over_history(self.numbered, cx.now, epoch, first));
+        }
+        is_idle
+    }
+
+    /// Mends an epoch, if one is given, and returns how that ended. Otherwise it tries the deferred
+    /// steps again when they are due.
+    pub fn mend(&mut self, cx: &Context, contents: Option<EpochContents>) -> Option<Ending> {
+        let deferred = &mut self.deferred;
+        let slot = &mut self.slots[Goal::Mend as usize];
+        if slot.pass.is_none() {
+            deferred.block.take_if(|_| deferred.tasks.is_empty());
+            deferred.is_retrying =
+                deferred.block.is_some() && contents.is_none() && cx.now >= deferred.retry_at;
+            if deferred.is_retrying {
+                self.numbered += 1;
+                let tasks = std::mem::take(&mut deferred.tasks);
+                slot.pass = Some(Pass::over_steps(self.numbered, cx.now, tasks));
+            }
+        }
+        if deferred.is_retrying {
+            return None;
+        }
+        let ending = self.cover(cx, Goal::Mend, contents);
+        self.slots[Goal::Mend as usize].ended = None;
+        ending
+    }
+
+    /// Downloads an epoch, if one is given, and returns how that ended. Work that was done for
+    /// another `revision` of the set of stores does not count.
+    pub fn prove(
+        &mut self,
+        cx: &Context,
+        revision: u32,
+        contents: Option<EpochContents>,
+    ) -> Option<Ending> {
+        if std::mem::replace(&mut self.proof_revision, revision) != revision {
+            self.cover(cx, Goal::Prove, None);
+        }
+        self.cover(cx, Goal::Prove, contents)
+    }
+
+    /// Keeps the pass for `goal` on this epoch, or on none, and returns how it ended.
+    fn cover(
+        &mut self,
+        cx: &Context,
+        goal: Goal,
+        contents: Option<EpochContents>,
+    ) -> Option<Ending> {
+        let epochs = contents.map(|it| it.epoch.number + 1);
+        let slot = &mut self.slots[goal as usize];
+        slot.pass.take_if(|pass| Some(pass.epochs) != epochs);
+        slot.ended.take_if(|it| Some(it.0) != epochs);
+        if slot.pass.is_none() && slot.ended.is_none() {
+            self.numbered += 1;
+            slot.pass = Some(Pass::over_contents(self.numbered, cx.now, cx.me, contents?));
+        }
+        slot.ended.map(|it| it.1)
+    }
+
+    /// A block that the bucket lacks, and that cannot be had from anywhere at present.
+    pub fn unmended(&self) -> Option<Address> {
+        self.deferred.block.or(self.missing.map(|it| it.1))
     }
 
     /// If this replica's pass for `goal` is making progress, the number of epochs that the pass
@@ -228,7 +331,7 @@ impl Passes {
                 Goal::Upload => (epoch_markers.uploaded(), replica.epochs().len() as u32),
                 Goal::ReadBack => (epoch_markers.verified(), epoch_markers.uploaded()),
                 Goal::Scrub if pass.is_for_log_tail => (epoch_markers.verified(), 0),
-                Goal::Scrub | Goal::Recheck => (0, 0),
+                Goal::Scrub | Goal::Recheck | Goal::Mend | Goal::Prove => (0, 0),
             };
             if let Some(obstacle) = pass.obstacle().filter(|it| !is_local(replica, it)) {
                 let is_accepted = obstacle.epoch.number < replica.marks().loss_accepted_epochs;
@@ -251,6 +354,14 @@ impl Passes {
             }
             if goal == Goal::Recheck && pass.is_done() {
                 self.rechecked = Some(pass.epochs - 1);
+            }
+            if pass.is_done() {
+                let ending = if pass.has_given_up {
+                    Ending::GaveUp
+                } else {
+                    Ending::Whole
+                };
+                slot.ended = Some((pass.epochs, ending));
             }
             if gives_up || pass.is_done() || pass.epochs <= reached {
                 slot.pass = None;
@@ -319,16 +430,6 @@ impl Passes {
             bucket_peers,
             ..
         } = bucket_state;
-        if epoch_markers.is_in_doubt() {
-            // The statements in the bucket may be older than the damage, so nobody else's count.
-            let epochs = epoch_markers.uploaded();
-            let abandoned = self.slots[Goal::ReadBack as usize].abandoned_epochs;
-            return (epochs > abandoned).then_some(Wanted {
-                from: 0,
-                epochs,
-                waits: 0,
-            });
-        }
         let ours = epoch_markers
             .after(epoch_markers.verified())
             .rfind(|(_, readers)| readers.contains(cx.me));
@@ -493,8 +594,9 @@ impl Passes {
         pacer: &mut Pacer,
         rate: Option<f64>,
     ) -> Option<Step> {
-        let [upload, read_back, _, recheck] = &self.slots;
-        let free_steps = MAX_PASS_STEPS - upload.jobs - read_back.jobs - recheck.jobs;
+        let [upload, read_back, scrub, ..] = &self.slots;
+        let jobs: usize = self.slots.iter().map(|slot| slot.jobs).sum();
+        let free_steps = MAX_PASS_STEPS - (jobs - scrub.jobs);
         let is_shared = upload.pass.is_some() && read_back.pass.is_some();
         for (goal, slot) in GOALS.into_iter().zip(&mut self.slots) {
             let is_wanted = only.is_none_or(|only| only == goal);
@@ -552,12 +654,25 @@ impl Passes {
                 }
                 pass.on_success(cx.now, std::mem::take(&mut progress.tasks));
             }
+            Err(Failure::Damage(damage))
+                if damage.flaw == Flaw::Unreachable
+                    && matches!(step.goal, Goal::Scrub | Goal::Mend)
+                    && !pass.is_for_log_tail
+                    && pass.obstacle().is_none()
+                    && self.deferred.tasks.len() < MAX_DEFERRED_STEPS =>
+            {
+                self.deferred.tasks.push(step.task);
+                self.deferred.block = Some(damage.block.address);
+                self.deferred.retry_at = cx.now + BUCKET_PROBE_PERIOD;
+                pass.on_success(cx.now, Vec::new());
+            }
             Err(failure) => {
                 let is_base_file = step.task.is_for_base();
                 pass.on_failure(cx.now, step.task, failure);
                 if let (true, &Failure::Damage(Damage { block, flaw })) = (is_base_file, failure) {
                     slot.lacks_base = true;
-                    if step.goal == Goal::Scrub && flaw != Flaw::Unreachable {
+                    let is_old = matches!(step.goal, Goal::Scrub | Goal::Mend | Goal::Prove);
+                    if is_old && flaw != Flaw::Unreachable {
                         cx.event(Event::ArchivedBlockGivenUp(block.address));
                         pass.skip(cx.now);
                     }

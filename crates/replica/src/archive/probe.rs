@@ -73,8 +73,6 @@ pub(super) struct ProbeRequest {
     pub known: Option<BucketId>,
     /// How many epochs the newest verified epoch marker covered at the last probe.
     pub verified: u32,
-    /// How many segments an older epoch marker covers, if the listing must reach back to it.
-    pub watched: Option<u32>,
     /// How many log blocks the bucket is known to have held before this probe.
     pub uploaded: u64,
     /// This replica's base checkpoints, oldest first, for finding the parent incarnation. The list
@@ -165,7 +163,7 @@ impl ProbeRequest {
         }
         let from = if is_new { 0 } else { self.verified };
         let first = from.saturating_mul(found.geometry.epoch_segments());
-        let epoch_markers = archive.epoch_markers(first.min(self.watched.unwrap_or(first)))?;
+        let epoch_markers = archive.epoch_markers(first)?;
         let marked = epoch_markers.last().map_or(0, |marker| marker.segments);
         let was_emptied = is_new
             && (marked / found.geometry.epoch_segments() < self.verified

@@ -2,7 +2,7 @@
 //!
 //! An epoch is read back when it is uploaded, and may be deleted a day later. A bucket can lose
 //! objects in between, and the replicas all delete at about the same time. So just before a replica
-//! prunes an epoch, it downloads that epoch from each bucket, checks it by hash, and
+//! prunes an epoch, it or a peer downloads that epoch from each bucket, checks it by hash, and
 //! uploads whatever is lacking. This *recheck* is made for one epoch at a time, so that its result
 //! is used while it is fresh. If the floor has risen without one, as it does on the peers' word, the
 //! recheck comes before the files are removed.

@@ -9,16 +9,21 @@
 //! A bucket that only this replica sees, such as a bare mount point, is reported as `unshared`.
 //! One that is the other bucket under a second URL is reported as `duplicate`.
 
+mod recheck;
+mod wholeness;
+
 use std::time::Duration;
 
-use mendlog_archive::{
-    Addresses, Archive, BucketId, Identity, ListedEpochMarker, Outage, OutageCause,
-};
+use mendlog_archive::{Addresses, Archive, BucketId, Identity, Outage, OutageCause};
 use mendlog_base::{Instant, ReplicaSet};
 use mendlog_store::{Address, Damage, Flaw, Store, Table};
 
+use recheck::Rechecks;
+use wholeness::Wholeness;
+
 use super::backlog::Backlog;
 use super::epoch_markers::EpochMarkers;
+use super::inventory::Surveyed;
 use super::log_audit::{Audited, LogAudit};
 use super::log_upload::LogUpload;
 use super::passes::{BucketState, Passes, Step};
@@ -48,9 +53,6 @@ pub(super) struct Target {
     pub addresses: Option<Addresses>,
     /// The bucket's ID, or `None` unless it is known to belong to this ledger.
     id: Option<BucketId>,
-    /// The last ID that the bucket was known by, even if it has been forgotten since.
-    last_id: Option<BucketId>,
-    inherited: Option<Inherited>,
     probe: Probing,
     /// This replica's lineage, once it is known. See [`succession`](super::succession).
     pub lineage: Option<u64>,
@@ -92,6 +94,8 @@ pub(super) struct Target {
     hole: Option<(LogEnd, Instant)>,
     epoch_markers: EpochMarkers,
     pub passes: Passes,
+    wholeness: Wholeness,
+    rechecks: Rechecks,
     pacer: Pacer,
     /// How many epoch markers and read-back statements this replica has written.
     marker_writes: u32,
@@ -99,14 +103,6 @@ pub(super) struct Target {
     /// written. A change in the total triggers a probe.
     peers_marker_writes: u64,
     counters: BucketCounters,
-}
-
-/// The newest epoch marker that a bucket had when its ID changed. Whatever deleted the identity
-/// object may still be deleting, so probes watch for this marker to go too.
-struct Inherited {
-    segments: u32,
-    /// How many listings in a row have left it out.
-    omissions: u32,
 }
 
 /// How a bucket is related to an earlier one in the configuration that has the same ID.
@@ -181,6 +177,8 @@ pub(super) enum Outcome {
     },
     /// Whether the bucket is the same as its [`Twin`].
     Compared(Result<bool, Outage>),
+    /// A survey of the epoch with this number has ended.
+    Surveyed(u32, Result<Surveyed, Outage>),
     Stepped(Box<(Step, Progress, Result<(), Failure>)>),
 }
 
@@ -201,8 +199,6 @@ impl Target {
             identity,
             addresses: None,
             id: None,
-            last_id: None,
-            inherited: None,
             probe: Probing::default(),
             lineage: None,
             unlogged_ancestor: None,
@@ -227,6 +223,8 @@ impl Target {
             hole: None,
             epoch_markers: EpochMarkers::default(),
             passes: Passes::new(cx),
+            wholeness: Wholeness::default(),
+            rechecks: Rechecks::default(),
             pacer: Pacer::default(),
             marker_writes: 0,
             peers_marker_writes: 0,
@@ -284,14 +282,19 @@ impl Target {
     /// How many epochs are verified in this bucket. It is 0 unless the bucket is healthy and its
     /// last listing still showed the newest verified epoch marker.
     pub fn verified_epochs(&self) -> u32 {
-        let is_current =
-            self.health == BucketHealth::Healthy && self.epoch_markers.omissions() == 0;
-        // Until it is known to be a second bucket, it is no second copy of the history.
-        if is_current && matches!(self.twin, Twin::None | Twin::Copy) {
+        if self.is_usable() {
             self.epoch_markers.verified()
         } else {
             0
         }
+    }
+
+    /// Whether the bucket is healthy, and counts as a copy of the history.
+    pub fn is_usable(&self) -> bool {
+        let is_current =
+            self.health == BucketHealth::Healthy && self.epoch_markers.omissions() == 0;
+        // Until it is known to be a second bucket, it is no second copy of the history.
+        is_current && matches!(self.twin, Twin::None | Twin::Copy)
     }
 
     /// What to tell peers about this bucket, or `None` unless its probes show that it belongs to
@@ -323,7 +326,7 @@ impl Target {
             .map(|at| cx.now - at);
         BucketStatus {
             name: self.name(),
-            health: self.health.clone(),
+            health: self.reported_health(cx),
             lag: waited.map_or(Duration::ZERO, |waited| {
                 waited + backlog.waited_before_start(end)
             }),
@@ -352,6 +355,7 @@ impl Target {
         self.audit.review(cx, replica);
         self.update_health(cx);
         self.epoch_markers.match_with(cx, replica.epochs());
+        self.review_wholeness(cx, replica);
         let may_write = replica.is_trusted && self.probes.outage().is_none();
         self.is_fit = may_write
             && replica.checkpoints.gap.is_none()
@@ -361,6 +365,8 @@ impl Target {
             && !self.audit.may_be_ahead()
             && !self.log.is_overdue(cx);
         let bucket_peers = BucketPeers::of(cx, replica, ids, self.nth, self.is_fit);
+        self.rechecks.rank = (ids[0] != ids[1])
+            .then(|| bucket_peers.rank(pruned_epochs(cx).into(), ReplicaSet::NONE));
         let is_outnumbered = self.id.is_some() && bucket_peers.is_outnumbered();
         self.outnumbered_since = is_outnumbered.then(|| self.outnumbered_since.unwrap_or(cx.now));
         self.is_shared = self.id.is_some() && bucket_peers.peers.len() + 1 >= cx.quorums.majority();
@@ -557,7 +563,6 @@ impl Target {
             addresses: self.addresses.clone(),
             known: self.id,
             verified: self.epoch_markers.verified(),
-            watched: self.inherited.as_ref().map(|it| it.segments),
             uploaded: self.log.end().blocks,
         };
         self.spawn(cx, "probe bucket", move |store, archive| {
@@ -636,6 +641,7 @@ impl Target {
             is_stale,
         };
         self.passes.plan(cx, replica, bucket_state);
+        self.poll_inventory(cx, replica, sources, id);
         self.start_steps(cx, replica, sources, id, None);
     }
 
@@ -652,23 +658,29 @@ impl Target {
             .passes
             .next_step(cx, only, &mut self.pacer, replica.rate)
         {
-            let tools = Tools {
-                store: sources.store.clone(),
-                reader: sources.reader.clone(),
-                archive: self.archive.clone(),
-                id,
-            };
+            let tools = self.tools(sources, id);
             let name = match step.goal {
                 Goal::Upload => "upload epoch",
                 Goal::ReadBack => "read epoch back",
                 Goal::Scrub => "scrub archive",
                 Goal::Recheck => "recheck epoch",
+                Goal::Mend => "mend epoch",
+                Goal::Prove => "prove epoch",
             };
             self.spawn(cx, name, move |_, _| {
                 let mut progress = Progress::default();
                 let result = step.task.run(step.goal, &tools, &mut progress);
                 Outcome::Stepped(Box::new((step, progress, result)))
             });
+        }
+    }
+
+    fn tools(&self, sources: &Sources, id: BucketId) -> Tools {
+        Tools {
+            store: sources.store.clone(),
+            reader: sources.reader.clone(),
+            archive: self.archive.clone(),
+            id,
         }
     }
 
@@ -703,6 +715,10 @@ impl Target {
                     Ok(false) => Twin::Copy,
                     Err(_) => Twin::Due(cx.now + BUCKET_PROBE_PERIOD),
                 };
+                None
+            }
+            Outcome::Surveyed(epoch, result) => {
+                self.on_surveyed(cx, epoch, result);
                 None
             }
             Outcome::Stepped(stepped) => self.on_stepped(cx, stepped.0, stepped.1, stepped.2),
@@ -762,10 +778,6 @@ impl Target {
                     self.id = Some(id);
                     self.log.reset(cx.now);
                 }
-                if self.has_cause_for_doubt(id, &epoch_markers) {
-                    self.epoch_markers.doubt();
-                    self.passes.reset();
-                }
                 self.epoch_markers.on_listed(cx, from, &epoch_markers);
                 if self.epoch_markers.omissions() >= EPOCH_MARKER_OMISSIONS_TO_RESET {
                     cx.event(Event::BucketEmptied(self.name()));
@@ -778,30 +790,13 @@ impl Target {
         None
     }
 
-    /// Whether a listing shows that the bucket's markers may have outlived their history: either
-    /// the bucket has a new ID and old markers, or the newest of those has now gone.
-    fn has_cause_for_doubt(&mut self, id: BucketId, listed: &[ListedEpochMarker]) -> bool {
-        if self.last_id.replace(id).is_some_and(|last| last != id) {
-            self.inherited = listed.last().map(|marker| Inherited {
-                segments: marker.segments,
-                omissions: 0,
-            });
-            return self.inherited.is_some();
-        }
-        let gone = self.inherited.take_if(|it| {
-            let is_there = listed.iter().any(|marker| marker.segments == it.segments);
-            it.omissions = if is_there { 0 } else { it.omissions + 1 };
-            it.omissions >= EPOCH_MARKER_OMISSIONS_TO_RESET
-        });
-        gone.is_some()
-    }
-
     /// Drops all that is known of the bucket's contents.
     fn forget(&mut self) {
         self.id = None;
         self.log = LogUpload::default();
         self.audit = LogAudit::default();
-        self.epoch_markers.forget();
+        self.epoch_markers = EpochMarkers::default();
+        self.wholeness.forget();
         self.passes.reset();
     }
 
@@ -870,6 +865,7 @@ impl Target {
         if let Some(first) = progress.first_uploaded {
             self.writes = Streak::default();
             if goal != Goal::Upload {
+                self.on_repaired(&step);
                 self.counters.repaired_blocks += progress.uploaded;
                 cx.event(Event::BucketRepaired {
                     bucket: self.name(),
@@ -888,7 +884,9 @@ impl Target {
             .on_step(cx, step, result.as_ref().map(|()| &mut progress));
         match result {
             Ok(()) => {
-                if let Some(base) = finished.filter(|_| is_current && goal != Goal::Scrub) {
+                if let Some(base) =
+                    finished.filter(|_| is_current && matches!(goal, Goal::Upload | Goal::ReadBack))
+                {
                     self.on_marker_written(cx, goal, base.manifest);
                 }
                 None
@@ -916,8 +914,6 @@ impl Target {
                 .add(epochs, manifest.root, ReplicaSet::NONE);
             cx.event(Event::EpochUploaded { bucket, epochs });
         } else {
-            // Doubt abandons every pass, and each read-back that begins in doubt covers all epochs.
-            self.epoch_markers.end_doubt();
             self.epoch_markers
                 .add(epochs, manifest.root, ReplicaSet::NONE.with(cx.me));
             cx.event(Event::EpochReadBack { bucket, epochs });

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use mendlog_archive::{Archive, BucketId, EpochMarker, Outage, Reader};
+use mendlog_archive::{Archive, BucketId, EpochMarker, Outage, Reader, Stock};
 use mendlog_base::ReplicaId;
 use mendlog_datadir::walk::last_block;
 use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex};
@@ -33,6 +33,10 @@ pub(super) enum Goal {
     Scrub,
     /// Verify an epoch's history once more, just before this replica deletes its own copy.
     Recheck,
+    /// Verify an epoch that the bucket seems to have lost some of, and fill it again.
+    Mend,
+    /// Verify an epoch because another store is to be dropped.
+    Prove,
 }
 
 /// One step of a pass.
@@ -55,6 +59,9 @@ pub(super) enum Work {
     },
     /// Lists an epoch's tables and log.
     ListEpoch(Epoch),
+    /// Checks that the bucket lists objects for all of an epoch's tables and log. If it does not,
+    /// [`Self::ListEpoch`] follows.
+    ListObjects(Epoch),
     /// Checks some blocks of a table.
     Table(Table, Range<u64>),
     /// Checks some blocks of a segment's log.
@@ -69,6 +76,49 @@ pub(super) enum Work {
     Tail(Vec<BlockRef>),
     /// Writes the epoch marker or the read-back statement, once every other step has succeeded.
     Finish(Checkpoint, ReplicaId),
+}
+
+/// All that a bucket should hold because of one epoch.
+#[derive(Clone, Copy)]
+pub(super) struct EpochContents {
+    pub epoch: Epoch,
+    /// Whether the bucket has an epoch marker for the base checkpoint at the epoch's end.
+    pub is_marked: bool,
+    /// The base checkpoint of the epoch marker before that one.
+    pub earlier: Option<Checkpoint>,
+}
+
+impl EpochContents {
+    /// Looks for all of it in the bucket's listings. It counts as incomplete if a table that names the
+    /// others cannot be read.
+    pub fn list(&self, tools: &Tools) -> Result<Stock, Outage> {
+        match self.ranges(tools) {
+            Ok(ranges) => tools.archive.list_stock(&ranges),
+            Err(_) => Ok(Stock {
+                is_complete: false,
+                calls: 0,
+            }),
+        }
+    }
+
+    /// The first block and the length of each table, and of each part of the log.
+    fn ranges(&self, tools: &Tools) -> Result<Vec<(Address, u64)>, Damage> {
+        let Self { epoch, earlier, .. } = *self;
+        let mut tables = vec![epoch.table];
+        tables.extend(epoch.segments(&tools.store)?.iter().map(|it| it.table));
+        if self.is_marked {
+            tables.extend(new_tables(tools, epoch.base, earlier)?.map(|it| it.0));
+        }
+        let log = parts(
+            tools.archive.part_blocks(),
+            epoch.start.blocks..epoch.end.blocks,
+        );
+        let log = log.map(|it| (Address::Log(it.start), it.end - it.start));
+        let tables = tables
+            .iter()
+            .map(|it| (Address::Table(it.name, 0), it.blocks()));
+        Ok(log.chain(tables).collect())
+    }
 }
 
 /// What a step did.
@@ -192,6 +242,11 @@ impl Task {
             Err(Failure::Damage(damage)) if damage.flaw != Flaw::Unreachable => {
                 Err(self.classify(damage, tools))
             }
+            // The bucket lacks the block only if it is not itself the one that is out of reach.
+            Err(Failure::Damage(damage)) if matches!(goal, Goal::Scrub | Goal::Mend) => {
+                tools.archive.expect_bucket(tools.id)?;
+                Err(damage.into())
+            }
             other => other,
         }
     }
@@ -201,6 +256,19 @@ impl Task {
         match &self.work {
             &Work::ListBase { base, earlier } => progress.tasks = list_base(tools, base, earlier)?,
             Work::ListEpoch(epoch) => progress.tasks = list_epoch(tools, epoch)?,
+            &Work::ListObjects(epoch) => {
+                let contents = EpochContents {
+                    epoch,
+                    is_marked: false,
+                    earlier: None,
+                };
+                if !contents.list(tools)?.is_complete {
+                    progress.tasks.push(Task {
+                        epoch: self.epoch,
+                        work: Work::ListEpoch(epoch),
+                    });
+                }
+            }
             Work::Table(table, blocks) => {
                 fill(goal, tools, &table.names(store, blocks.clone())?, progress)?
             }
@@ -276,6 +344,17 @@ fn list_base(
     base: Checkpoint,
     earlier: Option<Checkpoint>,
 ) -> Result<Vec<Task>, Damage> {
+    Ok(new_tables(tools, base, earlier)?
+        .flat_map(|(table, epoch)| table_tasks(tools, table, epoch))
+        .collect())
+}
+
+/// The [`tables`] of `base` that `earlier` does not have.
+fn new_tables(
+    tools: &Tools,
+    base: Checkpoint,
+    earlier: Option<Checkpoint>,
+) -> Result<impl Iterator<Item = (Table, Option<Epoch>)>, Damage> {
     let manifest = Manifest::read_listing(&tools.store, base)?;
     let done = match earlier.map(|earlier| Manifest::read_listing(&tools.store, earlier)) {
         Some(Ok(earlier)) => tables(&earlier)
@@ -286,12 +365,9 @@ fn list_base(
         // safe.
         _ => BTreeSet::new(),
     };
-    let new = tables(&manifest)
+    Ok(tables(&manifest)
         .into_iter()
-        .filter(|(table, _)| !done.contains(&(table.name, table.root)));
-    Ok(new
-        .flat_map(|(table, epoch)| table_tasks(tools, table, epoch))
-        .collect())
+        .filter(move |(table, _)| !done.contains(&(table.name, table.root))))
 }
 
 /// The tables that a checkpoint refers to, other than its epoch tables and segment indexes. Each

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use mendlog_archive::Outage;
 use mendlog_base::Position;
+use mendlog_ledger::StoreRecord;
 
 use crate::ArchiveLoss;
 
@@ -25,6 +26,8 @@ pub struct ArchiveStatus {
     pub loss: Option<ArchiveLoss>,
     /// The state of each configured bucket, in order.
     pub buckets: Vec<BucketStatus>,
+    /// The stores that the log records.
+    pub recorded: Vec<StoreRecord>,
 }
 
 /// The state of one bucket.
@@ -57,7 +60,7 @@ pub enum BucketHealth {
     Unknown,
     /// The bucket belongs to this ledger, and answers calls.
     Healthy,
-    /// Calls to the bucket fail, or have been waiting for too long.
+    /// Calls to the bucket fail or have been waiting for too long, or it lacks history.
     Failing(Outage),
 }
 

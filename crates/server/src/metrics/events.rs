@@ -178,6 +178,9 @@ impl EventRecorder {
                     store(bucket)
                 )
             }
+            Event::ObjectUnreadable { bucket, .. } => {
+                format!("an object in {} cannot be read", store(bucket))
+            }
             Event::EpochUploaded { bucket, epochs } => {
                 format!("{} has the first {epochs} epochs", store(bucket))
             }

@@ -51,6 +51,7 @@ mod splicing;
 mod startup;
 mod state_transfer;
 mod status_timings;
+mod stores;
 mod superblock;
 mod superseded;
 mod view_change;

@@ -1,0 +1,95 @@
+//! Finds out from listings alone whether a bucket lacks any of a large set of blocks.
+
+use std::ops::Range;
+
+use mendlog_store::Address;
+
+use super::Archive;
+use crate::bucket::LIST_PAGE;
+use crate::{Bucket, BucketError, Object, Outage};
+
+/// What [`Archive::list_stock`] found.
+#[derive(Clone, Copy, Debug)]
+pub struct Stock {
+    /// Whether some object's key covers each block.
+    pub is_complete: bool,
+    /// How many listing calls were made.
+    pub calls: u32,
+}
+
+impl Archive {
+    /// Checks that this incarnation or its ancestors list an object for every block of `wanted`. Each
+    /// item is a first block and a count, within one table or one part of the log. One call covers
+    /// up to a thousand objects, however many directories they are in.
+    pub fn list_stock(&self, wanted: &[(Address, u64)]) -> Result<Stock, Outage> {
+        let mut wanted = wanted.to_vec();
+        wanted.sort_by_cached_key(|it| self.prefix.directory(self.geometry, it.0));
+        wanted.dedup();
+        let mut listed: Vec<Vec<Range<u64>>> = vec![Vec::new(); wanted.len()];
+        let mut calls = 0;
+        for ancestor in self.ancestry()? {
+            let mut pages = Pages::new(self.bucket(), ancestor.prefix.name() + "/");
+            for (&(first, _), listed) in wanted.iter().zip(&mut listed) {
+                let limit = match first {
+                    Address::Log(_) => ancestor.shared_blocks,
+                    Address::Table(..) => u64::MAX,
+                };
+                let keys = pages.keys_in(&ancestor.prefix.directory(self.geometry, first))?;
+                let objects = keys.into_iter().filter_map(Object::parse);
+                listed.extend(objects.map(|it| it.blocks.start..it.blocks.end.min(limit)));
+            }
+            calls += pages.calls;
+        }
+        let is_complete = (wanted.into_iter().zip(listed))
+            .all(|((first, count), listed)| reach(first.index(), listed) >= first.index() + count);
+        Ok(Stock { is_complete, calls })
+    }
+}
+
+/// The first index from `start` on that none of `ranges` covers.
+fn reach(start: u64, mut ranges: Vec<Range<u64>>) -> u64 {
+    ranges.sort_by_key(|it| it.start);
+    let extend = |end, it: &Range<u64>| if it.contains(&end) { it.end } else { end };
+    ranges.iter().fold(start, extend)
+}
+
+/// Lists directories in ascending order, and asks for a new page only when the last one ends too soon.
+struct Pages<'a> {
+    bucket: &'a dyn Bucket,
+    prefix: String,
+    page: Vec<String>,
+    is_last: bool,
+    calls: u32,
+}
+
+impl<'a> Pages<'a> {
+    fn new(bucket: &'a dyn Bucket, prefix: String) -> Self {
+        Self {
+            bucket,
+            prefix,
+            page: Vec::new(),
+            is_last: false,
+            calls: 0,
+        }
+    }
+
+    fn keys_in(&mut self, directory: &str) -> Result<Vec<String>, Outage> {
+        let mut keys = Vec::new();
+        loop {
+            let rest = &self.page[self.page.partition_point(|it| it.as_str() < directory)..];
+            let inside = rest.partition_point(|it| it.starts_with(directory));
+            keys.extend_from_slice(&rest[..inside]);
+            if inside < rest.len() || self.is_last {
+                return Ok(keys);
+            }
+            let after = rest.last().map_or(directory, String::as_str);
+            let page = self.bucket.list(&self.prefix, after, LIST_PAGE);
+            let page = page.map_err(BucketError::into_outage)?;
+            // A faulty bucket could otherwise be asked for the same page for ever.
+            let has_advanced = page.last().is_some_and(|it| it.as_str() > after);
+            self.is_last = page.len() < LIST_PAGE || !has_advanced;
+            self.page = page;
+            self.calls += 1;
+        }
+    }
+}

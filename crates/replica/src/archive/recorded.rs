@@ -1,0 +1,214 @@
+//! Compares this replica's buckets with the stores that the log records, and decides what the primary
+//! logs about them.
+//!
+//! A store that has lost history is recorded as incomplete, so that no restart forgets it. A store
+//! is dropped only when the primary has downloaded every epoch from the stores that stay. It logs
+//! its progress after each epoch, since that *proof* can take days, and the next primary goes on.
+
+use std::sync::Arc;
+
+use mendlog_archive::BucketId;
+use mendlog_ledger::{RecordStore, StoreName, StoreRecord, StoreSet, StoreState};
+
+use super::ReplicaContext;
+use super::passes::Ending;
+use super::target::Target;
+use crate::context::Context;
+use crate::message::ArchiveGossip;
+
+/// The log's records, each paired with the bucket that it describes.
+#[derive(Default)]
+pub(super) struct Recorded {
+    set: Arc<StoreSet>,
+    /// For each bucket, the index of its record.
+    indexes: Vec<Option<usize>>,
+    /// How many of the buckets that have no record have not shown their IDs yet.
+    unidentified: usize,
+}
+
+impl Recorded {
+    /// Pairs buckets with records by both ID and name, then by ID, and then by name. Replicas may
+    /// have different URLs for one store, a copy has its original's ID, and an emptied store has a
+    /// new one.
+    pub fn new(set: Arc<StoreSet>, targets: &[Target]) -> Self {
+        let mut indexes = vec![None; targets.len()];
+        for (by_id, by_name) in [(true, true), (true, false), (false, true)] {
+            for (nth, target) in targets.iter().enumerate() {
+                let found = (0..set.records().len()).find(|&index| {
+                    let record = &set.records()[index];
+                    !indexes.contains(&Some(index))
+                        && (!by_id || target.id() == Some(BucketId(record.id)))
+                        && (!by_name || name_of(target) == record.name)
+                });
+                indexes[nth] = indexes[nth].or(found);
+            }
+        }
+        let unpaired = targets.iter().zip(&indexes).filter(|it| it.1.is_none());
+        Self {
+            unidentified: unpaired.filter(|it| it.0.id().is_none()).count(),
+            set,
+            indexes,
+        }
+    }
+
+    /// Every record.
+    pub fn records(&self) -> &[StoreRecord] {
+        self.set.records()
+    }
+
+    /// The record of this replica's `nth` bucket.
+    pub fn record_of(&self, nth: usize) -> Option<StoreRecord> {
+        self.indexes[nth].map(|index| self.records()[index])
+    }
+
+    /// A store in use that is not in this replica's settings. One that is being dropped does not
+    /// count: it may be dead, and the disks would fill before the proof ended.
+    pub fn absent(&self) -> Option<StoreName> {
+        let mut absent = self.unpaired().filter(|it| it.state == StoreState::InUse);
+        absent.nth(self.unidentified).map(|it| it.name)
+    }
+
+    /// The records that describe none of this replica's buckets.
+    fn unpaired(&self) -> impl Iterator<Item = &StoreRecord> {
+        let records = self.records().iter().enumerate();
+        records
+            .filter(|it| !self.indexes.contains(&Some(it.0)))
+            .map(|it| it.1)
+    }
+
+    /// The change that the primary should log next, if any. It also drives the proof for a drop.
+    pub fn next_change(
+        &self,
+        cx: &Context,
+        replica: ReplicaContext,
+        targets: &mut [Target],
+    ) -> Option<RecordStore> {
+        let progress = self.prove(cx, replica, targets);
+        let (index, record) = (0..targets.len())
+            .find_map(|nth| self.describe(cx, replica, nth, &targets[nth]))
+            .or(progress)
+            .map(|(index, record)| (index, Some(record)))
+            .or_else(|| Some((self.unused(cx, replica)?, None)))?;
+        Some(RecordStore {
+            revision: self.set.revision(),
+            index: index.try_into().ok()?,
+            record,
+        })
+    }
+
+    /// The record that the `nth` bucket should have, with its index, if the log has another or none.
+    fn describe(
+        &self,
+        cx: &Context,
+        replica: ReplicaContext,
+        nth: usize,
+        target: &Target,
+    ) -> Option<(usize, StoreRecord)> {
+        let id = target.id().filter(|_| target.is_shared())?;
+        let whole = StoreRecord {
+            id: id.0,
+            name: name_of(target),
+            state: StoreState::InUse,
+            is_incomplete: false,
+        };
+        let Some(index) = self.indexes[nth] else {
+            // Wait for the end of the rolling restart that adds the store. The replicas that still
+            // lack it would otherwise warn, and hold that restart up.
+            let mut peers = replica.peers.gossip(cx);
+            let is_everywhere = peers.all(|it| most_with_id(&it.1.archive, id) > self.with_id(id));
+            let is_due = is_everywhere && target.is_usable();
+            return is_due.then_some((self.records().len(), whole));
+        };
+        let old = self.records()[index];
+        let new = if target.is_found_incomplete(cx) {
+            StoreRecord {
+                is_incomplete: true,
+                ..old
+            }
+        } else if target.is_whole(replica) {
+            StoreRecord {
+                state: old.state,
+                ..whole
+            }
+        } else {
+            old
+        };
+        (new != old).then_some((index, new))
+    }
+
+    /// Has the stores that stay read back, if this is the primary and a store is being dropped.
+    /// Returns that store's next record, with its index, once there is progress to log.
+    fn prove(
+        &self,
+        cx: &Context,
+        replica: ReplicaContext,
+        targets: &mut [Target],
+    ) -> Option<(usize, StoreRecord)> {
+        let mut records = self.records().iter().enumerate();
+        let dropping = records
+            .find_map(|(index, it)| Some((index, it.state.proven_epochs()?)))
+            .filter(|_| replica.primary == Some(cx.me));
+        let mut proven = 0;
+        let mut finished = 0;
+        for (nth, target) in targets.iter_mut().enumerate() {
+            let stays = self
+                .record_of(nth)
+                .is_some_and(|it| it.state == StoreState::InUse);
+            let is_ready = stays && target.is_whole(replica) && !target.is_incomplete(cx);
+            let epoch = dropping.map(|it| it.1).filter(|_| is_ready);
+            let is_finished = epoch.is_some_and(|it| it >= target.epochs_to_prove(replica));
+            let next = epoch.filter(|_| !is_finished);
+            let is_proven = match target.prove(cx, replica, self.set.revision(), next) {
+                None => false,
+                Some(Ending::Whole) => true,
+                // No bucket has those blocks, but a store that is not in the settings may.
+                Some(Ending::GaveUp) => {
+                    self.unpaired().all(|it| it.state == StoreState::Dropped)
+                        || epoch < Some(replica.marks().loss_accepted_epochs)
+                }
+            };
+            proven += usize::from(is_proven || is_finished);
+            finished += usize::from(is_finished);
+        }
+        let (index, epoch) = dropping?;
+        let records = self.records().iter();
+        let staying = records.filter(|it| it.state == StoreState::InUse).count();
+        let state = if finished == staying {
+            StoreState::Dropped
+        } else {
+            let proven_epochs = (proven == staying).then_some(epoch + 1)?;
+            StoreState::Dropping { proven_epochs }
+        };
+        let old = self.records()[index];
+        Some((index, StoreRecord { state, ..old }))
+    }
+
+    /// The index of a dropped store that no replica's settings name any more.
+    fn unused(&self, cx: &Context, replica: ReplicaContext) -> Option<usize> {
+        (0..self.records().len()).find(|&index| {
+            let record = &self.records()[index];
+            let id = BucketId(record.id);
+            let peers = replica.peers.gossip(cx);
+            let without = peers.filter(|it| most_with_id(&it.1.archive, id) < self.with_id(id));
+            record.state == StoreState::Dropped
+                && !self.indexes.contains(&Some(index))
+                && self.unidentified == 0
+                && without.count() == cx.peers().len()
+        })
+    }
+
+    /// How many records have this ID.
+    fn with_id(&self, id: BucketId) -> usize {
+        self.records().iter().filter(|it| it.id == id.0).count()
+    }
+}
+
+/// How many of a peer's buckets may have this ID, counting those whose IDs it does not know.
+fn most_with_id(peer: &ArchiveGossip, id: BucketId) -> usize {
+    let others = peer.buckets.iter().flatten().filter(|it| it.id != id);
+    usize::from(peer.configured).saturating_sub(others.count())
+}
+
+fn name_of(target: &Target) -> StoreName {
+    StoreName::of(target.archive().bucket().name())
+}

@@ -1,0 +1,318 @@
+//! Stores that lose history or cannot read an object, and the log's set of stores.
+
+use std::time::Duration;
+
+use mendlog_archive::OutageCause;
+use mendlog_ledger::{Control, Operation, Outcome, StoreName, StoreState};
+use mendlog_replica::Event;
+use mendlog_sim::{Cluster, Paid, Setup, millis, seconds, transfer};
+
+use crate::fixtures::*;
+use crate::pruning::{archived, pass_epochs, prune};
+
+const FIRST_PART: &str = "/log/0000000000/000/";
+
+/// A cluster that has pruned several epochs, and a payment in the first.
+fn pruned(buckets: u8) -> (Cluster, Paid) {
+    let setup = Setup {
+        buckets,
+        ..archived(6, Duration::ZERO)
+    };
+    let mut cluster = Cluster::led_by(A, setup);
+    let paid = cluster.commit(transfer(1, 2, 100));
+    prune(&mut cluster, ALL, paid.position + 80).assert_archived();
+    (cluster, paid)
+}
+
+#[track_caller]
+fn until(cluster: &mut Cluster, is_done: impl Fn(&Cluster) -> bool) -> &mut Cluster {
+    for _ in 0..600 {
+        if is_done(cluster) {
+            return cluster;
+        }
+        cluster.run_for(millis(100));
+    }
+    panic!("it never happened: {:#?}", cluster.archive_status(C));
+}
+
+fn health(cluster: &Cluster, replica: u8, nth: usize) -> &'static str {
+    cluster.archive_status(replica).buckets[nth].health.label()
+}
+
+fn all_report_incomplete(cluster: &Cluster) -> bool {
+    let warns = |it| {
+        cluster
+            .status(it)
+            .warnings
+            .concat()
+            .contains("sim://0 is incomplete")
+    };
+    (ALL.into_iter()).all(|it| health(cluster, it, 0) == "incomplete" && warns(it))
+}
+
+fn state(cluster: &Cluster, name: &str) -> Option<StoreState> {
+    let mut recorded = cluster.archive_status(C).recorded.into_iter();
+    Some(recorded.find(|it| it.name.as_str() == name)?.state)
+}
+
+fn drop_store(cluster: &mut Cluster, name: &str) -> Outcome {
+    let name = StoreName::of(name);
+    let control = Control::DropStore {
+        name,
+        cancel: false,
+    };
+    cluster.commit_all([Operation::Control(control)]).outcomes[0]
+}
+
+fn has_named(cluster: &Cluster, key: &str) -> bool {
+    cluster.has_event(|it| {
+        matches!(it, Event::ObjectUnreadable { .. }) && it.to_string().contains(key)
+    })
+}
+
+fn has_declared_a_loss(cluster: &Cluster) -> bool {
+    cluster.has_event(|it| matches!(it, Event::ArchivedEntriesLost(_)))
+}
+
+fn can_read(cluster: &mut Cluster, paid: Paid) -> bool {
+    let token = cluster.look_up(C, paid.transfer.id);
+    cluster.response(token).is_ok()
+}
+
+/// Whether the first store has the whole log in objects that can be read.
+fn is_whole(cluster: &Cluster) -> bool {
+    let bucket = cluster.bucket(0);
+    let unreadable = bucket.service().unreadable.clone();
+    let hidden: Vec<_> = (bucket.objects).with_objects(|all| {
+        all.extract_if(.., |key, _| unreadable.contains(key))
+            .collect()
+    });
+    let blocks = cluster.world.archived_blocks(0);
+    bucket.objects.with_objects(|all| all.extend(hidden));
+    blocks == cluster.world.truth.committed().len()
+}
+
+#[test]
+fn an_unreadable_object_is_named_and_rewritten_and_does_not_stop_pruning() {
+    let mut cluster = Cluster::led_by(A, archived(6, Duration::ZERO));
+    let paid = cluster.commit(transfer(1, 2, 100));
+    assert!(
+        cluster
+            .assert_archived()
+            .bucket(0)
+            .make_unreadable(FIRST_PART)
+            > 0
+    );
+
+    prune(&mut cluster, ALL, paid.position).assert_archived();
+
+    assert!(is_whole(&cluster) && has_named(&cluster, FIRST_PART));
+    assert!(!cluster.has_event(|it| matches!(it, Event::BucketFailing { .. })));
+}
+
+#[test]
+fn a_read_goes_around_an_unreadable_object_and_has_it_rewritten() {
+    let (mut cluster, paid) = pruned(2);
+    for part in 0..3 {
+        cluster
+            .bucket(0)
+            .make_unreadable(&format!("/log/0000000000/00{part}/"));
+    }
+
+    assert!(can_read(&mut cluster, paid));
+
+    let is_repaired = |it: &Event| matches!(it, Event::BucketRepaired { .. });
+    assert!(cluster.run_for(seconds(2)).has_event(is_repaired));
+    cluster.scrub(C);
+    until(&mut cluster, is_whole);
+}
+
+#[test]
+fn an_unreadable_identity_is_rewritten() {
+    let (mut cluster, _) = pruned(2);
+
+    cluster.bucket(0).make_unreadable("mendlog-identity");
+
+    until(&mut cluster, |it| {
+        it.bucket(0).service().unreadable.is_empty()
+    })
+    .assert_archived();
+}
+
+#[test]
+fn an_unreadable_only_copy_is_no_loss_and_holds_up_neither_pruning_nor_the_scrub() {
+    let (mut cluster, _) = pruned(1);
+    let later = "/log/0000000000/007/";
+    let bucket = cluster.bucket(0);
+    assert!(bucket.make_unreadable(FIRST_PART) > 0 && bucket.make_unreadable(later) > 0);
+
+    cluster.scrub(C);
+    until(&mut cluster, |it| {
+        has_named(it, later) && all_report_incomplete(it)
+    });
+    let paid = cluster.run_for(seconds(30)).commit(transfer(1, 2, 1));
+    prune(&mut cluster, ALL, paid.position);
+    assert!(all_report_incomplete(&cluster) && !has_declared_a_loss(&cluster));
+
+    bucket.service().unreadable.clear();
+    cluster.assert_archived();
+}
+
+#[test]
+fn a_store_that_loses_any_old_object_is_filled_again_without_a_scrub() {
+    for pattern in [FIRST_PART, "/log/0000000000/007/", "/tables/"] {
+        let (mut cluster, _) = pruned(2);
+        let bucket = cluster.bucket(0);
+        let key = bucket.keys(pattern).remove(0);
+        let directory = &key[..=key.rfind('/').unwrap()];
+
+        bucket.remove(directory);
+        cluster.run_for(seconds(20));
+
+        assert!(
+            is_whole(&cluster) && !bucket.keys(directory).is_empty(),
+            "{directory}"
+        );
+        cluster.assert_archived();
+    }
+}
+
+#[test]
+fn a_store_that_has_lost_history_is_incomplete_until_it_is_whole_whoever_restarts() {
+    let (mut cluster, _) = pruned(2);
+    cluster.bucket(1).service().outage = Some(OutageCause::Unreachable);
+    cluster.bucket(0).remove("/log/0000000000/007/");
+    until(&mut cluster, all_report_incomplete);
+
+    for replica in ALL {
+        until(cluster.reboot([replica]), |it| {
+            health(it, replica, 0) != "unknown"
+        });
+        assert_eq!(health(&cluster, replica, 0), "incomplete");
+        cluster.assert_serves();
+    }
+    assert!(all_report_incomplete(cluster.run_for(seconds(20))));
+    assert!(!has_declared_a_loss(&cluster));
+
+    cluster.bucket(1).heal();
+    until(&mut cluster, |it| health(it, C, 0) == "healthy");
+    assert!(!cluster.bucket(0).keys("/log/0000000000/007/").is_empty());
+    cluster.assert_archived();
+}
+
+#[test]
+fn an_emptied_store_is_recorded_under_its_new_id_only_when_it_is_full_again() {
+    let (mut cluster, _) = pruned(2);
+    let ids = |it: &Cluster| Vec::from_iter(it.archive_status(C).recorded.iter().map(|it| it.id));
+    let before = ids(&cluster);
+    let blocks = cluster.world.truth.committed().len();
+
+    cluster.bucket(0).service().latency = millis(100);
+    cluster.bucket(0).remove("");
+
+    until(&mut cluster, |it| ids(it) != before);
+    assert!(cluster.world.archived_blocks(0) >= blocks);
+    assert_eq!(ids(cluster.assert_archived()).len(), 2);
+}
+
+#[test]
+fn leaving_a_store_out_of_the_settings_does_not_drop_it() {
+    let (mut cluster, _) = pruned(2);
+    cluster.world.buckets.pop();
+    for replica in ALL {
+        cluster.reboot([replica]).run_for(seconds(2));
+    }
+    let paid = cluster.commit(transfer(1, 2, 1));
+    pass_epochs(&mut cluster, 5);
+    for replica in ALL {
+        let status = cluster.status(replica);
+        assert!(status.pruned < paid.position);
+        assert!(
+            status
+                .warnings
+                .concat()
+                .contains("mendlog archive drop 'sim://1'")
+        );
+    }
+
+    assert_eq!(drop_store(&mut cluster, "sim://1"), Outcome::Accepted);
+
+    until(&mut cluster, |it| state(it, "sim://1").is_none());
+    assert!(
+        prune(&mut cluster, ALL, paid.position)
+            .status(C)
+            .warnings
+            .is_empty()
+    );
+    assert_eq!(drop_store(&mut cluster, "sim://0"), Outcome::NotPermitted);
+}
+
+#[test]
+fn a_store_is_dropped_only_when_every_byte_of_the_other_has_been_read() {
+    let (mut cluster, paid) = pruned(2);
+    assert!(cluster.bucket(0).corrupt("/log/0000000000/007/") > 0 && !is_whole(&cluster));
+    cluster.bucket(1).service().outage = Some(OutageCause::Unreachable);
+
+    assert_eq!(drop_store(&mut cluster, "sim://1"), Outcome::Accepted);
+    let stuck = state(cluster.run_for(seconds(15)), "sim://1").unwrap();
+    assert!(stuck.proven_epochs() > Some(0), "{stuck:?}");
+    assert_eq!(
+        state(cluster.crash([A]).run_for(seconds(5)), "sim://1"),
+        Some(stuck)
+    );
+
+    cluster.start([A]).bucket(1).heal();
+    until(&mut cluster, |it| {
+        state(it, "sim://1") == Some(StoreState::Dropped)
+    });
+    assert!(is_whole(cluster.run_for(seconds(2))));
+    assert_eq!(
+        state(cluster.run_for(seconds(10)), "sim://1"),
+        Some(StoreState::Dropped)
+    );
+    cluster.world.buckets.pop();
+    assert!(can_read(cluster.reboot(ALL).assert_archived(), paid));
+}
+
+#[test]
+fn one_store_is_not_enough_to_prune_unless_the_operator_says_so() {
+    let setup = Setup {
+        buckets: 1,
+        ..archived(6, Duration::ZERO)
+    };
+    let mut cluster = Cluster::led_by(A, setup);
+    cluster.world.setup.tuning.prunes_with_one_store = false;
+    let paid = cluster.reboot(ALL).commit(transfer(1, 2, 1));
+
+    pass_epochs(&mut cluster, 5).assert_archived();
+    for status in ALL.map(|it| cluster.status(it)) {
+        assert_eq!(status.pruned_epochs, 0);
+        assert!(status.warnings.concat().contains("--prune-with-one-store"));
+    }
+
+    prune(cluster.add_bucket().reboot(ALL), ALL, paid.position);
+}
+
+#[test]
+fn one_download_before_pruning_serves_every_replica_and_still_finds_damage() {
+    let mut cluster = Cluster::led_by(A, archived(6, seconds(30)));
+    pass_epochs(&mut cluster, 8).assert_archived();
+    assert!(cluster.bucket(0).corrupt("/log/0000000000/007/") > 0);
+    let checked = |cluster: &Cluster| -> u64 {
+        let counters = ALL.map(|it| cluster.archive_status(it).buckets[1].counters);
+        counters.iter().map(|it| it.checked_blocks).sum()
+    };
+    let by_two_readers = checked(&cluster);
+
+    until(&mut cluster, |it| {
+        ALL.iter()
+            .all(|&replica| it.status(replica).pruned_epochs >= 6)
+    });
+
+    assert!(is_whole(&cluster));
+    let before_pruning = checked(&cluster) - by_two_readers;
+    assert!(
+        (1..=by_two_readers / 2).contains(&before_pruning),
+        "{before_pruning} of {by_two_readers}"
+    );
+}
