@@ -776,7 +776,14 @@ impl Vectors {
 #[test]
 fn a_leaf_has_the_entry_that_the_api_shows_to_a_payee() {
     let mut encoder = LeafEncoder::new(&SECRET, Some(Position(1)));
-    for mut entry in entries() {
+    let gave_up = Control::GaveUp(mendlog_ledger::GaveUp {
+        token: Hash([1; 16]),
+        loss: Hash([2; 16]),
+        first: Position(3),
+        last: Position(4),
+    });
+    let gave_up = entry((Some(Operation::Control(gave_up)), 100));
+    for mut entry in entries().into_iter().chain([gave_up]) {
         let (leaf, _) = encoder.leaf(&entry);
         assert_eq!(encoder.hash(&entry), leaf_hash(&leaf));
         entry.redact_for(Caller::Bank(BankId(2)));
