@@ -161,6 +161,8 @@ pub enum Fault {
     LostObject,
     /// A bit flips in some of a bucket's objects.
     CorruptObject,
+    /// Every read of some of a bucket's objects fails, until they are written again.
+    UnreadableObject,
 }
 
 /// A coverage mark: something that a cluster was seen to detect, repair or do.

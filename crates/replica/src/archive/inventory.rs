@@ -157,6 +157,8 @@ pub(super) struct Surveyed {
 pub(super) fn survey(contents: EpochContents, tools: &Tools) -> Result<Surveyed, Outage> {
     let first = tools.archive.list_stock(&[(Address::Log(0), 1)])?;
     let stock = contents.list(tools)?;
+    // A bucket that has been emptied or unmounted is left to the probes.
+    tools.archive.expect_bucket(tools.id)?;
     Ok(Surveyed {
         is_whole: stock.is_complete,
         has_first_block: first.is_complete,

@@ -121,14 +121,13 @@ impl Pass {
     }
 
     /// Creates a pass over all that a bucket should hold because of one epoch.
-    pub fn over_contents(id: u64, now: Instant, me: ReplicaId, contents: EpochContents) -> Self {
+    pub fn over_contents(id: u64, now: Instant, contents: EpochContents) -> Self {
         let EpochContents { epoch, earlier, .. } = contents;
         let mut pass = Self::over_history(id, now, epoch, Work::ListEpoch(epoch));
         if contents.is_marked {
             let base = epoch.base;
-            let task = |work| Task { epoch: None, work };
-            pass.tasks.push_back(task(Work::ListBase { base, earlier }));
-            pass.finish = Some(task(Work::Finish(base, me)));
+            let work = Work::ListBase { base, earlier };
+            pass.tasks.push_back(Task { epoch: None, work });
         }
         pass
     }

@@ -251,7 +251,7 @@ impl Passes {
         slot.ended.take_if(|it| Some(it.0) != epochs);
         if slot.pass.is_none() && slot.ended.is_none() {
             self.numbered += 1;
-            slot.pass = Some(Pass::over_contents(self.numbered, cx.now, cx.me, contents?));
+            slot.pass = Some(Pass::over_contents(self.numbered, cx.now, contents?));
         }
         slot.ended.map(|it| it.1)
     }

@@ -127,6 +127,9 @@ fn redact(status: &mut Status) {
     for name in names {
         status.trouble = status.trouble.replace(name, "a store of the archive");
     }
+    if let Some(archive) = &mut status.archive {
+        archive.recorded.clear();
+    }
     for bucket in status.archive.iter_mut().flat_map(|it| &mut it.buckets) {
         bucket.name.clear();
         if let BucketHealth::Failing(outage) = &mut bucket.health {
@@ -222,6 +225,11 @@ fn archive(archive: ArchiveStatus) -> api::ArchiveStatus {
         lag_milliseconds: archive.lag.as_millis() as u64,
         uploaded_position: archive.uploaded.0,
         archived_epochs: archive.archived_epochs,
+        recorded_stores: archive
+            .recorded
+            .iter()
+            .map(super::controls::encode_store)
+            .collect(),
         stores: archive.buckets.into_iter().map(store).collect(),
         ..Default::default()
     }

@@ -132,7 +132,7 @@ impl BucketFaults {
         let bucket = &world.buckets[nth];
         let count = self.rng.scale(1..=20) as usize;
         let keys = self.rng.several(count, bucket.keys(""));
-        match self.rng.below(3) {
+        match self.rng.below(4) {
             0 => {
                 bucket.remove("");
                 Fault::EmptiedBucket
@@ -140,6 +140,10 @@ impl BucketFaults {
             1 => {
                 keys.iter().for_each(|key| _ = bucket.remove(key));
                 Fault::LostObject
+            }
+            2 => {
+                keys.iter().for_each(|key| _ = bucket.make_unreadable(key));
+                Fault::UnreadableObject
             }
             _ => {
                 keys.iter().for_each(|key| _ = bucket.corrupt(key));

@@ -52,7 +52,7 @@ impl Rechecks {
         if self.finished.contains_key(&number) {
             return Some(Work::ListObjects(epoch));
         }
-        let is_due = cx.now >= since + cx.tuning.pass_takeover() * rank;
+        let is_due = cx.now >= since + cx.tuning.gossip_period() * rank;
         (is_due && !self.under_way.contains_key(&number)).then_some(Work::ListEpoch(epoch))
     }
 }

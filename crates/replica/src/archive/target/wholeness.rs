@@ -14,9 +14,9 @@ use super::{Outcome, Target};
 use crate::archive::inventory::{Inventory, Surveyed, survey};
 use crate::archive::news::{self, BucketNews};
 use crate::archive::passes::{Ending, Step};
-use crate::archive::task::{EpochContents, Goal};
+use crate::archive::task::{EpochContents, Goal, Tools};
 use crate::archive::{ReplicaContext, Sources};
-use crate::config::{BUCKET_PROBE_PERIOD, UNREADABLE_REPORT_PERIOD};
+use crate::config::{BUCKET_PROBE_PERIOD, PASS_CACHE_BLOCKS, UNREADABLE_REPORT_PERIOD};
 use crate::context::Context;
 use crate::{BucketHealth, Event};
 
@@ -208,7 +208,10 @@ impl Target {
             && let Some(contents) = self.contents(replica, epoch)
         {
             let tools = self.tools(sources, id);
-            self.spawn(cx, "survey epoch", move |_, _| {
+            self.spawn(cx, "survey epoch", move |disk, _| {
+                // With a cache of its own, it does not evict what the passes are using.
+                let store = disk.read_through(tools.reader.clone(), PASS_CACHE_BLOCKS);
+                let tools = Tools { store, ..tools };
                 Outcome::Surveyed(epoch, survey(contents, &tools))
             });
         }
