@@ -1,6 +1,6 @@
 # B3: `restore --yes` stops a running cluster with no warning
 
-**Status:** open, partly fixed
+**Status:** fixed
 
 **How it showed.** With `--to-position`, or with an idle cluster, `restore --yes` superseded six running replicas. They
 acknowledged up to 184 more payments, which the new ledger lacked.
@@ -26,7 +26,7 @@ same guess to the script's `--confirm`.
 **Test.** `a_restore_does_not_stop_an_idle_cluster_unless_it_is_told_to`, `a_running_cluster_answers_a_roll_call_even_if_it_is_idle`,
 `a_restore_notices_a_running_cluster_that_cannot_write_to_the_store`, `a_restore_notices_a_replica_with_tls_unless_it_says_that_it_is_empty`,
 `a_restore_asks_the_configured_peers_of_a_release_that_records_no_addresses`, `an_unattended_restore_does_not_take_a_cluster_that_it_cannot_reach_for_stopped`,
-`known_bug_b3_a_restore_notices_a_cluster_that_it_cannot_reach_and_that_cannot_write`
+`a_cluster_that_cannot_be_reached_and_cannot_write_is_not_taken_for_stopped`
 
 **Cost.** A restore with an archive takes five seconds longer on its first machine, and ten more if a dead machine's address drops packets. It makes its
 plan twice, and leaves one or two small objects even if it is refused. With TLS and no operator's certificate, it refuses while empty replicas
@@ -36,3 +36,6 @@ run at the old addresses. After the loss of most machines, a script needs `--con
 A silent port and an empty replica refused, and the help named a way on that worked. A second review found that the proof took an address that drops packets for a stopped replica, and added the refusal above.
 A third found two mistakes in that refusal: [B101](B101.md) and [B103](B103.md). It counts the addresses of every incarnation, so machines that were given up long ago
 also make a script need `--confirm`.
+
+**The last fix.** All of the above took silence for a stopped cluster. Both commands now refuse until a majority of the old replicas are shown stopped or are named
+with `--gone`, `--yes` refuses any plan from the archive alone, and `--stop-old-cluster` is gone.

@@ -125,7 +125,7 @@ found while those were being fixed, and some were caused by a fix. The numbering
 |---|---|---|
 | [B1](B1.md) | A superseded cluster acknowledges payments each time it is restarted | fixed |
 | [B2](B2.md) | `recover` revives a superseded cluster beside the restored one | fixed |
-| [B3](B3.md) | `restore --yes` stops a running cluster with no warning | **open, partly fixed** |
+| [B3](B3.md) | `restore --yes` stops a running cluster with no warning | fixed |
 | [B4](B4.md) | A replica never compares the store's log with its own | fixed |
 | [B5](B5.md) | A restore that once failed leaves a plan that is later carried out unasked | fixed |
 | [B6](B6.md) | `archive verify` passes a damaged store, and `restore --yes` drops whole epochs | fixed |

@@ -23,6 +23,7 @@ use crate::{Archive, Bucket, Incarnation, Outage};
 const CALL: &str = "-call-";
 const ANSWERED: &str = "-answered";
 const STARTED: &str = "-started";
+const REPORT: &str = "-report";
 const AT: &str = "-at-";
 
 /// Where a replica listens. Each address is a `HOST:PORT`.
@@ -51,6 +52,12 @@ impl Roster {
     /// The incarnations that are listed, oldest first.
     pub fn incarnations(&self) -> Vec<Incarnation> {
         metadata::parse_incarnations(&self.keys)
+    }
+
+    /// The incarnations that have a plan, whether or not they have an origin yet.
+    pub fn planned(&self) -> impl Iterator<Item = u64> {
+        let origins = self.keys.iter().filter_map(|key| key.strip_suffix("-plan"));
+        origins.filter_map(Prefix::parse).map(|it| it.0.incarnation)
     }
 
     /// Answers each listed roll call that has no answer yet.
@@ -128,6 +135,19 @@ impl Archive {
     /// Whether [`record_filled`](Self::record_filled) has been called for `replica`.
     pub fn is_filled(&self, replica: u8) -> Result<bool, Outage> {
         self.exists(&self.prefix().filled(replica))
+    }
+
+    /// Stores the list of what this incarnation's plan gives up, unless one is stored already.
+    pub fn put_report<R: BorshSerialize + BorshDeserialize>(
+        &self,
+        report: &R,
+    ) -> Result<(), Outage> {
+        metadata::write(self.bucket(), &(self.prefix().origin() + REPORT), report).map(drop)
+    }
+
+    /// Reads what [`put_report`](Self::put_report) stored.
+    pub fn report<R: BorshDeserialize>(&self) -> Result<R, MetadataError> {
+        metadata::read(self.bucket(), &(self.prefix().origin() + REPORT))
     }
 
     fn call_key(&self, number: u64) -> String {

@@ -27,6 +27,8 @@ struct Link {
 #[derive(Default)]
 struct Contents {
     links: Vec<Link>,
+    /// How many of the first links are from outside the log's files.
+    loose_links: usize,
     /// The index of each damaged block, and the hash that its header gives.
     damaged: Vec<(u64, Option<Hash>)>,
 }
@@ -42,8 +44,10 @@ pub(crate) fn find(
     let mut dropped = BTreeMap::new();
     // The disk is known to have had the kept log up to here.
     let mut agreed = 0;
-    for link in contents.links {
+    for (nth, link) in contents.links.into_iter().enumerate() {
         match kept.compare(link.end.blocks, link.end.hash)? {
+            // A block outside the log's files says nothing of what is in its place there.
+            Verdict::Kept if nth < contents.loose_links => {}
             Verdict::Kept => agreed = agreed.max(link.end.blocks),
             verdict => _ = dropped.insert(link.end.hash, (link, verdict)),
         }
@@ -113,6 +117,7 @@ impl Contents {
     fn read(name: &str, disk: &DiskReader, kept: &Kept) -> Result<Self, CheckError> {
         let mut contents = Self::default();
         disk.loose.iter().for_each(|it| contents.add(it.clone()));
+        contents.loose_links = contents.links.len();
         for indexes in contents.skip_history(disk, kept)? {
             let read = disk.read_log(indexes, |it| contents.add(it));
             read.map_err(CheckError::of_disk(name))?;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use mendlog_state::{Checkpoint, Manifest};
 use mendlog_store::{
     Address, BLOCK_SIZE, Block, Disk, FileName, Flaw, LedgerId, LogBlock, OVERFLOW_BLOCKS, Store,
-    TableKind, check_overflow_access, damaged_overflow_index,
+    TableKind, check_overflow_access, damaged_overflow_index, overflowed_blocks,
 };
 
 use crate::sources::Sources;
@@ -79,6 +79,10 @@ impl DiskReader {
         let disk = self.store.disk();
         let ledger = self.store.ledger();
         check_overflow_access(disk)?;
+        // These include the blocks whose damaged headers can be rebuilt.
+        let rebuilt =
+            overflowed_blocks(disk).filter_map(|it| log_block(ledger, it.bytes().clone()));
+        self.loose.extend(rebuilt.map(Found::Intact));
         for place in 0..OVERFLOW_BLOCKS {
             let read = || disk.try_read_overflow(place);
             let bytes = match read().or_else(|_| read()) {

@@ -16,7 +16,6 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use indicatif::ProgressBar;
 use mendlog_archive::{Bucket, BucketError, Identity, MetadataError, OutageCause, PutMode, Task};
-use mendlog_offline::recovery::RecoveryError;
 use mendlog_offline::restore::{Branch, Host, RestoreError, Stage};
 use mendlog_replica::{ArchiveConfig, Role};
 use mendlog_server::{ARCHIVE_URLS_FILE, ArchiveUrl, Handle, IfAbsent, OpenStoreError};
@@ -99,8 +98,8 @@ impl ArchiveFlags {
         is_intact.then_some(noted)
     }
 
-    /// Notes the stores in a replica's data directory, so that `mendlog recover` reads them even if
-    /// it is not told to. This waits until the replica has caught up, so a wrong disk is not changed.
+    /// Notes the stores in a replica's data directory, so that `recover` and `restore` read them even if
+    /// they are not told to. This waits until the replica has caught up, so a wrong disk is not changed.
     pub async fn remember(mut self, data: PathBuf, replica: Handle) {
         self.archive.retain(|url| !url.is_empty());
         if self.archive.is_empty() {
@@ -232,7 +231,7 @@ pub fn explain(error: RestoreError) -> Error {
     let failure = Error::new(&error);
     match error {
         RestoreError::Unavailable(_) => failure
-            .help("once it works, run this again; if one of two stores is gone for good, leave it out")
+            .help("once it works, run this again; if a store is gone for good, leave it out, and name it to `restore` or `recover` with --gone URL")
             .exit(Exit::NoAnswer),
         RestoreError::EmptyArchive => failure.help("check the URL and its prefix against the replicas' --archive"),
         RestoreError::LostIdentity => failure.help("give the other store, or write that object again with `mendlog archive identify`"),
@@ -244,25 +243,37 @@ pub fn explain(error: RestoreError) -> Error {
             failure.help("name the one that you want; `mendlog archive verify --incarnation N` shows what it holds")
         }
         RestoreError::MissingOrigin(_) => failure.help(
-            "give the other store, or put back the objects under incarnations/; --from-incarnation restores an earlier one, and gives up that log",
+            "give the other store, or put back the objects under incarnations/",
         ).help("if the store has an object named NAME/origin, it is a copy of incarnations/NAME")
         .help("if it has NAME/log but no such copy, put an empty object at incarnations/NAME"),
-        RestoreError::StaleDisks(..) => failure.help(
-            "leave out --salvage, or name the disks' own incarnation with --from-incarnation, which gives up the later ones",
-        ),
-        RestoreError::Salvage(_, RecoveryError::OtherEnvironment(_)) => failure
-            .help("if they are from a copy of the cluster, leave them out")
-            .help("if they are its own, delete `environment-0` and `environment-1` in them, and plan again"),
-        RestoreError::Salvage(..) | RestoreError::Forked(_) => {
-            failure.help("a disk or a store may be from a copy of the cluster; try without each in turn")
-        }
+        RestoreError::Salvage(..) | RestoreError::Survey(_) => failure.help("check that disk, or give an empty directory in its place"),
+        RestoreError::Duplicate(_) => failure.help("give one disk for each replica; of two copies, give the newer").exit(Exit::Usage),
+        RestoreError::OtherCluster(..) => failure.help("give the disks of one cluster only"),
+        RestoreError::NoLedger => failure.help("check that the disks are mounted, and give the other replicas' too"),
         RestoreError::TwoLogs(branches) => {
             let failure = branches.iter().fold(failure, |failure, branch| {
-                let Branch { hash, position, time } = branch;
+                let Branch { hash, position, time, sources } = branch;
                 let time = crate::output::time(time.0);
-                failure.help(format!("`mendlog restore --branch {hash}` keeps the log that has position {position} at {time}"))
+                failure.help(format!("--branch {hash} keeps the log that ends with position {position} at {time} ({})", sources.join("; ")))
             });
-            failure.help("see \"Two logs in one store\" in docs/archive.md")
+            failure.help("see \"Different logs\" in docs/disaster-recovery.md")
+        }
+        RestoreError::UnknownBranch(_) => failure.help("run this without --branch to list the choices"),
+        RestoreError::OtherLog(_) => failure.help("move those directories aside, keep them, give them to --salvage, and give empty ones in their place"),
+        RestoreError::OutOfReach => failure.help("use `mendlog restore --archive URL --salvage DIR...`, which reads the disks too"),
+        RestoreError::TooFewDisks(_) => failure.help("add the other replicas' disks, and an empty directory for each disk that is gone"),
+        RestoreError::NotInPlan(_) => failure.help("give its survey too"),
+        RestoreError::Changed(_) => failure
+            .help("keep every replica stopped, and save a new survey of this disk")
+            .help("then read the new plan, and apply it to all the disks, even those that already have this one"),
+        RestoreError::UnreadStore(name) => failure
+            .help("nothing was changed; give it with --archive, and check that it is mounted")
+            .help(format!("only if it is gone for good, add --gone '{name}'")),
+        RestoreError::NotStopped(replicas) => {
+            let numbers: Vec<_> = replicas.iter().map(|it| it.to_string()).collect();
+            failure
+                .help("nothing was changed; if they are running behind a firewall, there would be two ledgers")
+                .help(format!("stop them and give their disks, or, once you know that they will never run again, add --gone {}", numbers.join(",")))
         }
         RestoreError::BeyondEnd(_) => failure.help("give an earlier position, or the other store, or disks with --salvage"),
         RestoreError::Missing(_) => failure.help("give every store and every disk that you have, or choose an earlier point"),
@@ -277,8 +288,8 @@ pub fn explain(error: RestoreError) -> Error {
             .help("if one has, start this replica on an empty directory, and it rebuilds from its peers")
             .help("if no view then forms, stop the replicas and run `mendlog recover`"),
         RestoreError::StalePlan(_) => failure
-            .help("nothing was changed; to go on with that plan, give the flags that it was made with")
-            .help("if the old cluster has run since, give empty directories and no --confirm, to make a new plan"),
+            .help("nothing was changed; the old cluster has probably run since, so stop it")
+            .help("to make a new plan, leave out --confirm, and give `restore` empty directories"),
         RestoreError::UnknownEntry(_) | RestoreError::NewerLevel(_) => failure.help("run the version of mendlog that the replicas run"),
         RestoreError::Diverged(_) => {
             failure.help("if this is the version that the replicas ran, that is a bug in mendlog: please report it")
@@ -367,19 +378,10 @@ impl Host for Progress {
         });
     }
 
-    fn begin_long_search(&self) {
-        self.clear();
-        eprintln!(
-            "Searching all the history for a second log, which can take days. To restore sooner, \
-             at the risk of keeping a copy's log, interrupt this and add --quick-search."
-        );
-    }
-
     fn progress(&self, stage: Stage, done: u64, total: u64) {
         let doing = match stage {
             Stage::CheckingCheckpoint => "checking the checkpoint",
             Stage::FollowingLog => "following the log",
-            Stage::Salvaging => "reading the salvaged disks",
             Stage::Publishing => "uploading what was salvaged",
             Stage::CopyingCheckpoint => "copying the checkpoint",
             Stage::CopyingLog => "copying the log",

@@ -221,6 +221,15 @@ impl LocalCluster {
 
     /// Runs `mendlog restore` to recreate every replica's data directory.
     pub async fn restore(&self) -> Result {
+        let plan = self.run_restore(&["--json"]).await?;
+        let plan: serde_json::Value =
+            serde_json::from_slice(&plan).context("cannot read the restore's plan")?;
+        let token = plan["token"].as_str().unwrap_or_default();
+        self.run_restore(&["--confirm", token]).await.map(drop)
+    }
+
+    /// Runs `mendlog restore` with these further flags, and returns what it prints.
+    async fn run_restore(&self, flags: &[&str]) -> Result<Vec<u8>> {
         let mut command = Command::new(std::env::current_exe()?);
         // Remove the environment variables that the user may have set for a real cluster.
         for (name, _) in
@@ -228,13 +237,10 @@ impl LocalCluster {
         {
             command.env_remove(name);
         }
-        command.args([
-            "restore",
-            "--yes",
-            "--archive",
-            &self.archive.join(","),
-            "--data",
-        ]);
+        command
+            .arg("restore")
+            .args(flags)
+            .args(["--archive", &self.archive.join(","), "--data"]);
         command.args((0..self.ports.len()).map(|replica| self.data(replica)));
         let output = command
             .stdin(Stdio::null())
@@ -242,7 +248,7 @@ impl LocalCluster {
             .output()
             .await?;
         if output.status.success() {
-            return Ok(());
+            return Ok(output.stdout);
         }
         Err(Error::new(format!(
             "the restore failed:\n{}",

@@ -3,15 +3,14 @@
 //! | Item | Purpose |
 //! |---|---|
 //! | [`format()`], [`verify`], [`inspect`] | Make or examine one data directory |
-//! | [`recovery`] | Brings back, in place, a cluster that cannot form a view |
-//! | [`restore`] | Fills new data directories from the archive and from salvaged disks |
+//! | [`restore`] | Makes a new cluster from the archive and the surviving disks, in place or on new disks |
 //!
 //! They have no clock or thread of their own, so the simulator runs the same code as the commands.
 
 #![warn(missing_docs)]
 
 mod one_disk;
-pub mod recovery;
+
 pub mod restore;
 
 pub use one_disk::{Finding, Place, Verification, format, inspect, verify};

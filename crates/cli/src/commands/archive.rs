@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use mendlog_archive::{Bucket, BucketId, Identity};
 use mendlog_base::{Head, Position, ReplicaId};
+use mendlog_checker::Loss;
 use mendlog_client::Control;
 use mendlog_offline::restore::{ArchiveCheck, Checked, Replay, RestoreError, Sources};
 use mendlog_server::FileDisk;
@@ -200,8 +201,8 @@ impl AcceptLoss {
 /// Read back everything in each store, and check it against its hashes
 ///
 /// It needs only read access and no running cluster, and changes nothing. It prints a line for each
-/// epoch, and exits with 0 if every store is intact, with 1 if not, and with 5 if one does not
-/// answer.
+/// epoch, and for any entries in the stores that the ledger lacks. It exits with 1 if a store is
+/// damaged or nobody gave those entries up, with 5 if a store does not answer, and otherwise with 0.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -285,22 +286,52 @@ impl Verify {
                 damaged.push(bucket.name());
             }
         }
-        if buckets.len() > 1 {
-            let together = ArchiveCheck::open(&buckets, self.incarnation);
-            let progress = Progress::default();
-            (together.and_then(|it| it.compare_stores(&progress))).map_err(explain)?;
-            progress.clear();
-        }
+        let is_accounted_for = self.review(&buckets)?;
         if let Some(scratch) = scratch {
             self.replay(&buckets, scratch)?;
         }
-        if damaged.is_empty() {
-            return Ok(());
+        let problem = match &damaged[..] {
+            [] if is_accounted_for => return Ok(()),
+            [] => "the archive holds entries that the ledger lacks, and that nobody gave up".into(),
+            stores => format!("there is damage in {}", stores.join(" and ")),
+        };
+        Err(Error::new(problem)
+            .help("docs/archive.md says what to do, under \"Checking the archive\""))
+    }
+
+    /// Prints what the stores hold that the log lacks. Returns whether all of it was given up on
+    /// purpose.
+    fn review(&self, buckets: &[Arc<dyn Bucket>]) -> Result<bool> {
+        let check = ArchiveCheck::open(buckets, self.incarnation).map_err(explain)?;
+        let mut review = check.review(&Progress::default()).map_err(explain)?;
+        // An incarnation that is checked by name need not have the entries of those after it.
+        if self.incarnation.is_some() {
+            review
+                .unrecorded
+                .retain(|it| it.incarnation <= self.incarnation);
         }
-        Err(
-            Error::new(format!("there is damage in {}", damaged.join(" and ")))
-                .help("docs/archive.md says what to do, under \"Checking the archive\""),
-        )
+        for loss in &review.recorded {
+            self.print_loss(loss, true)?;
+        }
+        for loss in &review.unrecorded {
+            self.print_loss(loss, false)?;
+        }
+        Ok(review.unrecorded.is_empty())
+    }
+
+    fn print_loss(&self, loss: &Loss, is_deliberate: bool) -> Result {
+        let line = json!({
+            "store": loss.source,
+            "lacking_from_incarnation": loss.incarnation,
+            "first_position": loss.entries.map(|it| it.first.0),
+            "last_position": loss.entries.map(|it| it.last.0),
+            "last_block_hash": loss.id.to_string(),
+            "deliberate": is_deliberate,
+        });
+        self.format.print_one(&line, || match is_deliberate {
+            true => format!("given up on purpose: {loss}"),
+            false => format!("NOT IN THE LEDGER: {loss}"),
+        })
     }
 
     /// Verifies one store and prints the results. Returns whether it is intact.
@@ -358,7 +389,6 @@ impl Verify {
         let markers = checked.unreadable_markers.iter();
         let markers = markers.map(|segments| format!("the epoch marker for {segments} segments"));
         let missing: Vec<String> = missing.chain(markers).collect();
-        let later: Vec<u64> = checked.later_logs.iter().map(|it| it.incarnation).collect();
         let time = output::time(end.time.0);
         let line = json!({
             "store": store,
@@ -368,7 +398,6 @@ impl Verify {
             "through_time": time,
             "intact_blocks": checked.intact_blocks,
             "missing": missing,
-            "incarnations_with_later_entries": later,
         });
         self.format.print_one(&line, || {
             let what = epoch.map_or("newest checkpoint and log".to_owned(), |number| {
@@ -388,12 +417,6 @@ impl Verify {
             }
             if missing.len() > MAX_LISTED {
                 text += &format!("\n    and of {} more stretches", missing.len() - MAX_LISTED);
-            }
-            for other in &later {
-                text += &format!(
-                    "\n    incarnation {other} has later entries, which this one lacks; \
-                     check it with --incarnation {other}"
-                );
             }
             text
         })

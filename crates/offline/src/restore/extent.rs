@@ -3,11 +3,11 @@
 
 use std::ops::Range;
 
-use mendlog_state::{Epoch, Manifest, SegmentIndex};
+use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex};
 use mendlog_store::{Address, Block, BlockRef, Damage, Table};
 
-use super::RestoreError;
 use super::source::Source;
+use super::{History, Host, RestoreError, Stage, map_in_waves};
 
 /// Consecutive blocks of a table or of a segment's log, which all lie in one archive part (the
 /// aligned range of blocks that one object can hold).
@@ -135,4 +135,45 @@ impl Needed {
         tables.dedup();
         Ok(Self { tables, segments })
     }
+}
+
+/// The newest of these checkpoints whose tables can all be read. Falling back to an older
+/// checkpoint, or to none, loses nothing: tables are derived from the log, so the only cost is a
+/// longer replay.
+pub(super) fn newest_usable(
+    source: &Source,
+    host: &dyn Host,
+    checkpoints: &[Checkpoint],
+) -> Result<Option<Checkpoint>, RestoreError> {
+    for &checkpoint in checkpoints.iter().rev() {
+        match check_tables(source, host, checkpoint) {
+            Err(RestoreError::Missing(_)) => {}
+            result => return result.map(|()| Some(checkpoint)),
+        }
+    }
+    Ok(None)
+}
+
+fn check_tables(
+    source: &Source,
+    host: &dyn Host,
+    checkpoint: Checkpoint,
+) -> Result<(), RestoreError> {
+    let manifest =
+        Manifest::read_listing(source.store(), checkpoint).map_err(|it| source.explain(it))?;
+    let history = if source.archives().is_empty() {
+        History::All
+    } else {
+        History::Recent
+    };
+    let needed = Needed::of(source, &manifest, history.first_epoch(&manifest))?;
+    let extents = Extent::of_tables(source, needed.tables);
+    map_in_waves(
+        host,
+        Stage::CheckingCheckpoint,
+        &extents,
+        Extent::blocks,
+        |extent| extent.read(source).map(drop),
+    )?;
+    Ok(())
 }

@@ -4,16 +4,16 @@
 //! A restored cluster reads old history from the archive, and the old disks may then be erased. So
 //! an object that the archive has lost since it was read back would otherwise be lost for good.
 
-use std::cell::RefCell;
+use std::collections::BTreeSet;
 
 use mendlog_archive::{Archive, Outage};
 use mendlog_base::Head;
 use mendlog_state::{Checkpoint, Manifest, SegmentIndex};
 use mendlog_store::{Block, BlockRef, FileName, Table};
 
-use super::extent::Extent;
+use super::extent::{Extent, parts};
 use super::source::Source;
-use super::{Host, RestoreError, Stage, map_in_waves};
+use super::{Host, RestoreError, Stage, map_in_waves, unless_missing};
 
 /// Says which of some blocks an archive has: [`Archive::listed`] or [`Archive::intact`].
 type Has = fn(&Archive, &[BlockRef]) -> Result<Vec<bool>, Outage>;
@@ -104,80 +104,19 @@ pub(super) fn count_lost(
     Ok(lost + counts.into_iter().sum::<u64>())
 }
 
-/// What a search for a second log found.
-#[derive(Default)]
-pub(super) struct Compared {
-    /// The index of a block at which there is another log.
-    pub differs_at: Option<u64>,
-    /// How many blocks could not be compared, because both they and their hashes are lost.
-    pub lost: u64,
-}
-
-/// How many blocks of the log before `base` a search leaves out if it has this `reach`. It always
-/// covers one epoch.
-pub(super) fn unsearched(source: &Source, base: Option<Checkpoint>, reach: Option<u64>) -> u64 {
-    let geometry = source.store().geometry();
-    let epoch_blocks = u64::from(geometry.epoch_segments()) * u64::from(geometry.segment_blocks);
-    let reach = reach.map_or(u64::MAX, |it| it.max(epoch_blocks));
-    base.map_or(0, |it| it.head.blocks.saturating_sub(reach))
-}
-
-/// Searches the archives of `theirs` for another log than the one that leads to `base` in `source`.
-/// A replica records such a fork, but the record can be lost, and the previous release wrote none.
-/// The only sign of it may be one object, so this lists all the history, an epoch at a time,
-/// unless `reach` limits it to that many blocks.
-pub(super) fn other_log_before(
+/// Counts the log blocks in `indexes` for which none of the disks has a file.
+pub(super) fn count_without_files(
     source: &Source,
-    theirs: &Source,
-    host: &dyn Host,
-    base: Option<Checkpoint>,
-    reach: Option<u64>,
-) -> Result<Compared, RestoreError> {
-    let skipped = unsearched(source, base, reach);
-    let mut compared = Compared::default();
-    let Some(base) = base else {
-        return Ok(compared);
-    };
-    let manifest = Manifest::read_listing(source.store(), base).map_err(|it| source.explain(it));
-    let Some(manifest) = unless_missing(manifest)? else {
-        return Ok(compared);
-    };
-    let compare = |extent: &Extent| match unless_missing(extent.names(source))? {
-        Some(names) => Ok((theirs.other_log_within(&names)?, None)),
-        None => Ok((None, extent.segment().map(|it| (it.start.blocks, it.end)))),
-    };
-    for epoch in manifest.epochs.iter().map(Some).chain([None]) {
-        if epoch.is_some_and(|it| it.end.blocks <= skipped) {
-            continue;
-        }
-        let mut unindexed = Vec::new();
-        let mut segments = manifest.segments.clone();
-        if let Some(epoch) = epoch {
-            let listed = epoch.segments(source.store());
-            let listed = unless_missing(listed.map_err(|it| source.explain(it)))?;
-            unindexed.extend(listed.is_none().then_some((epoch.start.blocks, epoch.end)));
-            segments = listed.unwrap_or_default();
-        }
-        segments.retain(|it| it.end.blocks > skipped);
-        let extents = Extent::of_log(source, &segments);
-        let results = map_in_waves(host, Stage::Verifying, &extents, Extent::blocks, compare)?;
-        unindexed.extend(results.iter().filter_map(|it| it.1));
-        unindexed.dedup();
-        let found = RefCell::new(Vec::from_iter(results.iter().filter_map(|it| it.0)));
-        // Where the index is lost, the log's own blocks give its hashes.
-        for (first, end) in unindexed {
-            compared.lost += follow_back(source, first, end, |blocks| {
-                let names: Vec<_> = blocks.iter().map(Block::name).collect();
-                found.borrow_mut().extend(theirs.other_log_within(&names)?);
-                Ok(())
-            })?;
-        }
-        compared.differs_at = found.into_inner().into_iter().min();
-        if compared.differs_at.is_some() {
-            break;
-        }
+    indexes: std::ops::Range<u64>,
+) -> Result<u64, RestoreError> {
+    let file_blocks = u64::from(source.store().geometry().log_file_blocks);
+    let mut files = BTreeSet::new();
+    for disk in source.disks() {
+        files.extend(disk.disk().list()?);
     }
-    Ok(compared)
+    let missing = parts(indexes, file_blocks)
+        .filter(|it| !files.contains(&FileName::LogFile(it.start / file_blocks)));
+    Ok(missing.map(|it| it.end - it.start).sum())
 }
 
 /// Follows the log back from `end` to block `first` by its parent hashes, and counts the blocks
@@ -240,12 +179,4 @@ fn held(source: &Source, base: Checkpoint) -> Result<Held, RestoreError> {
     let mut extents = Extent::of_tables(source, tables);
     extents.extend(Extent::of_log(source, &segments));
     Ok(Held { extents, unindexed })
-}
-
-/// Turns the error for a block that no source has into `None`.
-fn unless_missing<T>(result: Result<T, RestoreError>) -> Result<Option<T>, RestoreError> {
-    match result {
-        Err(RestoreError::Missing(_)) => Ok(None),
-        other => other.map(Some),
-    }
 }

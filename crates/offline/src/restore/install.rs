@@ -13,34 +13,24 @@
 use std::io;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
-use mendlog_base::{Hash, ReplicaId};
-use mendlog_datadir::Membership;
-use mendlog_datadir::RecordedLevels;
+use mendlog_base::ReplicaId;
 use mendlog_datadir::superblock::{State, Superblock, read_own_superblock};
+use mendlog_datadir::{Membership, RecordedLevels};
 use mendlog_state::Manifest;
 use mendlog_store::superblock::{Change, DirectoryId, Writer};
-use mendlog_store::{
-    Address, BLOCK_SIZE, Block, BlockRef, Disk, FORMAT_VERSION, FileName, PruneFloor, Store,
-};
+use mendlog_store::{Address, Block, BlockRef, Disk, PruneFloor, Store};
 use mendlog_vsr::{HardState, Quorums};
 
 use super::chain::Run;
 use super::extent::{Extent, Needed};
+use super::marker::{FLAG_BLOCK, Marker, write_padded};
 use super::source::{Source, Sources};
 use super::{History, Host, Plan, RestoreError, Stage, map_in_waves};
 
-/// The first bytes of the plan in the marker file, which is the first file that a restore writes to
-/// a disk. The same bytes are written to [`FLAG_BLOCK`] when the restore is finished.
-const MAGIC: &[u8] = b"mendlog restore\n";
-/// What [`FLAG_BLOCK`] holds from just before the archive is told of the disk, until it is finished.
+/// The marker's flag once the restore is finished.
+const FINISHED: &[u8] = b"mendlog restore\n";
+/// The marker's flag from just before the archive is told of the disk, until it is finished.
 const FINISHING: &[u8] = b"finishing\n";
-/// The index of the block in the marker file that says that the restore is finished. The plan is in
-/// the blocks after it.
-const FLAG_BLOCK: u64 = 0;
-/// The most blocks that are read from a marker, which is more than any plan needs.
-const MAX_MARKER_BLOCKS: usize = 2048;
 
 /// A disk to restore to.
 #[derive(Clone)]
@@ -70,52 +60,6 @@ pub struct Installed {
     pub lost_blocks: Vec<u64>,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
-struct Marker {
-    replica: ReplicaId,
-    plan: Plan,
-}
-
-impl Marker {
-    /// Reads a marker. Returns `None` if it is absent or damaged, or if the file is from
-    /// `mendlog recover`.
-    fn read(disk: &dyn Disk, file: FileName) -> io::Result<Option<Self>> {
-        disk.check_access(file)?;
-        let bytes = disk
-            .read(file, FLAG_BLOCK + 1, MAX_MARKER_BLOCKS)
-            .unwrap_or_default();
-        let parse = || {
-            let mut rest = bytes.strip_prefix(MAGIC)?.strip_prefix(&[FORMAT_VERSION])?;
-            let (hash, body) = <(Hash, Vec<u8>)>::deserialize(&mut rest).ok()?;
-            Self::try_from_slice(&body)
-                .ok()
-                .filter(|_| hash == Hash::of(&body))
-        };
-        Ok(parse())
-    }
-
-    fn write(&self, disk: &dyn Disk, file: FileName) -> io::Result<()> {
-        let body = borsh::to_vec(self)?;
-        let sealed = borsh::to_vec(&(Hash::of(&body), body))?;
-        write_padded(
-            disk,
-            file,
-            FLAG_BLOCK + 1,
-            &[MAGIC, &[FORMAT_VERSION], &sealed].concat(),
-        )
-    }
-}
-
-fn write_padded(disk: &dyn Disk, file: FileName, first_block: u64, bytes: &[u8]) -> io::Result<()> {
-    let pad = |chunk: &[u8]| Bytes::from([chunk, &vec![0; BLOCK_SIZE - chunk.len()]].concat());
-    disk.write(
-        file,
-        first_block,
-        &bytes.chunks(BLOCK_SIZE).map(pad).collect::<Vec<_>>(),
-    )?;
-    disk.flush(file)
-}
-
 /// How far a restore has got on one disk.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Progress {
@@ -129,18 +73,6 @@ enum Progress {
 }
 
 impl Plan {
-    /// The restore plan that has been begun or finished on a disk, if any.
-    pub fn on_disk(disk: &dyn Disk) -> Result<Option<Self>, RestoreError> {
-        for file in disk.list()? {
-            if matches!(file, FileName::Recovery(_))
-                && let Some(marker) = Marker::read(disk, file)?
-            {
-                return Ok(Some(marker.plan));
-            }
-        }
-        Ok(None)
-    }
-
     /// Reserves the disks for this plan, by writing a marker to each. If any disk holds something
     /// else, no disk is written to.
     pub fn claim(
@@ -175,11 +107,7 @@ impl Plan {
             ref disk, replica, ..
         } in unclaimed
         {
-            Marker {
-                replica,
-                plan: self.clone(),
-            }
-            .write(&**disk, self.marker_file())?;
+            Marker::write(&**disk, replica, self)?;
         }
         // Flush every marker, including existing ones. An earlier run may have been killed between
         // writing a marker and flushing it.
@@ -199,6 +127,7 @@ impl Plan {
         history: History,
         host: &dyn Host,
     ) -> Result<Installed, RestoreError> {
+        let sources = &sources.without_unused_stores()?;
         let mut installed = Installed::default();
         let mut unfinished = Vec::new();
         for destination in destinations {
@@ -255,7 +184,7 @@ impl Plan {
                 self.record_filled(sources, destination)?;
             }
             self.write_superblock(destination, floor, is_late)?;
-            write_padded(&*destination.disk, self.marker_file(), FLAG_BLOCK, MAGIC)?;
+            write_padded(&*destination.disk, self.marker_file(), FLAG_BLOCK, FINISHED)?;
         }
         Ok(installed)
     }
@@ -339,13 +268,6 @@ impl Plan {
         Ok(has_run)
     }
 
-    /// The name of the restore's marker file. `mendlog recover` uses the same name for its backup
-    /// file. The name includes the incarnation, so a disk that later loses its superblock can still
-    /// show which incarnation it belongs to, and rejoin.
-    fn marker_file(&self) -> FileName {
-        FileName::Recovery(self.founding.incarnation)
-    }
-
     /// How far this plan has got on a disk. Fails if the disk holds anything else.
     fn progress_on(&self, destination: &Destination) -> Result<Progress, RestoreError> {
         let Destination { disk, replica, .. } = destination;
@@ -357,7 +279,7 @@ impl Plan {
         if marker.is_none_or(|marker| marker.replica != *replica) {
             return Err(RestoreError::NotEmpty(*replica));
         }
-        let is_marked_finished = self.has_flag(destination, MAGIC);
+        let is_marked_finished = self.has_flag(destination, FINISHED);
         let reading = read_own_superblock(&**disk, Some((&self.cluster, *replica)))?;
         let Ok((Superblock { state, .. }, _)) = Superblock::decode(&reading) else {
             // The disk has no superblock. If its restore had finished, refuse to restore over it,
@@ -464,7 +386,7 @@ fn copy_checkpoint(
 
 /// Makes the blocks durable on each disk, writing only the blocks that the disk does not already
 /// have.
-fn write_missing(stores: &[Store], blocks: &[Block]) -> io::Result<()> {
+pub(super) fn write_missing(stores: &[Store], blocks: &[Block]) -> io::Result<()> {
     let names: Vec<BlockRef> = blocks.iter().map(Block::name).collect();
     for store in stores {
         let found = store.check_durable(&names);

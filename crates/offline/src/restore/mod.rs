@@ -1,57 +1,73 @@
-//! The logic behind `mendlog restore`, which makes a new cluster from the archive and from
-//! surviving disks, and `mendlog archive verify`, which checks that a restore would be possible.
+//! The planner behind `mendlog restore` and `mendlog recover`, and the read-back behind
+//! `mendlog archive verify`. A recovery is a restore in place.
 //!
-//! A restore has four steps:
+//! [`Plan::new`] pools the blocks of every disk and store, and chooses one log. The crate
+//! `mendlog_checker`, which shares no logic with that choice, then lists all that the log lacks.
+//! That list is the plan's [`Report`], and its hash is the token that confirms the plan.
 //!
-//! 1. [`Plan::new`] chooses a base checkpoint, follows the log from there by its hashes, and adds a
-//!    `Restored` entry. It writes nothing.
-//! 2. [`Plan::claim`] saves the plan on each new disk, so that an interrupted run can be resumed.
-//! 3. [`Plan::publish`] puts the plan and any blocks salvaged from disks in the archive, where
-//!    other machines find them, and tells the old cluster to stop.
-//! 4. [`Plan::install`] copies the blocks to the disks, and writes their superblocks last.
+//! | Step | Modules |
+//! |---|---|
+//! | Read the sources | `contents`, `read_metadata`, `survey`, `survey_file`, `source`, `pool` |
+//! | Choose a log | `choice`, `tail`, `tree`, `walk`, `chain` |
+//! | Say what is given up | `planner`, `report`, `cautions`, `entry` |
+//! | Make sure of one ledger | `fence`, `publish` |
+//! | Write the disks | `marker`, and then `install` or `in_place` |
 //!
-//! Every step can be repeated. Afterwards the disks look like those of a cluster that was stopped
-//! with everything committed, so the replicas start in the ordinary way.
-//!
-//! All calls block. A [`Host`] supplies threads and shows progress, and has no effect on any
-//! result. `docs/design/restore.md` explains why this is safe.
+//! Every step can be repeated. All calls block. A [`Host`] supplies threads and shows progress, and
+//! has no effect on any result. `docs/design/disaster-recovery.md` explains why this is safe.
 
+mod cautions;
 mod chain;
+mod choice;
+mod contents;
+mod entry;
 mod extent;
+mod fence;
+mod follow;
 mod history;
+mod in_place;
 mod install;
-mod losses;
+mod marker;
+mod metadata;
 mod plan;
+mod planner;
+mod pool;
 mod publish;
+mod read_metadata;
 mod replay;
-mod roll_call;
-mod salvage;
-mod search;
+mod report;
 mod source;
-mod unproven;
+mod sparse;
+mod survey;
+mod survey_file;
+mod tail;
+mod tree;
 mod verify;
+mod walk;
 mod watched_disk;
 
 use std::io;
 
 use mendlog_archive::{MetadataError, Outage};
-use mendlog_base::{Hash, Head, Level, Position, ReplicaId, Timestamp};
+use mendlog_base::{Hash, Level, Position, ReplicaId, ReplicaSet, Timestamp};
+use mendlog_checker::CheckError;
+use mendlog_datadir::OpenError;
+use mendlog_state::Manifest;
 use mendlog_store::Address;
+use parking_lot::Mutex;
 
 pub use chain::Target;
+pub use fence::RollCall;
+pub use in_place::{Applied, Member};
 pub use install::{Destination, Installed};
-pub use losses::{Assessment, Lost, Warning};
-use parking_lot::Mutex;
-pub use plan::{Plan, Settings};
+pub use mendlog_checker::{Loss, LossKind, Token};
+pub use metadata::{Assignment, SuperblockStatus};
+pub use plan::{Plan, SalvageReport, Settings};
 pub use replay::{Replay, Replayed, recompute_epoch};
-pub use roll_call::RollCall;
-pub use salvage::SalvageReport;
-pub use search::OtherLog;
+pub use report::{Caution, DiskReport, Report};
 pub use source::Sources;
+pub use survey::Survey;
 pub use verify::{ArchiveCheck, Checked, MissingBlocks};
-
-use crate::recovery::RecoveryError;
-use mendlog_state::Manifest;
 
 /// How many parts (archive objects) of the log or of tables are read at once. With the standard
 /// geometry they total 64 MiB, which is enough to hide the latency of a distant bucket.
@@ -67,9 +83,6 @@ pub trait Host: Sync {
 
     /// Reports how many of a stage's blocks have been dealt with.
     fn progress(&self, _stage: Stage, _done: u64, _total: u64) {}
-
-    /// Reports that a plan is about to search a long history for a second log.
-    fn begin_long_search(&self) {}
 }
 
 /// A [`Host`] with one thread and no display.
@@ -82,10 +95,8 @@ impl Host for Sequential {}
 pub enum Stage {
     /// Reading a base checkpoint, to check that it is complete.
     CheckingCheckpoint,
-    /// Following the log forward from the base checkpoint.
+    /// Following the log between its end and a checkpoint.
     FollowingLog,
-    /// Following the log back from its end on the surviving disks.
-    Salvaging,
     /// Putting salvaged blocks in the archive.
     Publishing,
     /// Copying a checkpoint and the history before it.
@@ -98,24 +109,39 @@ pub enum Stage {
     Replaying,
 }
 
-/// The first block of one of two logs that have the same beginning.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The end of one of the logs among which the operator must choose.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Branch {
-    /// The block's hash, by which the operator names the branch.
+    /// The last block's hash, by which the operator names the log.
     pub hash: Hash,
-    /// The position of the block's last entry.
+    /// The position of the last entry, or 0 if that cannot be read.
     pub position: Position,
     /// When that entry was logged.
     pub time: Timestamp,
+    /// The disks and stores that end with it.
+    pub sources: Vec<String>,
 }
 
-impl Branch {
-    fn of(head: &Head) -> Self {
-        Self {
-            hash: head.hash,
-            position: head.position,
-            time: head.time,
-        }
+/// Why a disk or a saved survey could not be read.
+#[derive(Debug, thiserror::Error)]
+pub enum SurveyError {
+    /// The disk cannot be read, or belongs to another replica than the operator said.
+    #[error(transparent)]
+    Open(#[from] OpenError),
+    /// The disk has no superblock, and no [`Assignment`] was given.
+    #[error("it has no superblock that says which replica it belongs to")]
+    Unassigned,
+    /// The bytes are not what [`Survey::encode`] of this version wrote.
+    #[error("it is not an intact survey made by this version of mendlog")]
+    Malformed,
+    /// The disk is a rehearsal's.
+    #[error("it is from a rehearsal, which is never a source")]
+    Rehearsal,
+}
+
+impl From<io::Error> for SurveyError {
+    fn from(error: io::Error) -> Self {
+        Self::Open(error.into())
     }
 }
 
@@ -148,24 +174,52 @@ pub enum RestoreError {
     /// the incarnation. A restore from an earlier incarnation would drop that log.
     #[error("the archive has the log of a later incarnation, {0}, but not its origin object")]
     MissingOrigin(u64),
-    /// The surviving disks are from before a later restore or recovery.
-    #[error(
-        "the salvaged disks are not of incarnation {0}, which is the one being restored{own}",
-        own = .1.map_or(String::new(), |own| format!(", but of {own}"))
-    )]
-    StaleDisks(u64, Option<u64>),
-    /// A surviving disk could not be surveyed, or the disks disagree. If a single disk is at fault,
-    /// the first field is its index in [`Sources::disks`].
+    /// The disk with this index in [`Sources::disks`] could not be surveyed.
     #[error("{1}")]
-    Salvage(Option<usize>, RecoveryError),
-    /// Two different logs are both committed, so a copy of the cluster must have run. The logs
-    /// differ at or before this position.
-    #[error("there are two different committed logs, at or before position {0}")]
-    Forked(Position),
-    /// The archive holds two logs, and the operator has not chosen one. The field has the first
-    /// block of each, if the place where they part has been found.
-    #[error("the archive holds two different logs, so a copy of the cluster has written to it")]
+    Salvage(usize, SurveyError),
+    /// A disk that a plan takes over could not be surveyed again.
+    #[error(transparent)]
+    Survey(#[from] SurveyError),
+    /// Two disks have the same replica number.
+    #[error("replica {0} is given twice")]
+    Duplicate(ReplicaId),
+    /// Two disks differ in their cluster's name, size or geometry.
+    #[error("the disks of replicas {0} and {1} are of different clusters")]
+    OtherCluster(ReplicaId, ReplicaId),
+    /// No source holds any entries.
+    #[error("none of these disks holds any of a ledger")]
+    NoLedger,
+    /// The sources hold more than one log, and the operator has not named one.
+    #[error(
+        "these sources hold different logs, or logs that cannot be compared, so some may be old or from a copy of the cluster"
+    )]
     TwoLogs(Vec<Branch>),
+    /// The operator has named a log that no source ends with.
+    #[error("no source has a log that ends with block {0}")]
+    UnknownBranch(Hash),
+    /// These disks have committed entries that are not kept, so they cannot be taken over.
+    #[error("replicas {0:?} have committed another log than the one that is kept")]
+    OtherLog(ReplicaSet),
+    /// No disk can be brought up to the log that the stores hold.
+    #[error("the archive goes further than any of these disks can be brought in place")]
+    OutOfReach,
+    /// The plan has too few disks for its cluster to form a view.
+    #[error("the plan needs the directories of {0} more of the cluster's replicas")]
+    TooFewDisks(usize),
+    /// The disk is not one of the plan's.
+    #[error("replica {0} is not in the plan")]
+    NotInPlan(ReplicaId),
+    /// The disk is not as it was when it was surveyed.
+    #[error("replica {0}'s disk has changed since it was surveyed, or is another disk")]
+    Changed(ReplicaId),
+    /// The ledger has a store with this name, which was neither read nor declared gone.
+    #[error(
+        "the store {0} was not given, or is empty, and it may hold entries that this plan lacks"
+    )]
+    UnreadStore(String),
+    /// These replicas of the old cluster may be running, and are enough to take payments.
+    #[error("nothing shows that replicas {0:?} of the old cluster have stopped")]
+    NotStopped(ReplicaSet),
     /// The log ends at this position, which is before the position that was asked for.
     #[error("the log that can be restored ends at position {0}")]
     BeyondEnd(Position),
@@ -195,13 +249,9 @@ pub enum RestoreError {
          without it"
     )]
     LeftUnfinished(ReplicaId),
-    /// A plan that was begun and never published is not the plan that would be made now, which
-    /// would keep the log up to this position.
-    #[error(
-        "an unfinished restore was begun with a plan that no longer fits the stores and disks \
-         that were given, whose log ends at position {0}"
-    )]
-    StalePlan(Position),
+    /// The sources now hold this, which the plan neither keeps nor lists.
+    #[error("the sources have changed since this plan was made, and it does not list {0}")]
+    StalePlan(Box<Loss>),
     /// The log has an entry, at this position, that only a newer version of mendlog can apply.
     #[error("the entry at position {0} is of a kind that this version of mendlog does not know")]
     UnknownEntry(Position),
@@ -224,6 +274,23 @@ impl RestoreError {
             return Err(Self::NewerLevel(level));
         }
         Ok(level)
+    }
+}
+
+impl From<CheckError> for RestoreError {
+    fn from(error: CheckError) -> Self {
+        match error {
+            CheckError::Store { outage, .. } => Self::Unavailable(outage),
+            CheckError::Disk { .. } => Self::Io(io::Error::other(error)),
+        }
+    }
+}
+
+/// Turns the error for a block that no source has into `None`.
+fn unless_missing<T>(result: Result<T, RestoreError>) -> Result<Option<T>, RestoreError> {
+    match result {
+        Err(RestoreError::Missing(_)) => Ok(None),
+        other => other.map(Some),
     }
 }
 

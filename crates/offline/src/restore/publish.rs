@@ -1,8 +1,8 @@
-//! Publishes a restore plan in the archive, and reads it back from there.
+//! Publishes a plan in the archive, and reads it back from there.
 //!
-//! An incarnation exists only once it has an *origin* object, so the new incarnation's origin is
-//! written last. By then the bucket has everything that another machine needs to carry out the
-//! plan, and the old cluster has been told to stop.
+//! A restore writes the new incarnation's *origin* last. By then each store has everything that
+//! another machine needs, and the old cluster has been told to stop. After a recovery in place, the
+//! replicas upload the log and write the origin themselves.
 
 use mendlog_archive::{Archive, BucketId, Fork, Identity, MetadataError, Origin};
 use mendlog_base::Hash;
@@ -10,27 +10,29 @@ use mendlog_datadir::Founding;
 use mendlog_store::{Block, Geometry};
 
 use super::chain::Run;
-use super::source::{Contents, Sources};
+use super::contents::Contents;
+use super::source::Sources;
 use super::{Host, Plan, RestoreError, Stage, history, map_in_waves};
 
 impl Plan {
-    /// Reads the published plan that made an incarnation, if there is one.
-    pub fn published(sources: &Sources, incarnation: u64) -> Result<Option<Self>, RestoreError> {
+    /// Finds the stored plan that `confirmation` [names](Self::is_named_by), if there is one.
+    pub fn published(sources: &Sources, confirmation: &str) -> Result<Option<Self>, RestoreError> {
+        let sources = &sources.without_unused_stores()?;
         if sources.buckets.is_empty() {
             return Ok(None);
         }
-        let identity = Contents::read(&sources.buckets)?.identity;
-        Self::read(
-            sources,
-            Founding {
-                ledger: identity.ledger,
-                incarnation,
-            },
-            identity.geometry,
-        )
+        let contents = Contents::read(&sources.buckets)?;
+        for founding in contents.foundings() {
+            let plan = Self::read(sources, founding, contents.identity.geometry)?;
+            let plan = plan.filter(|it| it.report.is_some() && it.is_named_by(confirmation));
+            if plan.is_some() {
+                return Ok(plan);
+            }
+        }
+        Ok(None)
     }
 
-    /// Reads an incarnation's plan from the archive.
+    /// Reads an incarnation's plan from the archive. One from an earlier release has no report.
     pub(super) fn read(
         sources: &Sources,
         founding: Founding,
@@ -44,7 +46,8 @@ impl Plan {
                 geometry,
             );
             match archive.plan::<Self>() {
-                Ok(plan) if plan.founding == founding => {
+                Ok(mut plan) if plan.founding == founding => {
+                    plan.report = MetadataError::allow_lost(archive.report())?;
                     RestoreError::expect_level(plan.level)?;
                     return Ok(Some(plan));
                 }
@@ -56,7 +59,7 @@ impl Plan {
     }
 
     /// Whether some bucket has the new incarnation's origin, which is written last.
-    pub(super) fn is_published(&self, sources: &Sources) -> Result<bool, RestoreError> {
+    pub fn is_published(&self, sources: &Sources) -> Result<bool, RestoreError> {
         for archive in self.archives(sources, self.founding.incarnation) {
             match archive.origin() {
                 Ok(_) | Err(MetadataError::Damaged) => return Ok(true),
@@ -65,6 +68,16 @@ impl Plan {
             }
         }
         self.has_run(sources)
+    }
+
+    /// Whether an earlier run of this recovery in place has told the old cluster to stop.
+    pub fn is_stored(&self, sources: &Sources) -> Result<bool, RestoreError> {
+        let mut is_told = false;
+        for parent in self.archives(sources, self.parent) {
+            is_told |= MetadataError::allow_lost(parent.superseded_by())?.flatten()
+                == Some(self.founding.incarnation);
+        }
+        Ok(is_told && self.is_in_place())
     }
 
     /// Whether the archive shows that the restored cluster has formed a view, or has logged any
@@ -85,6 +98,7 @@ impl Plan {
         if self.is_rehearsal || !self.has_archive {
             return Ok(());
         }
+        let sources = &sources.without_unused_stores()?;
         let earlier = self.check_rivals(sources)?;
         let mut unpublished = Vec::new();
         for archive in self.archives(sources, self.founding.incarnation) {
@@ -93,8 +107,12 @@ impl Plan {
                 unpublished.push(archive);
             }
         }
-        if !unpublished.is_empty() {
+        if !unpublished.is_empty() && !self.is_in_place() {
             self.upload(sources, host, &unpublished)?;
+        }
+        for archive in &unpublished {
+            archive.put_report(self.report())?;
+            archive.put_plan(self)?;
         }
         for incarnation in earlier {
             for archive in self.archives(sources, incarnation) {
@@ -105,7 +123,7 @@ impl Plan {
             incarnation: self.parent,
             head: self.fork,
         };
-        for archive in &unpublished {
+        for archive in unpublished.iter().filter(|_| !self.is_in_place()) {
             archive.put_origin(Origin {
                 parent: Some(fork),
                 identity: Identity::read(archive.bucket())?,
@@ -140,16 +158,15 @@ impl Plan {
     }
 
     /// Fails if the archive has another incarnation that is at least as new as this one. Otherwise
-    /// returns the earlier incarnations, which must be told to stop. A rehearsal and a real
-    /// incarnation are never compared with each other.
+    /// returns the earlier incarnations, which must be told to stop. A rehearsal is no rival.
     fn check_rivals(&self, sources: &Sources) -> Result<Vec<u64>, RestoreError> {
         let contents = Contents::read(&sources.buckets)?;
         if contents.identity.ledger != self.founding.ledger {
             return Err(RestoreError::MixedLedgers);
         }
         let mut earlier = vec![self.parent];
-        for (other, _) in contents.foundings() {
-            if other == self.founding || other.is_rehearsal() != self.founding.is_rehearsal() {
+        for other in contents.foundings() {
+            if other == self.founding || other.is_rehearsal() {
                 continue;
             }
             if other.generation() >= self.founding.generation() {
@@ -161,7 +178,7 @@ impl Plan {
     }
 
     /// Uploads the blocks that the parent incarnation's archive lacks (from `self.fork` on, and any
-    /// older history that it has lost), and then the plan.
+    /// older history that it has lost).
     fn upload(
         &self,
         sources: &Sources,
@@ -174,13 +191,25 @@ impl Plan {
                 .iter()
                 .try_for_each(|archive| archive.put_and_verify(blocks))?)
         };
+        let parents = self.archives(sources, self.parent);
         if let Some(base) = self.base.filter(|_| !sources.disks.is_empty()) {
-            let used = sources.without_unused_stores()?;
-            let parents = self.archives(&used, self.parent);
             // Compare only keys here, since the disks may hold days of history.
-            let source = self.source(&used)?;
             history::upload_lacking(&source, host, base, &parents, archives, Archive::listed)?;
         }
+        // A disk may have filled a hole before the fork, and the other machines cannot read it.
+        let mut inherited = self.runs(0);
+        inherited.retain(|it| it.first < self.fork.blocks && !sources.disks.is_empty());
+        map_in_waves(host, Stage::Publishing, &inherited, Run::blocks, |run| {
+            let blocks = run.read(&source)?;
+            let shared = &blocks[..(run.end.blocks.min(self.fork.blocks) - run.first) as usize];
+            let names: Vec<_> = shared.iter().map(Block::name).collect();
+            for parent in &parents {
+                if !parent.intact(&names)?.contains(&false) {
+                    return Ok(());
+                }
+            }
+            put(shared)
+        })?;
         let salvaged = self.runs(self.fork.blocks);
         map_in_waves(host, Stage::Publishing, &salvaged, Run::blocks, |run| {
             put(&run.read(&source)?)
@@ -190,10 +219,7 @@ impl Plan {
         let part_of = |block: &Block| block.address().index() / source.part_blocks();
         new_blocks
             .chunk_by(|a, b| part_of(a) == part_of(b))
-            .try_for_each(put)?;
-        Ok(archives
-            .iter()
-            .try_for_each(|archive| archive.put_plan(self))?)
+            .try_for_each(put)
     }
 
     pub(super) fn archives(&self, sources: &Sources, incarnation: u64) -> Vec<Archive> {

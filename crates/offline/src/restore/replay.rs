@@ -14,8 +14,8 @@ use mendlog_store::{
 };
 
 use super::chain::{Chain, Run, Target};
-use super::extent::{Extent, parts};
-use super::plan::newest_usable;
+use super::extent::{Extent, newest_usable, parts};
+
 use super::source::Source;
 use super::{
     ArchiveCheck, Host, PARTS_AT_ONCE, RestoreError, Sequential, Stage, map_all, map_in_waves,

@@ -1,26 +1,25 @@
-//! Where a restore gets its blocks: the archive's buckets, and the disks of stopped replicas.
+//! The pool of blocks: every store, under every incarnation, and every disk.
 //!
 //! No source is trusted. A block is taken from any source whose copy has the expected hash.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use mendlog_archive::{
-    Archive, Bucket, Identity, Incarnation, MetadataError, Miss, Outage, Reader, incarnations,
-    part_blocks,
+    Archive, Bucket, Identity, MetadataError, Miss, Outage, Reader, incarnations, part_blocks,
 };
 use mendlog_base::{Hash, Head};
-use mendlog_datadir::Founding;
+
 use mendlog_state::{Checkpoint, Epoch, Manifest};
 use mendlog_store::{
     Address, Block, BlockRef, BlockSource, ChainSplicer, Damage, Disk, Flaw, Geometry, LedgerId,
-    MemoryDisk, RepairOverlay, Store, overflowed_blocks,
+    LogBlock, MemoryDisk, RepairOverlay, Store, overflowed_blocks,
 };
 use parking_lot::Mutex;
 
 use super::watched_disk::WatchedDisk;
-use super::{PARTS_AT_ONCE, RestoreError};
+use super::{PARTS_AT_ONCE, RestoreError, Survey, marker, unless_missing};
 
 /// How many times a bucket is asked for an object or listing before the object counts as absent,
 /// since a single read or listing may be wrong.
@@ -51,9 +50,10 @@ pub struct Sources {
     pub buckets: Vec<Arc<dyn Bucket>>,
     /// The disks of stopped replicas of the old cluster. They are never written to.
     pub disks: Vec<Arc<dyn Disk>>,
-    /// Where the buckets hold two logs, the [`Branch::hash`](super::Branch::hash) of the one to
-    /// follow.
-    pub branches: Vec<Hash>,
+    /// The disks that a recovery in place takes over, which are sources too.
+    pub surveys: Vec<Survey>,
+    /// The names of the stores that the operator has declared gone.
+    pub gone: Vec<String>,
 }
 
 impl Sources {
@@ -116,303 +116,6 @@ impl Sources {
     }
 }
 
-/// The ledger in the archive, and its incarnations.
-pub(super) struct Contents {
-    pub identity: Identity,
-    /// The ledger's incarnations, oldest first.
-    pub incarnations: Vec<Incarnation>,
-    /// For each bucket's index and each incarnation that it lists, whether it says that a restore
-    /// has replaced that incarnation.
-    superseded_in: BTreeMap<(usize, u64), bool>,
-}
-
-/// Another incarnation, whose entries a plan must keep or warn of.
-#[derive(Clone)]
-pub(super) struct Rival {
-    pub founding: Founding,
-    /// The buckets in which no restore has replaced it. A restore that was not given a bucket has
-    /// not seen the entries there, and has not stopped a cluster that reaches only that one.
-    pub standing_in: Vec<Arc<dyn Bucket>>,
-    /// The buckets in which a restore has given up its entries.
-    pub replaced_in: Vec<Arc<dyn Bucket>>,
-}
-
-impl Contents {
-    /// Reads the buckets' identity objects and lists their incarnations. It is not an error if one
-    /// of two buckets is empty.
-    pub fn read(buckets: &[Arc<dyn Bucket>]) -> Result<Self, RestoreError> {
-        let mut identities = Vec::new();
-        let mut listed = BTreeMap::<_, Incarnation>::new();
-        let mut superseded_in = BTreeMap::new();
-        for (nth, bucket) in buckets.iter().enumerate() {
-            identities.extend(Identity::read_any_copy(&**bucket)?);
-            for _ in 0..ATTEMPTS {
-                for found in incarnations(&**bucket)? {
-                    let known = listed
-                        .entry((found.ledger, found.incarnation))
-                        .or_insert(found);
-                    known.is_superseded |= found.is_superseded;
-                    *superseded_in.entry((nth, found.incarnation)).or_default() |=
-                        found.is_superseded;
-                }
-            }
-        }
-        let Some(identity) = identities.first().cloned() else {
-            for bucket in buckets {
-                if Identity::ledger_of_objects(&**bucket)?.is_some() {
-                    return Err(RestoreError::LostIdentity);
-                }
-            }
-            return Err(RestoreError::EmptyArchive);
-        };
-        let mut ledgers = identities
-            .iter()
-            .map(|it| it.ledger)
-            .chain(listed.keys().map(|it| it.0));
-        if ledgers.any(|ledger| ledger != identity.ledger) {
-            return Err(RestoreError::MixedLedgers);
-        }
-        // With the wrong one, a restore would look for the log in the wrong places.
-        if identities.iter().any(|it| it.geometry != identity.geometry) {
-            return Err(RestoreError::MixedGeometries);
-        }
-        let mut incarnations: Vec<_> = listed.into_values().collect();
-        // A ledger's first incarnation has no parent, so it can be restored without its origin
-        // object. `expect_no_later_log` detects a later incarnation that has lost its origin too.
-        for bucket in buckets {
-            let first = Archive::new(bucket.clone(), identity.ledger, 0, identity.geometry);
-            if incarnations.is_empty() && first.last_listed(0..1)? > 0 {
-                incarnations.push(Incarnation {
-                    ledger: identity.ledger,
-                    incarnation: 0,
-                    is_superseded: false,
-                });
-            }
-        }
-        while let Some(hidden) = unlisted_successor(buckets, &identity, &incarnations)? {
-            incarnations.push(hidden);
-        }
-        add_unlisted_rivals(buckets, &identity, &mut incarnations)?;
-        incarnations.sort_by_key(|it| it.incarnation);
-        forget_unfinished_restore(buckets, &identity, &mut incarnations)?;
-        Ok(Self {
-            identity,
-            incarnations,
-            superseded_in,
-        })
-    }
-
-    /// The identity of each incarnation, and whether it has been superseded.
-    pub fn foundings(&self) -> impl Iterator<Item = (Founding, bool)> + Clone {
-        let founding = |it: &Incarnation| Founding {
-            ledger: it.ledger,
-            incarnation: it.incarnation,
-        };
-        self.incarnations
-            .iter()
-            .map(move |it| (founding(it), it.is_superseded))
-    }
-
-    /// The incarnations besides `chosen` that may have entries which no confirmed restore has given
-    /// up. A rehearsal is never compared with a real incarnation. `buckets` are those that were read.
-    pub fn rivals(&self, buckets: &[Arc<dyn Bucket>], chosen: Founding) -> Vec<Rival> {
-        let mut rivals = Vec::new();
-        for (founding, is_superseded) in self.foundings() {
-            let mut rival = Rival {
-                founding,
-                standing_in: Vec::new(),
-                replaced_in: Vec::new(),
-            };
-            for (nth, bucket) in buckets.iter().enumerate() {
-                let listed = self.superseded_in.get(&(nth, founding.incarnation));
-                match listed {
-                    Some(true) if is_superseded => rival.replaced_in.push(bucket.clone()),
-                    _ => rival.standing_in.push(bucket.clone()),
-                }
-            }
-            let is_real = !founding.is_rehearsal() && !chosen.is_rehearsal();
-            if founding != chosen && is_real && !rival.standing_in.is_empty() {
-                rivals.push(rival);
-            }
-        }
-        rivals
-    }
-
-    /// The incarnations that `chosen` may have been recovered from, newest first.
-    pub fn predecessors(&self, chosen: Founding) -> Vec<Founding> {
-        let was_replaced = self.foundings().any(|it| it == (chosen, true));
-        let may_precede = |&(other, is_superseded): &(Founding, bool)| {
-            other.generation() < chosen.generation()
-                && other.is_rehearsal() == chosen.is_rehearsal()
-                && (was_replaced || !is_superseded)
-        };
-        let mut found: Vec<_> = self
-            .foundings()
-            .filter(may_precede)
-            .map(|it| it.0)
-            .collect();
-        found.reverse();
-        found
-    }
-
-    /// The incarnation that was asked for, or else the newest. A rehearsal ranks below every real
-    /// incarnation, so a drill that wrote to the real archive by mistake is never chosen in place
-    /// of the ledger.
-    pub fn choose(&self, wanted: Option<u64>) -> Result<Founding, RestoreError> {
-        if let Some(wanted) = wanted {
-            let mut all = self.foundings().map(|(founding, _)| founding);
-            return all
-                .find(|it| it.incarnation == wanted)
-                .ok_or(RestoreError::UnknownIncarnation(wanted));
-        }
-        let rank = |&(founding, is_superseded): &(Founding, bool)| {
-            (
-                !founding.is_rehearsal(),
-                founding.generation(),
-                !is_superseded,
-            )
-        };
-        let best = self.foundings().map(|it| rank(&it)).max();
-        let newest: Vec<_> = self
-            .foundings()
-            .filter(|it| Some(rank(it)) == best)
-            .collect();
-        match newest[..] {
-            [] => Err(RestoreError::EmptyArchive),
-            [(only, _)] => Ok(only),
-            _ => Err(RestoreError::Ambiguous(
-                newest.iter().map(|it| it.0.incarnation).collect(),
-            )),
-        }
-    }
-}
-
-/// Looks for an incarnation that has replaced one of the `known` ones, and that the listings left
-/// out. A listing can be stale, and a restore from the replaced incarnation would lose every entry
-/// that its successor committed.
-fn unlisted_successor(
-    buckets: &[Arc<dyn Bucket>],
-    identity: &Identity,
-    known: &[Incarnation],
-) -> Result<Option<Incarnation>, Outage> {
-    let Identity {
-        ledger, geometry, ..
-    } = *identity;
-    for bucket in buckets {
-        let open = |incarnation| Archive::new(bucket.clone(), ledger, incarnation, geometry);
-        for parent in known {
-            let successor = MetadataError::allow_lost(open(parent.incarnation).superseded_by())?;
-            // A restore that was interrupted before it wrote its origin has made no incarnation.
-            if let Some(incarnation) = successor.flatten()
-                && known.iter().all(|it| it.incarnation != incarnation)
-                && MetadataError::allow_lost(open(incarnation).origin())?.is_some()
-            {
-                return Ok(Some(Incarnation {
-                    ledger,
-                    incarnation,
-                    is_superseded: false,
-                }));
-            }
-        }
-    }
-    Ok(None)
-}
-
-/// Adds each incarnation whose origin is lost, but whose cluster has written a log, unless it is of
-/// a later generation than all the `known` ones. Its log may be the real one.
-fn add_unlisted_rivals(
-    buckets: &[Arc<dyn Bucket>],
-    identity: &Identity,
-    known: &mut Vec<Incarnation>,
-) -> Result<(), Outage> {
-    let ledger = identity.ledger;
-    let founding = |incarnation| Founding {
-        ledger,
-        incarnation,
-    };
-    let all = known.iter().map(|it| founding(it.incarnation));
-    let real = all.filter(|it| !it.is_rehearsal());
-    let newest = real.map(|it| it.generation()).max();
-    for bucket in buckets {
-        let mut next = Some(0);
-        while let Some(incarnation) = next {
-            let archive = Archive::new(bucket.clone(), ledger, incarnation, identity.geometry);
-            let found = founding(incarnation);
-            if known.iter().all(|it| it.incarnation != incarnation)
-                && !found.is_rehearsal()
-                && Some(found.generation()) <= newest
-                && archive.has_log_after(found.first_view())?
-            {
-                known.push(Incarnation {
-                    ledger,
-                    incarnation,
-                    is_superseded: false,
-                });
-            }
-            next = archive.next_incarnation()?;
-        }
-    }
-    Ok(())
-}
-
-/// Clears `is_superseded` where it was set by a restore that never wrote its origin, and that no
-/// other has followed. Such a restore has given up no entry, so none may be passed over for it.
-fn forget_unfinished_restore(
-    buckets: &[Arc<dyn Bucket>],
-    identity: &Identity,
-    known: &mut [Incarnation],
-) -> Result<(), Outage> {
-    let ledger = identity.ledger;
-    let founding = |incarnation| Founding {
-        ledger,
-        incarnation,
-    };
-    let all: Vec<_> = known.iter().map(|it| founding(it.incarnation)).collect();
-    let is_finished = |by: Founding| {
-        all.iter()
-            .any(|it| it.is_rehearsal() == by.is_rehearsal() && it.generation() >= by.generation())
-    };
-    for it in known.iter_mut().filter(|it| it.is_superseded) {
-        let mut successors = Vec::new();
-        for bucket in buckets {
-            let archive = Archive::new(bucket.clone(), ledger, it.incarnation, identity.geometry);
-            successors.extend(MetadataError::allow_lost(archive.superseded_by())?.flatten());
-        }
-        it.is_superseded =
-            successors.is_empty() || successors.into_iter().map(founding).any(is_finished);
-    }
-    Ok(())
-}
-
-/// Fails if a bucket holds a log that was written by the cluster of a later generation than
-/// `newest`, the newest incarnation that was found. That cluster's origin object must have been
-/// lost, and a restore from `newest` would drop every entry that the cluster committed.
-pub(super) fn expect_no_later_log(
-    buckets: &[Arc<dyn Bucket>],
-    newest: Founding,
-    geometry: Geometry,
-) -> Result<(), RestoreError> {
-    for bucket in buckets {
-        let mut archive = Archive::new(bucket.clone(), newest.ledger, newest.incarnation, geometry);
-        while let Some(incarnation) = archive.next_incarnation()? {
-            archive = archive.for_incarnation(incarnation);
-            let later = Founding {
-                incarnation,
-                ..newest
-            };
-            // An interrupted restore leaves blocks and no origin too, but none of those blocks is
-            // from a view that the restored cluster started.
-            if !later.is_rehearsal()
-                && later.generation() > newest.generation()
-                && archive.has_log_after(later.first_view())?
-            {
-                return Err(RestoreError::MissingOrigin(incarnation));
-            }
-        }
-    }
-    Ok(())
-}
-
 /// Reads one ledger's blocks from disks and buckets.
 #[derive(Clone)]
 pub(super) struct Source {
@@ -420,10 +123,6 @@ pub(super) struct Source {
     /// A block store that gets its blocks from `fetcher`, so that manifests and tables can be read
     /// with the same code that a replica uses.
     store: Store,
-    /// See [`Sources::branches`].
-    pub branches: Vec<Hash>,
-    /// Whether the buckets are known to hold two logs, so that none may be left unread.
-    pub has_two_logs: bool,
 }
 
 /// What an incarnation's epoch markers show.
@@ -458,8 +157,8 @@ struct Fetcher {
     last_outage: Mutex<Option<Outage>>,
     /// Blocks that were spliced along with a later one. Each would otherwise read its whole row.
     spliced: Mutex<BTreeMap<BlockRef, Block>>,
-    /// The blocks of the disks' overflow areas, once a block has been found nowhere else.
-    overflowed: OnceLock<BTreeMap<BlockRef, Block>>,
+    /// The log blocks that are not in their places: overflowed, set aside or rebuilt.
+    loose: Mutex<BTreeMap<BlockRef, Block>>,
 }
 
 impl Source {
@@ -474,8 +173,13 @@ impl Source {
         RestoreError::expect_level(ledger.founding_level())?;
         let mut disks = Vec::new();
         let watch = |disk: &Arc<dyn Disk>| Arc::new(WatchedDisk::new(disk.clone()));
-        let watched: Vec<_> = sources.disks.iter().map(watch).collect();
+        let surveyed = sources.surveys.iter().map(|it| &it.disk);
+        let watched: Vec<_> = surveyed.chain(&sources.disks).map(watch).collect();
+        let mut loose = Vec::new();
         for disk in &watched {
+            loose.extend(overflowed_blocks(&**disk));
+            let copies = marker::set_aside_copies(&**disk)?.into_iter();
+            loose.extend(copies.filter_map(|(_, bytes)| Block::verify(bytes).ok()));
             disks.push(Store::new(
                 RepairOverlay::over(disk.clone(), ledger, geometry)?,
                 ledger,
@@ -497,28 +201,13 @@ impl Source {
             reader,
             last_outage: Mutex::default(),
             spliced: Mutex::default(),
-            overflowed: OnceLock::new(),
+            loose: Mutex::new(loose.into_iter().map(|it| (it.name(), it)).collect()),
         });
         let nothing = Store::new(Arc::new(MemoryDisk::default()), ledger, geometry, 0);
         Ok(Self {
             store: nothing.read_through(fetcher.clone(), CACHE_BLOCKS),
             fetcher,
-            branches: sources.branches.clone(),
-            has_two_logs: false,
         })
-    }
-
-    /// A name for the first store that has the incarnation's origin, or else for the first store. It
-    /// stays the same while a plan is being published, even to a store that was empty.
-    pub fn home_store(&self) -> Result<String, Outage> {
-        for archive in (0..ATTEMPTS).flat_map(|_| self.archives()) {
-            if let Some(origin) = MetadataError::allow_lost(archive.origin())? {
-                let id = origin.identity.bucket.0;
-                return Ok(format!("{} {id}", archive.bucket().name()));
-            }
-        }
-        let first = self.archives().first();
-        Ok(first.map_or("", |it| it.bucket().name()).into())
     }
 
     /// If a replica has found two logs in some bucket, the block from which to look for the fork.
@@ -539,17 +228,36 @@ impl Source {
         Ok(found.into_iter().min())
     }
 
-    /// Whether some bucket has another log block in the place of the last block of `head`.
-    pub fn has_other_block(&self, head: Head) -> Result<bool, Outage> {
-        let index = head.blocks.saturating_sub(1);
-        let is_other = |it: &Block| it.address().index() == index && it.hash() != head.hash;
-        for archive in (0..ATTEMPTS).flat_map(|_| self.archives()) {
-            let blocks = archive.log_part(index / self.part_blocks())?;
-            if blocks.iter().any(is_other) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+    /// Adds blocks that were put together from damaged copies.
+    pub fn add(&self, blocks: impl IntoIterator<Item = Block>) {
+        let named = blocks.into_iter().map(|it| (it.name(), it));
+        self.fetcher.loose.lock().extend(named);
+    }
+
+    /// The blocks that have been spliced in long rows with no header, which the checker does not attempt.
+    pub fn spliced_rows(&self) -> Vec<Block> {
+        self.fetcher.spliced.lock().values().cloned().collect()
+    }
+
+    /// Reads a block from the stores alone, if they have it.
+    pub fn read_archived(&self, name: BlockRef) -> Result<Option<Block>, RestoreError> {
+        let read = self.fetcher.read_archives(&[name]).remove(0);
+        unless_missing(read.map_err(|flaw| self.explain(Damage { block: name, flaw })))
+    }
+
+    /// Reads a checkpoint's manifest, if some source has it.
+    pub fn manifest(&self, checkpoint: Checkpoint) -> Result<Option<Manifest>, RestoreError> {
+        let manifest = Manifest::read_listing(&self.store, checkpoint);
+        unless_missing(manifest.map_err(|it| self.explain(it)))
+    }
+
+    /// Reads the last block of a log of `blocks` blocks, if some source has it.
+    pub fn last_block(&self, blocks: u64, hash: Hash) -> Result<Option<LogBlock>, RestoreError> {
+        let Some(address) = blocks.checked_sub(1).map(Address::Log) else {
+            return Ok(None);
+        };
+        let read = self.store.read(BlockRef { address, hash });
+        Ok(unless_missing(read.map_err(|it| self.explain(it)))?.and_then(LogBlock::parse))
     }
 
     /// A block store that reads through to all the sources.
@@ -686,55 +394,58 @@ impl Source {
     /// Reads the log from block `first` to `end`, which must lie in one part. The hash in `end`
     /// verifies all the blocks, since each block holds its parent's hash.
     pub fn log_run(&self, first: u64, end: Head) -> Result<Vec<Block>, RestoreError> {
-        let count = (end.blocks - first) as usize;
-        let from_disks = self.disks().iter().map(|disk| {
-            Ok(disk
-                .survey(Address::Log(first), count)
-                .into_iter()
-                .flatten()
-                .collect())
-        });
-        let from_archives = self
-            .archives()
-            .iter()
-            .map(|it| it.log_part(first / self.part_blocks()));
-        // The run may also be under an incarnation that the log was recovered from.
-        let from_others = self.archives().iter().flat_map(|archive| {
-            let listed = incarnations(archive.bucket()).unwrap_or_default();
-            let others = listed.into_iter().rev();
-            others.map(|it| {
-                let other = archive.for_incarnation(it.incarnation);
-                other.log_part(first / self.part_blocks())
-            })
-        });
-        let mut guesses = from_disks.chain(from_archives).chain(from_others);
+        let blocks = self.log_suffix(first..end.blocks, end.hash, Vec::new())?;
+        match end.blocks - blocks.len() as u64 {
+            reached if reached > first => Err(RestoreError::Missing(Address::Log(reached - 1))),
+            _ => Ok(blocks),
+        }
+    }
 
+    /// Like [`log_run`](Self::log_run), but only as far back as there is an intact copy. `hash` is
+    /// the last block's. The `prefetched` blocks are tried first.
+    pub fn log_suffix(
+        &self,
+        indexes: Range<u64>,
+        mut hash: Hash,
+        prefetched: Vec<Block>,
+    ) -> Result<Vec<Block>, RestoreError> {
+        let mut copies = [prefetched].into_iter().chain(self.copies(indexes.clone()));
         let mut candidates = BTreeMap::<BlockRef, Block>::new();
-        let mut blocks = Vec::with_capacity(count);
-        let mut hash = end.hash;
-        for index in (first..end.blocks).rev() {
-            let name = BlockRef {
-                address: Address::Log(index),
-                hash,
-            };
-            while !candidates.contains_key(&name) {
-                // Try the next source's bulk read, and ignore an outage there. If no bulk read
-                // supplies the block, it is read by address and hash, and that read reports any
-                // outage.
-                let found = match guesses.next() {
-                    Some(found) => found.unwrap_or_default(),
-                    None => self
-                        .store
-                        .read_all(&[name])
-                        .map_err(|it| self.explain(it))?,
-                };
-                candidates.extend(found.into_iter().map(|block: Block| (block.name(), block)));
+        let mut blocks = Vec::new();
+        for index in indexes.rev() {
+            let address = Address::Log(index);
+            let name = BlockRef { address, hash };
+            while !candidates.contains_key(&name)
+                && let Some(found) = copies.next()
+            {
+                candidates.extend(found.into_iter().map(|it| (it.name(), it)));
             }
-            hash = candidates[&name].parent();
-            blocks.extend(candidates.remove(&name));
+            let block = match candidates.remove(&name) {
+                Some(block) => block,
+                None => match self.last_block(index + 1, hash)? {
+                    Some(block) => block.block().clone(),
+                    None => break,
+                },
+            };
+            hash = block.parent();
+            blocks.push(block);
         }
         blocks.reverse();
         Ok(blocks)
+    }
+
+    /// What each source in turn has in the places of some log blocks of one part. An outage is
+    /// ignored here, since the read by hash that follows reports it.
+    pub fn copies(&self, indexes: Range<u64>) -> impl Iterator<Item = Vec<Block>> {
+        let first = indexes.start;
+        let count = (indexes.end - first) as usize;
+        let from_disks = self.disks().iter().map(move |disk| {
+            let found = disk.survey(Address::Log(first), count);
+            found.into_iter().flatten().collect()
+        });
+        let part = first / self.part_blocks();
+        let archives = self.archives().iter();
+        from_disks.chain(archives.map(move |it| it.log_part(part).unwrap_or_default()))
     }
 }
 
@@ -817,15 +528,6 @@ impl Fetcher {
         }
     }
 
-    /// Looks for a block in every place of the overflow areas, and not only in its own.
-    fn misdirected(&self, name: BlockRef) -> Option<Block> {
-        let all = self.overflowed.get_or_init(|| {
-            let blocks = (self.disks.iter()).flat_map(|it| overflowed_blocks(it.disk()));
-            blocks.map(|block| (block.name(), block)).collect()
-        });
-        all.get(&name).cloned()
-    }
-
     fn read_archives(&self, names: &[BlockRef]) -> Fetched {
         let flaw = |miss| match miss {
             Miss::Missing => Flaw::Absent,
@@ -866,8 +568,9 @@ impl BlockSource for Fetcher {
         // Go backward, since splicing a block also splices those before it.
         for (result, &name) in results.iter_mut().zip(names).rev() {
             let last_resort = || {
-                let overflowed = self.disks.iter().find_map(|it| it.read_overflow(name));
-                (overflowed.or_else(|| self.splice(name))).or_else(|| self.misdirected(name))
+                let loose = self.loose.lock().get(&name).cloned();
+                let overflowed = || self.disks.iter().find_map(|it| it.read_overflow(name));
+                loose.or_else(overflowed).or_else(|| self.splice(name))
             };
             if let Some(block) = result.is_err().then(last_resort).flatten() {
                 *result = Ok(block);

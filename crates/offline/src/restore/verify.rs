@@ -8,25 +8,23 @@ use std::sync::Arc;
 
 use mendlog_archive::Bucket;
 use mendlog_base::Head;
+use mendlog_checker::{KeptLog, Review};
 use mendlog_datadir::Founding;
 use mendlog_state::{Epoch, Manifest};
 use mendlog_store::{Address, Geometry, Table};
 
 use super::chain::{Chain, Target};
+use super::contents::Contents;
 use super::extent::Extent;
-use super::history::other_log_before;
-use super::search::{OtherLog, other_logs, stores_differ_at};
-use super::source::{Contents, Epochs, Rival, Source, Sources, expect_no_later_log};
-use super::{Host, Plan, RestoreError, Stage, map_in_waves};
+use super::source::{Epochs, Source, Sources};
+use super::{Host, RestoreError, Stage, map_in_waves};
 
 /// One incarnation's history in some buckets, ready to be checked.
 pub struct ArchiveCheck {
     pub(super) source: Source,
     founding: Founding,
     epochs: Epochs,
-    sources: Sources,
-    /// The other incarnations that could be the ledger, if the operator has named none.
-    rivals: Vec<Rival>,
+    buckets: Vec<Arc<dyn Bucket>>,
 }
 
 /// The result of checking one epoch in the archive, or the newest base checkpoint and the log after
@@ -39,8 +37,6 @@ pub struct Checked {
     pub missing: Vec<MissingBlocks>,
     /// The segment counts of the newest epoch markers, if those cannot be read.
     pub unreadable_markers: Vec<u32>,
-    /// The incarnations, not superseded, that have later entries than the one that was checked.
-    pub later_logs: Vec<OtherLog>,
 }
 
 /// Consecutive blocks of which the buckets have no intact copy.
@@ -55,7 +51,7 @@ pub struct MissingBlocks {
 impl Checked {
     /// Whether nothing wrong was found.
     pub fn is_intact(&self) -> bool {
-        self.missing.is_empty() && self.unreadable_markers.is_empty() && self.later_logs.is_empty()
+        self.missing.is_empty() && self.unreadable_markers.is_empty()
     }
 
     fn add_missing(&mut self, missing: MissingBlocks) {
@@ -92,16 +88,12 @@ impl ArchiveCheck {
             ..Sources::default()
         };
         let geometry = contents.identity.geometry;
-        if incarnation.is_none() {
-            expect_no_later_log(buckets, founding, geometry)?;
-        }
         let source = Source::new(&sources, founding.ledger, geometry, &[founding.incarnation])?;
         Ok(Self {
             epochs: source.epochs()?,
             source,
             founding,
-            sources,
-            rivals: incarnation.map_or_else(|| contents.rivals(buckets, founding), |_| Vec::new()),
+            buckets: sources.buckets,
         })
     }
 
@@ -123,8 +115,7 @@ impl ArchiveCheck {
                 readable: epochs,
                 ..Epochs::default()
             },
-            sources,
-            rivals: Vec::new(),
+            buckets: sources.buckets,
         })
     }
 
@@ -179,7 +170,6 @@ impl ArchiveCheck {
         RestoreError::expect_level(chain.raised_level().unwrap_or_default())?;
         let end = chain.end();
         checked.intact_blocks += end.blocks - chain.start().blocks;
-        checked.later_logs = self.later_logs(&chain, &self.rivals, host)?;
         let listed_end = listed_end.max(self.epochs.marked_end());
         if listed_end > end.blocks {
             let first = Address::Log(end.blocks);
@@ -191,56 +181,23 @@ impl ArchiveCheck {
         Ok((checked, end))
     }
 
-    /// Those of `rivals` that have later entries than the log that ends with `chain`.
-    fn later_logs(
-        &self,
-        chain: &Chain,
-        rivals: &[Rival],
-        host: &dyn Host,
-    ) -> Result<Vec<OtherLog>, RestoreError> {
-        let geometry = self.source.store().geometry();
-        let added = |other| Plan::blocks_added_by(&self.sources, other, geometry);
-        let (source, base) = (&self.source, self.epochs().last().map(|it| it.base));
-        let differs_at = |it: &_| Ok(other_log_before(source, it, host, base, None)?.differs_at);
-        let mut logs = other_logs(
-            &self.sources,
-            source,
-            chain,
-            None,
-            rivals,
-            added,
-            differs_at,
-        )?;
-        if logs.iter().any(|it| it.has_two_logs) {
-            return Err(RestoreError::TwoLogs(Vec::new()));
-        }
-        logs.retain(|it| it.end.is_some_and(|theirs| theirs.time > chain.end().time));
-        Ok(logs)
-    }
-
-    /// Fails if the buckets hold different logs, or if one of them has later entries under another
-    /// incarnation. Each may still be intact on its own.
-    pub fn compare_stores(&self, host: &dyn Host) -> Result<(), RestoreError> {
-        if stores_differ_at(&self.source)?.is_some() {
-            return Err(RestoreError::TwoLogs(Vec::new()));
-        }
-        if self.rivals.is_empty() {
-            return Ok(());
-        }
-        let (chain, _) = self.follow_tail(host)?;
-        for rival in &self.rivals {
-            for bucket in &rival.standing_in {
-                let in_one = Rival {
-                    standing_in: vec![bucket.clone()],
-                    ..rival.clone()
-                };
-                if let Some(later) = self.later_logs(&chain, &[in_one], host)?.first() {
-                    let both = vec![self.founding.incarnation, later.incarnation];
-                    return Err(RestoreError::Ambiguous(both));
-                }
-            }
-        }
-        Ok(())
+    /// Lists all that the buckets hold, under any incarnation, and that this one's log lacks.
+    pub fn review(&self, host: &dyn Host) -> Result<Review, RestoreError> {
+        let founding = self.founding;
+        let sources = mendlog_checker::Sources {
+            ledger: founding.ledger,
+            geometry: self.source.store().geometry(),
+            disks: Vec::new(),
+            stores: self.buckets.clone(),
+            gone: Vec::new(),
+        };
+        let log = KeptLog {
+            head: self.follow_tail(host)?.0.end(),
+            ..KeptLog::default()
+        };
+        let review =
+            mendlog_checker::review(&sources, &log, founding.incarnation, founding.first_view());
+        Ok(review?)
     }
 
     /// Whether every block of `table` is intact in some bucket.

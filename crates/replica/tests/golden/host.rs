@@ -162,9 +162,8 @@ impl Host {
 /// Restores the ledger that is archived in `bucket`, with all its history, to a new disk.
 pub fn restore(bucket: &Arc<MemoryBucket>) -> (Plan, Arc<MemoryDisk>) {
     let sources = Sources {
-        branches: Vec::new(),
         buckets: vec![bucket.clone()],
-        disks: Vec::new(),
+        ..Sources::default()
     };
     let disk = Arc::new(MemoryDisk::default());
     let destinations = [Destination {
@@ -173,11 +172,7 @@ pub fn restore(bucket: &Arc<MemoryBucket>) -> (Plan, Arc<MemoryDisk>) {
         seed: 1,
         is_never_started: false,
     }];
-    let settings = Settings {
-        has_old_numbering: true,
-        ..Settings::default()
-    };
-    let plan = Plan::new(&sources, &settings, &Sequential).unwrap();
+    let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
     plan.claim(&sources, &destinations).unwrap();
     plan.publish(&sources, &Sequential).unwrap();
     plan.install(&sources, &destinations, History::All, &Sequential)

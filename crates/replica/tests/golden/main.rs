@@ -14,8 +14,8 @@ use std::time::Duration;
 use mendlog_archive::MemoryBucket;
 use mendlog_base::{Hash, Level, Position};
 use mendlog_ledger::{AccountId, Operation, Outcome, TransferId, TransferKind};
-use mendlog_offline::recovery::Survey;
-use mendlog_offline::restore::{ArchiveCheck, Replay, Sequential};
+
+use mendlog_offline::restore::{ArchiveCheck, Replay, Sequential, Survey};
 use mendlog_state::{Entry, Found, Query, ReceiptOf};
 use mendlog_store::{Disk, FileName, MemoryDisk};
 
@@ -114,42 +114,6 @@ impl Golden {
         }
         Hash::of(text.as_bytes()).to_string()
     }
-
-    /// Restores the archive, and returns a hash of the new disk and of the archive afterwards.
-    fn restore(&mut self) -> String {
-        let plan;
-        (plan, self.disk) = host::restore(&self.bucket);
-        // Leave out the index runs that have left the ID window. The releases that wrote the golden
-        // files did not copy them, and delete them if they find them.
-        let store = mendlog_store::Store::new(
-            self.disk.clone(),
-            plan.founding.ledger,
-            plan.cluster.geometry,
-            0,
-        );
-        let manifest = mendlog_state::Manifest::read_listing(&store, plan.base.unwrap()).unwrap();
-        let old_runs = manifest.epochs.iter().filter_map(|epoch| epoch.run);
-        for run in old_runs.filter(|run| manifest.tables().all(|it| it != *run)) {
-            store
-                .disk()
-                .remove(mendlog_store::FileName::Table(run.name))
-                .unwrap();
-        }
-        // Nor did they mark the directory, or stamp the superblock.
-        for file in self.disk.list().unwrap() {
-            if let FileName::Directory(_) = file {
-                self.disk.remove(file).unwrap();
-            }
-        }
-        let (file, block) = mendlog_store::superblock::STAMP;
-        let zeros = vec![0; mendlog_store::BLOCK_SIZE].into();
-        self.disk.write(file, block, &[zeros]).unwrap();
-        // Nor did they record which directories they had filled.
-        self.bucket
-            .with_objects(|objects| objects.retain(|key, _| !key.ends_with("/filled-0")));
-        let written = dump::of_disk(&self.disk) + &dump::of_bucket(&self.bucket);
-        Hash::of(written.as_bytes()).to_string()
-    }
 }
 
 fn read_log(host: &mut Host) -> Vec<Entry> {
@@ -185,19 +149,15 @@ fn a_golden_archive_replays_to_the_same_tables_and_state() {
 }
 
 #[test]
-fn a_restore_of_a_golden_archive_writes_the_same_bytes_and_starts() {
-    for mut golden in Golden::all() {
-        let written = golden.restore();
-        golden.expect("restore:", &written);
-        let mut host = Host::start(&golden.disk, &golden.bucket, Level::NEWEST, FOUNDED_AT);
-        golden.expect("restored state:", &host.state());
-    }
-}
-
-/// The golden hash leaves out what earlier releases did not write. Here nothing is left out.
-#[test]
-fn a_restore_of_a_golden_archive_verifies_and_starts_with_all_that_it_wrote() {
+fn a_golden_archive_is_restored_with_every_entry_and_outcome() {
     for golden in Golden::all() {
+        let archive = dump::to_bucket(&dump::of_bucket(&golden.bucket));
+        let original = read_log(&mut Host::start(
+            &golden.disk,
+            &archive,
+            Level::NEWEST,
+            FOUNDED_AT,
+        ));
         let (plan, disk) = host::restore(&golden.bucket);
         let (ledger, incarnation) = (plan.founding.ledger, plan.founding.incarnation);
         let record = format!("{ledger}-{incarnation:016x}/filled-0");
@@ -205,7 +165,11 @@ fn a_restore_of_a_golden_archive_verifies_and_starts_with_all_that_it_wrote() {
         let verification = mendlog_offline::verify(disk.clone()).unwrap();
         assert!(verification.damage.is_empty(), "{verification:?}");
         let mut host = Host::start(&disk, &golden.bucket, Level::NEWEST, FOUNDED_AT);
-        golden.expect("restored state:", &host.state());
+        assert_eq!(
+            read_log(&mut host)[..plan.kept.position.0 as usize],
+            original
+        );
+        assert_eq!(host.replica.status().level, golden.level);
     }
 }
 
@@ -330,24 +294,12 @@ fn write_the_golden_ledger_of_the_newest_level() {
     let (disk, bucket) = script::run(Level::NEWEST);
     write("directory.txt", dump::of_disk(&disk));
     write("archive.txt", dump::of_bucket(&bucket));
-    let mut golden = Golden {
+    let golden = Golden {
         level,
         disk,
         bucket,
     };
     let state = golden.replay();
-    let copy = Golden {
-        level,
-        disk: dump::to_disk(&dump::of_disk(&golden.disk)),
-        bucket: dump::to_bucket(&dump::of_bucket(&golden.bucket)),
-    };
-    let proofs = copy.proofs();
-    let written = golden.restore();
-    let restored = Host::start(&golden.disk, &golden.bucket, Level::NEWEST, FOUNDED_AT).state();
-    write(
-        "facts.txt",
-        format!(
-            "state: {state}\nrestore: {written}\nrestored state: {restored}\nproofs: {proofs}\n"
-        ),
-    );
+    let proofs = golden.proofs();
+    write("facts.txt", format!("state: {state}\nproofs: {proofs}\n"));
 }

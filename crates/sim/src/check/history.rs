@@ -31,11 +31,9 @@ pub struct History {
     feeds: Vec<(Caller, Page)>,
     /// The highest log position that any client has been told of so far.
     seen: Position,
-    /// The incarnations that began with a recovery which may have given up entries.
+    /// The incarnations whose `Restored` entries a plan has logged, which no client's request accounts for.
     recoveries: BTreeSet<u64>,
-    /// The positions of the `Restored` entries. The restore tool logs them, so no client's request
-    /// accounts for them.
-    restores: BTreeSet<Position>,
+
     pub(crate) signed_trees: SignedTrees,
 }
 
@@ -120,14 +118,9 @@ impl History {
         *self.hashes.entry(position).or_insert(hash) == hash
     }
 
-    /// Records that the cluster will itself log a `Restored` entry for this incarnation.
+    /// Records that a plan logs a `Restored` entry for this incarnation.
     pub(crate) fn observe_recovery(&mut self, incarnation: u64) {
         self.recoveries.insert(incarnation);
-    }
-
-    /// Records where a restore has logged its `Restored` entry.
-    pub(crate) fn observe_restore(&mut self, position: Position) {
-        self.restores.insert(position);
     }
 
     /// Records a call's response, and makes the checks that do not need the log.
@@ -205,7 +198,7 @@ impl History {
         self.seen = self.seen.min(last);
         self.reads.retain(|(_, answer)| answer.position <= last);
         self.hashes.split_off(&lost);
-        self.restores.split_off(&lost);
+
         self.signed_trees.forget_from(lost);
         for write in self.writes.values_mut() {
             write
@@ -381,11 +374,6 @@ impl Replay<'_> {
         while self.done < position.0 as usize {
             let entry = &self.log[self.done];
             let count = match (entry.request, entry.result) {
-                (_, Some((operation @ Operation::Control(Control::Restored(_)), _)))
-                    if self.history.restores.contains(&entry.position) =>
-                {
-                    self.run(Caller::Operator, &[operation], coverage).len()
-                }
                 (id, Some((Operation::Control(Control::Restored(restored)), _)))
                     if self.history.recoveries.contains(&restored.incarnation) =>
                 {
@@ -394,9 +382,12 @@ impl Replay<'_> {
                     let operations: Vec<_> = entries.filter_map(|it| Some(it.result?.0)).collect();
                     let incarnation = restored.incarnation;
                     let open = Operation::Control(Control::Open { incarnation });
+                    let is_loss =
+                        |it: &&Operation| matches!(it, Operation::Control(Control::GaveUp(_)));
+                    let others: Vec<_> = operations[1..].iter().skip_while(is_loss).collect();
                     assert!(
-                        operations[1..].is_empty() || operations[1..] == [open],
-                        "a recovery logged more than Restored and Open"
+                        others.is_empty() || others == [&open],
+                        "a plan logged more than Restored, GaveUp and Open"
                     );
                     self.run(Caller::Operator, &operations, coverage).len()
                 }

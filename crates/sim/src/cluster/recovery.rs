@@ -4,10 +4,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_base::{Hash, ReplicaId, ReplicaSet};
 use mendlog_ledger::{Control, Operation};
-use mendlog_offline::recovery::{
-    Applied, Assignment, Plan, RecoveryError, Report, Survey, Verdict,
+use mendlog_offline::restore::{
+    Applied, Assignment, Member, Plan, RestoreError, Sequential, Settings, Sources, Survey,
+    SurveyError,
 };
 use mendlog_store::{Address, Block, FileName, LogBlock, OVERFLOW_BLOCKS, overflowed_blocks};
 
@@ -17,66 +18,96 @@ use crate::{Machine, Mark, Rng, SimulatedDisk, World, numbers};
 
 impl Cluster {
     /// Runs the first step of an offline recovery on a stopped replica's disk: the survey, which
-    /// records what the disk holds. Checks that the survey writes nothing. The result is encoded
-    /// and decoded again, as it would be when an operator copies it between machines.
-    pub fn survey(&self, replica: u8) -> Result<Survey, RecoveryError> {
+    /// records what the disk holds. Checks that the survey writes nothing.
+    pub fn survey(&self, replica: u8) -> Result<Survey, SurveyError> {
         let machine = &self.world.machines[usize::from(replica)];
         assert!(!machine.is_up(), "replica {replica} is running");
         let copy = Arc::new(SimulatedDisk::new(machine.image().medium, Rng::new(0)));
         copy.drive().crash_after_ops = Some(0);
         let survey = Survey::take(copy.clone(), Some(&self.assignment(replica)));
         assert!(!copy.drive().dead, "a survey tried to write");
-        Survey::decode(&survey?.encode())
+        survey
     }
 
-    /// Plans a recovery from the disks of these stopped replicas.
-    pub fn plan_recovery(&self, whom: impl IntoIterator<Item = u8>) -> Result<Plan, RecoveryError> {
+    /// The sources of a recovery: the disks of these stopped replicas, and the stores.
+    pub fn recovery_sources(
+        &self,
+        whom: impl IntoIterator<Item = u8>,
+    ) -> Result<Sources, SurveyError> {
+        let surveys = whom.into_iter().map(|replica| self.survey(replica));
+        Ok(Sources {
+            surveys: surveys.collect::<Result<_, _>>()?,
+            ..self.restore_sources([])
+        })
+    }
+
+    /// Plans a recovery in place on the disks of these stopped replicas.
+    pub fn plan_recovery(&self, whom: impl IntoIterator<Item = u8>) -> Result<Plan, RestoreError> {
+        Self::plan_in_place(&self.recovery_sources(whom)?, None)
+    }
+
+    /// Plans a recovery in place that keeps `branch`, if one is named.
+    pub fn plan_in_place(sources: &Sources, branch: Option<Hash>) -> Result<Plan, RestoreError> {
         Plan::new(
-            &whom
-                .into_iter()
-                .map(|replica| self.survey(replica))
-                .collect::<Result<Vec<_>, _>>()?,
+            sources,
+            &Settings {
+                is_in_place: true,
+                branch,
+                ..Settings::default()
+            },
+            &Sequential,
         )
-    }
-
-    /// Checks a plan against its disks and the archive, as the command does before it shows a plan.
-    pub fn verify_recovery(&self, plan: &Plan) -> Result<ReplicaSet, RecoveryError> {
-        let members: Vec<_> = plan.report().disks.iter().map(|it| it.replica).collect();
-        let images: Vec<_> = members
-            .iter()
-            .map(|it| self.world.machines[it.index()].image())
-            .collect();
-        let sources = self.restore_sources(&images);
-        let disks: Vec<_> = members.into_iter().zip(sources.disks).collect();
-        Ok(plan.verify(&disks, &sources.buckets)?.disks)
     }
 
     /// Applies a plan to one disk. Before any replica starts, call
     /// [`accept_recovery`](Self::accept_recovery).
-    pub fn apply_recovery(&mut self, plan: &Plan, replica: u8) -> Result<Applied, RecoveryError> {
+    pub fn apply_recovery(&mut self, plan: &Plan, replica: u8) -> Result<Applied, RestoreError> {
+        let images: Vec<_> = plan
+            .members()
+            .iter()
+            .map(|it| self.disk_image(it.0))
+            .collect();
+        let mut sources = self.restore_sources(&images);
+        sources
+            .buckets
+            .retain(|it| plan.report().stores.iter().any(|name| name == it.name()));
+        self.apply_recovery_from(plan, &sources, replica)
+    }
+
+    /// Like [`apply_recovery`](Self::apply_recovery), on a machine that has only these sources.
+    pub fn apply_recovery_from(
+        &mut self,
+        plan: &Plan,
+        sources: &Sources,
+        replica: u8,
+    ) -> Result<Applied, RestoreError> {
         // A later plan may keep this one's `Restored` entry, even if this one is abandoned.
-        if plan.report().refuses_old_cursors {
-            let incarnation = plan.report().founding.incarnation;
-            self.world.history.observe_recovery(incarnation);
-        }
-        let report = plan.report();
+        self.world
+            .history
+            .observe_recovery(plan.founding.incarnation);
         let id = ReplicaId(replica);
-        let before = self.world.blocks_in_log(report, id);
-        let applied = plan.apply(
-            self.world.machines[usize::from(replica)].disk.clone(),
-            &self.assignment(replica),
-        );
+        let before = self.world.blocks_in_log(plan, id);
+        let member = [Member {
+            disk: self.world.machines[id.index()].disk.clone(),
+            assignment: self.assignment(replica),
+        }];
+        self.world.check_archive();
+        let applied = plan
+            .claim_members(&member)
+            .and_then(|()| plan.publish(sources, &Sequential))
+            .and_then(|()| plan.apply(sources, &member[0]));
+        self.world.ignore_operators_calls();
         // The plan may have replaced blocks, which `check_dropped` will then not find.
         for before in before.iter().filter(|it| plan_of(it).is_none()) {
             let place = self.world.setup.geometry.place(before.block().address());
-            let after = self.world.block_in_place(report, id, place);
+            let after = self.world.block_in_place(plan, id, place);
             if after.is_none_or(|it| it.head() != before.head()) {
-                self.world.check_saved(report, id, before);
+                self.world.check_saved(plan, id, before);
             }
         }
         self.world.trace(format_args!(
             "plan {} is applied to r{replica}: {applied:?}",
-            plan.token()
+            plan.report().token
         ));
         applied
     }
@@ -84,23 +115,39 @@ impl Cluster {
     /// Checks a recovery report's claims, and makes the checkers treat the log that the recovery
     /// kept as the committed log from now on.
     #[track_caller]
-    pub fn accept_recovery(&mut self, report: &Report) {
-        self.world.trace(format_args!("== recovered: {report:?}"));
-        self.world.accept_recovery(report);
+    pub fn accept_recovery(&mut self, plan: &Plan) {
+        self.world.trace(format_args!(
+            "== recovered to {:?}: {:?}",
+            plan.kept,
+            plan.report().losses
+        ));
+        self.world.accept_recovery(plan);
     }
 
-    /// Plans a recovery from these stopped replicas, and carries it out on all of them.
+    /// Plans a recovery from these stopped replicas, and carries it out on all of them. The operator
+    /// declares any store gone that is failing.
     #[track_caller]
-    pub fn recover(&mut self, whom: impl IntoIterator<Item = u8> + Clone) -> Report {
-        let plan = self
-            .plan_recovery(whom.clone())
-            .expect("no plan could be made");
-        for replica in whom {
-            self.apply_recovery(&plan, replica)
+    pub fn recover(&mut self, whom: impl IntoIterator<Item = u8>) -> Plan {
+        let mut sources = self.recovery_sources(whom).expect("a survey failed");
+        let mut is_working = self
+            .world
+            .buckets
+            .iter()
+            .map(|it| it.service().outage.is_none());
+        sources.buckets.retain(|_| is_working.next() == Some(true));
+        self.recover_from(&sources, None)
+    }
+
+    /// Like [`recover`](Self::recover), from these sources, keeping `branch` if one is named.
+    #[track_caller]
+    pub fn recover_from(&mut self, sources: &Sources, branch: Option<Hash>) -> Plan {
+        let plan = Self::plan_in_place(sources, branch).expect("no plan could be made");
+        for replica in plan.members().iter() {
+            self.apply_recovery_from(&plan, sources, replica.0)
                 .expect("the plan could not be applied");
         }
-        self.accept_recovery(plan.report());
-        plan.report().clone()
+        self.accept_recovery(&plan);
+        plan
     }
 
     /// Cuts these replicas' power, and deletes both their superblock files.
@@ -127,16 +174,18 @@ impl Cluster {
 }
 
 impl World {
-    fn accept_recovery(&mut self, report: &Report) {
+    fn accept_recovery(&mut self, plan: &Plan) {
         assert!(
             self.those(Machine::is_up).is_empty(),
             "some replica is running"
         );
-        let members: ReplicaSet = report.disks.iter().map(|disk| disk.replica).collect();
+        let report = plan.report();
+        let members = plan.members();
         let before = self.truth.committed().to_vec();
-        let lost = &before[self.truth.observe_recovery(report.kept)..];
-        self.check_losses(report, lost, members);
-        self.check_dropped(report);
+        let lost = &before[self.truth.observe_recovery(plan.kept)..];
+        self.check_losses(plan, lost, members);
+        self.check_dropped(plan);
+        self.restart_archive_checker();
         for block in self
             .truth
             .committed()
@@ -161,9 +210,9 @@ impl World {
             );
         }
 
-        self.recovered = Some(report.founding);
-        if report.refuses_old_cursors {
-            self.history.observe_recovery(report.founding.incarnation);
+        self.recovered = Some(plan.founding);
+        if plan.has_archive {
+            self.restored = Some(plan.founding);
         }
         if let Some(first) = lost.first() {
             self.history.forget_from(first.stamp().first);
@@ -172,23 +221,19 @@ impl World {
         for replica in self.setup.everyone().iter() {
             let has_files = !self.drive(replica).medium.list().is_empty();
             let machine = self.machine(replica);
-            machine.foreign = report.left_out.contains(replica) && has_files;
+            machine.foreign = !members.contains(replica) && has_files;
             machine.condition.old = false;
-            machine.condition.empty = !report.holders.contains(replica);
+            machine.condition.empty = !plan.holders().contains(replica);
         }
-        self.coverage.reach(match report.verdict {
+        self.coverage.reach(match report.old_disks_tolerated() {
             _ if !lost.is_empty() => Mark::RecoveryLostEntries,
-            Verdict::Proven { .. } => Mark::RecoveryProven,
-            Verdict::NotProven => Mark::RecoveryUnprovenButWhole,
+            Some(_) => Mark::RecoveryProven,
+            None => Mark::RecoveryUnprovenButWhole,
         });
-        if report
-            .disks
-            .iter()
-            .any(|disk| disk.dropped.intact_blocks > 0)
-        {
+        if report.losses.iter().any(|it| it.entries.is_some()) {
             self.coverage.reach(Mark::RecoveryDroppedBlocks);
         }
-        if report.recovered_before {
+        if plan.founding.generation() > 1 {
             self.coverage.reach(Mark::RecoveredAgain);
         }
     }
@@ -221,8 +266,9 @@ impl World {
     /// nothing was lost, a loss is allowed only if more disks were rolled back than the proof
     /// tolerates. Without such a claim, the recovery must have kept as much as it could, so it must
     /// not have stopped just before an intact batch.
-    fn check_losses(&self, report: &Report, lost: &[LogBlock], members: ReplicaSet) {
+    fn check_losses(&self, plan: &Plan, lost: &[LogBlock], members: ReplicaSet) {
         let Some(first) = lost.first() else { return };
+        let report = plan.report();
         let position = first.stamp().first;
         ensure!(
             position > report.committed.position,
@@ -230,10 +276,8 @@ impl World {
             "recovery loses entry {position}, and promised all through {}",
             report.committed.position
         );
-        match report.verdict {
-            Verdict::Proven {
-                old_disks_tolerated,
-            } => {
+        match report.old_disks_tolerated() {
+            Some(old_disks_tolerated) => {
                 let old = report
                     .witnesses
                     .iter()
@@ -245,7 +289,7 @@ impl World {
                     numbers(report.witnesses)
                 );
             }
-            Verdict::NotProven => {
+            None => {
                 let batch = lost
                     .split_inclusive(LogBlock::ends_batch)
                     .next()
@@ -254,7 +298,7 @@ impl World {
                     .iter()
                     .all(|block| !self.intact(block, members).is_empty());
                 ensure!(
-                    !is_intact || report.kept.blocks > first.index(),
+                    !is_intact || plan.kept.blocks > first.index(),
                     Guarantee::Durable,
                     "recovery stops short of entry {position}, which is intact"
                 );
@@ -264,24 +308,29 @@ impl World {
 
     /// Checks that each intact block beyond its disk's commit point is either kept, or both reported
     /// as dropped and copied to the recovery file.
-    fn check_dropped(&self, report: &Report) {
+    fn check_dropped(&self, plan: &Plan) {
         let kept = self.truth.committed();
-        for disk in &report.disks {
-            let committed = kept.partition_point(|it| it.last() <= disk.committed) as u64;
-            let in_log = self.blocks_in_log(report, disk.replica).into_iter();
-            for block in in_log.chain(self.blocks_in_overflow(report, disk.replica)) {
+        for replica in plan.members().iter() {
+            let name = format!("replica {replica}");
+            let mut disks = plan.report().disks.iter();
+            let Some(disk) = disks.find(|it| it.name == name) else {
+                continue;
+            };
+            let committed = disk.committed.blocks;
+            let in_log = self.blocks_in_log(plan, replica).into_iter();
+            for block in in_log.chain(self.blocks_in_overflow(plan, replica)) {
                 let in_kept_log = kept.get(block.index() as usize);
                 let is_kept = in_kept_log.is_some_and(|it| it.head() == block.head());
-                let is_entry = plan_of(&block) == Some(report.founding.incarnation);
+                let is_entry = plan_of(&block) == Some(plan.founding.incarnation);
                 if !is_kept && !is_entry && block.index() >= committed {
-                    self.check_saved(report, disk.replica, &block);
+                    self.check_saved(plan, replica, &block);
                 }
             }
         }
     }
 
     /// The intact blocks of the report's ledger that are in their own places in a disk's log.
-    fn blocks_in_log(&self, report: &Report, replica: ReplicaId) -> Vec<LogBlock> {
+    fn blocks_in_log(&self, plan: &Plan, replica: ReplicaId) -> Vec<LogBlock> {
         let locations: Vec<_> = {
             let medium = &self.drive(replica).medium;
             let files = medium.list().into_iter();
@@ -289,12 +338,12 @@ impl World {
             let written = |file| medium.written(file).into_iter().map(move |it| (file, it));
             files.flat_map(written).collect()
         };
-        let block = |location| self.block_in_place(report, replica, location);
+        let block = |location| self.block_in_place(plan, replica, location);
         locations.into_iter().filter_map(block).collect()
     }
 
     /// The blocks of the report's ledger in a disk's overflow area that are intact or can be rebuilt.
-    fn blocks_in_overflow(&self, report: &Report, replica: ReplicaId) -> Vec<LogBlock> {
+    fn blocks_in_overflow(&self, plan: &Plan, replica: ReplicaId) -> Vec<LogBlock> {
         let medium = &self.drive(replica).medium;
         let disk = SimulatedDisk::new(medium.clone(), Rng::new(0));
         // The intact ones are found here, so that the product cannot hide them from the checks.
@@ -302,47 +351,44 @@ impl World {
         (copies.filter_map(|bytes| Block::verify(bytes).ok()))
             .chain(overflowed_blocks(&disk))
             .filter_map(LogBlock::parse)
-            .filter(|it| it.block().ledger() == report.founding.ledger)
+            .filter(|it| it.block().ledger() == plan.founding.ledger)
             .collect()
     }
 
     /// The intact block of the report's ledger that is in its own place at `location`, if any.
     fn block_in_place(
         &self,
-        report: &Report,
+        plan: &Plan,
         replica: ReplicaId,
         location: (FileName, u64),
     ) -> Option<LogBlock> {
         let bytes = self.drive(replica).medium.read(location.0, location.1, 1);
         let block = LogBlock::parse(Block::verify(bytes.ok()?).ok()?)?;
         let is_in_place = self.setup.geometry.place(Address::Log(block.index())) == location;
-        (is_in_place && block.block().ledger() == report.founding.ledger).then_some(block)
+        (is_in_place && block.block().ledger() == plan.founding.ledger).then_some(block)
     }
 
     /// Checks that a block is reported as dropped from a disk, and copied to its recovery file.
-    fn check_saved(&self, report: &Report, replica: ReplicaId, block: &LogBlock) {
-        let disk = report.disks.iter().find(|it| it.replica == replica);
-        let disk = disk.expect("the disk is in the plan");
-        let is_reported = disk.dropped.positions.as_ref().is_some_and(|positions| {
-            positions.contains(&block.stamp().first) && positions.contains(&block.last())
+    fn check_saved(&self, plan: &Plan, replica: ReplicaId, block: &LogBlock) {
+        let name = format!("replica {replica}");
+        let mut losses = plan.report().losses.iter().filter(|it| it.source == name);
+        let is_reported = losses.any(|loss| {
+            loss.entries
+                .is_some_and(|it| it.first <= block.stamp().first && block.last() <= it.last)
         });
-        let backup = FileName::Recovery(report.founding.incarnation);
-        let mut places = vec![(1 + block.index()).saturating_sub(disk.first_copy)];
-        // A block of the overflow area may go at the end, and so may one that a later view's hides.
-        let overflowed = self.blocks_in_overflow(report, replica);
         let medium = &self.drive(replica).medium;
-        let displaces = |it: &LogBlock| {
-            it.head() == block.head()
-                || it.index() == block.index() && it.stamp().view > block.stamp().view
-        };
-        if overflowed.iter().any(displaces) {
-            places.extend(medium.written(backup));
-        }
-        let is_copy = |at| medium.read(backup, at, 1).ok().as_ref() == Some(block.block().bytes());
+        let mut backups = medium
+            .list()
+            .into_iter()
+            .filter(|it| matches!(it, FileName::Recovery(_)));
+        let is_copy =
+            |file, at| medium.read(file, at, 1).ok().as_ref() == Some(block.block().bytes());
+        let is_saved =
+            backups.any(|file| medium.written(file).into_iter().any(|at| is_copy(file, at)));
         ensure!(
-            is_reported && places.into_iter().any(is_copy),
+            is_reported && is_saved,
             Guarantee::Durable,
-            "recovery drops {:?} from replica {replica} without reporting and copying it",
+            "recovery drops {:?} from replica {replica} without reporting ({is_reported}) and copying ({is_saved}) it",
             block.block()
         );
     }

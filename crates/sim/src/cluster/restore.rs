@@ -37,7 +37,6 @@ impl Cluster {
             Arc::new(disk) as Arc<dyn Disk>
         };
         Sources {
-            branches: Vec::new(),
             buckets: self
                 .world
                 .buckets
@@ -45,6 +44,7 @@ impl Cluster {
                 .map(|bucket| bucket.link(OPERATOR))
                 .collect(),
             disks: salvaged.into_iter().map(read_only).collect(),
+            ..Sources::default()
         }
     }
 
@@ -258,7 +258,7 @@ impl World {
         }
         self.history.forget_from(unchanged + 1);
         self.real_time.forget_from(unchanged + 1);
-        self.history.observe_restore(plan.head().position);
+        self.history.observe_recovery(plan.founding.incarnation);
         self.restart_archive_checker();
         let floor = self.highest_floor(members);
         self.check_floor(OPERATOR, floor.epochs(self.setup.geometry));

@@ -9,8 +9,8 @@
 use std::time::Duration;
 
 use mendlog_base::{ReplicaId, ReplicaSet};
-use mendlog_ledger::{Control, Operation};
-use mendlog_offline::recovery::{Plan, RecoveryError, Report};
+
+use mendlog_offline::restore::{LossKind, Plan, RestoreError, Sources, Survey, SurveyError};
 use mendlog_store::{Address, FileName, LogBlock};
 
 use super::nemesis::Nemesis;
@@ -56,8 +56,8 @@ pub fn simulate_disaster(seed: u64, replicas: u8, trace: Trace) -> Run {
             break;
         };
         let old_log = cluster.world.truth.committed().to_vec();
-        cluster.accept_recovery(plan.report());
-        let Some(took) = nemesis.restart(&mut cluster, plan.report(), &old_log) else {
+        cluster.accept_recovery(&plan);
+        let Some(took) = nemesis.restart(&mut cluster, &plan, &old_log) else {
             break;
         };
         slowest_recovery = slowest_recovery.max(took);
@@ -183,7 +183,7 @@ impl Nemesis {
 
     /// Plans a recovery from a random majority or more of the disks, and applies it to each of
     /// them. After an interruption it starts again with a new plan. Returns the plan that was
-    /// completed, or `None` if those disks hold no ledger, or less of it than the archive does.
+    /// completed, or `None` if those disks hold no ledger, or the operator must restore instead.
     fn recover(&mut self, cluster: &mut Cluster) -> Option<Plan> {
         let everyone = cluster.world.setup.everyone();
         let quorum = cluster.world.setup.quorum();
@@ -193,31 +193,24 @@ impl Nemesis {
         let mut members = self.rng.several(count, cluster.all());
         // The operator replaces any disk that cannot be read.
         for &member in &members {
-            if let Err(RecoveryError::Open(_)) = cluster.survey(member) {
+            if let Err(SurveyError::Open(_)) = cluster.survey(member) {
                 cluster.wipe([member]);
             }
         }
+        let has_one_machine = self.rng.one_in(2);
         loop {
-            let plan = match cluster.plan_recovery(members.clone()) {
-                Err(RecoveryError::NoLedger) => return None,
-                // The planner refuses this disk, because damage has removed all evidence that the
-                // disk took part in the last recovery. The simulated operator wipes the disk and
-                // tries again.
-                Err(RecoveryError::LeftOut { stale, .. })
-                    if cluster.world.machine(stale).condition.empty =>
-                {
-                    cluster.world.wipe(stale);
-                    continue;
-                }
-                planned => planned.unwrap_or_else(|error| {
-                    Guarantee::Live.broken(format_args!("no plan: {error}"))
-                }),
-            };
-            let plan = verify(cluster, plan)?;
+            let sources = cluster.recovery_sources(members.clone());
+            let mut sources = sources
+                .unwrap_or_else(|error| Guarantee::Live.broken(format_args!("no survey: {error}")));
+            for survey in sources.surveys.iter_mut().filter(|_| !has_one_machine) {
+                let bytes = survey.encode().expect("it has just been read");
+                *survey = Survey::decode(&bytes).expect("it has just been written");
+            }
+            let plan = plan(cluster, &sources)?;
             members = self.rng.several(members.len(), members);
             if members
                 .iter()
-                .all(|&member| self.apply(cluster, &plan, ReplicaId(member)))
+                .all(|&member| self.apply(cluster, &plan, &sources, ReplicaId(member)))
             {
                 return Some(plan);
             }
@@ -228,10 +221,16 @@ impl Nemesis {
     /// Applies the recovery plan to one disk, possibly crashing partway, and returns whether the
     /// plan was fully applied. In either case the machine may then lose power, which tests that the
     /// recovery flushed its writes.
-    fn apply(&mut self, cluster: &mut Cluster, plan: &Plan, member: ReplicaId) -> bool {
+    fn apply(
+        &mut self,
+        cluster: &mut Cluster,
+        plan: &Plan,
+        sources: &Sources,
+        member: ReplicaId,
+    ) -> bool {
         cluster.world.drive(member).crash_after_ops =
             self.rng.one_in(8).then(|| self.rng.below(12) as u32);
-        let applied = cluster.apply_recovery(plan, member.0);
+        let applied = cluster.apply_recovery_from(plan, sources, member.0);
         let was_interrupted = cluster.world.drive(member).dead;
         ensure!(
             applied.is_ok() || was_interrupted,
@@ -249,12 +248,12 @@ impl Nemesis {
     fn restart(
         &mut self,
         cluster: &mut Cluster,
-        report: &Report,
+        plan: &Plan,
         old_log: &[LogBlock],
     ) -> Option<Duration> {
-        let members = cluster.world.setup.everyone().minus(report.left_out);
-        let held: Vec<_> = report
-            .left_out
+        let members = plan.members();
+        let left_out = cluster.world.setup.everyone().minus(members);
+        let held: Vec<_> = left_out
             .iter()
             .map(|it| intact_on(&cluster.world, it, old_log))
             .collect();
@@ -269,30 +268,26 @@ impl Nemesis {
         // At an odd size a bare quorum is too few for a cold start (rule 3). The replicas that were
         // left out must then be given empty disks first.
         let setup = &cluster.world.setup;
-        let needs_others =
-            setup.cold_start_quorum() > setup.quorum() && !report.left_out.is_empty();
+        let needs_others = setup.cold_start_quorum() > setup.quorum() && !left_out.is_empty();
         let began = cluster.start(cluster.all()).world.now();
         let serve = |cluster: &mut Cluster| {
-            if report.leaves_closed {
-                assert!(
-                    report.recovered_before,
-                    "a first recovery closed the ledger"
-                );
-                let incarnation = report.founding.incarnation;
-                cluster.commit_all([Operation::Control(Control::Open { incarnation })]);
+            if plan.report().leaves_closed {
+                let has_reason =
+                    plan.founding.generation() > 1 || !plan.report().unread_stores.is_empty();
+                assert!(has_reason, "a first recovery closed the ledger");
+                cluster.open(plan);
             }
             cluster.assert_served_by(numbers(members)).world.now() - began
         };
         let mut took = (is_whole && !needs_others).then(|| serve(cluster));
         cluster.run_for(seconds(1));
-        for (replica, held) in report
-            .left_out
+        for (replica, held) in left_out
             .iter()
             .zip(held)
             .filter(|(_, held)| !held.is_empty())
         {
             let is_unharmed = intact_on(&cluster.world, replica, &held).len() == held.len();
-            let has_joined = cluster.status(replica.0).founding == Some(report.founding);
+            let has_joined = cluster.status(replica.0).founding == Some(plan.founding);
             ensure!(
                 is_unharmed && !has_joined,
                 Guarantee::Durable,
@@ -321,84 +316,43 @@ impl Nemesis {
     }
 }
 
-/// Checks a plan against the disks and the archive. Returns the plan to apply, or `None` if the
+/// Makes a plan that keeps all that the archive has. Returns `None` if there is no ledger, or if the
 /// operator must restore from the archive instead.
-fn verify(cluster: &mut Cluster, plan: Plan) -> Option<Plan> {
-    let kept = plan.report().kept;
-    let world = &cluster.world;
+fn plan(cluster: &mut Cluster, sources: &Sources) -> Option<Plan> {
+    let world = &mut cluster.world;
     let archived = (0..world.buckets.len()).map(|nth| world.archived_blocks(nth));
-    let committed = world.truth.committed();
-    let last_archived = archived.max().and_then(|blocks| committed[..blocks].last());
-    let drops_archived = last_archived.is_some_and(|block| block.index() >= kept.blocks);
-    let last_kept = committed
-        .last()
-        .map(LogBlock::head)
-        .filter(|it| it.blocks <= kept.blocks);
-    let verified = cluster.verify_recovery(&plan);
-    ensure!(
-        !drops_archived || matches!(verified, Err(RecoveryError::ArchiveAhead(_))),
-        Guarantee::Durable,
-        "recovery gives up archived entries, and its check said {verified:?}"
-    );
-    match verified {
-        Ok(_) => Some(plan),
-        // Nothing had been archived yet, so the operator goes on without the archive.
-        Err(RecoveryError::OtherArchive(_)) => Some(plan),
-        Err(RecoveryError::ArchiveAhead(_)) if last_kept != Some(kept) => {
-            cluster
-                .world
-                .coverage
-                .reach(Mark::RecoveryRefusedForArchive);
-            None
-        }
-        // This is right only if no disk that was compared with the kept log can show that store's
-        // last block. That block is kept all the same, so the operator goes on without the archive.
-        Err(RecoveryError::Uncompared(store)) if is_out_of_sight(world, plan.report(), &store) => {
+    let archived = archived.max().unwrap_or(0) as u64;
+    let mut planned = Cluster::plan_in_place(sources, None);
+    // No disk in these runs is from a copy, so the operator names the furthest log.
+    if let Err(RestoreError::TwoLogs(branches)) = &planned {
+        world.coverage.reach(Mark::RecoveryLeftUnchecked);
+        planned = Cluster::plan_in_place(sources, Some(branches[0].hash));
+        let mut losses = planned.iter().flat_map(|it| &it.report().losses);
+        let has_reason = losses.any(|it| it.kind == LossKind::Uncompared)
+            || !world.those(|it| it.condition.old).is_empty();
+        ensure!(
+            has_reason || planned.is_err(),
+            Guarantee::Live,
+            "the operator had to choose, although there is one log"
+        );
+    }
+    match planned {
+        Ok(plan) => {
+            ensure!(
+                plan.report().committed.blocks >= archived,
+                Guarantee::Durable,
+                "recovery gives up archived entries: {:?}",
+                plan.report().losses
+            );
             Some(plan)
         }
-        // No disk in these runs is from a copy, so the operator vouches for them.
-        Err(RecoveryError::Unchecked(_, unchecked)) => {
-            let disks = plan.report().disks.iter();
-            let surveys: Result<Vec<_>, _> = disks.map(|it| cluster.survey(it.replica.0)).collect();
-            let plan = surveys.and_then(|surveys| Plan::with_unchecked(&surveys, unchecked));
-            cluster.world.coverage.reach(Mark::RecoveryLeftUnchecked);
-            verify(cluster, plan.expect("these disks have just been surveyed"))
+        Err(RestoreError::NoLedger) => None,
+        Err(RestoreError::OutOfReach) if archived > 0 => {
+            world.coverage.reach(Mark::RecoveryRefusedForArchive);
+            None
         }
-        Err(error) => Guarantee::Live.broken(format_args!("the plan was refused: {error}")),
+        Err(error) => Guarantee::Live.broken(format_args!("no plan: {error}")),
     }
-}
-
-/// Whether a store's last block lies before the report's commit point, and neither it nor the next,
-/// which has its hash, is intact on a checked disk that knows that block to be committed. An earlier
-/// incarnation's last block counts too, if the newest has not yet archived that far.
-///
-/// This is true more often than a refusal is right: it reads neither indexes nor the headers of
-/// damaged blocks, nor the archive, and does not know which of those ends the refusal was about. So
-/// it can hide a needless refusal, but no loss. Scripted tests check those other sources.
-fn is_out_of_sight(world: &World, report: &Report, store: &str) -> bool {
-    let nth = world.buckets.iter().position(|it| it.name == store);
-    let nth = nth.expect("the refusal names one of the stores");
-    let archive = world.archive(nth).expect("that store has the ledger");
-    let archived = world.archived_blocks(nth);
-    let listed = mendlog_archive::incarnations(archive.bucket()).expect("it is in memory");
-    let ends = listed.iter().map(|it| {
-        let end = archive
-            .for_incarnation(it.incarnation)
-            .last_listed(0..u64::MAX);
-        end.expect("it is in memory") as usize
-    });
-    let is_in_sight = |block: &LogBlock| {
-        let disks = (report.disks.iter()).filter(|it| it.committed >= block.last());
-        let disks: ReplicaSet = disks.map(|it| it.replica).collect();
-        let checked = disks.minus(report.unchecked);
-        !world.intact(block, checked).is_empty()
-    };
-    let committed = world.truth.committed();
-    let mut ends = ends.filter(|&end| end > archived).chain([archived]);
-    ends.any(|end| {
-        (1..report.committed.blocks).contains(&(end as u64))
-            && !committed[end - 1..=end].iter().any(is_in_sight)
-    })
 }
 
 /// Damages block number `index` of the victim's log, if the victim has written that block.

@@ -69,7 +69,7 @@ impl Nemesis {
 
     /// Plans a restore from the buckets and the `salvaged` old disks. If the planner refuses any of
     /// those disks, `salvaged` is cleared and the plan uses the buckets alone. Returns `None` if
-    /// there is no ledger to restore, or if faults have removed the newest incarnation's origin.
+    /// there is no ledger to restore.
     fn plan_restore(&mut self, cluster: &mut Cluster, salvaged: &mut Vec<Image>) -> Option<Plan> {
         let mut settings = Settings {
             target: self.draw_target(&cluster.world),
@@ -86,14 +86,14 @@ impl Nemesis {
                 result.as_ref().err()
             ));
             match result {
-                Ok(plan) => return Some(plan),
+                // Only the first machine has the disks, so the others need the archive.
+                Ok(plan) => return plan.has_archive.then_some(plan),
                 Err(_) if tries < TRIES => {}
                 Err(RestoreError::EmptyArchive) => break,
-                Err(RestoreError::MissingOrigin(it)) if has_lost_origin(&cluster.world, it) => {
-                    break;
-                }
                 Err(RestoreError::BeyondEnd(_)) => settings.target = Target::End,
-                Err(RestoreError::Salvage(..)) => salvaged.clear(),
+                Err(
+                    RestoreError::Salvage(..) | RestoreError::NoLedger | RestoreError::TwoLogs(_),
+                ) if !salvaged.is_empty() => salvaged.clear(),
                 Err(error) => Guarantee::Live.broken(format_args!("no plan: {error}")),
             }
         }
@@ -149,11 +149,4 @@ impl Nemesis {
         }
         unreachable!()
     }
-}
-
-/// Whether faults have removed an incarnation's origin object from every bucket.
-fn has_lost_origin(world: &World, incarnation: u64) -> bool {
-    let suffix = format!("-{incarnation:016x}");
-    let mut keys = world.buckets.iter().flat_map(|it| it.keys("incarnations/"));
-    world.buckets.iter().any(|it| it.service().is_harmed) && !keys.any(|it| it.ends_with(&suffix))
 }

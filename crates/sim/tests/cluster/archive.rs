@@ -727,7 +727,12 @@ fn a_recovered_cluster_does_not_upload_its_history_again() {
         .commit_blocks(20)
         .assert_archived()
         .assert_holds(x);
-    assert_eq!(cluster.bucket(0).keys("incarnations/").len(), 2);
+    assert_eq!(
+        mendlog_archive::incarnations(&*cluster.bucket(0).objects)
+            .unwrap()
+            .len(),
+        2
+    );
     assert_eq!(cluster.bucket(0).keys("/log/0000000000/000/"), first_part);
 }
 

@@ -9,7 +9,7 @@ use mendlog_archive::OutageCause;
 use mendlog_base::{Hash, Position};
 use mendlog_ledger::{Control, Operation};
 use mendlog_offline::restore::{
-    ArchiveCheck, History, Plan, Replay, RestoreError, Sequential, Settings, Warning,
+    ArchiveCheck, History, Plan, Replay, RestoreError, Sequential, Settings,
 };
 use mendlog_replica::{Event, Lane, Rejection, ReplayRoom, Role};
 use mendlog_sim::{Cluster, Corruption, Paid, Setup, millis, seconds, transfer};
@@ -596,14 +596,19 @@ fn a_restore_from_a_store_with_two_logs_keeps_only_the_one_that_the_operator_cho
     };
     // The copy's log is the longer, and has the only epoch markers.
     let (mut cluster, theirs) = cluster_and_copys_objects(setup, 40);
-    let fork = cluster.world.truth.committed().len();
     let paid = cluster.commit(transfer(1, 2, 100));
     add_objects(cluster.assert_archived(), 0, theirs);
     let last = cluster.run_for(seconds(5)).commit(transfer(1, 2, 5));
-    let real = cluster.world.truth.committed()[fork].block().hash();
+    let real = cluster
+        .world
+        .truth
+        .committed()
+        .last()
+        .unwrap()
+        .block()
+        .hash();
     cluster.run_for(seconds(5)).destroy_all_disks();
-    let mut sources = cluster.restore_sources([]);
-
+    let sources = cluster.restore_sources([]);
     let check = ArchiveCheck::open(&sources.buckets, None).unwrap();
     assert!(matches!(
         check.check_newest(&Sequential),
@@ -616,15 +621,13 @@ fn a_restore_from_a_store_with_two_logs_keeps_only_the_one_that_the_operator_cho
     };
     assert!(branches.len() == 2 && branches.iter().any(|it| it.hash == real));
 
-    sources.branches = vec![real];
-    let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+    let settings = Settings {
+        branch: Some(real),
+        ..Settings::default()
+    };
+    let plan = Plan::new(&sources, &settings, &Sequential).unwrap();
     assert_eq!(plan.kept.position, last.position);
-    assert!(
-        plan.assess(&sources)
-            .unwrap()
-            .warnings
-            .contains(&Warning::TwoLogs)
-    );
+    assert_eq!(plan.report().given_up().count(), 1);
     let sources = cluster.restore_sources([]);
     cluster
         .carry_out_restore(&plan, &sources, ALL, History::Recent)
@@ -671,7 +674,7 @@ fn a_restore_splices_the_end_of_the_log_from_two_stores_that_both_have_it_damage
 
     let sources = cluster.restore_sources([]);
     let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
-    assert_eq!(plan.assess(&sources).unwrap().warnings, []);
+    assert_eq!(plan.report().given_up().next(), None);
 
     let plan = cluster.restore(&Settings::default(), &[]);
     cluster.start(ALL).open(&plan);
@@ -1078,32 +1081,36 @@ fn neither_a_first_nor_a_second_restore_begins_from_a_checkpoint_of_the_copy() {
         ..archived(6, Duration::MAX)
     };
     let (mut cluster, theirs) = cluster_and_copys_objects(setup, 20);
-    let fork = cluster.world.truth.committed().len();
     add_objects(&cluster, 0, theirs.clone());
     let last = cluster.commit_blocks(22).commit(transfer(1, 2, 5));
-    let real = cluster.world.truth.committed()[fork].block().hash();
     cluster.run_for(seconds(10)).destroy_all_disks();
+    let real = cluster
+        .world
+        .truth
+        .committed()
+        .last()
+        .unwrap()
+        .block()
+        .hash();
     cluster.bucket(0).remove("/epochs/");
     add_objects(&cluster, 0, theirs);
-    let mut sources = cluster.restore_sources([]);
+    let sources = cluster.restore_sources([]);
     assert!(matches!(
         Plan::new(&sources, &Settings::default(), &Sequential),
         Err(RestoreError::TwoLogs(_))
     ));
-    sources.branches = vec![real];
-    let first = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+    let named = Settings {
+        branch: Some(real),
+        ..Settings::default()
+    };
+    let first = Plan::new(&sources, &named, &Sequential).unwrap();
     assert!(first.kept.position >= last.position);
     cluster
         .carry_out_restore(&first, &sources, ALL, History::Recent)
         .unwrap();
     cluster.destroy_all_disks();
 
-    sources.branches.clear();
-    let plan = Plan::new(&sources, &Settings::default(), &Sequential).or_else(|error| {
-        assert!(matches!(error, RestoreError::TwoLogs(_)));
-        sources.branches = vec![real];
-        Plan::new(&sources, &Settings::default(), &Sequential)
-    });
+    let plan = Plan::new(&sources, &Settings::default(), &Sequential);
 
     let kept = plan.unwrap().kept.position;
     assert!(kept >= last.position, "only {kept} entries were kept");

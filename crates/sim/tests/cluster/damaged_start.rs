@@ -3,7 +3,7 @@
 //! `docs/design/start.md`. The test `start_enumeration` tries many more combinations on one disk.
 
 use mendlog_base::ReplicaId;
-use mendlog_offline::recovery::{Assignment, Survey, Verdict};
+use mendlog_offline::restore::{Assignment, Survey};
 use mendlog_replica::{Call, Event, Lane, StopReason};
 use mendlog_sim::{Cluster, Corruption, Files, Messages, Outage, Paid, Rng, Setup, is_superblock};
 use mendlog_sim::{millis, seconds, transfer};
@@ -62,7 +62,7 @@ fn an_erased_end_of_the_log_proves_nothing_to_a_recovery() {
         let (cluster, _) = with_two_ends_erased(erasure);
 
         let plan = cluster.plan_recovery([C, D, E, F]).unwrap();
-        assert_eq!(plan.report().verdict, Verdict::NotProven);
+        assert_eq!(plan.report().old_disks_tolerated(), None);
     }
 }
 

@@ -4,7 +4,7 @@
 //! A world has one machine for each replica number, so each test runs two worlds with the same
 //! history.
 
-use mendlog_offline::recovery::RecoveryError;
+use mendlog_offline::restore::RestoreError;
 use mendlog_sim::{Cluster, Messages, Setup, millis, seconds, transfer};
 
 use crate::fixtures::*;
@@ -160,15 +160,10 @@ fn a_recovery_does_not_take_a_forked_disk_for_the_most_recent_one() {
 
         let before = contents(&cluster, D);
 
-        let plan = cluster.plan_recovery(ALL).unwrap();
-        for replica in [A, B, C, E, F] {
-            cluster.apply_recovery(&plan, replica).unwrap();
-        }
-        let applied = cluster.apply_recovery(&plan, D);
-        assert!(
-            matches!(applied, Err(RecoveryError::Conflict(..))),
-            "{applied:?}"
-        );
+        assert!(matches!(
+            cluster.plan_recovery(ALL),
+            Err(RestoreError::TwoLogs(_))
+        ));
         assert!(contents(&cluster, D) == before);
 
         cluster.wipe([D]).recover(ALL);

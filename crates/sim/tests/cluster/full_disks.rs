@@ -6,8 +6,8 @@ use std::time::Duration;
 use mendlog_archive::OutageCause;
 use mendlog_base::{Level, ReplicaId};
 use mendlog_ledger::{AccountId, Caller, Control, Operation};
-use mendlog_offline::recovery::{Plan, RecoveryError, Verdict};
 use mendlog_offline::restore::{self, Sequential, Settings};
+use mendlog_offline::restore::{LossKind, Plan, RestoreError};
 use mendlog_replica::{Call, Event, Lane, RecordedLog, Rejection};
 use mendlog_sim::{
     Cluster, Corruption, Image, Messages, Paid, Rng, Setup, SimulatedDisk, account,
@@ -17,6 +17,7 @@ use mendlog_state::Query;
 use mendlog_store::{BLOCK_SIZE, FileName, TableKind, superblock};
 
 use crate::fixtures::*;
+use crate::recovery::given_up;
 
 fn make_room(cluster: &mut Cluster, whom: impl IntoIterator<Item = u8>) -> &mut Cluster {
     cluster.tamper(whom, |drive| drive.capacity = SimulatedDisk::UNLIMITED)
@@ -328,7 +329,7 @@ fn a_view_waits_for_a_log_that_was_vouched_for_if_the_overflow_areas_are_lost_to
     cluster.crash([B, C, D, E, F]).roll_back(B, &old);
     cluster.tamper([E, F], |drive| drive.medium.overflow.clear());
     let plan = cluster.plan_recovery([A, B, E, F]).unwrap();
-    assert_eq!(plan.report().verdict, Verdict::NotProven);
+    assert_eq!(plan.report().old_disks_tolerated(), None);
 
     cluster.start([A, B, E, F]).run_for(seconds(5));
     assert_eq!(balance_at(&mut cluster, A), None);
@@ -348,7 +349,7 @@ fn a_recovery_beside_disks_that_have_vouched_survives_a_power_cut_at_any_step() 
         let (mut cluster, _) = lose_the_primary_beside_two_full_disks(cluster);
         make_room(cluster.crash(ALL), ALL).wipe([A, C, D]);
         let plan = cluster.plan_recovery(ALL).unwrap();
-        assert_eq!(plan.report().verdict, Verdict::NotProven);
+        assert_eq!(plan.report().old_disks_tolerated(), None);
         let mut is_finished = true;
         for it in [B, E] {
             cluster.crash_after([it], calls);
@@ -1095,7 +1096,7 @@ fn nothing_is_proven_beside_a_better_log_whose_last_hash_cannot_be_worked_out() 
     });
 
     let plan = cluster.plan_recovery([A, B, C]).unwrap();
-    assert_eq!(plan.report().verdict, Verdict::NotProven);
+    assert_eq!(plan.report().old_disks_tolerated(), None);
     assert_eq!(cluster.start([A, B, C]).run_for(seconds(10)).leader(), None);
 }
 
@@ -1298,7 +1299,7 @@ fn a_disk_that_vouched_in_a_copy_of_the_cluster_does_not_extend_a_recovery() {
     make_room(cluster.crash(ALL).mount_foreign([E], &disks), [E]).wipe([A, B, C, D]);
 
     let plan = cluster.plan_recovery(ALL);
-    assert!(matches!(plan, Err(RecoveryError::OtherEnvironment(_))));
+    assert!(matches!(plan, Err(RestoreError::TwoLogs(_))));
 }
 
 #[test]
@@ -1325,7 +1326,7 @@ fn a_recovery_reports_a_block_that_the_overflow_area_replaces() {
 
     let report = cluster.wipe([A, B]).recover([A, B, C]);
     assert!(
-        report.disks[usize::from(C)].dropped.intact_blocks > 0,
+        given_up(&report, C).iter().any(|it| it.entries.is_some()),
         "the abandoned payment is overwritten with no report"
     );
 }
@@ -1339,17 +1340,21 @@ fn a_recovery_that_is_cut_short_still_reports_and_copies_what_the_overflow_area_
         }
         let image = cluster.wipe([A, B]).disk_image(C);
         let plan = cluster.plan_recovery([A, B, C]).unwrap();
-        let dropped = |plan: &Plan| plan.report().disks[usize::from(C)].dropped.clone();
-        assert_eq!(dropped(&plan).intact_blocks, 1);
+        let dropped =
+            |plan: &Plan| Vec::from_iter(given_up(plan, C).into_iter().filter_map(|it| it.entries));
+        assert_eq!(dropped(&plan).len(), 1);
 
         for calls in 0.. {
             cluster.roll_back(C, &image).crash_after([C], calls);
             let is_finished = cluster.apply_recovery(&plan, C).is_ok();
             let again = cluster.crash([C]).plan_recovery([A, B, C]).unwrap();
-            assert_eq!(dropped(&again), dropped(&plan), "after {calls} calls");
+            assert!(
+                dropped(&again).contains(&dropped(&plan)[0]),
+                "after {calls} calls"
+            );
             cluster.apply_recovery(&again, C).unwrap();
             if is_finished {
-                assert_eq!(again.token(), plan.token());
+                assert_eq!(again.kept, plan.kept);
                 break;
             }
         }
@@ -1414,7 +1419,11 @@ fn a_damaged_block_is_reported_and_copied_if_the_overflow_areas_is_kept_in_its_p
 
     let report = cluster.recover([A, B, C]);
     assert_eq!(report.kept.position, first);
-    assert_eq!(report.disks[usize::from(C)].dropped.damaged_blocks, 1);
+    assert!(
+        given_up(&report, C)
+            .iter()
+            .any(|it| it.kind == LossKind::Unreadable)
+    );
     let medium = cluster.disk_image(C).medium;
     let backup = FileName::Recovery(report.founding.incarnation);
     let mut places = medium.written(backup).into_iter();

@@ -2,7 +2,7 @@
 //! start the old cluster again, abandon a recovery, and start a copy with the real store, while the
 //! store lags or loses objects. One test also cuts the power in the middle of either command.
 //!
-//! Two things are checked against the truth. A plan with no warning keeps every acknowledged entry
+//! Two things are checked against the truth. A plan keeps or lists every acknowledged entry
 //! within its target that the store or a given disk holds. And a replica that has seen itself
 //! superseded never starts again.
 //!
@@ -14,15 +14,17 @@ use std::sync::Arc;
 
 use mendlog_archive::OutageCause;
 use mendlog_base::{Position, ReplicaId};
-use mendlog_offline::recovery::Report;
+
+use mendlog_ledger::{Control, Operation};
 use mendlog_offline::restore::{
-    Destination, History, Lost, Plan, RestoreError, Sequential, Settings, Sources, Target,
+    Destination, History, Plan, RestoreError, Sequential, Settings, Sources, Target,
 };
-use mendlog_replica::Reply;
+use mendlog_replica::{Call, Reply};
 use mendlog_sim::{Cluster, Image, Rng, Setup, millis, replicas, seconds, transfer};
 use mendlog_store::{FileName, MemoryDisk};
 
 use crate::fixtures::*;
+use crate::recovery::recover_without_the_archive;
 
 /// A cluster that is stopped between the steps, and its operator.
 struct Operator {
@@ -34,6 +36,8 @@ struct Operator {
     begun: Option<(Plan, Vec<u8>)>,
     /// The last position that the log shared with a twin's, once the twin has written to the store.
     forked_at: Option<Position>,
+    /// Whether a log that was given up now ends elsewhere in the store, so that a plan asks again.
+    has_unlisted_tip: bool,
 }
 
 impl Operator {
@@ -51,6 +55,7 @@ impl Operator {
             acknowledged: Vec::new(),
             begun: None,
             forked_at: None,
+            has_unlisted_tip: false,
         };
         operator.cluster.commit(transfer(1, 2, 1));
         operator.cluster.assert_archived().stop(ALL);
@@ -73,7 +78,12 @@ impl Operator {
         let recoveries = self.rng.of(&[0, 0, 1, 1, 2]);
         for nth in 0..recoveries.max(1) {
             if nth < recoveries {
-                twin.recover(ALL);
+                let incarnation = recover_without_the_archive(&mut twin).founding.incarnation;
+                let open = twin.request_all([Operation::Control(Control::Open { incarnation })]);
+                _ = twin
+                    .start(ALL)
+                    .run_for(seconds(2))
+                    .ask(A, Call::Write(open));
             }
             run_beside_another(&mut twin, &mut self.rng, 9);
         }
@@ -134,31 +144,31 @@ impl Operator {
             Target::Position(block.last()),
             Target::Time(block.stamp().time),
         ];
-        let settings = Settings {
+        let mut settings = Settings {
             target: self.rng.of(&targets),
             ..Settings::default()
         };
-        match Plan::new(&self.sources(&salvaged), &settings, &Sequential) {
+        let mut planned = Plan::new(&self.sources(&salvaged), &settings, &Sequential);
+        if let Err(RestoreError::TwoLogs(branches)) = &planned
+            && self.has_unlisted_tip
+            && self.forked_at.is_none()
+        {
+            settings.branch = Some(branches[0].hash);
+            planned = Plan::new(&self.sources(&salvaged), &settings, &Sequential);
+        }
+        match planned {
             Ok(plan) => {
                 self.check(&plan, &salvaged);
                 Some((plan, salvaged))
             }
             Err(RestoreError::BeyondEnd(_)) => None,
-            Err(
-                RestoreError::TwoLogs(_)
-                | RestoreError::Forked(_)
-                | RestoreError::Ambiguous(_)
-                | RestoreError::StaleDisks(..),
-            ) if self.forked_at.is_some() => None,
-            Err(error) => panic!("no plan for {settings:?} from {salvaged:?}: {error}"),
+            Err(RestoreError::TwoLogs(_)) if self.forked_at.is_some() => None,
+            Err(error) => panic!("no plan for {settings:?} from {salvaged:?}: {error:?}"),
         }
     }
 
     fn check(&self, plan: &Plan, salvaged: &[u8]) {
-        let assessment = plan.assess(&self.sources(salvaged)).unwrap();
-        if !assessment.warnings.is_empty() {
-            return;
-        }
+        let report = plan.report();
         let log = self.cluster.world.truth.committed();
         let keys = self.cluster.bucket(0).keys("/log/");
         let is_archived = |hash: String| keys.iter().any(|key| key.ends_with(&hash));
@@ -191,9 +201,17 @@ impl Operator {
             if !is_held && self.forked_at.is_some() {
                 continue;
             }
+            let is_listed = report
+                .given_up()
+                .any(|it| it.blocks.contains(&block.index()));
+            let is_after_a_hole = plan.stranded_blocks > 0 && !report.cautions.is_empty();
             assert!(
-                !is_wanted || !is_held && assessment.lost == Lost::Unarchived,
-                "{assessment:?} for {:?} from {salvaged:?} lacks position {position}",
+                !is_wanted
+                    || (is_listed
+                        || is_after_a_hole
+                        || !is_held && report.old_disks_tolerated().is_none())
+                        && report.may_lose_entries(),
+                "{report:?} for {:?} from {salvaged:?} lacks position {position}",
                 plan.target
             );
         }
@@ -222,7 +240,9 @@ impl Operator {
     fn restart_replaced_cluster(&mut self) {
         // The checkers would look in the new incarnation for epochs that the old one calls archived.
         self.cluster.bucket(0).service().is_harmed = true;
+        let before = self.cluster.bucket(0).keys("/log/");
         let cluster = self.cluster.start(ALL).run_for(seconds(4));
+        self.has_unlisted_tip |= cluster.bucket(0).keys("/log/") != before;
         let mut saw_it = ALL.to_vec();
         saw_it.retain(|&it| cluster.status(it).stopped.is_some());
         assert!(saw_it.len() >= 3, "only {saw_it:?} have stopped");
@@ -242,9 +262,12 @@ impl Operator {
         let key = &keys[self.rng.below(keys.len())];
         let objects = self.cluster.bucket(0).objects.clone();
         let lost = objects.with_objects(|it| it.remove_entry(key));
+        let before = self.has_unlisted_tip;
+        self.has_unlisted_tip |= key.contains("/log/");
         if !key.starts_with("incarnations/") {
             self.plan();
         }
+        self.has_unlisted_tip = before;
         objects.with_objects(|it| it.extend(lost));
     }
 
@@ -265,9 +288,11 @@ impl Operator {
                 let Some((begun, salvaged)) = self.begun.take() else {
                     return;
                 };
-                if let Ok(Some(plan)) =
-                    begun.renew(&self.sources(&salvaged), &Settings::default(), &Sequential)
+                if begun.expect_current(&self.sources(&salvaged)).is_ok()
+                    && Plan::new(&self.sources(&salvaged), &Settings::default(), &Sequential)
+                        .is_ok_and(|it| it.founding.generation() == begun.founding.generation())
                 {
+                    let plan = begun;
                     self.check(&plan, &salvaged);
                     self.finish(&plan, &salvaged);
                 }
@@ -305,10 +330,10 @@ impl Operator {
         }
     }
 
-    /// Applies a new plan to these disks, until a power cut stops it. Returns its report if none did.
-    fn try_to_recover(&mut self, disks: &[u8]) -> Option<Report> {
+    /// Applies a new plan to these disks, until a power cut stops it. Returns it if none did.
+    fn try_to_recover(&mut self, disks: &[u8]) -> Option<Plan> {
         let plan = self.cluster.plan_recovery(ALL).unwrap();
-        self.cluster.verify_recovery(&plan).unwrap();
+
         for &disk in disks {
             let is_interrupted = self.rng.one_in(8);
             if is_interrupted {
@@ -319,7 +344,7 @@ impl Operator {
             self.cluster.crash([disk]);
             applied.ok()?;
         }
-        Some(plan.report().clone())
+        Some(plan)
     }
 
     fn recover_with_interruptions(&mut self) {
@@ -331,7 +356,7 @@ impl Operator {
         self.cluster.accept_recovery(&report);
         let last = self.acknowledged.last();
         assert!(last.is_none_or(|&it| it <= report.kept.position));
-        assert!(!report.leaves_closed, "the ledger was open");
+        assert!(!report.report().leaves_closed, "the ledger was open");
         self.run_cluster();
     }
 
@@ -349,9 +374,8 @@ impl Operator {
             cluster.crash_after([self.rng.of(&ALL)], self.rng.scale(1..=60) as u32);
             _ = cluster.carry_out_restore(&plan, &sources, ALL, History::Recent);
             cluster.crash(ALL).bucket(0).heal();
-            // The command makes an unpublished plan again, and goes on only if it is the same.
-            plan.renew(&sources, &Settings::default(), &Sequential)
-                .unwrap();
+            // The command goes on with an unpublished plan only if the sources hold nothing new.
+            plan.expect_current(&sources).unwrap();
         }
         let installed = cluster.carry_out_restore(&plan, &sources, ALL, History::Recent);
         assert_eq!(installed.unwrap().lost_blocks, []);

@@ -618,7 +618,7 @@ fn a_superblock_that_is_put_back_from_before_pruning_for_room_loses_nothing() {
 fn a_cluster_that_has_pruned_is_recovered_from_the_loss_of_every_superblock() {
     let (mut cluster, paid) = six_pruned();
     let report = cluster.crash(ALL).lose_superblocks(ALL).recover(ALL);
-    assert!(report.missing_blocks.is_empty(), "{report:?}");
+    assert!(report.report().losses.is_empty() && report.report().cautions.is_empty());
 
     cut_off_from_archive(&mut cluster, ALL)
         .start(ALL)

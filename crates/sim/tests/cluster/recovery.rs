@@ -7,12 +7,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use mendlog_archive::{Archive, OutageCause, Roster};
-use mendlog_base::{Position, ReplicaId};
+use mendlog_base::{Head, Position, ReplicaId};
 use mendlog_ledger::Operation;
-use mendlog_offline::recovery::{
-    Applied, Assignment, Plan, RecoveryError, SuperblockStatus, Survey, Verdict,
-};
 use mendlog_offline::restore;
+use mendlog_offline::restore::{
+    Applied, Assignment, Caution, Loss, LossKind, Plan, RestoreError, SuperblockStatus, Survey,
+    SurveyError,
+};
 use mendlog_replica::{Call, Event, OpenError};
 use mendlog_sim::{
     Cluster, Corruption, Coverage, CrashKind, Files, Mark, Messages, Outage, Paid, Setup, Trace,
@@ -24,9 +25,80 @@ use mendlog_store::{BLOCK_SIZE, FileName, TableKind};
 use crate::fixtures::*;
 use crate::pruning::{archived, prune};
 
-const PROVEN_BY_THREE: Verdict = Verdict::Proven {
-    old_disks_tolerated: 0,
-};
+const PROVEN_BY_THREE: Option<usize> = Some(0);
+
+/// What a plan gives up on one disk.
+pub fn given_up(plan: &Plan, replica: u8) -> Vec<Loss> {
+    let name = format!("replica {replica}");
+    plan.report()
+        .given_up()
+        .filter(|it| it.source == name)
+        .cloned()
+        .collect()
+}
+
+/// The first and last position of each intact stretch that a plan gives up on one disk.
+fn dropped(plan: &Plan, replica: u8) -> Vec<(Position, Position)> {
+    let entries = given_up(plan, replica)
+        .into_iter()
+        .filter_map(|it| it.entries);
+    entries.map(|it| (it.first, it.last)).collect()
+}
+
+fn holes(plan: &Plan) -> usize {
+    plan.report()
+        .given_up()
+        .filter(|it| it.kind == LossKind::Hole)
+        .count()
+}
+
+/// Whether a plan lists the block after its kept log as unreadable on one disk.
+fn lists_next_block(plan: &Plan, replica: u8) -> bool {
+    given_up(plan, replica)
+        .iter()
+        .any(|it| it.kind == LossKind::Unreadable && it.blocks.contains(&plan.kept.blocks))
+}
+
+/// Recovers the stopped cluster with every store declared gone.
+pub fn recover_without_the_archive(cluster: &mut Cluster) -> Plan {
+    let mut sources = cluster.recovery_sources(ALL).unwrap();
+    sources.buckets.clear();
+    cluster.recover_from(&sources, None)
+}
+
+#[track_caller]
+fn assert_keeps_all(cluster: &Cluster) -> Plan {
+    let plan = cluster.plan_recovery(ALL).unwrap();
+    assert_eq!(plan.report().given_up().next(), None);
+    plan
+}
+
+/// Asserts that a recovery keeps this payment, which only the archive has, or says to restore.
+#[track_caller]
+fn assert_takes_from_the_archive(cluster: &Cluster, last: Head) {
+    let plan = cluster.plan_recovery(ALL).unwrap();
+    assert_eq!(plan.kept, last);
+    assert_eq!(plan.report().old_disks_tolerated(), None);
+    assert!(plan.report().given_up().all(|it| it.incarnation.is_none()));
+}
+
+fn last_committed(cluster: &Cluster) -> Head {
+    cluster.world.truth.committed().last().unwrap().head()
+}
+
+/// Asserts that the operator must name a log, and that naming the proposed one lists the other.
+#[track_caller]
+fn assert_two_logs(cluster: &Cluster) {
+    let sources = cluster.recovery_sources(ALL).unwrap();
+    let branches = match Cluster::plan_in_place(&sources, None) {
+        Err(RestoreError::TwoLogs(branches)) => branches,
+        other => panic!("the other branch was not seen: {other:?}"),
+    };
+    match Cluster::plan_in_place(&sources, Some(branches[0].hash)) {
+        Err(RestoreError::OtherLog(_)) => {}
+        plan => assert!(plan.unwrap().report().given_up().next().is_some()),
+    }
+}
 
 /// Starts all replicas, asserts that they refuse writes and suggest `mendlog recover`, and stops
 /// them again.
@@ -69,15 +141,13 @@ fn three_replicas_lose_their_superblocks_and_the_other_three_prove_that_nothing_
     cluster.crash(ALL).lose_superblocks([A, B, C]);
     assert_stuck(&mut cluster);
 
-    let report = cluster.recover(ALL);
+    let plan = cluster.recover(ALL);
     assert_eq!(
-        (report.verdict, report.witnesses),
+        (plan.report().old_disks_tolerated(), plan.report().witnesses),
         (PROVEN_BY_THREE, replicas([D, E, F]))
     );
-    assert_eq!(report.kept.position, paid.position);
-    assert!(
-        report.disks.iter().all(|disk| disk.dropped.is_empty()) && report.missing_blocks.is_empty()
-    );
+    assert_eq!(plan.kept.position, paid.position);
+    assert!(plan.report().losses.is_empty());
     cluster
         .start(ALL)
         .assert_serves()
@@ -97,14 +167,14 @@ fn with_every_superblock_lost_the_log_and_its_checkpoint_are_found_and_nothing_i
     assert!(cluster.status(A).trouble.contains("still has its log"));
     assert_stuck(&mut cluster);
 
-    let report = cluster.recover(ALL);
+    let plan = cluster.recover(ALL);
     assert_eq!(
-        (report.verdict, report.kept.position),
-        (Verdict::NotProven, paid.position)
+        (plan.report().old_disks_tolerated(), plan.kept.position),
+        (None, paid.position)
     );
     assert!(
-        report.committed.position >= Position(20),
-        "no checkpoint was found: {report:?}"
+        plan.report().committed.position >= Position(20),
+        "no checkpoint was found: {plan:?}"
     );
     cluster
         .start(ALL)
@@ -121,13 +191,20 @@ fn one_surviving_disk_is_enough_and_formatted_ones_are_no_witnesses() {
     cluster.settle().crash(ALL).format([A, B, C, D]).wipe([E]);
     assert_stuck(&mut cluster);
 
-    let report = cluster.recover(ALL);
+    let plan = cluster.recover(ALL);
     assert_eq!(
-        (report.verdict, report.witnesses, report.holders),
-        (Verdict::NotProven, replicas([F]), replicas([F]))
+        (
+            plan.report().old_disks_tolerated(),
+            plan.report().witnesses,
+            plan.holders()
+        ),
+        (None, replicas([F]), replicas([F]))
     );
     assert_eq!(
-        (report.disks[0].superblock, report.disks[4].superblock),
+        (
+            plan.report().disks[0].superblock,
+            plan.report().disks[4].superblock
+        ),
         (SuperblockStatus::Unused, SuperblockStatus::Missing)
     );
     cluster
@@ -139,8 +216,11 @@ fn one_surviving_disk_is_enough_and_formatted_ones_are_no_witnesses() {
 
 #[test]
 fn disks_that_lack_the_kept_log_form_no_view_without_one_that_has_it() {
-    let mut cluster = six();
-    let paid = cluster.stop([E]).commit(transfer(1, 2, 100));
+    let mut cluster = six_tiny();
+    let paid = cluster
+        .stop([E])
+        .commit_blocks(20)
+        .commit(transfer(1, 2, 100));
     cluster.settle().crash(ALL).wipe([A, B, C, D]).recover(ALL);
 
     cluster
@@ -163,15 +243,12 @@ fn a_damaged_tail_that_three_never_held_is_proven_unacknowledged_and_dropped() {
         .damage_with([A, B, C], uncommitted.position, Corruption::Zero);
     assert_stuck(&mut cluster);
 
-    let report = cluster.recover(ALL);
+    let plan = cluster.recover(ALL);
     assert_eq!(
-        (report.verdict, report.kept.position),
+        (plan.report().old_disks_tolerated(), plan.kept.position),
         (PROVEN_BY_THREE, paid.position)
     );
-    assert_eq!(
-        report.disks[1].dropped.recorded_end,
-        Some(uncommitted.position)
-    );
+    assert!(lists_next_block(&plan, B));
     cluster
         .start(ALL)
         .assert_serves()
@@ -189,9 +266,9 @@ fn a_disk_whose_uncommitted_tail_ends_in_damage_is_not_a_witness() {
     let damaged = cluster.write_uncommitted(A, [B, C], transfer(1, 2, 200));
     cluster.crash(ALL).damage([A, B, C], damaged.position);
 
-    let report = cluster.heal().recover(ALL);
+    let plan = cluster.heal().recover(ALL);
     assert_eq!(
-        (report.verdict, report.witnesses),
+        (plan.report().old_disks_tolerated(), plan.report().witnesses),
         (PROVEN_BY_THREE, replicas([D, E, F]))
     );
 }
@@ -218,25 +295,20 @@ fn recover_a_damaged_tail_that_four_held(pay: PayAndCrash) {
 
     // Wipe the primary. Its superblock may say that the entry was committed, and the recovery would
     // then keep the entry, as a lost one, instead of dropping it.
-    let report = cluster.wipe([A]).recover(ALL);
+    let plan = cluster.wipe([A]).recover(ALL);
     assert_eq!(
-        (report.verdict, report.witnesses),
-        (Verdict::NotProven, replicas([E, F]))
+        (plan.report().old_disks_tolerated(), plan.report().witnesses),
+        (None, replicas([E, F]))
     );
-    let dropped = &report.disks[1].dropped;
-    assert_eq!(
-        (dropped.damaged_blocks, dropped.recorded_end),
-        (1, Some(doomed.position))
-    );
+    assert!(lists_next_block(&plan, B));
     cluster.start(ALL).assert_serves().assert_repairs();
-    let backup = FileName::Recovery(report.founding.incarnation);
-    assert_eq!(
-        cluster
-            .disk_image(B)
-            .medium
-            .read(backup, 1 + location.1 - report.committed.blocks, 1)
-            .unwrap(),
-        damaged
+    let backup = FileName::Recovery(plan.founding.incarnation);
+    let medium = cluster.disk_image(B).medium;
+    assert!(
+        medium
+            .written(backup)
+            .into_iter()
+            .any(|at| medium.read(backup, at, 1).unwrap() == damaged)
     );
 }
 
@@ -256,10 +328,10 @@ fn a_tail_that_is_damaged_everywhere_in_different_entries_is_spliced_and_kept() 
         .damage([B], first)
         .damage([C], first + 1);
 
-    let report = cluster.recover(ALL);
+    let plan = cluster.recover(ALL);
     assert!(
-        report.committed.position < first && report.kept.position == first + 1,
-        "{report:?}"
+        plan.report().committed.position < first && plan.kept.position == first + 1,
+        "{plan:?}"
     );
     cluster
         .start(ALL)
@@ -289,10 +361,10 @@ fn consecutive_blocks_of_the_tail_with_no_header_left_are_spliced_and_kept() {
             }
         });
 
-        let report = cluster.recover(ALL);
+        let plan = cluster.recover(ALL);
         assert!(
-            report.committed.blocks == start && report.kept.position == last,
-            "{report:?}"
+            plan.report().committed.blocks == start && plan.kept.position == last,
+            "{plan:?}"
         );
         cluster
             .start(ALL)
@@ -313,11 +385,8 @@ fn a_committed_entry_with_no_intact_copy_is_reported_and_never_truncated() {
         .wipe([A, B, C, D])
         .damage([E, F], early.position);
 
-    let report = cluster.recover(ALL);
-    assert_eq!(
-        (report.kept.position, report.missing_blocks.len()),
-        (late.position, 1)
-    );
+    let plan = cluster.recover(ALL);
+    assert_eq!((plan.kept.position, holes(&plan)), (late.position, 1));
     cluster
         .start(ALL)
         .assert_refuses_writes()
@@ -338,11 +407,11 @@ fn a_later_view_outranks_a_longer_log() {
     let others = cluster.all_but([A, B, primary]);
     cluster.crash(ALL).wipe(others).lose_superblocks([primary]);
 
-    let report = cluster.recover(ALL);
-    assert_eq!(report.kept.position, paid.position);
+    let plan = cluster.recover(ALL);
+    assert_eq!(plan.kept.position, paid.position);
     assert_eq!(
-        report.disks[0].dropped.positions,
-        Some(uncommitted[0].position..=uncommitted[2].position)
+        dropped(&plan, A),
+        [(uncommitted[0].position, uncommitted[2].position)]
     );
     cluster
         .start(ALL)
@@ -359,10 +428,10 @@ fn an_abandoned_block_from_before_the_furthest_commit_point_is_reported_and_copi
         let abandoned = cluster.write_uncommitted(A, [], transfer(2, 1, 7));
         cluster.crash([A]).heal().commit_blocks(later_blocks);
 
-        let report = cluster.run_for(seconds(1)).crash(ALL).recover(ALL);
+        let plan = cluster.run_for(seconds(1)).crash(ALL).recover(ALL);
         let position = abandoned.position;
-        assert_eq!(report.disks[0].dropped.positions, Some(position..=position));
-        assert!(report.disks[1..].iter().all(|it| it.dropped.is_empty()));
+        assert_eq!(dropped(&plan, A), [(position, position)]);
+        assert_eq!(plan.report().given_up().count(), 1);
     }
 }
 
@@ -373,7 +442,11 @@ fn an_old_disk_among_three_witnesses_defeats_the_proof_as_the_report_says_it_wou
     cluster.commit(transfer(1, 2, 100));
     cluster.crash(ALL).wipe([A, B, C]).roll_back(D, &image);
     assert_eq!(
-        cluster.plan_recovery(ALL).unwrap().report().verdict,
+        cluster
+            .plan_recovery(ALL)
+            .unwrap()
+            .report()
+            .old_disks_tolerated(),
         PROVEN_BY_THREE
     );
     assert_eq!(
@@ -381,8 +454,8 @@ fn an_old_disk_among_three_witnesses_defeats_the_proof_as_the_report_says_it_wou
             .plan_recovery([A, B, E, F])
             .unwrap()
             .report()
-            .verdict,
-        Verdict::NotProven
+            .old_disks_tolerated(),
+        None
     );
 }
 
@@ -400,10 +473,13 @@ fn a_replica_that_was_left_out_with_a_longer_log_stops_and_is_not_overwritten() 
         if !has_superblock {
             cluster.lose_superblocks([E, F]);
         }
-        let report = cluster.recover([A, B, C, D]);
+        let plan = cluster.recover([A, B, C, D]);
         assert_eq!(
-            (report.verdict, report.left_out),
-            (Verdict::NotProven, replicas([E, F]))
+            (
+                plan.report().old_disks_tolerated(),
+                replicas(ALL).minus(plan.members())
+            ),
+            (None, replicas([E, F]))
         );
         let before = contents(&cluster, E);
 
@@ -421,17 +497,13 @@ fn a_replica_that_was_left_out_with_a_longer_log_stops_and_is_not_overwritten() 
             "the disk that was left out has been written to"
         );
 
-        let refusal = cluster.stop(ALL).plan_recovery(ALL).unwrap_err();
-        assert!(
-            matches!(
-                refusal,
-                RecoveryError::LeftOut {
-                    stale: ReplicaId(E),
-                    ..
-                }
+        match has_superblock {
+            true => assert_two_logs(cluster.stop(ALL)),
+            false => assert_eq!(
+                dropped(&cluster.stop(ALL).plan_recovery(ALL).unwrap(), E)[0].1,
+                lost.position
             ),
-            "{refusal}"
-        );
+        }
         cluster.wipe([E, F]).start(ALL).assert_repairs();
     }
 }
@@ -476,8 +548,9 @@ fn a_recovery_that_is_interrupted_at_any_write_comes_out_the_same_when_run_again
         .format([D]);
     let disks = ALL.map(|it| cluster.disk_image(it));
     let plan = cluster.plan_recovery(ALL).unwrap();
-    assert_eq!(plan.report().disks[0].dropped.intact_blocks, 1);
+    assert_eq!(dropped(&plan, A).len(), 1);
 
+    let mut last = plan.clone();
     for victim in ALL {
         for calls in 0.. {
             for it in ALL {
@@ -493,9 +566,9 @@ fn a_recovery_that_is_interrupted_at_any_write_comes_out_the_same_when_run_again
             let again = cluster.crash(ALL).plan_recovery(ALL).unwrap();
             let facts = |plan: &Plan| {
                 (
-                    plan.report().kept,
-                    plan.report().verdict,
-                    plan.report().disks.clone(),
+                    plan.kept,
+                    plan.report().old_disks_tolerated(),
+                    dropped(plan, A).contains(&(uncommitted[1].position, uncommitted[1].position)),
                 )
             };
             assert_eq!(
@@ -507,12 +580,12 @@ fn a_recovery_that_is_interrupted_at_any_write_comes_out_the_same_when_run_again
                 cluster.apply_recovery(&again, it).unwrap();
             }
             if finished {
-                assert_eq!(again.token(), plan.token());
+                last = again;
                 break;
             }
         }
     }
-    cluster.crash(ALL).accept_recovery(plan.report());
+    cluster.crash(ALL).accept_recovery(&last);
     cluster
         .start(ALL)
         .assert_serves()
@@ -569,10 +642,10 @@ fn disks_of_a_second_founding_that_took_no_entry_count_as_blank() {
         .crash(ALL)
         .mount_foreign([A, B, C, D, E], &ALL.map(|it| second.disk_image(it)));
 
-    let report = cluster.recover(ALL);
+    let plan = cluster.recover(ALL);
     assert_eq!(
-        (report.witnesses, report.disks[0].superblock),
-        (replicas([F]), SuperblockStatus::Unused)
+        (plan.report().witnesses, plan.report().losses.len()),
+        (replicas([F]), 5)
     );
     cluster.start(ALL).assert_serves().assert_holds(paid);
 }
@@ -586,14 +659,14 @@ fn a_plan_that_has_led_to_no_view_can_be_replaced_when_a_better_disk_turns_up() 
         .wipe([A, B, E])
         .plan_recovery([A, B, C, D])
         .unwrap();
-    assert!(hasty.report().kept.position < paid.position);
+    assert!(hasty.kept.position < paid.position);
     for it in [A, B, C, D] {
         cluster.apply_recovery(&hasty, it).unwrap();
     }
 
-    let report = cluster.recover(ALL);
+    let plan = cluster.recover(ALL);
     assert_eq!(
-        (report.verdict, report.witnesses),
+        (plan.report().old_disks_tolerated(), plan.report().witnesses),
         (PROVEN_BY_THREE, replicas([C, D, F]))
     );
     cluster.start(ALL).assert_serves().assert_holds(paid);
@@ -605,14 +678,14 @@ fn a_plan_does_not_inherit_the_views_of_an_abandoned_one_of_a_later_generation()
     let first = cluster.crash(ALL).plan_recovery(ALL).unwrap();
     cluster.apply_recovery(&first, A).unwrap();
     let second = cluster.lose_superblocks([A]).plan_recovery(ALL).unwrap();
-    assert_eq!(second.report().founding.generation(), 2);
+    assert_eq!(second.founding.generation(), 2);
     cluster.apply_recovery(&second, B).unwrap();
-    assert_eq!(cluster.wipe([A]).recover(ALL).founding.generation(), 1);
+    assert_eq!(cluster.wipe([A]).recover(ALL).founding.generation(), 3);
     let paid = cluster.start(ALL).commit(transfer(1, 2, 100));
 
     cluster.assert_converges().crash(ALL).lose_superblocks([C]);
-    let report = cluster.recover(ALL);
-    assert_eq!(report.kept.position, paid.position);
+    let plan = cluster.recover(ALL);
+    assert_eq!(plan.kept.position, paid.position);
 }
 
 #[test]
@@ -629,11 +702,14 @@ fn a_plan_is_refused_by_a_disk_that_has_changed_since_its_survey() {
         let before = contents(&cluster, replica);
         assert!(matches!(
             cluster.apply_recovery(&plan, replica),
-            Err(RecoveryError::Changed(_))
+            Err(RestoreError::Changed(_))
         ));
         assert!(contents(&cluster, replica) == before);
     }
-    assert_ne!(cluster.plan_recovery(ALL).unwrap().token(), plan.token());
+    assert_ne!(
+        cluster.plan_recovery(ALL).unwrap().report().token,
+        plan.report().token
+    );
 }
 
 #[test]
@@ -655,7 +731,7 @@ fn a_plan_that_is_applied_again_after_the_cluster_has_gone_on_changes_nothing() 
     // that the log ends where the recovery left it, like a disk that had been rolled back.
     assert!(matches!(
         cluster.apply_recovery(&plan, F),
-        Err(RecoveryError::Changed(_))
+        Err(RestoreError::Changed(_))
     ));
     cluster.start(ALL).assert_holds(paid);
 }
@@ -665,16 +741,16 @@ fn a_plan_for_fewer_than_a_majority_can_be_read_and_not_applied() {
     let mut cluster = six();
     let plan = cluster.crash(ALL).plan_recovery([A, B, C]).unwrap();
     assert_eq!(
-        (plan.report().verdict, plan.report().disks_needed),
+        (plan.report().old_disks_tolerated(), plan.disks_needed()),
         (PROVEN_BY_THREE, 1)
     );
     assert!(matches!(
         cluster.apply_recovery(&plan, A),
-        Err(RecoveryError::TooFewDisks(1))
+        Err(RestoreError::TooFewDisks(1))
     ));
     assert!(matches!(
         cluster.apply_recovery(&plan, D),
-        Err(RecoveryError::NotInPlan(_))
+        Err(RestoreError::NotInPlan(_))
     ));
 }
 
@@ -684,17 +760,15 @@ fn disks_that_are_given_twice_or_do_not_belong_together_are_refused() {
     cluster.crash(ALL);
     assert!(matches!(
         cluster.plan_recovery([A, B, C, A]),
-        Err(RecoveryError::Duplicate(ReplicaId(A)))
+        Err(RestoreError::Duplicate(ReplicaId(A)))
     ));
 
     let mut other = Cluster::with(Setup::of(5));
-    let mixed = [
-        cluster.survey(A).unwrap(),
-        other.crash([B]).survey(B).unwrap(),
-    ];
+    let mut mixed = cluster.recovery_sources([A]).unwrap();
+    mixed.surveys.push(other.crash([B]).survey(B).unwrap());
     assert!(matches!(
-        Plan::new(&mixed),
-        Err(RecoveryError::OtherCluster(_))
+        Cluster::plan_in_place(&mixed, None),
+        Err(RestoreError::OtherCluster(..))
     ));
 
     let wrong = Assignment {
@@ -705,29 +779,29 @@ fn disks_that_are_given_twice_or_do_not_belong_together_are_refused() {
     let survey = Survey::take(cluster.world.machines[0].disk.clone(), Some(&wrong));
     assert!(matches!(
         survey,
-        Err(RecoveryError::Open(OpenError::Mismatch { .. }))
+        Err(SurveyError::Open(OpenError::Mismatch { .. }))
     ));
 
-    let mut bytes = cluster.survey(A).unwrap().encode();
+    let mut bytes = cluster.survey(A).unwrap().encode().unwrap();
     *bytes.last_mut().unwrap() ^= 1;
     assert!(matches!(
         Survey::decode(&bytes),
-        Err(RecoveryError::MalformedSurvey)
+        Err(SurveyError::Malformed)
     ));
 
     let earlier_founding = cluster.earlier_founding(10);
     cluster.mount_foreign([F], &earlier_founding);
     assert!(matches!(
         cluster.plan_recovery(ALL),
-        Err(RecoveryError::OtherFounding(..))
+        Err(RestoreError::MixedLedgers)
     ));
     assert!(matches!(
         cluster.lose_superblocks([F]).plan_recovery(ALL),
-        Err(RecoveryError::OtherFounding(..))
+        Err(RestoreError::MixedLedgers)
     ));
     assert!(matches!(
         cluster.wipe(ALL).plan_recovery(ALL),
-        Err(RecoveryError::NoLedger)
+        Err(RestoreError::NoLedger)
     ));
 }
 
@@ -756,7 +830,7 @@ fn files_that_cannot_be_read_are_an_error_and_not_an_empty_disk() {
         };
         let survey = Survey::take(cluster.world.machines[0].disk.clone(), Some(&assignment));
         assert!(
-            matches!(survey, Err(RecoveryError::Open(OpenError::Io(_)))),
+            matches!(survey, Err(SurveyError::Open(OpenError::Io(_)))),
             "{outage:?}: {:?}",
             survey.err()
         );
@@ -815,56 +889,35 @@ fn six_archived() -> Cluster {
 }
 
 #[test]
-fn a_recovery_is_refused_if_the_archive_has_more_than_the_disks() {
+fn a_recovery_keeps_what_only_the_archive_has() {
     let mut cluster = six_archived();
     cluster.assert_converges().stop([E, F]);
-    cluster.commit(transfer(1, 2, 100));
-    cluster.run_for(seconds(3)).crash(ALL);
-    let whole = cluster.plan_recovery(ALL).unwrap();
-    assert!(cluster.verify_recovery(&whole).is_ok());
+    let paid = cluster.commit(transfer(1, 2, 100));
+    assert_keeps_all(cluster.run_for(seconds(3)).crash(ALL));
 
-    let plan = cluster.wipe([A, B, C, D]).plan_recovery(ALL).unwrap();
-    let verified = cluster.verify_recovery(&plan);
-    assert!(
-        matches!(verified, Err(RecoveryError::ArchiveAhead(_))),
-        "{verified:?}"
-    );
+    assert_keeps_all(cluster.wipe([A, B, C, D]));
+    cluster.recover(ALL);
+    cluster
+        .start(ALL)
+        .assert_serves()
+        .assert_holds(paid)
+        .assert_archived();
 }
 
 #[test]
-fn a_recovery_is_refused_if_its_disks_missed_an_earlier_one_whose_payments_are_archived() {
+fn a_recovery_keeps_the_archived_payments_of_an_earlier_one_that_its_disks_missed() {
     // The second recovery's disks were never started, or were left out and are enough for a proof.
     for (members, started) in [(&ALL[..], &[A, B, C, D]), (&[A, B, C, D], &[A, B, C, D])] {
         let mut cluster = six_archived();
         cluster.assert_archived().run_for(seconds(1)).crash(ALL);
         let old = cluster.disk_image(D);
-        let first = cluster.wipe([B, C, D]).plan_recovery(members.to_vec());
-        let first = first.unwrap();
-        cluster.recover(members.to_vec());
+        cluster.wipe([B, C, D]).recover(members.to_vec());
         cluster.start(*started).commit(transfer(1, 2, 100));
         cluster.run_for(seconds(3)).crash(ALL);
-        // The first plan may still be applied to a disk that has not had it.
-        assert!(cluster.verify_recovery(&first).is_ok());
 
         cluster.wipe([A, B, C]).roll_back(D, &old);
-        let second = cluster.plan_recovery(ALL).unwrap();
-        assert_eq!(second.report().verdict, PROVEN_BY_THREE);
-        let verified = cluster.verify_recovery(&second);
-        let incarnation = first.report().founding.incarnation;
-        assert!(
-            matches!(verified, Err(RecoveryError::WentOn(_, it)) if it == incarnation),
-            "{verified:?}"
-        );
+        assert_takes_from_the_archive(&cluster, last_committed(&cluster));
     }
-}
-
-#[track_caller]
-fn assert_refused_for_another_incarnation(cluster: &Cluster) {
-    let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
-    assert!(
-        matches!(verified, Err(RecoveryError::WentOn(..))),
-        "{verified:?}"
-    );
 }
 
 /// Returns a cluster with only E's disk. It missed a recovery, and has more blocks than the recovered
@@ -884,7 +937,8 @@ fn miss_a_recovery(skew: i64) -> Cluster {
 
 #[test]
 fn a_recovery_that_was_missed_is_seen_although_its_clocks_were_slow() {
-    assert_refused_for_another_incarnation(&miss_a_recovery(-3600));
+    let cluster = miss_a_recovery(-3600);
+    assert_takes_from_the_archive(&cluster, last_committed(&cluster));
 }
 
 #[test]
@@ -895,7 +949,7 @@ fn a_recovery_that_was_missed_is_seen_although_the_store_has_lost_its_origin() {
         assert!(!origin.contains("-0000000000000000"));
         bucket.remove(&origin[.."incarnations/".len() + 33]);
     }
-    assert_refused_for_another_incarnation(&cluster);
+    assert_takes_from_the_archive(&cluster, last_committed(&cluster));
 }
 
 #[test]
@@ -910,7 +964,10 @@ fn a_recovery_that_was_missed_is_seen_although_its_last_block_is_damaged() {
         let objects = &bucket.objects;
         objects.with_objects(|objects| objects.insert(last, bytes.into()));
     }
-    assert_refused_for_another_incarnation(&cluster);
+    let plan = cluster.plan_recovery(ALL).unwrap();
+    let lost = last_committed(&cluster);
+    assert_eq!(plan.kept.blocks + 1, lost.blocks);
+    assert!(plan.report().given_up().any(|it| it.id == lost.hash));
 }
 
 #[test]
@@ -928,7 +985,8 @@ fn a_recovery_that_was_missed_is_seen_if_it_archived_only_a_payment_from_before(
     cluster.wipe([C, D, E, F]).recover([B, C, D, E, F]);
     cluster.start([B, C, D, E, F]).run_for(seconds(5));
 
-    assert_refused_for_another_incarnation(cluster.crash(ALL).wipe([B, C, D, E, F]));
+    cluster.crash(ALL).wipe([B, C, D, E, F]);
+    assert_takes_from_the_archive(&cluster, last_committed(&cluster));
 }
 
 #[test]
@@ -944,8 +1002,7 @@ fn recoveries_in_a_row_are_not_refused_for_the_archives_of_the_earlier_ones() {
             0 => cluster.wipe([A, B, C, D]),
             _ => cluster.lose_superblocks(ALL),
         };
-        let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
-        assert!(verified.is_ok(), "round {round}: {verified:?}");
+        assert_keeps_all(&cluster);
         cluster.recover(ALL);
         cluster.start(ALL).assert_converges();
     }
@@ -962,11 +1019,7 @@ fn a_recovery_is_refused_if_the_archive_ends_in_history_that_the_disks_have_prun
     copy.crash(ALL);
     cluster.mount_foreign(ALL, &ALL.map(|replica| copy.disk_image(replica)));
 
-    let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
-    assert!(
-        matches!(verified, Err(RecoveryError::PrunedPast(_))),
-        "{verified:?}"
-    );
+    assert_two_logs(&cluster);
 }
 
 #[test]
@@ -979,19 +1032,17 @@ fn a_store_that_ends_in_pruned_history_is_compared_by_way_of_the_other() {
     cluster.bucket(1).remove("");
     cluster.bucket(1).objects.with_objects(|it| *it = early);
 
-    let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
-    assert!(verified.is_ok(), "{verified:?}");
+    assert_keeps_all(&cluster);
 }
 
 #[test]
 fn an_earlier_recovery_that_took_no_payment_does_not_stand_in_the_way_of_another() {
     let mut cluster = six_archived();
     cluster.assert_archived().run_for(seconds(1)).crash(ALL);
-    assert!(cluster.wipe([A, B, C, D]).recover(ALL).refuses_old_cursors);
+    cluster.wipe([A, B, C, D]).recover(ALL);
     cluster.start([A, B, C, E]).run_for(seconds(3)).crash(ALL);
 
-    let second = cluster.wipe([A, B, C, D, E]).plan_recovery(ALL).unwrap();
-    assert!(cluster.verify_recovery(&second).is_ok());
+    assert_keeps_all(cluster.wipe([A, B, C, D, E]));
 }
 
 #[test]
@@ -1007,11 +1058,7 @@ fn a_recovery_is_refused_if_the_archive_has_a_shorter_log_on_another_branch() {
         copy.crash(ALL);
         cluster.mount_foreign(ALL, &ALL.map(|replica| copy.disk_image(replica)));
 
-        let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
-        assert!(
-            matches!(verified, Err(RecoveryError::OtherBranch(_))),
-            "{verified:?}"
-        );
+        assert_two_logs(&cluster);
     }
 }
 
@@ -1025,15 +1072,7 @@ fn a_recovery_is_refused_if_the_longest_log_has_pruned_the_others_commit_points(
     cluster.assert_converges().run_for(seconds(3)).crash(ALL);
     cluster.mount_foreign([F], &ALL.map(|replica| copy.disk_image(replica)));
 
-    let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
-    let real = replicas([A, B, C, D, E]);
-    assert!(
-        matches!(verified, Err(RecoveryError::Unchecked(ReplicaId(F), it)) if it == real),
-        "{verified:?}"
-    );
-    let surveys = ALL.map(|replica| cluster.survey(replica).unwrap());
-    let plan = Plan::with_unchecked(&surveys, real).unwrap();
-    assert_eq!(plan.report().verdict, Verdict::NotProven);
+    assert_two_logs(&cluster);
 }
 
 #[test]
@@ -1051,15 +1090,10 @@ fn a_recovery_is_refused_on_the_machine_of_any_holder_that_has_pruned_the_others
     cluster.assert_converges().run_for(seconds(3)).crash(ALL);
     cluster.mount_foreign([E, F], &ALL.map(|replica| copy.disk_image(replica)));
 
-    let plan = cluster.plan_recovery(ALL).unwrap();
-    let holder = &plan.report().disks[usize::from(E)];
-    assert!(holder.last == last && holder.committed < plan.report().committed.position);
-    let disk = cluster.restore_sources([&cluster.disk_image(E)]).disks[0].clone();
-    let verified = plan.verify(&[(ReplicaId(E), disk)], &[]);
-    assert!(
-        matches!(verified, Err(RecoveryError::Unchecked(ReplicaId(E), _))),
-        "{verified:?}"
-    );
+    assert!(matches!(
+        Cluster::plan_in_place(&saved(&cluster, ALL), None),
+        Err(RestoreError::TwoLogs(_))
+    ));
 }
 
 #[test]
@@ -1072,8 +1106,7 @@ fn a_recovery_finds_a_commit_point_from_pruned_history_in_the_archive() {
         .stop([F]);
     prune(&mut cluster, [A, B, C, D, E], Position(32)).crash(ALL);
 
-    let plan = cluster.plan_recovery(ALL).unwrap();
-    assert!(cluster.verify_recovery(&plan).unwrap().is_empty());
+    assert_keeps_all(&cluster);
 }
 
 #[test]
@@ -1091,7 +1124,7 @@ fn a_recovery_does_not_keep_a_copys_payment_that_a_later_view_lacks() {
     cluster.mount_foreign([F], &ALL.map(|replica| copy.disk_image(replica)));
     assert!(matches!(
         cluster.plan_recovery(ALL),
-        Err(RecoveryError::Conflict(..))
+        Err(RestoreError::TwoLogs(_))
     ));
 }
 
@@ -1125,7 +1158,7 @@ fn a_deposed_primarys_stale_block_does_not_hide_that_the_committed_one_is_missin
     cluster.commit_blocks(3).run_for(millis(200)).crash(ALL);
     let missing = |cluster: &Cluster| {
         let plan = cluster.plan_recovery([A, B, C, D]).unwrap();
-        plan.report().missing_blocks.len()
+        holes(&plan)
     };
     assert_eq!(missing(&cluster), 0);
 
@@ -1159,7 +1192,7 @@ fn a_recovery_that_gives_up_entries_refuses_cursors_from_beyond_the_kept_log() {
     let kept = cluster.commit(transfer(1, 2, 1));
     cluster.assert_converges().run_for(millis(200)).stop([E, F]);
     let lost = cluster.commit(transfer(1, 2, 5000));
-    let report = cluster.crash(ALL).wipe([A, B, C, D]).recover(ALL);
+    let plan = cluster.crash(ALL).wipe([A, B, C, D]).recover(ALL);
 
     let Found::Restores(restores) = cluster.start(ALL).read(Query::Restores) else {
         panic!("that is not the list of restores");
@@ -1169,7 +1202,7 @@ fn a_recovery_that_gives_up_entries_refuses_cursors_from_beyond_the_kept_log() {
     // A return's seal covers the incarnation at the payment's position.
     assert_eq!(
         restores.incarnation_at(lost.position),
-        report.founding.incarnation
+        plan.founding.incarnation
     );
     cluster
         .assert_serves()
@@ -1199,14 +1232,13 @@ fn a_block_that_an_abandoned_plans_entry_replaced_is_put_back_for_a_better_plan(
     for calls in 0.. {
         let (mut cluster, last) = with_a_tail_that_takes_two_disks();
         let hasty = cluster.plan_recovery([A, B, D, E]).unwrap();
-        assert!(hasty.report().kept.position < last && hasty.report().refuses_old_cursors);
+        assert!(hasty.kept.position < last);
         let is_finished = cluster
             .crash_after([B], calls)
             .apply_recovery(&hasty, B)
             .is_ok();
         let again = cluster.crash(ALL).plan_recovery([A, B, D, E]).unwrap();
-        assert_eq!(again.report().disks, hasty.report().disks);
-        assert!(!is_finished || again.token() == hasty.token());
+        assert_eq!(again.kept, hasty.kept);
 
         assert_eq!(cluster.recover(ALL).kept.position, last);
         cluster.start(ALL).assert_serves().assert_repairs();
@@ -1229,19 +1261,22 @@ fn a_recovery_that_is_cut_short_never_serves_without_its_entry_and_can_be_finish
             .crash_after([F], calls)
             .apply_recovery(&plan, F)
             .is_ok();
-        let again = cluster.crash(ALL).plan_recovery(ALL).unwrap();
-        if again.token() != plan.token() {
+        // If the plan's own file is torn, the operator makes a new plan.
+        if Plan::on_disk(&*cluster.crash(ALL).survey(F).unwrap().disk())
+            .unwrap()
+            .is_empty()
+        {
             continue;
         }
-        cluster.accept_recovery(plan.report());
-        if cluster.survey(F).unwrap().founding() == Some(plan.report().founding) {
+        cluster.accept_recovery(&plan);
+        if cluster.survey(F).unwrap().founding() == Some(plan.founding) {
             cluster.may_be_empty([F]).start(ALL);
             cluster.run_for(seconds(2)).stop(ALL);
         }
 
         cluster.apply_recovery(&plan, F).unwrap();
         cluster.start(ALL).assert_serves().assert_converges();
-        let entry = plan.report().kept.position + 1;
+        let entry = plan.kept.position + 1;
         assert_eq!(cluster.status(A).restored_at, Some(entry), "{calls} calls");
         if is_finished {
             break;
@@ -1256,11 +1291,11 @@ fn an_abandoned_plans_entry_outranks_no_log_even_if_its_disk_has_lost_its_superb
     let paid = cluster.commit_and_crash(A, transfer(1, 2, 100));
     cluster.crash(ALL).wipe([A, D]);
     let hasty = cluster.plan_recovery([A, B, C, D]).unwrap();
-    assert!(hasty.report().kept.position < paid.position);
+    assert!(hasty.kept.position < paid.position);
     cluster.apply_recovery(&hasty, B).unwrap();
 
-    let report = cluster.lose_superblocks([B]).recover(ALL);
-    assert_eq!(report.kept.position, paid.position);
+    let plan = cluster.lose_superblocks([B]).recover(ALL);
+    assert_eq!(plan.kept.position, paid.position);
     cluster.start(ALL).assert_serves().assert_holds(paid);
 }
 
@@ -1283,7 +1318,7 @@ fn a_recovery_without_a_proof_leaves_a_restored_ledger_as_open_or_closed_as_it_w
                 true => cluster.lose_superblocks(ALL),
                 false => cluster.wipe([A, B, C, D]),
             };
-            assert_eq!(cluster.recover(ALL).leaves_closed, !is_opened);
+            assert_eq!(cluster.recover(ALL).report().leaves_closed, !is_opened);
             let restores = cluster.start(ALL).read(Query::Restores);
             assert!(matches!(restores, Found::Restores(it) if it.is_closed() != is_opened));
             assert_eq!(cluster.run_for(seconds(1)).status(A).closed, !is_opened);
@@ -1302,13 +1337,13 @@ fn a_ledger_that_has_logged_only_controls_since_a_proven_recovery_stays_as_open_
             cluster.open(&plan);
         }
         cluster.run_for(seconds(2)).crash(ALL);
-        assert!(!cluster.recover(ALL).refuses_old_cursors);
+        cluster.recover(ALL);
         // This is refused, since it names another incarnation, but it is logged.
         let control = mendlog_ledger::Control::Open { incarnation: 1 };
         cluster.start(ALL).commit_all([Operation::Control(control)]);
 
         cluster.run_for(seconds(1)).crash(ALL).wipe([A, B, C, D]);
-        assert_eq!(cluster.recover(ALL).leaves_closed, !is_opened);
+        assert_eq!(cluster.recover(ALL).report().leaves_closed, !is_opened);
     }
 }
 
@@ -1318,13 +1353,17 @@ fn assert_refuses_cursor_at_abandoned_entry(mut cluster: Cluster) {
     cluster.assert_converges().run_for(millis(200));
     cluster.write_uncommitted(A, [], transfer(2, 1, 7));
     let lost = cluster.crash([A]).heal().commit(transfer(1, 2, 100));
-    let report = cluster.crash(ALL).wipe([B, C, D, E, F]).recover(ALL);
-    assert_eq!(report.kept.position, lost.position);
+    let plan = cluster.crash(ALL).wipe([B, C, D, E, F]).recover(ALL);
+    assert_eq!(plan.kept.position, lost.position);
 
     let Found::Restores(restores) = cluster.start(ALL).read(Query::Restores) else {
         panic!("that is not the list of restores");
     };
-    assert!(restores.check_cursor(0, report.committed.position).is_ok());
+    assert!(
+        restores
+            .check_cursor(0, plan.report().committed.position)
+            .is_ok()
+    );
     let checked = restores.check_cursor(0, lost.position);
     assert!(checked.is_err(), "a cursor at a replaced entry is accepted");
 }
@@ -1353,20 +1392,30 @@ fn a_second_recovery_keeps_the_doubt_of_a_first_whose_entry_its_disks_never_got(
     let first = cluster.crash(ALL).wipe([C, D, E, F]).recover(ALL);
     assert_eq!(first.kept.position, doubted + 1);
 
-    let backup = FileName::Recovery(first.founding.incarnation);
-    cluster.tamper([B], |drive| drive.medium.lose_file(backup));
+    cluster.tamper([B], |drive| {
+        drive
+            .medium
+            .lose_file(FileName::Recovery(first.founding.incarnation));
+        drive
+            .medium
+            .edit((FileName::LogFile(0), first.kept.blocks), |it| it.fill(0));
+    });
     let second = cluster.wipe([A, C, D, E, F]).recover(ALL);
-    assert_eq!(second.kept.position, doubted);
+    assert_eq!(second.report().committed, first.kept);
     let Found::Restores(restores) = cluster.start(ALL).read(Query::Restores) else {
         panic!("that is not the list of restores");
     };
-    assert!(restores.check_cursor(0, first.committed.position).is_ok());
+    assert!(
+        restores
+            .check_cursor(0, first.report().committed.position)
+            .is_ok()
+    );
     let checked = restores.check_cursor(0, doubted);
     assert!(checked.is_err(), "a cursor at a replaced entry is accepted");
 }
 
 #[test]
-fn a_salvage_is_refused_if_the_longest_log_has_pruned_most_of_the_others_commit_points() {
+fn a_salvage_does_not_keep_a_longest_log_that_has_pruned_the_others_commit_points() {
     let mut copy = six_archived();
     copy.commit(transfer(2, 1, 7));
     prune(&mut copy, ALL, Position(32)).crash(ALL);
@@ -1382,13 +1431,8 @@ fn a_salvage_is_refused_if_the_longest_log_has_pruned_most_of_the_others_commit_
     let mut sources = cluster.restore_sources(&disks);
     sources.buckets.clear();
     let planned = restore::Plan::new(&sources, &Default::default(), &restore::Sequential);
-    assert!(matches!(
-        planned,
-        Err(restore::RestoreError::Salvage(
-            _,
-            RecoveryError::Unchecked(..)
-        ))
-    ));
+    let plan = planned.unwrap();
+    assert!(plan.kept == last_committed(&cluster) && !given_up(&plan, F).is_empty());
 }
 
 /// Returns a cluster whose stores have a payment, and whose disks are from a copy that has committed
@@ -1421,28 +1465,51 @@ fn a_recovery_does_not_take_a_damaged_hash_for_agreement_with_the_archive() {
     let mut cluster = mount_a_copy_that_went_further();
     lose_hashes(&mut cluster);
 
-    let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
-    assert!(
-        matches!(verified, Err(RecoveryError::Uncompared(_))),
-        "{verified:?}"
-    );
+    assert_two_logs(&cluster);
+}
+
+/// The stores, and surveys of these disks as they would be read from files.
+fn saved(cluster: &Cluster, whom: impl IntoIterator<Item = u8>) -> restore::Sources {
+    let mut sources = cluster.recovery_sources(whom).unwrap();
+    for survey in &mut sources.surveys {
+        *survey = Survey::decode(&survey.encode().unwrap()).unwrap();
+    }
+    sources
 }
 
 #[test]
-fn surveys_alone_leave_the_comparison_with_the_archive_to_a_holders_machine() {
-    let cluster = mount_a_copy_that_went_further();
-    let plan = cluster.plan_recovery(ALL).unwrap();
-    let sources = cluster.restore_sources([&cluster.disk_image(A)]);
+fn surveys_alone_show_that_the_archive_has_another_log() {
+    let planned = Cluster::plan_in_place(&saved(&mount_a_copy_that_went_further(), ALL), None);
+    assert!(matches!(planned, Err(RestoreError::TwoLogs(_))));
+}
 
-    assert!(plan.verify(&[], &sources.buckets).unwrap().archive);
-    let verified = plan.verify(
-        &[(ReplicaId(A), sources.disks[0].clone())],
-        &sources.buckets,
-    );
+#[test]
+fn saved_surveys_show_neither_where_the_log_ended_nor_that_a_replica_has_stopped() {
+    let mut cluster = six();
+    let stale = saved(cluster.crash(ALL), [E, F]).surveys;
+    cluster
+        .start(ALL)
+        .assert_converges()
+        .stop([A, B])
+        .commit(transfer(1, 2, 100));
+    let mut sources = cluster
+        .crash(ALL)
+        .wipe([C, D])
+        .recovery_sources([A, B, C, D])
+        .unwrap();
+    sources.surveys.extend(stale);
+
+    let plan = Cluster::plan_in_place(&sources, None).unwrap();
+    assert_eq!(plan.report().old_disks_tolerated(), None);
     assert!(
-        matches!(verified, Err(RecoveryError::OtherBranch(_))),
-        "{verified:?}"
+        plan.report()
+            .cautions
+            .contains(&Caution::SavedSurveys(replicas([E, F])))
     );
+    assert!(matches!(
+        plan.expect_stopped(replicas([])),
+        Err(RestoreError::NotStopped(_))
+    ));
 }
 
 #[test]
@@ -1454,29 +1521,24 @@ fn a_recovery_is_not_refused_for_damaged_hashes_if_a_header_shows_the_archives_l
     cluster.commit_blocks(39).run_for(seconds(1)).crash(ALL);
     lose_hashes(&mut cluster);
 
-    let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
-    assert!(verified.is_ok(), "{verified:?}");
+    assert_keeps_all(&cluster);
 }
 
 #[test]
-fn a_refusal_for_an_abandoned_recovery_does_not_hide_one_that_was_missed() {
+fn disks_that_missed_two_recoveries_get_the_payments_of_both() {
     let mut cluster = six_archived();
     cluster.assert_archived().run_for(seconds(1)).crash(ALL);
     let old = ALL.map(|replica| cluster.disk_image(replica));
-    let mut incarnations = Vec::new();
+
     for wiped in [A, B] {
         cluster.wipe([wiped]);
-        incarnations.push(cluster.recover(ALL).founding.incarnation);
+        cluster.recover(ALL);
         cluster.start(ALL).commit(transfer(1, 2, 100));
         cluster.run_for(seconds(3)).crash(ALL);
     }
     cluster.mount_foreign(ALL, &old);
 
-    let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
-    let said = verified.unwrap_err().to_string();
-    for incarnation in incarnations {
-        assert!(said.contains(&incarnation.to_string()), "{said}");
-    }
+    assert_takes_from_the_archive(&cluster, last_committed(&cluster));
 }
 
 #[test]
@@ -1501,8 +1563,10 @@ fn a_recovery_is_not_refused_for_what_a_restore_to_a_point_gave_up() {
             .run_for(seconds(3))
             .crash(ALL);
 
-        let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
-        assert!(verified.is_ok(), "{recoveries}: {verified:?}");
+        assert_eq!(
+            cluster.plan_recovery(ALL).unwrap().kept,
+            last_committed(&cluster)
+        );
     }
 }
 
@@ -1533,20 +1597,23 @@ fn a_recovery_is_refused_if_its_disks_are_from_a_copy_that_was_itself_recovered(
         let mut copy = six_archived();
         (0..2).for_each(|nth| copy.bucket(nth).service().outage = Some(OutageCause::Full));
         copy.run_for(seconds(60)).crash(ALL).wipe([B, C, D, E, F]);
-        copy.recover(ALL);
-        copy.start(ALL).commit_blocks(own_blocks).assert_converges();
+        let plan = copy.recover(ALL);
+        copy.start(ALL)
+            .open(&plan)
+            .commit_blocks(own_blocks)
+            .assert_converges();
         copy.crash(ALL);
         cluster.mount_foreign(ALL, &ALL.map(|replica| copy.disk_image(replica)));
         if loses_superblocks {
             cluster.lose_superblocks(ALL);
         }
 
-        assert_refused_for_another_incarnation(&cluster);
+        assert_two_logs(&cluster);
     }
 }
 
 #[test]
-fn a_plan_is_refused_for_snapshots_of_its_disks_once_its_cluster_has_archived_a_payment() {
+fn snapshots_of_a_plans_disks_give_another_plan_once_its_cluster_has_archived_a_payment() {
     let mut cluster = six_archived();
     cluster.assert_archived().run_for(seconds(1)).crash(ALL);
     cluster.format([A, B, C]);
@@ -1555,14 +1622,8 @@ fn a_plan_is_refused_for_snapshots_of_its_disks_once_its_cluster_has_archived_a_
     cluster.start(ALL).commit(transfer(1, 2, 100));
     cluster.assert_archived().crash(ALL);
 
-    let plan = cluster.mount_foreign(ALL, &snapshots).plan_recovery(ALL);
-    let plan = plan.unwrap();
-    assert_eq!(plan.report().founding, first.founding);
-    let verified = cluster.verify_recovery(&plan);
-    assert!(
-        matches!(verified, Err(RecoveryError::AlreadyRun(_))),
-        "{verified:?}"
-    );
+    let plan = assert_keeps_all(cluster.mount_foreign(ALL, &snapshots));
+    assert!(plan.founding != first.founding && plan.kept == last_committed(&cluster));
 }
 
 #[test]
@@ -1575,13 +1636,10 @@ fn an_unchecked_disk_does_not_show_that_the_kept_log_continues_the_archive() {
     cluster.assert_archived().run_for(seconds(1)).crash(ALL);
     cluster.mount_foreign([F], &ALL.map(|replica| copy.disk_image(replica)));
 
-    let surveys = ALL.map(|replica| cluster.survey(replica).unwrap());
-    let plan = Plan::with_unchecked(&surveys, replicas([A, B, C, D, E])).unwrap();
-    let verified = cluster.verify_recovery(&plan);
-    assert!(
-        matches!(verified, Err(RecoveryError::PrunedPast(_))),
-        "{verified:?}"
-    );
+    let sources = cluster.recovery_sources(ALL).unwrap();
+    let plan = Cluster::plan_in_place(&sources, Some(last_committed(&copy).hash)).unwrap();
+    assert_eq!(plan.report().old_disks_tolerated(), None);
+    assert!(plan.report().given_up().any(|it| it.incarnation == Some(0)));
 }
 
 #[test]
@@ -1627,7 +1685,7 @@ fn a_second_recovery_is_not_stopped_by_a_first_that_an_earlier_build_took_for_a_
 }
 
 #[test]
-fn a_plan_is_refused_for_snapshots_of_its_disks_beside_one_that_has_run_in_its_cluster() {
+fn snapshots_of_a_plans_disks_count_as_empty_once_its_cluster_has_run() {
     let mut cluster = six_archived();
     cluster.assert_archived().run_for(seconds(1)).crash(ALL);
     cluster.format([A, B, C]);
@@ -1639,16 +1697,18 @@ fn a_plan_is_refused_for_snapshots_of_its_disks_beside_one_that_has_run_in_its_c
     cluster.assert_archived().crash(ALL);
 
     // The operator still has the surveys. Only F has kept its disk, which lacks the payment.
-    cluster.mount_foreign([A, B, C, D, E], &snapshots);
-    let verified = cluster.verify_recovery(&plan);
-    assert!(
-        matches!(verified, Err(RecoveryError::AlreadyRun(_))),
-        "{verified:?}"
-    );
-    // On F's own machine the command may be run again, since it changes nothing.
-    let sources = cluster.restore_sources([&cluster.disk_image(F)]);
-    let disks = [(ReplicaId(F), sources.disks[0].clone())];
-    assert!(plan.verify(&disks, &sources.buckets).is_ok());
+    for replica in [A, B, C, D, E] {
+        cluster.roll_back(replica, &snapshots[usize::from(replica)]);
+        assert_eq!(
+            cluster.apply_recovery(&plan, replica).unwrap(),
+            Applied::Late
+        );
+    }
+    assert_eq!(cluster.apply_recovery(&plan, F).unwrap(), Applied::Already);
+    cluster
+        .may_be_empty([A, B, C, D, E])
+        .start(ALL)
+        .assert_refuses_writes();
 }
 
 #[test]
@@ -1659,21 +1719,17 @@ fn a_recovery_is_refused_if_its_disks_are_from_a_recovered_copy_that_wrote_to_th
         cluster.commit(transfer(1, 2, 100));
         cluster.assert_archived().crash(ALL);
         // The copy is made from F's disk, with no look at the archive, and then uses the same stores.
-        cluster.wipe([A, B, C, D, E]).recover(ALL);
-        cluster.start(ALL).commit_blocks(own_blocks);
+        let plan = recover_without_the_archive(cluster.wipe([A, B, C, D, E]));
+        cluster.start(ALL).open(&plan).commit_blocks(own_blocks);
         cluster.assert_archived().assert_converges().crash(ALL);
         if loses_superblocks {
             cluster.lose_superblocks(ALL);
         }
 
-        assert_refused_for_another_incarnation(&cluster);
+        assert_two_logs(&cluster);
         // The copy's own archive shows it too, to a machine that has only the surveys.
-        let plan = cluster.plan_recovery(ALL).unwrap();
-        let verified = plan.verify(&[], &cluster.restore_sources([]).buckets);
-        assert!(
-            matches!(verified, Err(RecoveryError::WentOn(..))),
-            "{verified:?}"
-        );
+        let planned = Cluster::plan_in_place(&saved(&cluster, ALL), None);
+        assert!(matches!(planned, Err(RestoreError::TwoLogs(_))));
     }
 }
 
@@ -1719,15 +1775,6 @@ fn with_a_copy_that_wrote_to_the_real_stores(is_recovered: bool, own_blocks: usi
     cluster
 }
 
-#[track_caller]
-fn assert_refused_for_another_branch(cluster: &Cluster) {
-    let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
-    assert!(
-        matches!(verified, Err(RecoveryError::OtherBranch(_))),
-        "the other branch was not seen: {verified:?}"
-    );
-}
-
 /// The previous release writes no such record.
 fn lose_the_record_of_the_fork(cluster: &Cluster) {
     (0..2).for_each(|nth| assert_eq!(cluster.bucket(nth).remove("-forked").len(), 1));
@@ -1736,18 +1783,20 @@ fn lose_the_record_of_the_fork(cluster: &Cluster) {
 #[test]
 fn a_recovery_is_refused_if_a_store_has_a_record_of_two_logs() {
     let cluster = with_a_copy_that_wrote_to_the_real_stores(false, 100);
-    assert_refused_for_another_branch(&cluster);
+    assert_two_logs(&cluster);
     (0..2).for_each(|nth| assert_eq!(cluster.bucket(nth).corrupt("-forked"), 1));
-    assert_refused_for_another_branch(&cluster);
+    assert_two_logs(&cluster);
 }
 
 #[test]
-fn a_recovery_is_refused_if_the_record_is_all_that_is_left_of_a_second_log() {
+fn a_recovery_warns_if_the_record_is_all_that_is_left_of_a_second_log() {
     let cluster = with_a_copy_that_wrote_to_the_real_stores(false, 100);
     (0..2).for_each(|nth| _ = cluster.bucket(nth).remove("/log/"));
-    assert_refused_for_another_branch(&cluster);
-    (0..2).for_each(|nth| assert_eq!(cluster.bucket(nth).corrupt("-forked"), 1));
-    assert_refused_for_another_branch(&cluster);
+    for _ in 0..2 {
+        let plan = cluster.plan_recovery(ALL).unwrap();
+        assert!(plan.report().cautions.contains(&Caution::RecordedFork(0)));
+        (0..2).for_each(|nth| assert_eq!(cluster.bucket(nth).corrupt("-forked"), 1));
+    }
 }
 
 #[test]
@@ -1755,7 +1804,7 @@ fn a_recovery_is_refused_if_a_store_has_two_logs_near_its_end_and_no_record_of_t
     for own_blocks in [1, 30] {
         let cluster = with_a_copy_that_wrote_to_the_real_stores(false, own_blocks);
         lose_the_record_of_the_fork(&cluster);
-        assert_refused_for_another_branch(&cluster);
+        assert_two_logs(&cluster);
     }
 }
 
@@ -1763,7 +1812,7 @@ fn a_recovery_is_refused_if_a_store_has_two_logs_near_its_end_and_no_record_of_t
 fn a_recovery_is_refused_if_a_store_has_two_logs_far_back_and_no_record_of_them() {
     let cluster = with_a_copy_that_wrote_to_the_real_stores(false, 100);
     lose_the_record_of_the_fork(&cluster);
-    assert_refused_for_another_branch(&cluster);
+    assert_two_logs(&cluster);
 }
 
 /// Loses the copy's objects that `is_lost` picks by how far past the real log's end they begin.
@@ -1805,7 +1854,7 @@ fn lose_the_first_index(cluster: &mut Cluster) {
 /// No two blocks in the store contradict each other then.
 #[test]
 fn a_recovery_is_refused_if_a_hole_parts_the_real_log_from_a_copys() {
-    assert_refused_for_another_branch(&with_an_old_fork_and_without(|past_end| past_end < 20));
+    assert_two_logs(&with_an_old_fork_and_without(|past_end| past_end < 20));
 }
 
 #[test]
@@ -1813,11 +1862,7 @@ fn a_recovery_is_refused_for_an_old_fork_if_its_hashes_are_lost() {
     for hole in [0, 20] {
         let mut cluster = with_an_old_fork_and_without(|past_end| past_end < hole);
         lose_the_first_index(&mut cluster);
-        match cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap()) {
-            Err(RecoveryError::OtherBranch(_)) if hole == 0 => {}
-            Err(RecoveryError::Uncompared(_) | RecoveryError::PrunedPast(_)) if hole > 0 => {}
-            other => panic!("with a hole of {hole}: {other:?}"),
-        }
+        assert_two_logs(&cluster);
     }
 }
 
@@ -1828,19 +1873,17 @@ fn a_long_pruned_history_from_several_primaries_and_recoveries_is_one_log() {
         cluster.commit_blocks(30).crash(ALL).start(ALL);
         let paid = cluster.commit(transfer(1, 2, 1));
         prune(&mut cluster, ALL.to_vec(), paid.position).crash(ALL);
-        let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
-        assert_eq!(verified.unwrap(), Default::default());
+        assert_keeps_all(&cluster);
         cluster.recover(ALL);
         cluster.start(ALL);
     }
     lose_the_first_index(cluster.commit_blocks(1).assert_archived().crash(ALL));
-    let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
-    assert_eq!(verified.unwrap(), Default::default());
+    assert_keeps_all(&cluster);
 }
 
 #[test]
 fn a_recovered_copy_does_not_inherit_the_real_log_that_it_has_pruned_its_own_in_place_of() {
-    assert_refused_for_another_incarnation(&with_a_copy_that_wrote_to_the_real_stores(true, 100));
+    assert_two_logs(&with_a_copy_that_wrote_to_the_real_stores(true, 100));
 }
 
 /// Archives a payment and a checkpoint after it, and loses every log object from the payment on.
@@ -1861,14 +1904,12 @@ fn a_recovery_is_refused_if_only_an_archived_checkpoint_has_more_than_the_disks(
     let mut cluster = six_archived();
     cluster.assert_archived().run_for(seconds(1)).crash([F]);
     archive_a_payment_only_in_a_checkpoint(&mut cluster, &[A, B, C, D, E]);
-    let whole = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
-    assert!(whole.is_ok(), "{whole:?}");
+    assert_keeps_all(&cluster);
 
-    let plan = cluster.wipe([A, B, C, D, E]).plan_recovery(ALL).unwrap();
-    let verified = cluster.verify_recovery(&plan);
+    let planned = cluster.wipe([A, B, C, D, E]).plan_recovery(ALL);
     assert!(
-        matches!(verified, Err(RecoveryError::ArchiveAhead(_))),
-        "{verified:?}"
+        matches!(planned, Err(RestoreError::OutOfReach)),
+        "{planned:?}"
     );
 }
 
@@ -1882,7 +1923,7 @@ fn a_recovery_is_refused_if_only_an_archived_checkpoint_is_on_another_branch() {
     copy.commit_blocks(150).assert_converges().crash(ALL);
     cluster.mount_foreign(ALL, &ALL.map(|replica| copy.disk_image(replica)));
 
-    assert_refused_for_another_branch(&cluster);
+    assert_two_logs(&cluster);
 }
 
 /// Random disasters excuse a refusal here, since their checker does not read indexes.
@@ -1901,6 +1942,5 @@ fn an_index_shows_the_archives_last_block_if_no_disk_has_that_block_or_the_next(
         cluster.tamper(ALL, |it| it.medium.edit(location, |bytes| bytes.fill(0)));
     }
 
-    let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
-    assert!(verified.is_ok(), "{verified:?}");
+    assert_keeps_all(&cluster);
 }

@@ -543,20 +543,19 @@ fn an_incarnation_that_has_lost_its_origin_is_not_passed_over_for_its_parent() {
             &origin
         };
 
-        // Until the restored cluster has run, the store looks as if the restore was interrupted.
         let removed = cluster.bucket(0).remove(lost);
-        assert_eq!(plan(&cluster, &Settings::default()).unwrap().parent, 0);
+        assert_eq!(
+            plan(&cluster, &Settings::default()).unwrap().kept,
+            earlier.head()
+        );
         let objects = &cluster.bucket(0).objects;
         objects.with_objects(|objects| objects.extend(removed));
 
         assert_goes_on(&mut cluster, &earlier);
         cluster.assert_archived().destroy_all_disks();
         cluster.bucket(0).remove(lost);
-        let parent = plan(&cluster, &Settings::default()).map(|plan| plan.parent);
-        assert!(
-            matches!(parent, Err(RestoreError::MissingOrigin(it)) if it == incarnation),
-            "{parent:?}"
-        );
+        let kept = plan(&cluster, &Settings::default()).unwrap().kept;
+        assert_eq!(kept.position, cluster.world.truth.commit_position());
 
         let from_first = Settings {
             from: Some(0),
@@ -660,7 +659,7 @@ fn running_a_restore_again_never_makes_an_old_disk() {
 }
 
 #[test]
-fn disks_from_before_a_restore_are_not_salvaged_into_the_next() {
+fn disks_from_before_a_restore_do_not_stand_for_the_restored_cluster() {
     let mut cluster = with_bucket();
     let old = cluster.assert_archived().destroy_all_disks();
     let first = cluster.restore(&Settings::default(), &[]);
@@ -671,7 +670,13 @@ fn disks_from_before_a_restore_are_not_salvaged_into_the_next() {
         &Settings::default(),
         &Sequential,
     );
-    assert!(matches!(result, Err(RestoreError::StaleDisks(..))));
+    let plan = result.unwrap();
+    assert_eq!(plan.kept.position, cluster.world.truth.commit_position());
+    assert!(plan.report().witnesses.is_empty() && plan.report().losses.len() == 6);
+    assert!(matches!(
+        plan.expect_stopped(replicas([])),
+        Err(RestoreError::NotStopped(_))
+    ));
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Tests that a restore keeps all that its sources hold, or else warns.
+//! Tests that a restore keeps all that its sources hold, or else lists it, or asks which log to keep.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -9,8 +9,8 @@ use mendlog_archive::{Bucket, BucketError, Identity, OutageCause, PutMode};
 use mendlog_base::{Position, ReplicaId, Timestamp};
 use mendlog_ledger::Operation;
 use mendlog_offline::restore::{
-    ArchiveCheck, Assessment, Destination, History, Installed, Lost, Plan, RestoreError, RollCall,
-    Sequential, Settings, Sources, Target, Warning,
+    ArchiveCheck, Caution, Destination, History, Installed, Loss, Plan, RestoreError, RollCall,
+    Sequential, Settings, Sources, Target,
 };
 use mendlog_replica::{Founding, ROLL_CALL_WAIT};
 use mendlog_sim::{
@@ -45,20 +45,61 @@ fn pay(cluster: &mut Cluster, count: u64) -> Vec<Paid> {
         .collect()
 }
 
-fn assess(cluster: &Cluster, target: Target, salvaged: &[Image]) -> (Plan, Assessment) {
-    let sources = cluster.restore_sources(salvaged);
-    let settings = Settings {
+/// The gravest thing that a plan tells the operator about the sources that it has read.
+#[derive(Debug, PartialEq)]
+enum Told {
+    /// It keeps all that they hold within its target.
+    Nothing,
+    /// It lists blocks within its target that it gives up.
+    GivesUp,
+    Caution(Caution),
+    /// There is no plan until the operator names a log.
+    TwoLogs,
+}
+
+fn told_of(sources: &Sources, settings: &Settings) -> Told {
+    let plan = match Plan::new(sources, settings, &Sequential) {
+        Err(RestoreError::TwoLogs(_)) => return Told::TwoLogs,
+        plan => plan.unwrap(),
+    };
+    let report = plan.report();
+    let is_wanted = |it: &Loss| match settings.target {
+        Target::End => true,
+        Target::Time(time) if it.entries.is_some_and(|it| it.time <= time) => true,
+        _ => it.blocks.start < plan.kept.blocks,
+    };
+    match report.cautions.iter().find(|it| **it != Caution::NoArchive) {
+        Some(&caution) => Told::Caution(caution),
+        None if report.given_up().any(is_wanted) => Told::GivesUp,
+        None => Told::Nothing,
+    }
+}
+
+fn to(target: Target) -> Settings {
+    Settings {
         target,
         ..Settings::default()
-    };
-    let plan = Plan::new(&sources, &settings, &Sequential).unwrap();
-    let assessment = plan.assess(&sources).unwrap();
-    (plan, assessment)
+    }
+}
+
+fn told(cluster: &Cluster, target: Target, salvaged: &[Image]) -> Told {
+    told_of(&cluster.restore_sources(salvaged), &to(target))
+}
+
+fn assess(cluster: &Cluster, target: Target, salvaged: &[Image]) -> (Plan, Told) {
+    let plan = Plan::new(&cluster.restore_sources(salvaged), &to(target), &Sequential);
+    (plan.unwrap(), told(cluster, target, salvaged))
 }
 
 fn is_intact(cluster: &Cluster) -> bool {
     let check = ArchiveCheck::open(&cluster.restore_sources([]).buckets, None).unwrap();
-    check.check_newest(&Sequential).unwrap().0.is_intact()
+    check.check_newest(&Sequential).unwrap().0.is_intact() && lacks_nothing(&check)
+}
+
+fn lacks_nothing(check: &ArchiveCheck) -> bool {
+    check
+        .review(&Sequential)
+        .is_ok_and(|it| it.unrecorded.is_empty())
 }
 
 /// Makes one payment, waits for it to be archived, and returns the keys of its log objects.
@@ -101,18 +142,20 @@ fn a_plan_that_was_begun_and_not_published_goes_stale_if_the_old_cluster_runs() 
     };
     plan.claim(&sources, std::slice::from_ref(&destination))
         .unwrap();
-    let begun = Plan::on_disk(&*destination.disk).unwrap().unwrap();
-    assert!(
-        begun
-            .renew(&sources, &Settings::default(), &Sequential)
-            .unwrap()
-            .is_some()
-    );
+    let begun = Plan::on_disk(&*destination.disk).unwrap().remove(0);
+    begun.expect_current(&sources).unwrap();
 
     let last = pay(cluster.start(ALL), 3)[2];
     cluster.assert_archived().stop(ALL);
-    let renewed = begun.renew(&sources, &Settings::default(), &Sequential);
-    assert!(matches!(renewed, Err(RestoreError::StalePlan(end)) if end == last.position));
+    assert_is_stale(&begun, &sources, last);
+}
+
+#[track_caller]
+fn assert_is_stale(plan: &Plan, sources: &Sources, last: Paid) {
+    let Err(RestoreError::StalePlan(loss)) = plan.expect_current(sources) else {
+        panic!("the plan is carried out")
+    };
+    assert!(loss.entries.unwrap().last >= last.position);
 }
 
 #[test]
@@ -121,7 +164,7 @@ fn a_published_plan_does_not_claim_to_lose_nothing_once_the_old_disks_have_gone_
     cluster.assert_archived().assert_converges().stop(ALL);
     let images = |cluster: &Cluster| ALL.map(|it| cluster.disk_image(it));
     let (plan, assessment) = assess(&cluster, Target::End, &images(&cluster));
-    assert_eq!(assessment.lost, Lost::Nothing(6));
+    assert!(assessment == Told::Nothing && !plan.report().may_lose_entries());
     let sources = cluster.restore_sources(&images(&cluster));
     cluster
         .carry_out_restore(&plan, &sources, [], History::Recent)
@@ -131,10 +174,8 @@ fn a_published_plan_does_not_claim_to_lose_nothing_once_the_old_disks_have_gone_
     let last = pay(cluster.start(ALL), 1)[0];
     cluster.stop(ALL).bucket(0).heal();
     let sources = cluster.restore_sources(&images(&cluster));
-    let stored = Plan::published(&sources, plan.founding.incarnation).unwrap();
-    let assessment = stored.unwrap().assess(&sources).unwrap();
-    assert_eq!(assessment.lost, Lost::Unknown);
-    assert_eq!(assessment.warnings, [Warning::DisksAhead(last.position)]);
+    let stored = Plan::published(&sources, &plan.report().token.to_string());
+    assert_is_stale(&stored.unwrap().unwrap(), &sources, last);
 }
 
 #[test]
@@ -149,20 +190,20 @@ fn epochs_that_were_passed_over_are_damage_and_a_warning() {
     cluster.bucket(0).remove("/tables/");
     assert!(!is_intact(&cluster));
     let (plan, assessment) = assess(&cluster, Target::End, &[]);
-    assert_eq!((plan.kept, assessment.warnings), (whole.kept, vec![]));
+    assert_eq!((plan.kept, assessment), (whole.kept, Told::Nothing));
 
     // A copy that went in the order of the keys, and was cut short.
     let keys = cluster.bucket(0).keys("/log/");
     for key in keys.iter().filter(|key| !key.contains("/000/")) {
         cluster.bucket(0).remove(key);
     }
-    let (_, assessment) = assess(&cluster, Target::End, &[]);
-    assert!(matches!(assessment.warnings[..], [Warning::Hole { .. }]));
+    let assessment = told(&cluster, Target::End, &[]);
+    assert!(matches!(assessment, Told::Caution(Caution::Hole(_))));
 
     cluster.bucket(0).corrupt("/epochs/");
     assert!(!is_intact(&cluster));
-    let (_, assessment) = assess(&cluster, Target::End, &[]);
-    assert_eq!(assessment.warnings, [Warning::UnreadableMarker]);
+    let assessment = told(&cluster, Target::End, &[]);
+    assert_eq!(assessment, Told::GivesUp);
 }
 
 #[test]
@@ -176,11 +217,10 @@ fn a_time_beyond_the_end_of_the_archive_is_a_warning_unless_disks_prove_the_end(
     let old = cluster.destroy_all_disks();
     cluster.bucket(0).heal();
 
-    let (_, assessment) = assess(&cluster, time_of(last), &[]);
-    let warnings = vec![Warning::TimeNotReached(archived[1].position)];
+    let assessment = told(&cluster, time_of(last), &[]);
     assert_eq!(
-        (assessment.lost, assessment.warnings),
-        (Lost::Unknown, warnings)
+        assessment,
+        Told::Caution(Caution::TimeNotReached(archived[1].position))
     );
     for (target, salvaged, kept) in [
         (time_of(archived[0]), &old[..0], archived[0]),
@@ -188,20 +228,24 @@ fn a_time_beyond_the_end_of_the_archive_is_a_warning_unless_disks_prove_the_end(
     ] {
         let (plan, assessment) = assess(&cluster, target, salvaged);
         assert_eq!(plan.kept.position, kept.position);
-        assert_eq!(
-            (assessment.lost, assessment.warnings),
-            (Lost::AfterTarget, vec![])
-        );
+        assert_eq!(assessment, Told::Nothing);
     }
 }
 
 #[test]
-fn too_few_disks_for_a_proof_are_a_warning() {
+fn a_script_may_confirm_only_a_plan_from_a_majority_of_the_disks_and_the_rest_are_listed() {
     let mut cluster = with_bucket();
     let old = cluster.assert_archived().destroy_all_disks();
 
-    let (_, assessment) = assess(&cluster, Target::End, &old[..2]);
-    assert_eq!(assessment.warnings, [Warning::Unproven(3)]);
+    for count in 0..=6 {
+        let (plan, _) = assess(&cluster, Target::End, &old[..count]);
+        let report = plan.report();
+        assert_eq!(report.losses.len(), 6 - count);
+        assert_eq!(report.old_disks_tolerated(), count.checked_sub(3));
+        assert_eq!(report.may_lose_entries(), count < 4);
+        assert_eq!(plan.expect_stopped(replicas([])).is_ok(), count >= 4);
+        assert_eq!(plan.expect_stopped(replicas([E, F])).is_ok(), count >= 2);
+    }
 }
 
 /// A disk whose log files can be opened only so many times.
@@ -246,13 +290,12 @@ fn a_file_that_cannot_be_opened_is_not_taken_for_lost_entries() {
     for opens in 0.. {
         let disk = cluster.restore_sources(&old).disks.remove(0);
         let sources = Sources {
-            branches: Vec::new(),
-            buckets: Vec::new(),
             disks: vec![Arc::new(RunsOutOfDescriptors(disk, opens.into()))],
+            ..Sources::default()
         };
         match Plan::new(&sources, &Settings::default(), &Sequential) {
             Ok(plan) => return assert_eq!(plan.kept.position, last.position),
-            Err(RestoreError::Io(_) | RestoreError::Salvage(Some(0), _)) => {}
+            Err(RestoreError::Io(_) | RestoreError::Salvage(0, _)) => {}
             Err(error) => panic!("{error}"),
         }
     }
@@ -276,9 +319,9 @@ fn a_restore_soon_after_a_recovery_keeps_what_the_earlier_incarnation_archived()
     assert!(!not_yet_uploaded.is_empty());
     cluster.destroy_all_disks();
 
-    assert_eq!(assess(&cluster, Target::End, &[]).1.warnings, []);
+    assert_eq!(told(&cluster, Target::End, &[]), Told::Nothing);
     let plan = cluster.restore(&Settings::default(), &[]);
-    assert!(plan.parent == recovered && plan.kept.position >= last.position);
+    assert!(plan.kept.position >= last.position);
     cluster.start(ALL).open(&plan).assert_holds(last);
     assert_eq!(cluster.assert_archived().verify_archive(0), []);
 }
@@ -298,14 +341,8 @@ fn a_restore_does_not_take_an_abandoned_recovery_for_the_ledger() {
         (real.bucket(0).objects).with_objects(|objects| objects.extend(abandoned));
 
         assert!(!is_intact(&real));
-        let (plan, assessment) = assess(&real, Target::End, &[]);
-        match payments {
-            0 => assert_eq!(
-                (plan.kept.position, assessment.warnings),
-                (last.position, vec![])
-            ),
-            _ => assert_eq!(assessment.warnings, [Warning::OtherLog(0)]),
-        }
+        assert_eq!(told(&real, Target::End, &[]), Told::TwoLogs);
+        assert_real_log_is_offered(real.restore_sources([]), &Settings::default(), last);
     }
 }
 
@@ -545,7 +582,8 @@ fn a_restore_whose_first_directories_are_not_all_there_can_be_recovered_with_a_p
     let left = [B, C, D, E, F];
     cluster.start(left).assert_refuses_writes().stop(left);
 
-    assert!(!cluster.wipe([A]).recover(left).refuses_old_cursors);
+    let plan = cluster.wipe([A]).recover(left);
+    assert!(plan.report().old_disks_tolerated().is_some());
     cluster.start(left).open(&plan).assert_holds(paid);
 }
 
@@ -586,9 +624,9 @@ fn a_restore_to_a_time_warns_of_earlier_entries_that_an_abandoned_recovery_lacks
     (real.bucket(0).objects).with_objects(|objects| objects.extend(abandoned));
 
     let time = real.world.truth.committed().last().unwrap().stamp().time;
-    let (_, assessment) = assess(&real, Target::Time(time), &[]);
-    assert_eq!(assessment.warnings, [Warning::OtherLog(0)]);
-    assert_eq!(assess(&real, Target::Position(shared), &[]).1.warnings, []);
+    let assessment = told(&real, Target::Time(time), &[]);
+    assert_eq!(assessment, Told::TwoLogs);
+    assert_eq!(told(&real, Target::Position(shared), &[]), Told::TwoLogs);
 }
 
 #[test]
@@ -612,9 +650,9 @@ fn a_restore_to_a_point_warns_if_the_salvaged_disks_have_another_log_than_the_st
     (real.bucket(0).objects).with_objects(|objects| objects.extend(uploads));
 
     for target in [Target::Position(last), Target::Time(time)] {
-        assert_eq!(assess(&real, target, &old).1.warnings, [Warning::TwoLogs]);
+        assert_eq!(told(&real, target, &old), Told::TwoLogs);
     }
-    assert_eq!(assess(&real, Target::Position(shared), &old).1.warnings, []);
+    assert_eq!(told(&real, Target::Position(shared), &old), Told::TwoLogs);
 }
 
 #[test]
@@ -631,7 +669,6 @@ fn restore_beside_another_tail(pay_and_crash: PayAndCrash, salvages: &[std::ops:
     for cluster in [&mut real, &mut copy] {
         cluster.assert_archived();
     }
-    let shared = real.world.truth.commit_position();
     pay(copy.run_for(seconds(60)), 9);
     real.bucket(0).service().outage = Some(OutageCause::Unreachable);
     let paid = pay_and_crash(&mut real, A, transfer(1, 2, 100));
@@ -644,11 +681,8 @@ fn restore_beside_another_tail(pay_and_crash: PayAndCrash, salvages: &[std::ops:
 
     for disks in salvages.iter().map(|it| &old[it.clone()]) {
         for target in [Target::Position(paid.position), Target::Time(time)] {
-            let warnings = assess(&real, target, disks).1.warnings;
-            assert_eq!(warnings, [Warning::OtherTail]);
+            assert_ne!(told(&real, target, disks), Told::Nothing);
         }
-        let before = assess(&real, Target::Position(shared), disks).1;
-        assert_eq!(before.warnings, []);
     }
 }
 
@@ -680,8 +714,8 @@ fn a_restore_that_was_cut_short_as_it_published_hides_no_other_log_from_the_next
     ];
     (real.bucket(0).objects).with_objects(|it| it.retain(|key, _| !origins.contains(key)));
 
-    let (_, assessment) = assess(&real, Target::End, &[]);
-    assert_eq!(assessment.warnings, [Warning::OtherLog(0)]);
+    let (plan, _) = assess(&real, Target::End, &[]);
+    assert!(plan.kept == first.head() && plan.report().given_up().eq(first.report().given_up()));
 }
 
 #[test]
@@ -703,8 +737,8 @@ fn a_salvage_without_the_archive_that_was_abandoned_does_not_hide_the_real_log()
     (real.bucket(0).objects).with_objects(|objects| objects.extend(abandoned));
 
     assert!(!is_intact(&real));
-    let (_, assessment) = assess(&real, Target::End, &[]);
-    assert_eq!(assessment.warnings, [Warning::OtherLog(0)]);
+    let assessment = told(&real, Target::End, &[]);
+    assert_eq!(assessment, Told::TwoLogs);
 }
 
 #[test]
@@ -713,14 +747,14 @@ fn a_salvage_alone_warns_of_old_history_that_no_disk_has() {
     pay(&mut cluster, 60);
     cluster.run_for(seconds(3)).stop(ALL);
     let mut old = cluster.destroy_all_disks();
-    assert_eq!(assess(&cluster, Target::End, &old).1.lost, Lost::Nothing(6));
+    assert_eq!(told(&cluster, Target::End, &old), Told::Nothing);
     for image in &mut old {
         image.medium.lose_file(FileName::LogFile(1));
     }
 
-    let (_, assessment) = assess(&cluster, Target::End, &old);
-    assert_eq!(assessment.lost, Lost::Unknown);
-    assert!(matches!(assessment.warnings[..], [Warning::LostHistory(_)]));
+    let assessment = told(&cluster, Target::End, &old);
+
+    assert!(matches!(assessment, Told::Caution(Caution::LostHistory(_))));
 }
 
 #[test]
@@ -730,11 +764,10 @@ fn a_plan_warns_of_pruned_history_that_the_archive_has_lost() {
     let old = cluster.assert_archived().destroy_all_disks();
     assert!(!cluster.bucket(0).remove("/log/0000000000/000/").is_empty());
 
-    let warnings = assess(&cluster, Target::End, &old).1.warnings;
-    assert!(
-        !warnings.is_empty(),
-        "the plan does not warn of the lost history"
-    );
+    assert!(matches!(
+        told(&cluster, Target::End, &old),
+        Told::Caution(Caution::LostHistory(_))
+    ));
 }
 
 #[test]
@@ -745,50 +778,14 @@ fn a_plan_reads_archived_history_by_hash_and_takes_no_lost_index_for_lost_entrie
         let old = cluster.assert_archived().destroy_all_disks();
 
         assert!(!cluster.bucket(0).remove(index).is_empty());
-        let (_, assessment) = assess(&cluster, Target::End, &old);
-        assert_eq!(assessment.lost, Lost::Nothing(6));
+        let assessment = told(&cluster, Target::End, &old);
+        assert_eq!(assessment, Told::Nothing);
 
         assert!(cluster.bucket(0).corrupt("/log/0000000000/000/") > 0);
-        let (_, assessment) = assess(&cluster, Target::End, &old);
-        assert_eq!(assessment.lost, Lost::Unknown);
-        assert!(matches!(assessment.warnings[..], [Warning::LostHistory(_)]));
+        let assessment = told(&cluster, Target::End, &old);
+
+        assert!(matches!(assessment, Told::Caution(Caution::LostHistory(_))));
     }
-}
-
-#[test]
-fn a_plan_that_has_not_read_a_long_history_warns_of_that() {
-    let mut cluster = with_epochs(0);
-    prune(&mut cluster, ALL, Position(64));
-    let old = cluster.assert_archived().destroy_all_disks();
-    let sources = cluster.restore_sources(&old);
-    let settings = Settings {
-        history_limit: Some(8),
-        ..Settings::default()
-    };
-    let unread = Plan::new(&sources, &settings, &Sequential).unwrap();
-    let assess = |plan: &Plan| plan.assess(&sources).unwrap();
-    assert_eq!(assess(&unread).lost, Lost::NothingRecent(6));
-    assert!(matches!(
-        assess(&unread).warnings[..],
-        [Warning::UnreadHistory(_)]
-    ));
-
-    let mut intact = unread.clone();
-    intact.read_history(&sources, &Sequential).unwrap();
-    let renewed = intact
-        .renew(&sources, &Settings::default(), &Sequential)
-        .unwrap()
-        .unwrap();
-    assert_eq!(assess(&intact).lost, Lost::Nothing(6));
-    assert_eq!(assess(&renewed), assess(&intact));
-
-    assert!(cluster.bucket(0).corrupt("/log/0000000000/000/") > 0);
-    let mut damaged = unread;
-    damaged.read_history(&sources, &Sequential).unwrap();
-    assert!(matches!(
-        assess(&damaged).warnings[..],
-        [Warning::LostHistory(_)]
-    ));
 }
 
 #[test]
@@ -808,7 +805,7 @@ fn a_restore_to_an_early_position_needs_none_of_the_older_checkpoints_own_tables
     assert_eq!(cluster.verify_archive(0), []);
     let (plan, assessment) = assess(&cluster, target, &[]);
     assert!(whole.base.is_some() && plan.base.is_none());
-    assert_eq!((plan.kept, assessment.warnings), (whole.kept, vec![]));
+    assert_eq!((plan.kept, assessment), (whole.kept, Told::Nothing));
 }
 
 #[test]
@@ -828,18 +825,17 @@ fn a_stray_key_far_beyond_the_log_costs_a_restore_nothing() {
     };
 
     // No reader would look for this block in this directory.
-    put(&cluster, directory, 1 << 62);
+    put(&cluster, directory, 1 << 40);
     let (plan, assessment) = assess(&cluster, Target::End, &[]);
-    assert_eq!((plan.kept, assessment.warnings), (whole.kept, vec![]));
+    assert_eq!((plan.kept, assessment), (whole.kept, Told::Nothing));
     assert!(is_intact(&cluster));
 
     // This key is in the right place, so it may be all that is left of a longer log.
-    let part = (1u64 << 62) / part_blocks;
+    let part = (1u64 << 40) / part_blocks;
     let distant = format!("{log}/log/{:010}/{:03}", part / 1000, part % 1000);
-    put(&cluster, &distant, 1 << 62);
+    put(&cluster, &distant, 1 << 40);
     let (plan, assessment) = assess(&cluster, Target::End, &[]);
-    assert_eq!(plan.kept, whole.kept);
-    assert!(matches!(assessment.warnings[..], [Warning::Hole { .. }]));
+    assert_eq!((plan.kept, assessment), (whole.kept, Told::GivesUp));
     assert!(!is_intact(&cluster));
 }
 
@@ -1065,7 +1061,7 @@ fn history_is_found_under_an_ancestor_that_has_lost_its_origin() {
         .stop(ALL);
     recover_and_run(&mut cluster, 1);
     let origin = cluster.bucket(0).keys("incarnations/").remove(0);
-    assert_eq!(cluster.bucket(0).remove(&origin).len(), 1);
+    assert_eq!(cluster.bucket(0).remove(&origin).len(), 2);
 
     cluster.start(ALL).assert_holds(paid[0]);
 }
@@ -1090,7 +1086,7 @@ fn a_damaged_origin_hides_nothing_from_a_restore_and_is_mended_by_its_cluster() 
         .unwrap();
 
     let (plan, assessment) = assess(&cluster, Target::End, &[]);
-    assert!(plan.kept.position >= last.position && assessment.warnings.is_empty());
+    assert!(plan.kept.position >= last.position && assessment == Told::Nothing);
     cluster.start(ALL).run_for(seconds(4));
     assert_eq!(objects.get(&key, None).unwrap(), intact);
 }
@@ -1125,9 +1121,7 @@ fn a_pruned_disk_from_a_copy_of_the_cluster_gives_no_plan_without_a_warning() {
     for buckets in [1, 0] {
         let mut sources = cluster.restore_sources(&old);
         sources.buckets.truncate(buckets);
-        if let Ok(plan) = Plan::new(&sources, &Settings::default(), &Sequential) {
-            assert_ne!(plan.assess(&sources).unwrap().warnings, []);
-        }
+        assert_eq!(told_of(&sources, &Settings::default()), Told::TwoLogs);
     }
 }
 
@@ -1152,19 +1146,10 @@ fn with_a_copys_log_in_one_store(nth: usize, payments: u64) -> (Cluster, Paid) {
 fn a_restore_does_not_choose_between_two_stores_that_hold_different_logs() {
     for (nth, payments) in [(0, 9), (0, 40), (1, 40), (0, 2), (1, 2), (1, 9)] {
         let (mut cluster, last) = with_a_copys_log_in_one_store(nth, payments);
-        let mut sources = cluster.restore_sources([]);
+        let sources = cluster.restore_sources([]);
         let check = ArchiveCheck::open(&sources.buckets, None).unwrap();
-        assert!(check.compare_stores(&Sequential).is_err());
-        let plan = Plan::new(&sources, &Settings::default(), &Sequential);
-        let Err(RestoreError::TwoLogs(branches)) = plan else {
-            let assessment = plan.unwrap().assess(&sources);
-            panic!("a log was chosen, of {nth} {payments}: {assessment:?}");
-        };
-
-        let first = branches.iter().min_by_key(|it| it.time).unwrap();
-        sources.branches = vec![first.hash];
-        let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
-        assert_eq!(plan.kept.position, last.position);
+        assert!(!lacks_nothing(&check));
+        let plan = assert_real_log_is_offered(sources.clone(), &Settings::default(), last);
         (cluster.carry_out_restore(&plan, &sources, ALL, History::Recent)).unwrap();
         cluster.accept_restore(&plan, replicas(ALL), &[]);
         cluster.start(ALL).open(&plan).assert_holds(last);
@@ -1192,7 +1177,7 @@ fn a_checkpoint_that_is_passed_over_shows_how_far_the_log_went() {
     let (plan, assessment) = assess(&cluster, Target::End, &[]);
     assert!(plan.kept.blocks < whole.base.unwrap().head.blocks);
     assert!(
-        matches!(assessment.warnings[..], [Warning::Hole { .. }]),
+        matches!(assessment, Told::Caution(Caution::Hole(_))),
         "{assessment:?}"
     );
 }
@@ -1248,26 +1233,25 @@ fn a_salvage_splices_a_long_row_of_blocks_with_no_header() {
         cluster.bucket(0).heal();
 
         let (plan, assessment) = assess(&cluster, Target::End, &old);
-        assert_eq!((plan.kept.position, assessment.warnings), (last, vec![]));
+        assert_eq!((plan.kept.position, assessment), (last, Told::Nothing));
         let plan = cluster.restore(&Settings::default(), &old);
         cluster.start([A]).open(&plan).assert_serves();
     }
 }
 
-fn warnings(sources: &Sources) -> Result<Vec<Warning>, RestoreError> {
-    let plan = Plan::new(sources, &Settings::default(), &Sequential)?;
-    Ok(plan.assess(sources)?.warnings)
+fn warnings(sources: &Sources) -> Told {
+    told_of(sources, &Settings::default())
+}
+
+fn refusal(sources: &Sources) -> RestoreError {
+    Plan::new(sources, &Settings::default(), &Sequential).unwrap_err()
 }
 
 #[track_caller]
 fn assert_two_logs_are_seen(sources: &Sources) {
-    match warnings(sources) {
-        Err(RestoreError::TwoLogs(_)) => {}
-        Ok(warnings) if warnings.contains(&Warning::TwoLogs) => {}
-        other => panic!("a log was chosen: {other:?}"),
-    }
+    assert_eq!(warnings(sources), Told::TwoLogs);
     let check = ArchiveCheck::open(&sources.buckets, None).unwrap();
-    assert!(check.compare_stores(&Sequential).is_err());
+    assert!(!lacks_nothing(&check));
 }
 
 #[test]
@@ -1359,9 +1343,9 @@ fn a_recovered_copy_in_one_store_does_not_hide_the_real_payments_in_the_other() 
 
         let sources = first_store_of(&copy, &real);
 
-        assert_eq!(warnings(&sources).unwrap(), [Warning::OtherLog(0)]);
+        assert_eq!(warnings(&sources), Told::TwoLogs);
         let check = ArchiveCheck::open(&sources.buckets, None).unwrap();
-        assert!(check.compare_stores(&Sequential).is_err());
+        assert!(!lacks_nothing(&check));
     }
 }
 
@@ -1378,16 +1362,16 @@ fn a_restore_that_never_saw_a_store_has_not_given_up_the_payments_in_it() {
     other.run_for(seconds(10)).destroy_all_disks();
 
     let sources = first_store_of(&other, &real);
-    assert_eq!(warnings(&sources).unwrap(), [Warning::OtherLog(0)]);
+    assert_eq!(warnings(&sources), Told::TwoLogs);
     let check = ArchiveCheck::open(&sources.buckets, None).unwrap();
-    assert!(check.compare_stores(&Sequential).is_err());
+    assert!(!lacks_nothing(&check));
 
     // A store that is merely behind has nothing to warn of.
     other.bucket(1).heal();
     let sources = other.restore_sources([]);
-    assert_eq!(warnings(&sources).unwrap(), []);
+    assert_eq!(warnings(&sources), Told::Nothing);
     let check = ArchiveCheck::open(&sources.buckets, None).unwrap();
-    check.compare_stores(&Sequential).unwrap();
+    assert_eq!(check.review(&Sequential).unwrap().unrecorded, []);
 }
 
 #[test]
@@ -1414,10 +1398,10 @@ fn two_stores_of_one_log_give_no_warning_if_one_lags_is_damaged_or_has_lost_its_
             harm();
 
             let (plan, assessment) = assess(&cluster, Target::End, &[]);
-            assert_eq!(assessment.warnings, [], "{nth} {lag}");
+            assert_eq!(assessment, Told::Nothing, "{nth} {lag}");
             assert!(plan.kept.position >= last);
             let check = ArchiveCheck::open(&cluster.restore_sources([]).buckets, None).unwrap();
-            check.compare_stores(&Sequential).unwrap();
+            assert_eq!(check.review(&Sequential).unwrap().unrecorded, []);
         }
     }
 }
@@ -1462,9 +1446,9 @@ fn a_store_that_has_lost_its_small_objects_still_shows_the_payments_that_a_resto
     for pattern in ["incarnations/", "mendlog-identity"] {
         real.bucket(1).remove(pattern);
 
-        let warned = warnings(&first_store_of(&other, &real)).unwrap();
+        let warned = warnings(&first_store_of(&other, &real));
 
-        assert_eq!(warned, [Warning::OtherLog(0)], "{pattern}");
+        assert_eq!(warned, Told::TwoLogs, "{pattern}");
     }
 }
 
@@ -1494,8 +1478,8 @@ fn a_lost_origin_does_not_hide_the_real_payments_behind_a_recovered_copy() {
         store.remove(&origin);
 
         let sources = real.restore_sources([]);
-        let warned = warnings(&sources).unwrap();
-        assert_eq!(warned, [Warning::OtherLog(incarnation)]);
+        let warned = warnings(&sources);
+        assert_eq!(warned, Told::TwoLogs);
 
         // The way out that the warning gives.
         let settings = Settings {
@@ -1518,7 +1502,7 @@ fn a_store_that_has_lost_its_small_objects_is_not_taken_for_an_empty_one() {
         cluster.bucket(nth).remove("incarnations/");
         cluster.bucket(nth).remove("mendlog-identity");
 
-        assert_eq!(warnings(&cluster.restore_sources([])).unwrap(), []);
+        assert_eq!(warnings(&cluster.restore_sources([])), Told::Nothing);
         let plan = cluster.restore(&Settings::default(), &[]);
         cluster.start(ALL).open(&plan).assert_holds(last);
     }
@@ -1540,7 +1524,7 @@ fn payments_can_be_restored_from_stores_that_have_lost_every_copy_of_their_ident
                 }
             }
         }
-        let error = warnings(&sources).unwrap_err();
+        let error = refusal(&sources);
         assert_eq!(
             error.to_string().split(',').next(),
             Some("the archive holds a ledger")
@@ -1551,7 +1535,7 @@ fn payments_can_be_restored_from_stores_that_have_lost_every_copy_of_their_ident
         assert_eq!(ledger, Some(identity.ledger));
         identity.claim(&*sources.buckets[0]).unwrap();
 
-        assert_eq!(warnings(&sources).unwrap(), []);
+        assert_eq!(warnings(&sources), Told::Nothing);
         let plan = cluster.restore(&Settings::default(), &[]);
         cluster.start(ALL).open(&plan).assert_holds(last);
     }
@@ -1569,12 +1553,11 @@ fn an_empty_object_stands_in_for_a_lost_origin_that_has_no_copy() {
     let origin = origin.unwrap();
     store.remove(&origin);
     let sources = cluster.restore_sources([]);
-    let refused = warnings(&sources);
-    assert!(matches!(refused, Err(RestoreError::MissingOrigin(_))));
+    assert_eq!(warnings(&sources), Told::Nothing);
 
     (store.objects).with_objects(|it| it.insert(origin, Bytes::new()));
 
-    assert_eq!(warnings(&sources).unwrap(), []);
+    assert_eq!(warnings(&sources), Told::Nothing);
     let plan = cluster.restore(&Settings::default(), &[]);
     cluster.start(ALL).open(&plan).assert_holds(last);
 }
@@ -1609,7 +1592,7 @@ fn passes_a_check(cluster: &Cluster) -> bool {
     let epochs = check.epochs().iter();
     let epochs = epochs.map(|it| check.check_epoch(it, &Sequential));
     let newest = check.check_newest(&Sequential).map(|it| it.0);
-    (epochs.chain([newest])).all(|it| it.is_ok_and(|it| it.is_intact()))
+    (epochs.chain([newest])).all(|it| it.is_ok_and(|it| it.is_intact())) && lacks_nothing(&check)
 }
 
 /// A cluster that has lost its disks, a copy that has written a longer log to its store, and the
@@ -1627,21 +1610,26 @@ fn with_two_logs_in_one_store() -> (Cluster, Cluster, Paid) {
     (real, copy, last)
 }
 
-/// Asserts that a restore asks which log to keep, and that the earlier one ends with `last`.
+/// Asserts that a restore asks which log to keep, and returns the plan for the one with `last`.
 #[track_caller]
-fn assert_real_log_is_offered(mut sources: Sources, settings: &Settings, last: Paid) {
+fn assert_real_log_is_offered(sources: Sources, settings: &Settings, last: Paid) -> Plan {
     let branches = match Plan::new(&sources, settings, &Sequential) {
         Err(RestoreError::TwoLogs(branches)) => branches,
-        other => panic!("a log was chosen: {:?}", other.unwrap().assess(&sources)),
+        other => panic!("a log was chosen: {other:?}"),
     };
-    sources.branches = vec![branches.iter().min_by_key(|it| it.time).unwrap().hash];
-    let plan = Plan::new(&sources, settings, &Sequential).unwrap();
+    let real = branches
+        .iter()
+        .filter(|it| it.position >= last.position)
+        .min_by_key(|it| it.time);
+    let settings = Settings {
+        branch: Some(real.unwrap().hash),
+        ..settings.clone()
+    };
+    let plan = Plan::new(&sources, &settings, &Sequential).unwrap();
     assert_eq!(plan.kept.position, last.position);
-    let renewed = plan.renew(&sources, settings, &Sequential).unwrap();
-    assert_eq!(
-        renewed.unwrap().assess(&sources).unwrap(),
-        plan.assess(&sources).unwrap()
-    );
+    assert!(plan.report().given_up().next().is_some());
+    plan.expect_current(&sources).unwrap();
+    plan
 }
 
 #[test]
@@ -1672,8 +1660,10 @@ fn a_cluster_that_was_restored_to_an_earlier_time_can_be_recovered_with_its_arch
         pay(cluster.start(ALL).open(&plan), payments);
         cluster.assert_archived().stop(ALL);
         for _ in 0..2 {
-            let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
-            assert_eq!(verified.unwrap(), Default::default());
+            assert_eq!(
+                cluster.plan_recovery(ALL).unwrap().kept.position,
+                cluster.world.truth.commit_position()
+            );
             recover_and_run(&mut cluster, payments);
         }
     }
@@ -1681,20 +1671,18 @@ fn a_cluster_that_was_restored_to_an_earlier_time_can_be_recovered_with_its_arch
 
 #[test]
 fn a_cluster_that_was_restored_from_one_of_two_logs_can_be_recovered_with_that_store() {
-    let (mut real, _, _) = with_two_logs_in_one_store();
-    let (mut sources, settings) = (real.restore_sources([]), Settings::default());
-    let Err(RestoreError::TwoLogs(branches)) = Plan::new(&sources, &settings, &Sequential) else {
-        panic!("a log was chosen");
-    };
-    sources.branches = vec![branches.iter().min_by_key(|it| it.time).unwrap().hash];
-    let plan = Plan::new(&sources, &settings, &Sequential).unwrap();
+    let (mut real, _, last) = with_two_logs_in_one_store();
+    let sources = real.restore_sources([]);
+    let plan = assert_real_log_is_offered(sources.clone(), &Settings::default(), last);
     (real.carry_out_restore(&plan, &sources, ALL, History::Recent)).unwrap();
     real.accept_restore(&plan, real.world.setup.everyone(), &[]);
     for payments in [0, 1, 60] {
         pay(real.start(ALL).open(&plan), payments);
         real.run_for(seconds(5)).stop(ALL);
-        let verified = real.verify_recovery(&real.plan_recovery(ALL).unwrap());
-        assert_eq!(verified.unwrap(), Default::default(), "{payments}");
+        assert_eq!(
+            real.plan_recovery(ALL).unwrap().kept.position,
+            real.world.truth.commit_position()
+        );
     }
 }
 
@@ -1705,7 +1693,7 @@ fn a_copy_that_was_recovered_after_it_wrote_to_the_store_does_not_hide_the_real_
     add_uploads(&real, &copy);
 
     let sources = real.restore_sources([]);
-    assert_eq!(warnings(&sources).unwrap(), [Warning::OtherLog(0)]);
+    assert_eq!(warnings(&sources), Told::TwoLogs);
     assert!(!passes_a_check(&real));
 
     // The way out that the warning gives.
@@ -1728,17 +1716,13 @@ fn a_disk_that_is_damaged_just_at_the_target_still_shows_that_the_store_has_anot
         let target = pay(&mut real, 5)[nth].position;
         real.assert_archived().run_for(seconds(1)).crash(ALL);
         let old = (real.damage_with([B], target, Corruption::Zero)).destroy_all_disks();
-        let warned = |real: &Cluster| {
-            assess(real, Target::Position(target), &old[1..2])
-                .1
-                .warnings
-        };
-        assert_eq!(warned(&real), []);
+        let warned = |real: &Cluster| told(real, Target::Position(target), &old[1..2]);
+        assert_eq!(warned(&real), Told::Nothing);
 
         real.bucket(0).objects.with_objects(|it| *it = own);
         add_uploads(&real, copy.assert_archived());
 
-        assert_eq!(warned(&real), [Warning::TwoLogs]);
+        assert_eq!(warned(&real), Told::TwoLogs);
     }
 }
 
@@ -1765,8 +1749,8 @@ fn damage_just_at_the_target_does_not_hide_another_incarnations_earlier_entries(
 
     real.bucket(0).remove(&keys[0]);
 
-    let (_, assessment) = assess(&real, Target::Time(time), &[]);
-    assert_eq!(assessment.warnings, [Warning::OtherLog(0)]);
+    let assessment = told(&real, Target::Time(time), &[]);
+    assert_eq!(assessment, Told::TwoLogs);
 }
 
 #[test]
@@ -1801,8 +1785,11 @@ fn a_restore_from_a_named_incarnation_warns_of_a_later_one_that_has_lost_its_ori
     let sources = cluster.restore_sources([]);
     let plan = Plan::new(&sources, &settings, &Sequential).unwrap();
 
-    let warned = plan.assess(&sources).unwrap().warnings;
-    assert_eq!(warned, [Warning::LostOrigin(incarnation)]);
+    assert!(
+        plan.report()
+            .given_up()
+            .any(|it| it.incarnation == Some(incarnation))
+    );
 }
 
 #[test]
@@ -1816,12 +1803,12 @@ fn a_restore_does_not_choose_between_two_stores_geometries() {
     cluster.bucket(0).remove("mendlog-identity");
     identity.claim(&*sources.buckets[0]).unwrap();
 
-    let refused = warnings(&sources).unwrap_err();
+    let refused = refusal(&sources);
     assert!(refused.to_string().contains("different geometries"));
 
     // The way out that the error gives.
     cluster.bucket(0).remove("mendlog-identity");
-    assert_eq!(warnings(&sources).unwrap(), []);
+    assert_eq!(warnings(&sources), Told::Nothing);
 }
 
 #[test]
@@ -1840,10 +1827,13 @@ fn a_salvage_puts_back_history_that_has_lost_its_index_too() {
             assert!(!cluster.bucket(0).remove(pattern).is_empty());
         }
         let lost = |cluster: &Cluster, salvaged| {
-            let warnings = assess(cluster, Target::End, salvaged).1.warnings;
-            (warnings.iter()).any(|it| matches!(it, Warning::LostHistory(_)))
+            matches!(
+                told(cluster, Target::End, salvaged),
+                Told::TwoLogs | Told::Caution(Caution::LostHistory(_))
+            )
         };
-        assert!(lost(&cluster, &[]) && !lost(&cluster, &old[..1]));
+        assert!(lost(&cluster, &[]));
+        assert!(!lost(&cluster, &old[..1]));
 
         let (plan, _) = assess(&cluster, Target::End, &old[..1]);
         let sources = cluster.restore_sources(&old[..1]);
@@ -1865,14 +1855,6 @@ fn with_an_old_fork_that_has_no_record() -> (Cluster, Cluster, Paid, Position) {
     (real, copy, last, soon_after)
 }
 
-/// Settings with which the history is as much too long to read as a real ledger's is.
-fn with_a_long_history() -> Settings {
-    Settings {
-        history_limit: Some(0),
-        ..Settings::default()
-    }
-}
-
 #[test]
 fn a_fork_without_a_record_is_found_anywhere_in_the_last_epoch() {
     let [mut real, mut copy] = [(); 2].map(|()| with_epochs(0));
@@ -1885,7 +1867,7 @@ fn a_fork_without_a_record_is_found_anywhere_in_the_last_epoch() {
     add_uploads(&real, copy.assert_archived());
 
     let sources = real.restore_sources([]);
-    let plan = Plan::new(&sources, &with_a_long_history(), &Sequential);
+    let plan = Plan::new(&sources, &Settings::default(), &Sequential);
 
     assert!(matches!(plan, Err(RestoreError::TwoLogs(_))));
     assert_real_log_is_offered(sources, &Settings::default(), last);
@@ -1913,14 +1895,8 @@ fn a_recovered_copy_does_not_hide_the_real_log_although_the_fork_has_no_record()
     real.bucket(0).remove("-forked");
 
     let sources = real.restore_sources([]);
-    assert_eq!(warnings(&sources).unwrap(), [Warning::OtherLog(0)]);
+    assert_eq!(warnings(&sources), Told::TwoLogs);
     assert!(!passes_a_check(&real));
-    let mut plan = Plan::new(&sources, &with_a_long_history(), &Sequential).unwrap();
-    let warned = |plan: &Plan| plan.assess(&sources).unwrap().warnings;
-    assert!(warned(&plan).contains(&Warning::OtherLog(0)));
-    plan.read_history(&sources, &Sequential).unwrap();
-    assert_eq!(warned(&plan), [Warning::OtherLog(0)]);
-
     let settings = Settings {
         from: Some(0),
         ..Settings::default()
@@ -1933,15 +1909,7 @@ fn a_plan_finds_an_old_fork_that_has_no_record() {
     let (real, ..) = with_an_old_fork_that_has_no_record();
     let sources = real.restore_sources([]);
 
-    let warned = match Plan::new(&sources, &with_a_long_history(), &Sequential) {
-        Err(RestoreError::TwoLogs(_)) => return,
-        plan => plan.unwrap().assess(&sources).unwrap().warnings,
-    };
-
-    assert!(
-        warned.contains(&Warning::TwoLogs),
-        "only the unread history is reported"
-    );
+    assert_eq!(warnings(&sources), Told::TwoLogs);
 }
 
 #[test]
@@ -1949,13 +1917,13 @@ fn the_logs_of_an_old_fork_are_offered_with_no_record_or_an_empty_one() {
     let (real, _, last, _) = with_an_old_fork_that_has_no_record();
     let sources = real.restore_sources([]);
 
-    assert_real_log_is_offered(sources.clone(), &with_a_long_history(), last);
+    assert_real_log_is_offered(sources.clone(), &Settings::default(), last);
 
     assert!(!passes_a_check(&real));
     let check = ArchiveCheck::open(&sources.buckets, None).unwrap();
     let record = format!("incarnations/{}-{:016x}-forked", check.founding().ledger, 0);
     (real.bucket(0).objects).with_objects(|it| it.insert(record, Bytes::new()));
-    assert_real_log_is_offered(sources, &with_a_long_history(), last);
+    assert_real_log_is_offered(sources, &Settings::default(), last);
 }
 
 #[test]
@@ -1965,10 +1933,7 @@ fn a_recorded_fork_under_an_earlier_incarnation_is_found_however_old_it_is() {
     add_uploads(&real, &copy);
     let sources = real.restore_sources([]);
 
-    let plan = Plan::new(&sources, &with_a_long_history(), &Sequential).unwrap();
-
-    let warned = plan.assess(&sources).unwrap().warnings;
-    assert!(warned.contains(&Warning::OtherLog(0)));
+    assert_eq!(warnings(&sources), Told::TwoLogs);
 }
 
 #[test]
@@ -1978,19 +1943,13 @@ fn a_record_under_an_earlier_incarnation_counts_although_the_other_log_is_lost()
     real.bucket(0).remove("/log/");
     add_uploads(&real, &copy);
 
-    let warned = warnings(&real.restore_sources([])).unwrap();
+    let warned = warnings(&real.restore_sources([]));
 
-    assert_eq!(warned, [Warning::OtherLog(0)]);
+    assert_eq!(warned, Told::Caution(Caution::RecordedFork(0)));
 }
 
-/// Whether a plan that leaves the history unread is refused, or warns of more than that.
 fn doubts_a_long_history(cluster: &Cluster) -> bool {
-    let sources = cluster.restore_sources([]);
-    let Ok(plan) = Plan::new(&sources, &with_a_long_history(), &Sequential) else {
-        return true;
-    };
-    let warned = plan.assess(&sources).unwrap().warnings;
-    !matches!(warned[..], [] | [Warning::UnreadHistory(_)])
+    told(cluster, Target::End, &[]) != Told::Nothing
 }
 
 #[test]
@@ -2036,13 +1995,13 @@ fn a_restore_to_a_point_warns_if_no_block_of_the_disks_can_be_compared() {
     }
     let old = real.destroy_all_disks();
     let target = Target::Position(paid[2].position);
-    let warned = |real: &Cluster| assess(real, target, &old[1..2]).1.warnings;
-    assert_eq!(warned(&real), []);
+    let warned = |real: &Cluster| told(real, target, &old[1..2]);
+    assert_eq!(warned(&real), Told::Nothing);
 
     real.bucket(0).objects.with_objects(|it| *it = own);
     add_uploads(&real, copy.assert_archived());
 
-    assert_eq!(warned(&real), [Warning::UncomparedDisks]);
+    assert!(matches!(warned(&real), Told::Caution(Caution::Hole(_))));
 }
 
 #[test]
@@ -2058,34 +2017,6 @@ fn a_lost_manifest_does_not_hide_an_old_fork() {
         });
         assert!(doubts_a_long_history(&real), "{manifest}");
     }
-}
-
-#[test]
-fn a_quick_search_leaves_out_old_history_and_warns_of_that() {
-    let (real, _, _, soon_after) = with_an_old_fork_that_has_no_record();
-    let sources = real.restore_sources([]);
-    let quick = |reach, target| Settings {
-        is_search_quick: true,
-        quick_reach: Some(reach),
-        target,
-        ..Settings::default()
-    };
-    let new = |settings| Plan::new(&sources, &settings, &Sequential);
-    let warned = |plan: &Plan| plan.assess(&sources).unwrap().warnings;
-
-    // A search that reached the fork would refuse.
-    let plan = new(quick(0, Target::End)).unwrap();
-    assert_eq!(warned(&plan), [Warning::UnsearchedHistory]);
-    let renewed = plan.renew(&sources, &quick(0, Target::End), &Sequential);
-    let renewed = renewed.unwrap().unwrap();
-    assert_eq!(warned(&renewed), [Warning::UnsearchedHistory]);
-    let full = plan.renew(&sources, &Settings::default(), &Sequential);
-    assert!(matches!(full, Err(RestoreError::TwoLogs(_))));
-
-    let far = new(quick(u64::MAX, Target::End));
-    assert!(matches!(far, Err(RestoreError::TwoLogs(_))));
-    let early = new(quick(soon_after.0, Target::Position(soon_after))).unwrap();
-    assert!(warned(&early).contains(&Warning::TwoLogs));
 }
 
 #[test]
@@ -2111,14 +2042,10 @@ fn a_restore_to_a_checkpoint_compares_the_disks_although_its_last_block_is_lost(
         keys.iter().for_each(|it| _ = real.bucket(0).remove(it));
         let settings = Settings {
             target: Target::Position(head.position),
-            ..with_a_long_history()
+            ..Settings::default()
         };
         let sources = real.restore_sources(&old[..1]);
 
-        let plan = Plan::new(&sources, &settings, &Sequential).unwrap();
-
-        let warned = plan.assess(&sources).unwrap().warnings;
-        let is_only_unread = warned == [Warning::UnreadHistory(head.position)];
-        assert_eq!(is_only_unread, is_real, "{warned:?}");
+        assert_eq!(told_of(&sources, &settings) == Told::Nothing, is_real);
     }
 }

@@ -2,13 +2,16 @@
 
 use mendlog_archive::OutageCause;
 use mendlog_base::Position;
-use mendlog_offline::recovery::RecoveryError;
-use mendlog_offline::restore::{History, Plan, RollCall, Sequential, Settings, Target, Warning};
+
+use mendlog_offline::restore::{
+    Caution, History, Plan, RestoreError, RollCall, Sequential, Settings, SurveyError, Target,
+};
 use mendlog_replica::{Call, OpenError, ROLL_CALL_WAIT, StopReason};
 use mendlog_sim::{Cluster, Fault, Files, Setup, millis, replicas, seconds, transfer};
 
 use crate::fixtures::*;
 use crate::pruning::pass_epochs;
+use crate::recovery::recover_without_the_archive;
 
 fn with_bucket() -> Cluster {
     let setup = Setup {
@@ -110,7 +113,7 @@ fn a_superseded_disk_cannot_be_recovered_but_can_be_salvaged() {
     let survey = cluster.survey(A);
     assert!(matches!(
         survey,
-        Err(RecoveryError::Open(OpenError::Superseded(_)))
+        Err(SurveyError::Open(OpenError::Superseded(_)))
     ));
     let old = cluster.destroy_all_disks();
     let settings = Settings {
@@ -131,8 +134,8 @@ fn a_salvage_without_the_archive_warns_that_its_disks_were_replaced() {
     sources.buckets.clear();
 
     let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
-    let warnings = plan.assess(&sources).unwrap().warnings;
-    assert!(matches!(warnings[..], [Warning::ReplacedDisks(_)]));
+    let warnings = &plan.report().cautions;
+    assert!(matches!(warnings[..], [Caution::ReplacedDisks(_)]));
 }
 
 #[test]
@@ -145,8 +148,8 @@ fn a_salvage_with_a_store_that_missed_the_restore_warns_that_its_disks_were_repl
     let sources = cluster.restore_sources(&old);
 
     let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
-    let warnings = plan.assess(&sources).unwrap().warnings;
-    assert!(matches!(warnings[..], [Warning::ReplacedDisks(_)]));
+    let warnings = &plan.report().cautions;
+    assert!(matches!(warnings[..], [Caution::ReplacedDisks(_)]));
 }
 
 /// Restores the cluster from its own disks alone, onto new ones.
@@ -281,7 +284,7 @@ fn a_restore_whose_number_only_seems_to_have_flags_does_not_stop_its_own_cluster
 
     // A later restore still stops it, even after one more recovery.
     restore_elsewhere(cluster.assert_archived().crash(ALL));
-    cluster.recover(ALL);
+    recover_without_the_archive(&mut cluster);
     assert!(is_superseded(cluster.start(ALL).run_for(seconds(7)), A));
 }
 
@@ -321,7 +324,7 @@ fn disks_that_missed_a_restore_are_not_revived_by_recovering_them() {
         restore_elsewhere(&mut cluster);
         let listed = cluster.bucket(0).keys("incarnations/");
 
-        cluster.recover(ALL);
+        recover_without_the_archive(&mut cluster);
         cluster.bucket(0).service().latency = millis(100);
         cluster.start(ALL).assert_refuses_writes();
         assert!(is_superseded(&cluster, A));
@@ -356,7 +359,7 @@ fn a_recovery_that_gives_up_entries_does_not_hide_that_its_disks_were_replaced()
     for is_store_down_at_first in [false, true] {
         let mut cluster = with_bucket();
         cluster.crash(ALL).wipe([C, D, E, F]);
-        assert!(cluster.recover(ALL).refuses_old_cursors);
+        recover_without_the_archive(&mut cluster);
         restore_elsewhere(&mut cluster);
         if is_store_down_at_first {
             cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
@@ -377,17 +380,16 @@ fn a_recovery_that_reads_the_archive_refuses_disks_that_were_replaced() {
     let plan = cluster.crash(ALL).plan_recovery(ALL).unwrap();
     restore_elsewhere(&mut cluster);
 
-    let checked = plan.verify(&[], &cluster.restore_sources([]).buckets);
     assert!(matches!(
-        checked,
-        Err(RecoveryError::Open(OpenError::Superseded(_)))
+        cluster.apply_recovery(&plan, A),
+        Err(RestoreError::Overtaken(_))
     ));
 }
 
 /// Replaces the cluster, recovers its disks several times while the store is down, and asserts that
 /// they stop once it is back.
 fn assert_stops_after_recoveries(mut cluster: Cluster, recoveries: u8) {
-    cluster.crash(ALL).wipe([C, D, E, F]).recover(ALL);
+    recover_without_the_archive(cluster.crash(ALL).wipe([C, D, E, F]));
     restore_elsewhere(&mut cluster);
     cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
     for _ in 1..recoveries {
@@ -437,7 +439,7 @@ fn a_restored_cluster_is_never_stopped_by_its_own_recoveries_or_rebuilds() {
 }
 
 #[test]
-fn a_rehearsal_stays_one_if_it_is_recovered_without_its_superblocks() {
+fn a_rehearsals_disks_are_no_source_even_without_their_superblocks() {
     let mut cluster = with_bucket();
     cluster.destroy_all_disks();
     let drill = Settings {
@@ -447,13 +449,23 @@ fn a_rehearsal_stays_one_if_it_is_recovered_without_its_superblocks() {
     let plan = cluster.restore(&drill, &[]);
     cluster.start(ALL).open(&plan).assert_converges();
 
-    let recovered = cluster.lose_superblocks(ALL).recover(ALL);
-    assert!(recovered.founding.is_rehearsal());
+    cluster.crash(ALL);
+    for _ in 0..2 {
+        assert!(matches!(
+            cluster.plan_recovery(ALL),
+            Err(RestoreError::Survey(SurveyError::Rehearsal))
+        ));
+        let sources = cluster.restore_sources([&cluster.disk_image(A)]);
+        assert!(matches!(
+            Plan::new(&sources, &Settings::default(), &Sequential),
+            Err(RestoreError::Salvage(0, SurveyError::Rehearsal))
+        ));
+        cluster.lose_superblocks(ALL);
+    }
 }
 
 #[test]
-#[should_panic(expected = "the running cluster went unnoticed")]
-fn known_bug_b3_a_restore_notices_a_cluster_that_it_cannot_reach_and_that_cannot_write() {
+fn a_cluster_that_cannot_be_reached_and_cannot_write_is_not_taken_for_stopped() {
     let mut cluster = with_bucket();
     let sources = cluster.restore_sources([]);
     let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
@@ -462,9 +474,10 @@ fn known_bug_b3_a_restore_notices_a_cluster_that_it_cannot_reach_and_that_cannot
     cluster.assert_serves().run_for(ROLL_CALL_WAIT);
     cluster.bucket(0).heal();
 
-    let has_warning = !plan.assess(&sources).unwrap().warnings.is_empty();
-    assert!(
-        has_warning || call.is_answered().unwrap(),
-        "the running cluster went unnoticed"
-    );
+    assert!(!call.is_answered().unwrap() && plan.report().may_lose_entries());
+    assert!(matches!(
+        plan.expect_stopped(replicas([A, B, C])),
+        Err(RestoreError::NotStopped(_))
+    ));
+    plan.expect_stopped(replicas([A, B, C, D])).unwrap();
 }

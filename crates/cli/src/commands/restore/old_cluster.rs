@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use mendlog_archive::Addresses;
+use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_client::api::GetStatusResponse;
 use mendlog_client::{Options, Replica, Tls};
 use mendlog_replica::Founding;
@@ -47,69 +48,27 @@ pub struct OldCluster {
     tls_key: Option<PathBuf>,
 }
 
-/// A sign that the old cluster may be running, and the address that gave it.
-pub enum Sign {
-    /// A replica says that it holds the ledger.
-    Running(String),
-    /// Something that may be a replica is listening, and does not say what it holds.
-    Unidentified(String),
-    /// Most replicas cannot be reached. They may be gone, or be running behind a firewall.
-    Unreachable(String),
-}
-
-impl Sign {
-    /// The error with which the restore refuses.
-    pub fn refusal(&self, new: Founding) -> Error {
-        let what = match self {
-            Self::Unreachable(at) => return cannot_tell(at, new),
-            Self::Running(at) => format!("a replica of the old cluster is still running, at {at}"),
-            Self::Unidentified(at) => format!(
-                "a replica of the old cluster is still running, unless what listens at {at} is not one"
-            ),
-        };
-        let error = Error::new(format!("{what}, so nothing was changed"))
-            .help("stop every old replica, or add --rehearsal if this is a drill");
-        match self {
-            Self::Running(_) | Self::Unreachable(_) => error,
-            Self::Unidentified(_) => error.help(
-                "it did not say which ledger it holds; if that is another, or none, stop it, or give the operator's --tls-cert and --tls-key",
-            ),
-        }
-        .help("only if you cannot stop it, give --confirm and --stop-old-cluster")
-    }
-}
-
-fn cannot_tell(at: &str, new: Founding) -> Error {
+fn still_running(place: String) -> Error {
     Error::new(format!(
-        "most of the old replicas cannot be reached, as at {at}, and may be running, so --yes is \
-         not enough, and nothing was changed"
+        "a replica of the old cluster is still running, {place}, so nothing was changed"
     ))
-    .help("add --rehearsal if this is a drill")
-    .help(format!(
-        "if they are stopped or gone, leave out --yes and run this command again with --confirm {}",
-        new.incarnation
-    ))
+    .help("stop every old replica; if this is a drill, use `mendlog restore --rehearsal`")
 }
 
 impl OldCluster {
-    /// Looks for a replica that the restore to `new` would stop, at the addresses that were given
-    /// and at the `recorded` ones.
-    pub fn find(&self, new: Founding, mut recorded: Vec<Addresses>) -> Result<Option<Sign>> {
+    /// The replicas that are shown to have stopped: every address that one has `recorded`
+    /// refuses connections or serves something else. Fails if one that `new` would replace
+    /// is running.
+    pub fn stopped(&self, new: Founding, mut recorded: Vec<Addresses>) -> Result<ReplicaSet> {
         let recorded_count = recorded.len();
         recorded.extend(self.configured());
-        if recorded.is_empty() && self.addresses.is_empty() {
-            eprintln!(
-                "\nNo address of the old cluster is known, so it is asked only through the archive. \
-                 --peers or --addresses would give some."
-            );
-        }
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()?;
-        let sign = runtime.block_on(self.ask_all(new, &recorded, recorded_count));
+        let stopped = runtime.block_on(self.ask_all(new, &recorded, recorded_count));
         // Do not wait for a look-up of a name that hangs.
         runtime.shutdown_background();
-        Ok(sign)
+        stopped
     }
 
     /// The addresses of `--peers`. Each is guessed to serve clients on this machine's port for them.
@@ -131,7 +90,7 @@ impl OldCluster {
         new: Founding,
         replicas: &'a [Addresses],
         recorded: usize,
-    ) -> Option<Sign> {
+    ) -> Result<ReplicaSet> {
         let clients = replicas.iter().filter_map(|it| it.client.as_ref());
         let clients: BTreeSet<&String> = clients.chain(&self.addresses).collect();
         let peers = replicas.iter().map(|it| &it.peer);
@@ -144,7 +103,7 @@ impl OldCluster {
         );
         let answers: Vec<(&String, GetStatusResponse)> = answers.into_iter().flatten().collect();
         if let Some((address, _)) = answers.iter().find(|it| is_replaced(&it.1.founding, new)) {
-            return Some(Sign::Running((*address).clone()));
+            return Err(still_running(format!("at {address}")));
         }
 
         // Every replica that has answered is harmless, and so is its peer port.
@@ -159,22 +118,18 @@ impl OldCluster {
         let found: BTreeMap<&String, Listening> = all.into_iter().zip(listening).collect();
         let mut listeners = found.iter().filter(|it| *it.1 > Listening::NoReplica);
         if let Some((&address, _)) = listeners.find(|it| !harmless.contains(it.0)) {
-            return Some(Sign::Unidentified(address.clone()));
+            return Err(still_running(format!("unless what listens at {address} is not one")).help("it did not say which ledger it holds; if that is another, or none, stop it, or give the operator's --tls-cert and --tls-key"));
         }
 
         let is_unreachable = |address: &String| found[address] == Listening::Unreachable;
-        let if_most_are = |replicas: &'a [Addresses]| {
-            let unreachable: BTreeMap<u8, &String> = (replicas.iter())
-                .filter(|it| is_unreachable(&it.peer) && it.client.iter().all(is_unreachable))
-                .map(|it| (it.replica, &it.peer))
-                .collect();
-            let known: BTreeSet<u8> = replicas.iter().map(|it| it.replica).collect();
-            let could_serve = unreachable.len() * 2 > known.len();
-            unreachable.into_values().next().filter(|_| could_serve)
-        };
-        // `--peers` may be those of a larger new cluster, which must not outvote the old one.
-        let first = if_most_are(&replicas[..recorded]).or_else(|| if_most_are(replicas));
-        first.map(|address| Sign::Unreachable(address.clone()))
+        let is_unknown =
+            |it: &&Addresses| is_unreachable(&it.peer) && it.client.iter().all(is_unreachable);
+        let number =
+            |it: &Addresses| (it.replica < ReplicaId::LIMIT).then_some(ReplicaId(it.replica));
+        // `--peers` may be the new cluster's, so silence there shows nothing.
+        let recorded = replicas[..recorded].iter();
+        let known: ReplicaSet = recorded.clone().filter_map(number).collect();
+        Ok(known.minus(recorded.filter(is_unknown).filter_map(number).collect()))
     }
 
     /// The status of the replica at a client address, asked for with and without TLS.
@@ -235,8 +190,8 @@ mod tests {
             incarnation: 1,
         };
 
-        let sign = old_cluster.find(new, vec![recorded]).ok().flatten();
+        let stopped = old_cluster.stopped(new, vec![recorded]).ok();
 
-        assert!(matches!(sign, Some(Sign::Unreachable(_))));
+        assert_eq!(stopped, Some(ReplicaSet::NONE));
     }
 }

@@ -1,73 +1,163 @@
-//! Formats a restore's plan and result as text and as JSON.
+//! Formats a plan as text and as JSON, for `restore` and `recover` alike.
 
-use std::path::Path;
-
-use mendlog_base::ReplicaId;
-use mendlog_offline::restore::{Installed, Lost, Plan};
-use mendlog_store::Geometry;
+use mendlog_base::ReplicaSet;
+use mendlog_offline::restore::{DiskReport, Loss, LossKind, Plan, SuperblockStatus};
 use serde_json::{Value, json};
 
-use crate::data::GeometryName;
-use crate::output;
+use crate::output::{table, time};
 
 /// The plan as text.
-pub fn describe(plan: &Plan, lost: Lost, concerns: &[String]) -> String {
+pub fn describe(plan: &Plan) -> String {
+    let report = plan.report();
+    let mut sections = vec![summary(plan)];
+    if !report.disks.is_empty() {
+        let row = |disk: &DiskReport| {
+            [
+                disk.name.clone(),
+                superblock_name(disk.superblock).replace('_', " "),
+                disk.log_view.to_string(),
+                disk.committed.position.to_string(),
+                disk.last.position.to_string(),
+                if disk.is_witness { "yes" } else { "no" }.into(),
+            ]
+        };
+        let headings = [
+            "DISK",
+            "SUPERBLOCK",
+            ">LOG VIEW",
+            ">COMMITTED",
+            ">LAST ENTRY",
+            "WITNESS",
+        ];
+        sections.push(table(headings, report.disks.iter().map(row)));
+    }
+    if report.given_up().next().is_none() {
+        sections.push("This plan keeps all that these sources hold.".into());
+    }
+    let given_up = [LossKind::Branch, LossKind::Uncompared, LossKind::Unreadable];
+    for (heading, kinds) in [
+        ("GIVEN UP:", &given_up[..]),
+        (
+            "MISSING, so the cluster will refuse writes until the bytes are put back:",
+            &[LossKind::Hole],
+        ),
+        (
+            "NOT READ, and so given up. If any of these still exists, give it now:",
+            &[LossKind::Gone],
+        ),
+    ] {
+        let losses = report.losses.iter().filter(|it| kinds.contains(&it.kind));
+        let lines: String = losses.map(|it| format!("\n  {it}")).collect();
+        sections.extend((!lines.is_empty()).then(|| format!("{heading}{lines}")));
+    }
+    sections.push(match report.old_disks_tolerated() {
+        None => "ACKNOWLEDGED PAYMENTS MAY BE LOST that none of these sources holds: too few disks can show where the \
+            log ended.\nCheck that the last entry's time is when the cluster stopped, and reconcile with the banks.".into(),
+        Some(tolerated) => format!(
+            "The witnesses show where the log ended. If {} or more of them are old copies of their disks, \
+            payments that none of these sources holds may be lost too.",
+            tolerated + 1
+        ),
+    });
+    sections.extend(report.cautions.iter().map(|it| format!("warning: {it}")));
+    sections.push(match disks_needed(plan) {
+        0 => format!("TOKEN: {}", report.token),
+        needed => format!("This plan cannot be applied, as it has too few disks to form a view. Add {needed} more, which may be \
+            empty directories."),
+    });
+    sections.join("\n\n")
+}
+
+fn summary(plan: &Plan) -> String {
     let kept = match plan.kept.position.0 {
         0 => "none".to_owned(),
         last => format!(
             "positions 1 to {last}, the last logged at {}",
-            output::time(plan.kept.time.0)
+            time(plan.kept.time.0)
         ),
     };
-    let base = plan.base.map_or("the start of the log".to_owned(), |base| {
-        format!("the checkpoint at position {}", base.head.position)
-    });
     let old_cluster = if plan.is_rehearsal {
-        "goes on: this is a rehearsal, and writes nothing to the archive"
+        "goes on: this is a rehearsal, which writes to no store, and whose entries no restore will keep"
     } else if plan.has_archive {
         "is told to stop. Replicas that cannot reach the archive will not hear, so stop them yourself"
     } else {
         "must never be started again. With no archive, nothing can tell it to stop"
     };
-    let mut lines = vec![
-        format!(
-            "Restore of ledger {}, from incarnation {}",
-            plan.founding.ledger, plan.parent
+    let stores = &plan.report().stores;
+    let mut rows = vec![
+        ("New incarnation", plan.founding.incarnation.to_string()),
+        (
+            "New cluster",
+            format!(
+                "{:?}, of {} replicas",
+                plan.cluster.name, plan.cluster.replicas
+            ),
         ),
-        format!("  New incarnation  {}", plan.founding.incarnation),
-        format!(
-            "  New cluster      {:?}, of {} replicas",
-            plan.cluster.name, plan.cluster.replicas
+        ("Entries kept", kept),
+        (
+            "Stores read",
+            if stores.is_empty() {
+                "none".into()
+            } else {
+                stores.join(", ")
+            },
         ),
-        format!("  Entries kept     {kept}"),
-        format!("  Entries lost     {}", losses(lost)),
-        format!("  Replayed from    {base}"),
-        format!("  The old cluster  {old_cluster}"),
     ];
-    lines.extend(concerns.iter().map(|concern| format!("warning: {concern}")));
-    lines.join("\n")
-}
-
-fn losses(lost: Lost) -> String {
-    match lost {
-        Lost::Nothing(witnesses) => format!(
-            "none that was acknowledged, as {witnesses} disks show, provided that they are not old copies"
-        ),
-        Lost::NothingRecent(witnesses) => format!(
-            "none after the checkpoint, as {witnesses} disks show, provided that they are not old copies"
-        ),
-        Lost::AfterTarget => "all after those, as you asked".to_owned(),
-        Lost::Unarchived => {
-            "any that had not reached the archive; surviving disks can supply them, with --salvage"
-                .to_owned()
-        }
-        Lost::Unknown => "perhaps some that were acknowledged: see the warnings".to_owned(),
-        Lost::AsConfirmed => "any after those, as was shown when the plan was confirmed".to_owned(),
+    rows.extend(plan.base.map(|base| {
+        let position = base.head.position;
+        ("Checkpoint", format!("at position {position}. To read all the history before it, run `mendlog scrub` and `mendlog archive verify`"))
+    }));
+    if plan.is_in_place() {
+        rows.push((
+            "Taken over",
+            format!(
+                "replicas {:?}. No view forms without one of {:?}, and no other disk can rejoin",
+                plan.members(),
+                plan.holders()
+            ),
+        ));
     }
+    rows.push(("The old cluster", old_cluster.into()));
+    let kind = match (plan.is_in_place(), plan.is_rehearsal) {
+        (true, _) => "Recovery",
+        (false, true) => "Rehearsal",
+        (false, false) => "Restore",
+    };
+    let rows: String = rows
+        .iter()
+        .map(|(name, value)| format!("\n  {name:<17}{value}"))
+        .collect();
+    format!(
+        "{kind} of ledger {}, from incarnation {}{rows}",
+        plan.founding.ledger, plan.parent
+    )
 }
 
 /// The plan as JSON.
-pub fn to_json(plan: &Plan, lost: Lost, concerns: &[String]) -> Value {
+pub fn to_json(plan: &Plan) -> Value {
+    let report = plan.report();
+    let numbers = |set: ReplicaSet| set.iter().map(|it| it.0).collect::<Vec<_>>();
+    let disk = |disk: &DiskReport| {
+        json!({
+            "name": disk.name,
+            "superblock": superblock_name(disk.superblock),
+            "log_view": disk.log_view.0,
+            "committed_position": disk.committed.position.0,
+            "last_position": disk.last.position.0,
+        })
+    };
+    let loss = |loss: &Loss| {
+        json!({
+            "kind": format!("{:?}", loss.kind).to_lowercase(),
+            "source": loss.source,
+            "incarnation": loss.incarnation,
+            "hash": loss.id.to_string(),
+            "first_position": loss.entries.map(|it| it.first.0),
+            "last_position": loss.entries.map(|it| it.last.0),
+        })
+    };
+    let warnings = report.losses.iter().map(Loss::to_string);
+    let warnings = warnings.chain(report.cautions.iter().map(ToString::to_string));
     json!({
         "ledger": plan.founding.ledger.to_string(),
         "parent_incarnation": plan.parent,
@@ -75,75 +165,40 @@ pub fn to_json(plan: &Plan, lost: Lost, concerns: &[String]) -> Value {
         "cluster": plan.cluster.name,
         "replicas": plan.cluster.replicas,
         "rehearsal": plan.is_rehearsal,
+        "kept": {"position": plan.kept.position.0, "time": time(plan.kept.time.0), "hash": plan.kept.hash.to_string()},
         "kept_position": plan.kept.position.0,
-        "kept_time": output::time(plan.kept.time.0),
+        "kept_time": time(plan.kept.time.0),
         "checkpoint_position": plan.base.map_or(0, |base| base.head.position.0),
-        "nothing_acknowledged_is_lost": matches!(lost, Lost::Nothing(_)),
-        "warnings": concerns,
+        "stores": report.stores,
+        "disks": report.disks.iter().map(disk).collect::<Vec<_>>(),
+        "witnesses": numbers(report.witnesses),
+        "old_disks_tolerated": report.old_disks_tolerated(),
+        "holders": numbers(plan.holders()),
+        "given_up": report.losses.iter().map(loss).collect::<Vec<_>>(),
+        "warnings": warnings.collect::<Vec<_>>(),
+        "keeps_all_that_these_sources_hold": report.given_up().next().is_none(),
+        "may_lose_entries": report.may_lose_entries(),
+        "leaves_closed": report.leaves_closed,
+        "disks_needed": disks_needed(plan),
+        "token": (disks_needed(plan) == 0).then(|| report.token.to_string()),
     })
 }
 
-/// What was restored, and what to do next, as text.
-pub fn describe_installed(
-    plan: &Plan,
-    directories: &[(&Path, ReplicaId)],
-    installed: &Installed,
-) -> String {
-    let mut lines = vec![String::new()];
-    for (path, replica) in directories {
-        lines.push(match installed.already.contains(replica) {
-            true => format!(
-                "{} was restored earlier as replica {replica}, and was left alone.",
-                path.display()
-            ),
-            false if installed.late.contains(replica) => format!(
-                "Restored {} as replica {replica}. The cluster could have started without it, so it counts as \
-                 empty until it has caught up.",
-                path.display()
-            ),
-            false => format!("Restored {} as replica {replica}.", path.display()),
-        });
-    }
-    if let Some(first) = installed.lost_blocks.first() {
-        lines.push(format!(
-            "warning: {} blocks of history, from block {first} of the log, have no intact copy. The balances are \
-             right, but the cluster will treat those entries as lost",
-            installed.lost_blocks.len()
-        ));
-    }
-    if directories.len() < plan.cluster.replicas.into() {
-        let incarnation = plan.founding.incarnation;
-        lines.push(format!(
-            "For the other replicas, run `mendlog restore` with --confirm {incarnation}."
-        ));
-    }
-    let geometry = GeometryName::flag_for(plan.cluster.geometry)
-        .filter(|_| plan.cluster.geometry != Geometry::STANDARD);
-    let geometry = geometry
-        .map(|name| format!(" --geometry {name}"))
-        .unwrap_or_default();
-    let archive = if plan.has_archive && !plan.is_rehearsal {
-        " and the same --archive"
+/// How many more directories a recovery needs before it can be applied.
+pub fn disks_needed(plan: &Plan) -> usize {
+    if plan.is_in_place() {
+        plan.disks_needed()
     } else {
-        ""
-    };
-    lines.push(format!(
-        "Start the replicas with --cluster {}{geometry}{archive}. Check the ledger, and then run `mendlog open`.",
-        plan.cluster.name
-    ));
-    lines.join("\n")
+        0
+    }
 }
 
-/// What was restored, as JSON.
-pub fn installed_json(
-    plan: &Plan,
-    directories: &[(&Path, ReplicaId)],
-    installed: &Installed,
-) -> Value {
-    let directory = |(path, replica): &(&Path, ReplicaId)| json!({"data": path.to_string_lossy(), "replica": replica.0, "already": installed.already.contains(replica)});
-    json!({
-        "incarnation": plan.founding.incarnation,
-        "restored": directories.iter().map(directory).collect::<Vec<_>>(),
-        "lost_blocks": installed.lost_blocks,
-    })
+fn superblock_name(superblock: SuperblockStatus) -> &'static str {
+    match superblock {
+        SuperblockStatus::Intact => "intact",
+        SuperblockStatus::HeadLost => "head_lost",
+        SuperblockStatus::Empty => "marked_empty",
+        SuperblockStatus::Unused => "formatted",
+        SuperblockStatus::Missing => "none",
+    }
 }

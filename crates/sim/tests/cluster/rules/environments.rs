@@ -4,8 +4,8 @@
 //! The numbered rules are in `docs/design/protocol.md`.
 
 use mendlog_base::Level;
-use mendlog_offline::recovery::{RecoveryError, Verdict};
 use mendlog_offline::restore;
+use mendlog_offline::restore::RestoreError;
 use mendlog_replica::Lane;
 use mendlog_sim::{Cluster, Corruption, Image, Messages, Paid, Setup, millis, seconds, transfer};
 use mendlog_store::{FileName, NoteKind};
@@ -434,7 +434,7 @@ fn rule_17_a_recovery_does_not_keep_the_payment_of_a_copy_that_extends_the_log()
     cluster.mount_foreign([E], &staging(six(), SECOND));
 
     let plan = cluster.plan_recovery(ALL);
-    assert!(matches!(plan, Err(RecoveryError::OtherEnvironment(_))));
+    assert!(matches!(plan, Err(RestoreError::TwoLogs(_))));
     cluster.wipe([E]).recover(ALL);
     assert_eq!(cluster.start(ALL).balance(1), 0);
 }
@@ -540,7 +540,7 @@ fn a_copys_later_view_does_not_prove_that_a_damaged_payment_was_never_acknowledg
     cluster.damage([A, C, D, E, F], x.position);
 
     let plan = cluster.plan_recovery(ALL).unwrap();
-    assert_eq!(plan.report().verdict, Verdict::NotProven);
+    assert_eq!(plan.report().old_disks_tolerated(), None);
 }
 
 #[test]
@@ -550,7 +550,7 @@ fn a_copys_later_view_does_not_drop_a_damaged_payment_whose_commit_is_recorded()
         cluster.damage([A, C, D, E, F], x.position);
 
         let plan = cluster.plan_recovery(ALL).unwrap();
-        assert_eq!(plan.report().kept.position, x.position);
+        assert_eq!(plan.kept.position, x.position);
     }]);
 }
 
@@ -572,11 +572,10 @@ fn a_recovery_keeps_a_payment_on_two_disks_that_a_copys_later_view_lacks() {
     let (mut cluster, x) = with_a_payment_that_a_copy_lacks();
 
     let plan = cluster.wipe([D, E, F]).plan_recovery(ALL).unwrap();
-    let report = plan.report();
+
     assert!(
-        report.kept.position >= x.position,
-        "the plan drops an intact payment, and is {:?}",
-        report.verdict
+        plan.kept.position >= x.position,
+        "the plan drops an intact payment"
     );
 }
 

@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use mendlog_base::{Level, ReplicaId};
+use mendlog_base::Level;
 use mendlog_ledger::{AccountId, Caller, Control, Operation};
-use mendlog_offline::recovery::{Plan, RecoveryError};
+use mendlog_offline::restore::RestoreError;
 use mendlog_replica::{Call, Lane, Rejection, Role};
 use mendlog_sim::{Cluster, Image, Messages, Paid, Setup, millis, replicas, seconds, transfer};
 use mendlog_state::Query;
@@ -118,9 +118,9 @@ fn a_recovery_refuses_a_copy_whose_payment_would_replace_the_first_after_a_pause
         .mount_foreign([B], &staging(recording(6)));
 
     let plan = cluster.plan_recovery(ALL);
-    assert!(matches!(plan, Err(RecoveryError::Conflict(..))));
+    assert!(matches!(plan, Err(RestoreError::TwoLogs(_))));
     assert_eq!(
-        cluster.wipe([B]).recover(ALL).committed.position,
+        cluster.wipe([B]).recover(ALL).report().committed.position,
         x.position
     );
 }
@@ -280,10 +280,8 @@ fn a_recovery_refuses_a_copy_whose_payment_would_replace_one_that_full_disks_hav
         let (mut cluster, _) = with_a_payment_that_full_disks_vouch_for();
         mount_a_copy(&mut cluster, payments).wipe([A]);
 
-        let disk = cluster.restore_sources([&cluster.disk_image(B)]).disks[0].clone();
-        let verify = |plan: Plan| plan.verify(&[(ReplicaId(B), disk)], &[]);
-        let verified = cluster.plan_recovery(ALL).and_then(verify);
-        assert!(matches!(verified, Err(RecoveryError::Conflict(..))));
+        let verified = cluster.plan_recovery(ALL);
+        assert!(matches!(verified, Err(RestoreError::TwoLogs(_))));
     }
 }
 
@@ -465,7 +463,7 @@ fn start_one_holder_beside_a_copy(candidate: u8, is_answered: bool) -> (Cluster,
 
     cluster.crash(ALL).heal().roll_back(B, &copy.disk_image(B));
     let plan = cluster.plan_recovery([B, C, E, F]).unwrap();
-    assert!(plan.report().kept.position >= x.position);
+    assert!(plan.kept.position >= x.position);
     cluster.nominate(candidate).start([A, B, E, F]);
     (cluster, x)
 }
@@ -573,7 +571,7 @@ fn rule_18_a_refused_raise_does_not_come_back_while_the_replicas_that_went_back_
 #[test]
 fn a_recovery_does_not_bring_back_a_refused_raise() {
     let plan = with_a_refused_raise().plan_recovery([A, B, C, D]).unwrap();
-    assert_eq!(plan.report().kept, plan.report().committed);
+    assert_eq!(plan.kept, plan.report().committed);
 }
 
 /// Stops an idle cluster in a later view than its copy's, which E and F have missed. B gets the
@@ -612,7 +610,7 @@ fn a_recovery_does_not_keep_a_copys_tail_although_few_have_the_later_view() {
     let cluster = with_a_copys_tail();
     for disks in [&[A, B, C, E][..], &[A, B, E, F], &[A, B, C]] {
         let plan = cluster.plan_recovery(disks.iter().copied()).unwrap();
-        assert_eq!(plan.report().kept, plan.report().committed, "{disks:?}");
+        assert_eq!(plan.kept, plan.report().committed, "{disks:?}");
     }
 }
 
@@ -766,30 +764,34 @@ fn a_recovery_does_not_bring_back_a_refused_raise_from_a_disk_with_no_superblock
     let mut cluster = with_a_refused_raise();
     let plan = cluster.lose_superblocks([A]).plan_recovery([A, B, C, D]);
     let plan = plan.unwrap();
-    assert_eq!(plan.report().kept, plan.report().committed);
+    assert_eq!(plan.kept, plan.report().committed);
 }
 
 #[test]
 fn replicas_that_went_back_start_after_a_recovery_that_drops_a_refused_raise() {
     let mut cluster = with_a_refused_raise();
     let report = cluster.recover(ALL);
-    assert_eq!(report.kept, report.committed);
+    assert_eq!(report.kept, report.report().committed);
     cluster.start(ALL).assert_served_by([E, F]);
 }
 
 #[test]
 fn replicas_that_went_back_start_after_a_recovery_that_drops_a_damaged_raise() {
     let mut cluster = with_a_refused_raise();
-    let raise = cluster.plan_recovery(ALL).unwrap().report().disks[0].last;
+    let raise = cluster.plan_recovery(ALL).unwrap().report().disks[0]
+        .last
+        .position;
     let report = cluster.damage([A], raise).recover(ALL);
-    assert!(report.kept == report.committed && report.kept.position < raise);
+    assert!(report.kept == report.report().committed && report.kept.position < raise);
     cluster.start(ALL).assert_served_by([E, F]);
 }
 
 /// Recovers a cluster whose only copy of a refused raise is damaged. F has lost its superblock.
 fn recovered_from_a_damaged_raise_and_a_lost_superblock() -> Cluster {
     let mut cluster = with_a_refused_raise();
-    let raise = cluster.plan_recovery(ALL).unwrap().report().disks[0].last;
+    let raise = cluster.plan_recovery(ALL).unwrap().report().disks[0]
+        .last
+        .position;
     cluster
         .damage([A], raise)
         .lose_superblocks([F])

@@ -1,0 +1,258 @@
+//! What `restore` and `recover` share: opening the sources, showing the plan, getting its token, and
+//! making sure that the old cluster has stopped.
+
+use std::io::IsTerminal;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use mendlog_archive::Identity;
+use mendlog_base::{Hash, ReplicaId, ReplicaSet};
+use mendlog_ledger::StoreName;
+use mendlog_offline::restore::{LossKind, Plan, RestoreError, RollCall, Settings, Sources, Token};
+use mendlog_replica::ROLL_CALL_WAIT;
+use mendlog_server::{ArchiveUrl, DirectoryError, FileDisk};
+use mendlog_store::Disk;
+
+use super::old_cluster::OldCluster;
+use super::report;
+use crate::archive::{ArchiveFlags, explain};
+use crate::error::{Context, Error, Result};
+use crate::output::Format;
+
+/// How many files of each directory are kept open. Twelve directories then fit in the usual limit
+/// of 1,024 descriptors.
+pub const OPEN_FILES_PER_DIRECTORY: usize = 24;
+
+/// The flags of both commands.
+#[derive(clap::Args)]
+pub struct Planning {
+    #[command(flatten)]
+    pub archive: ArchiveFlags,
+    /// Directories of stopped replicas of the old cluster, which are only read. Give each one whole
+    #[arg(long, value_name = "DIR", num_args = 1..)]
+    pub salvage: Vec<PathBuf>,
+    /// Stores, by URL, and old replicas, by number, that are gone for good. Whatever only they hold
+    /// is given up, and such a replica must never run again
+    #[arg(long, value_name = "NAME,..", value_delimiter = ',')]
+    gone: Vec<String>,
+    /// Where the sources hold different logs, keep the one that ends with this block. A run without
+    /// it lists the choices
+    #[arg(long, value_name = "HASH", value_parser = parse_hash)]
+    branch: Option<Hash>,
+    /// Keep this incarnation's log instead of the newest's, for example to undo a restore that went
+    /// back too far
+    #[arg(long, value_name = "N")]
+    from_incarnation: Option<u64>,
+    /// Carry out the plan without a prompt, if this is its token or its new incarnation
+    #[arg(long, value_name = "TOKEN")]
+    pub confirm: Option<String>,
+    #[command(flatten)]
+    pub format: Format,
+    #[command(flatten)]
+    old_cluster: OldCluster,
+}
+
+fn parse_hash(text: &str) -> Result<Hash, &'static str> {
+    let hash = text.parse::<Token>().map(|it| it.0);
+    hash.map_err(|_| "it must be 32 hexadecimal digits")
+}
+
+impl Planning {
+    /// The settings that these flags give.
+    pub fn settings(&self) -> Settings {
+        Settings {
+            from: self.from_incarnation,
+            branch: self.branch,
+            ..Settings::default()
+        }
+    }
+
+    /// Opens the salvaged disks, the stores of `--archive`, and any other store that one of those disks
+    /// or of `directories` last ran with.
+    pub fn sources(&self, directories: &[PathBuf]) -> Result<Sources> {
+        let names = self.gone.iter().filter(|it| replica_number(it).is_none());
+        let name_of = |text: &String| {
+            text.parse::<ArchiveUrl>()
+                .map_or(text.clone(), |it| it.to_string())
+        };
+        let mut sources = Sources {
+            disks: self
+                .salvage
+                .iter()
+                .map(|it| open_salvage(it))
+                .collect::<Result<_>>()?,
+            gone: names.map(name_of).collect(),
+            ..Sources::default()
+        };
+        let is_gone = |url| {
+            sources
+                .gone
+                .iter()
+                .any(|it| StoreName::of(it) == StoreName::of(&name_of(url)))
+        };
+
+        self.archive.urls()?;
+        let notes = directories.iter().chain(&self.salvage);
+        let noted: Vec<String> = notes
+            .filter_map(|it| ArchiveFlags::remembered(it))
+            .flat_map(|it| it.archive)
+            .collect();
+        let mut seen = Vec::new();
+        for url in self
+            .archive
+            .archive
+            .iter()
+            .chain(noted.iter().filter(|it| !is_gone(it)))
+        {
+            if seen.contains(&name_of(url)) {
+                continue;
+            }
+            seen.push(name_of(url));
+            let opened = ArchiveFlags {
+                archive: vec![url.clone()],
+            }
+            .open_with_retries();
+            // A store of `--archive` that answers is read, even if it is said to be gone.
+            let answers = || {
+                opened
+                    .iter()
+                    .flatten()
+                    .any(|it| Identity::read_any_copy(&**it).is_ok())
+            };
+            if !is_gone(url) || answers() {
+                let help = format!(
+                    "only if that store is gone for good, give --gone {}",
+                    name_of(url)
+                );
+                sources.buckets.extend(opened.map_err(|it| it.help(help))?);
+            }
+        }
+        Ok(sources)
+    }
+
+    /// The plan that `--confirm` names, if an earlier run has stored it in the archive.
+    pub fn published(&self, sources: &Sources) -> Result<Option<Plan>> {
+        let named = self.confirm.as_ref().map(|it| Plan::published(sources, it));
+        Ok(named.transpose().map_err(explain)?.flatten())
+    }
+
+    /// Prints the plan. Fails if `--confirm` names another.
+    pub fn show(&self, plan: &Plan) -> Result {
+        self.format
+            .print_one(&report::to_json(plan), || report::describe(plan))?;
+        match self.confirm.as_ref().filter(|it| !plan.is_named_by(it)) {
+            Some(given) => Err(Error::new(format!("{given} is not the token of this plan, so nothing was changed"))
+                .help("give the same flags, disks and surveys as when the plan was shown")
+                .help("if it was shown on another machine, confirm it there first")
+                .help("if a disk or a store has changed since, stop the old cluster, and read the new plan")),
+            None => Ok(()),
+        }
+    }
+
+    /// Gets confirmation of a plan that has been shown: from `--confirm`, from `yes`, or at a prompt.
+    /// If it returns false, it has printed what to do next.
+    pub fn confirms(&self, plan: &Plan, yes: bool, has_directories: bool) -> Result<bool> {
+        let report = plan.report();
+        let again = format!("run this command again with --confirm {}", report.token);
+        // A rehearsal gives up nothing real, but a drill must not pass over damage.
+        let needs_a_person = match plan.is_rehearsal {
+            true => {
+                !report.cautions.is_empty()
+                    || report.given_up().any(|it| it.kind != LossKind::Branch)
+            }
+            false => report.may_lose_entries(),
+        };
+        if self.confirm.is_some() || yes && !needs_a_person {
+            return Ok(true);
+        }
+        if yes {
+            return Err(Error::new(
+                "this plan may lose entries, so --yes is not enough, and nothing was changed",
+            )
+            .help(format!(
+                "read what it gives up; to go on, leave out --yes and {again}"
+            )));
+        }
+        if report::disks_needed(plan) > 0 {
+            eprintln!("\nNothing was changed.");
+            return Ok(false);
+        }
+        if self.format.json || !has_directories || !std::io::stdin().is_terminal() {
+            let place = if has_directories {
+                ""
+            } else {
+                "add each machine's --data or --config, and "
+            };
+            eprintln!("\nNothing was changed. To carry out the plan, {place}{again}");
+            return Ok(false);
+        }
+        eprint!("\nTo carry out this plan, type its token. Anything else changes nothing: ");
+        let mut answer = String::new();
+        std::io::stdin()
+            .read_line(&mut answer)
+            .context("cannot read the answer")?;
+        match plan.is_named_by(answer.trim()) {
+            true => Ok(true),
+            false => Err(Error::new("that is not the token, so nothing was changed")),
+        }
+    }
+
+    /// Fails unless every store is accounted for, the old cluster has stopped, and the plan still lists
+    /// all that it gives up.
+    pub fn expect_safe(&self, plan: &Plan, sources: &Sources) -> Result {
+        let explain = |error| self.explain(error);
+        plan.expect_stores_declared(sources).map_err(explain)?;
+        let call = RollCall::begin(plan, sources, rand::random()).map_err(explain)?;
+        if plan.has_archive {
+            std::thread::sleep(ROLL_CALL_WAIT);
+        }
+        // The new cluster answers roll calls too.
+        if call.is_answered().map_err(explain)? && !plan.is_stored(sources).map_err(explain)? {
+            return Err(Error::new(
+                "a replica of the old cluster is still running, so nothing was changed",
+            )
+            .help(
+                "stop every old replica; if this is a drill, use `mendlog restore --rehearsal`",
+            ));
+        }
+        let stopped = self
+            .old_cluster
+            .stopped(plan.founding, call.addresses().map_err(explain)?)?;
+        let gone = self.gone.iter().filter_map(|it| replica_number(it));
+        let stopped: ReplicaSet = gone.chain(stopped.iter()).collect();
+        plan.expect_stopped(stopped).map_err(explain)?;
+        plan.expect_current(sources).map_err(explain)
+    }
+
+    /// Adds advice to an error, and the path of any disk that it is about.
+    pub fn explain(&self, error: RestoreError) -> Error {
+        match error {
+            RestoreError::Salvage(nth, cause) => Error::new(format!(
+                "cannot salvage from {}: {cause}",
+                self.salvage[nth].display()
+            ))
+            .help("check that disk, or leave it out"),
+            other => explain(other),
+        }
+    }
+}
+
+fn replica_number(name: &str) -> Option<ReplicaId> {
+    name.parse()
+        .ok()
+        .filter(|&it| it < ReplicaId::LIMIT)
+        .map(ReplicaId)
+}
+
+fn open_salvage(path: &Path) -> Result<Arc<dyn Disk>> {
+    match FileDisk::open_stopped(path).and_then(|disk| disk.refuse_foreign().map(|()| disk)) {
+        Ok(disk) => Ok(Arc::new(disk.keeping_open(OPEN_FILES_PER_DIRECTORY))),
+        Err(error) => {
+            let help = match error {
+                DirectoryError::InUse => "stop every replica of the old cluster first",
+                _ => "give --salvage the directories of the old replicas, with their disks mounted",
+            };
+            Err(Error::new(format!("cannot salvage from {}: {error}", path.display())).help(help))
+        }
+    }
+}

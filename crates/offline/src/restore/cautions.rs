@@ -1,0 +1,122 @@
+//! What a person must know of a plan that no block shows, and so is not on the checker's list.
+
+use mendlog_base::Head;
+use mendlog_store::FileName;
+
+use super::choice::Chosen;
+use super::pool::Pool;
+use super::{Caution, Host, RestoreError, Settings, Survey, Target, history};
+
+/// The most history that a restore's plan reads: 4 GiB, or under a minute. No balance depends on
+/// history, and `mendlog archive verify` reads any amount.
+const PLAN_HISTORY_BLOCKS: u64 = 1 << 20;
+
+/// The cautions for a plan that keeps `chosen` up to `kept`.
+pub(super) fn find(
+    pool: &Pool,
+    settings: &Settings,
+    chosen: &Chosen,
+    kept: Head,
+    is_proven: bool,
+    host: &dyn Host,
+) -> Result<Vec<Caution>, RestoreError> {
+    let mut cautions = Vec::new();
+    let mut add = |applies: bool, caution| {
+        if applies && !cautions.contains(&caution) {
+            cautions.push(caution);
+        }
+    };
+    let end = chosen.chain.end();
+    let wants_more = settings.target.keeps(end);
+    add(
+        chosen.tip != chosen.wanted || wants_more && end != chosen.wanted,
+        Caution::Hole(chosen.wanted.position),
+    );
+    let is_time = matches!(settings.target, Target::Time(_));
+    add(
+        wants_more && is_time && !is_proven,
+        Caution::TimeNotReached(kept.position),
+    );
+    let lost = lost_history(pool, settings, chosen, host)?;
+    add(lost > 0, Caution::LostHistory(lost));
+
+    for (founding, archive) in pool.archives() {
+        let caution = Caution::RecordedFork(founding.incarnation);
+        let mut later = pool
+            .plans
+            .iter()
+            .filter(|it| it.founding.incarnation > founding.incarnation);
+        let is_settled = later.any(|it| {
+            it.report
+                .as_ref()
+                .is_none_or(|it| it.cautions.contains(&caution))
+        });
+        add(!is_settled && archive.has_record_of_fork()?, caution);
+    }
+    for disk in &pool.disks {
+        for file in disk.survey.disk.list()? {
+            if let FileName::Superseded(by) = file {
+                add(
+                    !pool.foundings.contains(&pool.founding(by)),
+                    Caution::ReplacedDisks(by),
+                );
+            }
+        }
+    }
+    for plan in pool
+        .plans
+        .iter()
+        .filter(|_| !settings.is_in_place && !settings.is_rehearsal)
+    {
+        let is_same = plan.head() == kept && plan.cluster == settings.cluster(&pool.cluster);
+        add(
+            is_same && !plan.is_in_place(),
+            Caution::UnusedRestore(plan.founding.incarnation),
+        );
+    }
+
+    let has_all = chosen.witnesses.len() == usize::from(pool.cluster.replicas);
+    add(
+        pool.sources.buckets.is_empty() && !has_all,
+        Caution::NoArchive,
+    );
+    let saved = pool.replicas(|it| it.is_saved && it.evidence.is_used());
+    add(!saved.is_empty(), Caution::SavedSurveys(saved));
+    let has_end = |it: &Survey| it.evidence.last().blocks >= kept.blocks;
+    let has_note = |it: &Survey| it.evidence.environments[it.replica().index()].is_some();
+    let holders = pool.replicas(has_end);
+    let is_archived = chosen
+        .claims
+        .iter()
+        .any(|it| it.is_archived && it.head.blocks >= kept.blocks);
+    let is_vouched_for = is_archived
+        || holders.is_empty()
+        || holders == pool.replicas(|it| it.evidence.is_used())
+        || !pool.replicas(|it| has_end(it) && has_note(it)).is_empty();
+    add(!is_vouched_for, Caution::UnknownEnvironment(holders));
+    Ok(cautions)
+}
+
+/// How many blocks before the checkpoint are found to be lost. In place, only missing files are sought.
+fn lost_history(
+    pool: &Pool,
+    settings: &Settings,
+    chosen: &Chosen,
+    host: &dyn Host,
+) -> Result<u64, RestoreError> {
+    match chosen.base {
+        Some(base) if settings.is_in_place => {
+            let pruned = pool
+                .disks
+                .iter()
+                .map(|it| it.survey.evidence.metadata.floor.blocks);
+            let archived = chosen.claims.iter().filter(|it| it.is_archived);
+            let first = pruned.chain(archived.map(|it| it.head.blocks)).max();
+            history::count_without_files(&pool.source, first.unwrap_or(0)..base.head.blocks)
+        }
+        Some(base) if base.head.blocks <= PLAN_HISTORY_BLOCKS => {
+            history::count_lost(&pool.source, host, base)
+        }
+        _ => Ok(0),
+    }
+}

@@ -1,0 +1,136 @@
+//! What goes into the `Restored` entry with which every plan ends the kept log.
+//!
+//! The entry makes the ledger refuse cursors and returns from the entries that were given up. It is
+//! on the disks before they start, so it comes first whichever replica leads.
+
+use mendlog_base::{Head, Position};
+use mendlog_datadir::Founding;
+use mendlog_ledger::{Control, IncarnationFlags, Operation, Request};
+use mendlog_state::operations;
+use mendlog_store::{Batch, FileName};
+
+use super::RestoreError;
+use super::choice::Chosen;
+use super::plan::restored_entry;
+use super::pool::Pool;
+use super::walk::Walk;
+
+/// Whether the ledger is known to be open at the end of `kept`. A closed ledger logs only controls.
+pub(super) fn is_open(pool: &Pool, kept: Head) -> Result<bool, RestoreError> {
+    let mut opened = Vec::new();
+    let mut next = pool.source.last_block(kept.blocks, kept.hash)?;
+    while let Some(block) = next {
+        if Founding::generation_of(block.stamp().view) == 0 {
+            return Ok(true);
+        }
+        for operation in Vec::from_iter(operations(&block)).into_iter().rev() {
+            match operation {
+                Operation::Control(Control::Open { incarnation }) => opened.push(incarnation),
+                Operation::Control(Control::Restored(it)) => {
+                    return Ok(opened.contains(&it.incarnation));
+                }
+                Operation::Control(_) => {}
+                _ => return Ok(true),
+            }
+        }
+        next = pool
+            .source
+            .last_block(block.index(), block.block().parent())?;
+    }
+    Ok(kept.blocks == 0 || pool.next_generation() == 1)
+}
+
+/// The last position that is vouched for by every earlier `Restored` entry that `kept` cuts off.
+///
+/// Such an entry may have doubted some of the entries before it, and the new one must say the same.
+/// It can be in the log or in a stored plan, and its incarnation's number has the count as well.
+pub(super) fn vouched_for_earlier(
+    pool: &Pool,
+    chosen: &Chosen,
+    kept: Head,
+) -> Result<Position, RestoreError> {
+    let logged = chosen
+        .controls
+        .iter()
+        .filter_map(|&(position, control)| match control {
+            Control::Restored(restored) => Some((position, restored)),
+            _ => None,
+        });
+    let planned = pool.plans.iter().flat_map(|it| it.new_blocks());
+    let planned = planned.filter_map(|it| Some((it.stamp().first, restored_entry(it)?)));
+    let cut_off = logged.chain(planned).filter(|it| it.0 > kept.position);
+    let by_entries = cut_off.map(|(position, restored)| {
+        let flags = IncarnationFlags::read(restored.incarnation, position);
+        let unproven = u64::from(flags.unproven.max(restored.cursors.unproven));
+        Position(position.0.saturating_sub(1 + unproven))
+    });
+    let mut vouched_for = by_entries.fold(kept.position, Position::min);
+
+    let mut others = pool.foundings.clone();
+    for disk in &pool.disks {
+        for file in disk.survey.disk.list()? {
+            if let FileName::Recovery(incarnation) = file {
+                others.push(pool.founding(incarnation));
+            }
+        }
+    }
+    let last = pool.source.last_block(kept.blocks, kept.hash)?;
+    let generation = last.map_or(0, |it| Founding::generation_of(it.stamp().view));
+    others.retain(|it| {
+        it.generation() > generation && pool.plans.iter().all(|plan| plan.founding != *it)
+    });
+    for other in others {
+        let limit = IncarnationFlags::vouched_for(other.incarnation, kept.position.0 + 1..u64::MAX);
+        vouched_for = limit.map_or(vouched_for, |it| it.min(vouched_for));
+    }
+    Ok(vouched_for)
+}
+
+/// For each earlier plan that the log which ends at `end` does not descend from, its incarnation and
+/// the last position that the two logs share. `kept` also covers a batch that was cut short.
+pub(super) fn abandoned(
+    pool: &Pool,
+    walk: Walk,
+    parent: u64,
+    end: Head,
+    kept: Head,
+) -> Result<Vec<(u64, Position)>, RestoreError> {
+    let heads = pool.plans.iter().flat_map(|it| [it.head(), it.chain.end()]);
+    let ours = walk.compare(end, heads)?;
+    let mut found = Vec::new();
+    for plan in pool
+        .plans
+        .iter()
+        .filter(|it| ours.includes(it.head()) != Some(true))
+    {
+        let theirs = plan.chain.end();
+        let shared = if theirs.blocks > end.blocks {
+            (walk.compare(theirs, [end])?.includes(end) == Some(true)).then_some(end.position)
+        } else if ours.includes(theirs) != Some(true) {
+            None
+        } else if plan.parent == parent && plan.salvage.is_none() {
+            // A batch that was cut short has the same entries as the whole one in the parent's log.
+            Some(plan.kept.position.min(kept.position))
+        } else {
+            Some(theirs.position)
+        };
+        found.extend(shared.map(|it| (plan.founding.incarnation, it)));
+    }
+    Ok(found)
+}
+
+/// Builds the batch with a plan's controls. It gets the time of the entry before it, so that the
+/// same plan always gives the same bytes, and no hold becomes overdue.
+pub(super) fn seal(founding: Founding, kept: Head, controls: Vec<Control>) -> Batch {
+    let operations: Vec<_> = controls.into_iter().map(Operation::Control).collect();
+    let request = Request::new(founding.restore_request(), &operations);
+    let request = request.expect("a new incarnation is not 0");
+    mendlog_state::seal(
+        founding.ledger,
+        kept,
+        founding.first_view(),
+        kept.time,
+        &[request],
+        &[],
+    )
+}

@@ -1,0 +1,332 @@
+//! Makes a [`Plan`]: chooses a log, cuts it, lists what that gives up, and adds the `Restored` entry.
+
+use mendlog_base::{Hash, Head, Level, Position, ReplicaSet};
+use mendlog_checker::{KeptLog, Loss, LossKind, LossList, Token};
+use mendlog_datadir::Founding;
+use mendlog_ledger::{Control, CursorLimits, IncarnationFlags, Operation, Restored, StoreSet};
+use mendlog_state::Checkpoint;
+use mendlog_store::Batch;
+use mendlog_vsr::Quorums;
+
+use super::chain::Chain;
+use super::choice::{Chooser, Chosen};
+use super::contents::Contents;
+use super::pool::{Pool, PooledDisk};
+use super::source::{Source, Sources};
+use super::walk::Walk;
+use super::{
+    DiskReport, Host, Plan, Report, RestoreError, SalvageReport, Settings, Survey, Target,
+    cautions, entry, in_place,
+};
+
+impl Plan {
+    /// Chooses the log to keep, and lists what that gives up. It writes nothing.
+    pub fn new(
+        sources: &Sources,
+        settings: &Settings,
+        host: &dyn Host,
+    ) -> Result<Self, RestoreError> {
+        let pool = &Pool::open(sources)?;
+        let has_archive = !pool.sources.buckets.is_empty();
+        let archived = pool.archived_checkpoints()?;
+        let in_stores: Vec<Checkpoint> = archived.iter().map(|it| it.1).collect();
+        let on_disks = pool.checkpoints_on_disks()?;
+        let walk = Walk {
+            source: &pool.source,
+            host,
+            checkpoints: &[&in_stores[..], &on_disks].concat(),
+        };
+        let bases = if has_archive && !settings.is_in_place {
+            &in_stores
+        } else {
+            &on_disks
+        };
+        let chosen = Chooser {
+            pool,
+            settings,
+            walk,
+            bases,
+            claims: pool.claims()?,
+        }
+        .choose()?;
+
+        let target = settings.target;
+        let end = chosen.chain.end();
+        if matches!(target, Target::Position(position) if position > end.position) {
+            return Err(RestoreError::BeyondEnd(end.position));
+        }
+        let mut chain = chosen.chain.clone();
+        let partial = chain.cut(&pool.source, target)?;
+        let kept = partial.as_ref().map_or(chain.end(), Batch::head);
+        let (level, stores) = state_at(pool, &chosen, kept)?;
+
+        // The chosen log's incarnation may never have reached the archive.
+        let owners = archived
+            .iter()
+            .filter(|it| Some(it.1) == chosen.base)
+            .map(|it| it.0);
+        let parent = owners
+            .min_by_key(|&it| it != chosen.incarnation)
+            .unwrap_or(chosen.incarnation);
+        let inherited = chosen
+            .claims
+            .iter()
+            .filter(|it| it.is_archived && it.incarnation == parent);
+        let fork = inherited.map(|it| it.head).fold(chain.start(), Head::max);
+        let stranded_blocks = if target.keeps(end) {
+            chosen.wanted.blocks - end.blocks
+        } else {
+            0
+        };
+        let needed = Quorums::of(pool.cluster.replicas).witnesses();
+        let mut plan = Self {
+            level,
+            cluster: settings.cluster(&pool.cluster),
+            founding: pool.founding(chosen.incarnation),
+            parent,
+            target,
+            is_rehearsal: settings.is_rehearsal,
+            has_archive,
+            base: chosen.base,
+            kept,
+            fork: fork.min(chain.end()),
+            stranded_blocks,
+            salvage: (!pool.disks.is_empty()).then_some(SalvageReport {
+                witnesses: chosen.witnesses.len() as u8,
+                witnesses_needed: needed as u8,
+                is_complete: chosen.witnesses.len() >= needed,
+                stranded_blocks,
+            }),
+            chain,
+            new_batches: partial.into_iter().collect(),
+            report: None,
+        };
+        let unread_stores = pool.unread_stores(sources, &stores)?;
+        let report = plan.list_losses(pool, settings, &chosen, unread_stores, host)?;
+        plan.add_entry(pool, walk, &chosen, report)?;
+        pool.source.expect_all_opened()?;
+        Ok(plan)
+    }
+
+    /// Makes the report, apart from its token.
+    fn list_losses(
+        &self,
+        pool: &Pool,
+        settings: &Settings,
+        chosen: &Chosen,
+        unread_stores: Vec<String>,
+        host: &dyn Host,
+    ) -> Result<Report, RestoreError> {
+        let mut losses = chosen.list.losses.clone();
+        if self.kept != chosen.tip {
+            let blocks = chosen.rebuilt.iter().chain(self.new_blocks());
+            let log = KeptLog {
+                head: self.kept,
+                blocks: blocks.map(|it| it.block().clone()).collect(),
+                ..KeptLog::default()
+            };
+            losses = mendlog_checker::check(&pool.for_checker(), &log)?.losses;
+        }
+        let everyone = Quorums::of(pool.cluster.replicas).everyone();
+        // A disk from before the newest cluster does not stand for that cluster's replica.
+        let is_current = |it: &Survey| {
+            it.evidence.is_used() && it.evidence.latest_generation() >= chosen.newest_generation
+        };
+        let used = pool.replicas(|it| it.evidence.is_used());
+        let unread = everyone.minus(pool.replicas(is_current));
+        let unread = unread.iter().map(|it| match used.contains(it) {
+            true => format!("replica {it} of the newest incarnation"),
+            false => format!("replica {it}"),
+        });
+        losses.extend(unread.chain(unread_stores.clone()).map(|source| Loss {
+            kind: LossKind::Gone,
+            id: Hash::of(source.as_bytes()),
+            source,
+            incarnation: None,
+            blocks: 0..0,
+            entries: None,
+        }));
+
+        let mut stores: Vec<String> = pool
+            .sources
+            .buckets
+            .iter()
+            .map(|it| it.name().into())
+            .collect();
+        stores.sort();
+        let claimed = chosen.claims.iter().map(|it| it.head);
+        // `mendlog open` compares the log with the stores, which a store that was not read needs.
+        let stays_open =
+            settings.is_in_place && unread_stores.is_empty() && entry::is_open(pool, self.kept)?;
+        Ok(Report {
+            token: Token(Hash::ZERO),
+            losses,
+            cautions: cautions::find(pool, settings, chosen, self.kept, self.is_proven(), host)?,
+            disks: pool
+                .disks
+                .iter()
+                .map(|it| describe(it, chosen.witnesses))
+                .collect(),
+            stores,
+            unread_stores,
+            old_replicas: pool.cluster.replicas,
+            committed: match chosen.tip == chosen.wanted {
+                true => claimed.fold(Head::GENESIS, Head::max),
+                false => chosen.tip,
+            },
+            witnesses: chosen.witnesses,
+            leaves_closed: !stays_open,
+            locked: pool.replicas(|it| !it.is_saved && is_current(it)),
+            steps: match settings.is_in_place {
+                true => in_place::steps(&pool.sources.surveys, chosen)?,
+                false => Vec::new(),
+            },
+            rebuilt: chosen
+                .rebuilt
+                .iter()
+                .map(|it| it.block().bytes().to_vec())
+                .collect(),
+        })
+    }
+
+    /// Works out the token, and from that the new incarnation and its `Restored` entry.
+    fn add_entry(
+        &mut self,
+        pool: &Pool,
+        walk: Walk,
+        chosen: &Chosen,
+        mut report: Report,
+    ) -> Result<(), RestoreError> {
+        let kept = self.kept;
+        let mut vouched_for = entry::vouched_for_earlier(pool, chosen, kept)?;
+        if !self.is_proven() {
+            vouched_for = vouched_for.min(report.committed.position);
+        }
+        let flags = IncarnationFlags {
+            unproven: (kept.position - vouched_for).try_into().unwrap_or(u32::MAX),
+            is_unpublished: !self.has_archive && !self.is_rehearsal,
+        };
+        let mut cursors = CursorLimits::NONE;
+        if self.level >= Level::SAFEGUARDS {
+            cursors.unproven = flags.unproven;
+            let shared = entry::abandoned(pool, walk, self.parent, self.chain.end(), kept)?;
+            let slots = cursors.abandoned.iter_mut().zip(shared);
+            slots.for_each(|(slot, shared)| *slot = shared);
+        }
+        let parent_hash = parent_block(&pool.source, &chosen.chain, kept)?;
+
+        // One incarnation must never have two different entries, so the token covers all of this. The
+        // stores' names are in it, so two sites that each restore from their own get two numbers.
+        let generation = pool.next_generation();
+        let new = (&self.cluster, generation, self.is_rehearsal, self.level);
+        let old = (
+            chosen.incarnation,
+            parent_hash,
+            flags.unproven,
+            cursors.abandoned,
+        );
+        let list = LossList {
+            ledger: pool.ledger,
+            kept,
+            losses: report.losses.clone(),
+        };
+        report.token = list.token(&borsh::to_vec(&(new, old, &report))?);
+        self.founding = Founding::recovered(
+            pool.ledger,
+            generation,
+            report.token.0.short(),
+            self.is_rehearsal,
+        );
+        self.founding.incarnation = IncarnationFlags::clear(self.founding.incarnation);
+        self.founding = self.founding.with_flags(flags, kept);
+
+        let incarnation = self.founding.incarnation;
+        let mut controls = vec![Control::Restored(Restored {
+            incarnation,
+            parent: chosen.incarnation,
+            parent_hash,
+            cursors,
+        })];
+        controls.extend(list.controls(report.token, self.level));
+        controls.extend((!report.leaves_closed).then_some(Control::Open { incarnation }));
+        self.new_batches
+            .push(entry::seal(self.founding, kept, controls));
+        self.report = Some(report);
+        Ok(())
+    }
+
+    fn is_proven(&self) -> bool {
+        self.salvage.is_some_and(|it| it.is_complete)
+    }
+
+    /// A source of the kept log's blocks, whether or not the plan has been published.
+    pub(super) fn source(&self, sources: &Sources) -> Result<Source, RestoreError> {
+        let mut incarnations = vec![self.founding.incarnation, self.parent];
+        if !sources.buckets.is_empty() {
+            for other in Contents::read(&sources.buckets)?.foundings() {
+                if !incarnations.contains(&other.incarnation) {
+                    incarnations.push(other.incarnation);
+                }
+            }
+        }
+        let source = Source::new(
+            sources,
+            self.founding.ledger,
+            self.cluster.geometry,
+            &incarnations,
+        )?;
+        source.add(self.kept_log().blocks);
+        Ok(source)
+    }
+}
+
+fn describe(disk: &PooledDisk, witnesses: ReplicaSet) -> DiskReport {
+    let evidence = &disk.survey.evidence;
+    DiskReport {
+        name: disk.name.clone(),
+        superblock: evidence.metadata.superblock_status(),
+        log_view: evidence.metadata.log_view(),
+        committed: evidence.metadata.commit(),
+        last: evidence.last(),
+        is_witness: evidence.is_used() && disk.replica.is_some_and(|it| witnesses.contains(it)),
+    }
+}
+
+/// The ledger's level at `kept`, and its stores as far as the chosen log was read. Fails if this
+/// build does not implement that level.
+fn state_at(pool: &Pool, chosen: &Chosen, kept: Head) -> Result<(Level, StoreSet), RestoreError> {
+    let manifest = chosen
+        .base
+        .map(|it| pool.source.manifest(it))
+        .transpose()?
+        .flatten();
+    let mut level = manifest
+        .as_ref()
+        .map_or(pool.ledger.founding_level(), |it| it.level);
+    let mut stores = manifest.map_or_else(StoreSet::default, |it| (*it.stores).clone());
+    for &(position, control) in chosen.controls.iter().rev() {
+        // A new incarnation may have written to the old one's stores before it could record them.
+        if !matches!(control, Control::Restored(_)) || records_stores_after(chosen, position) {
+            stores.apply(&control);
+        }
+        if position <= kept.position {
+            level = level.max(Operation::Control(control).raises_level().unwrap_or(level));
+        }
+    }
+    Ok((RestoreError::expect_level(level)?, stores))
+}
+
+fn records_stores_after(chosen: &Chosen, position: Position) -> bool {
+    let mut later = chosen.controls.iter().filter(|it| it.0 > position);
+    later.any(|it| matches!(it.1, Control::RecordStore { .. }))
+}
+
+/// The hash of the parent incarnation's block in which the kept log ends. It differs from
+/// `kept.hash` if the restore cut a batch short and sealed it again.
+fn parent_block(source: &Source, chain: &Chain, kept: Head) -> Result<Hash, RestoreError> {
+    if kept.blocks == chain.start().blocks {
+        return Ok(kept.hash);
+    }
+    let run = chain.runs(kept.blocks - 1)[0];
+    Ok(run.read(source)?[0].hash())
+}

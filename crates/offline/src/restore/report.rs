@@ -1,0 +1,146 @@
+//! What a [`Plan`](super::Plan) tells the operator. The command line turns it into text.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::{Hash, Head, Position, ReplicaId, ReplicaSet, View};
+use mendlog_checker::{Loss, LossKind, Token};
+use mendlog_vsr::Quorums;
+
+use super::metadata::{Metadata, SuperblockStatus};
+
+/// What a plan gives up, and how sure that list is.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    /// The hash of this report and of the kept log, with which the operator confirms them.
+    pub token: Token,
+    /// All that the sources hold or may hold, and the kept log lacks. It names each unread source.
+    pub losses: Vec<Loss>,
+    /// What else a person must read first.
+    pub cautions: Vec<Caution>,
+    /// The disks that were read.
+    pub disks: Vec<DiskReport>,
+    /// The stores that were read.
+    pub stores: Vec<String>,
+    /// The ledger's other stores, which the operator must declare gone.
+    pub unread_stores: Vec<String>,
+    /// How many replicas the old cluster had.
+    pub old_replicas: u8,
+    /// The furthest point of the chosen log that some source knows to be committed.
+    pub committed: Head,
+    /// The disks whose superblocks show that their replicas acknowledged nothing beyond the chosen
+    /// log. A saved survey is never one.
+    pub witnesses: ReplicaSet,
+    /// Whether the new ledger takes no payments until the operator opens it.
+    pub leaves_closed: bool,
+    /// The replicas whose own disks were read here, and which are therefore stopped.
+    pub(super) locked: ReplicaSet,
+    /// What a recovery in place does to each of its disks. It is empty for a restore.
+    pub(super) steps: Vec<Step>,
+    /// The blocks at the end of the kept log that were put together from damaged copies.
+    pub(super) rebuilt: Vec<Vec<u8>>,
+}
+
+/// What one disk holds.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DiskReport {
+    /// The name by which the list of losses knows it.
+    pub name: String,
+    /// How much its superblock shows about what the replica acknowledged.
+    pub superblock: SuperblockStatus,
+    /// The latest view whose log the replica installed.
+    pub log_view: View,
+    /// The furthest head that it knows to be committed.
+    pub committed: Head,
+    /// The furthest head in its superblock or its intact blocks.
+    pub last: Head,
+    /// Whether it is one of [`Report::witnesses`].
+    pub is_witness: bool,
+}
+
+/// Something that a person must know of a plan, and that no block shows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Caution {
+    /// The log went on to this position, beyond a block that has no intact copy.
+    #[error(
+        "the log went on to position {0}, but it has a hole; nothing after that can be kept, and no hash shows that what is kept belongs to the same log"
+    )]
+    Hole(Position),
+    /// This many log blocks before the checkpoint have no intact copy.
+    #[error(
+        "{0} blocks of history have no intact copy; the balances are right, but those entries are lost"
+    )]
+    LostHistory(u64),
+    /// The log ends, at this position, before the time that was asked for.
+    #[error(
+        "no entry after --to-time was found, so entries after position {0} may be lost although they are earlier than that"
+    )]
+    TimeNotReached(Position),
+    /// A replica once found two logs under this incarnation.
+    #[error(
+        "a copy of the cluster has written to the archive as incarnation {0}, so check in a rehearsal that this plan keeps the real log"
+    )]
+    RecordedFork(u64),
+    /// A disk records that this incarnation replaced its cluster, and no source knows of that one.
+    #[error(
+        "a restore has replaced the cluster of these disks with incarnation {0}, whose entries this plan lacks and which it cannot stop; give that cluster's stores, or its disks"
+    )]
+    ReplacedDisks(u64),
+    /// An operator who ran the same command on six machines would make six successive restores.
+    #[error(
+        "incarnation {0} is itself a restore, and has logged nothing since; to go on with that one and not replace it, run this command with --confirm {0}"
+    )]
+    UnusedRestore(u64),
+    /// These disks are known only from files.
+    #[error(
+        "replicas {0:?} are known only from saved surveys; whatever they have logged since those were saved is given up"
+    )]
+    SavedSurveys(ReplicaSet),
+    /// Only these disks have the end of the log, and they lack the note that would show a copy's.
+    #[error(
+        "only replicas {0:?} have the last entries, and their `environment` files are missing, so they may be from a copy of the cluster"
+    )]
+    UnknownEnvironment(ReplicaSet),
+    /// The disks name no store, but one may have been added since they last ran.
+    #[error(
+        "no store was read; if the ledger has an archive, give --archive, since it may hold entries that these disks lack"
+    )]
+    NoArchive,
+}
+
+/// What a plan does to one disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Step {
+    pub replica: ReplicaId,
+    /// A hash of all that the survey found.
+    pub fingerprint: Hash,
+    /// The sequence number of the superblock that the plan replaces.
+    pub sequence: u64,
+    /// What that superblock said before any plan that has led to no view.
+    pub metadata: Metadata,
+    /// Whether the disk gets the whole of the kept log.
+    pub is_holder: bool,
+}
+
+impl Report {
+    /// How many witnesses may be old copies of their disks, with every acknowledged entry still in the
+    /// chosen log. It is `None` if the witnesses are too few to include one of every majority.
+    pub fn old_disks_tolerated(&self) -> Option<usize> {
+        self.witnesses
+            .len()
+            .checked_sub(Quorums::of(self.old_replicas).witnesses())
+    }
+
+    /// The losses in the sources that were read.
+    pub fn given_up(&self) -> impl Iterator<Item = &Loss> {
+        self.losses.iter().filter(|it| it.kind != LossKind::Gone)
+    }
+
+    /// Whether only a person may confirm the plan. A script may if the replicas themselves could have
+    /// started from these sources: nothing is given up, a majority are witnesses, and either every
+    /// disk was read or the archive confirms those that were.
+    pub fn may_lose_entries(&self) -> bool {
+        let has_majority = self.witnesses.len() >= Quorums::of(self.old_replicas).cold_start();
+        let has_archive = !self.stores.is_empty() && self.unread_stores.is_empty();
+        let keeps_all = self.losses.is_empty() || has_archive && self.given_up().next().is_none();
+        !(has_majority && keeps_all && self.cautions.is_empty())
+    }
+}
