@@ -112,7 +112,7 @@ type Model struct {
 	index    *Index                  // the first owner of each ID
 	later    map[SentID][]uint64     // an ID's later owners, each of which came after the one before had left the window
 	holds    map[HoldName]*api.Entry // the open holds
-	ownHolds map[SentID]bool         // the open holds, by sender and ID
+	ownHolds map[SentID]*api.Entry   // the open holds, by sender and ID
 	limits   Limits
 	window   *Window
 	scheme   Scheme
@@ -124,7 +124,7 @@ func NewModel(entries uint64, level uint32) *Model {
 	return &Model{
 		level:    level,
 		accounts: map[uint64]*Account{}, index: NewIndex(entries),
-		holds: map[HoldName]*api.Entry{}, ownHolds: map[SentID]bool{}, limits: NewLimits(),
+		holds: map[HoldName]*api.Entry{}, ownHolds: map[SentID]*api.Entry{}, limits: NewLimits(),
 		later: map[SentID][]uint64{}, window: NewWindow(), scheme: NewScheme(entries),
 	}
 }
@@ -134,7 +134,7 @@ func (m *Model) Run(items []Item) []api.Outcome {
 	outcomes := make([]api.Outcome, len(items))
 	// A hold owns its ID throughout a request that begins while it is open.
 	for i, item := range items {
-		if item.reusesID() && m.ownHolds[item.id] {
+		if item.reusesID() && m.ownHolds[item.id] != nil {
 			outcomes[i] = duplicate
 		}
 	}
@@ -211,10 +211,14 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 	var closed *api.Entry
 	if t.HoldId != "" {
 		closed = m.holds[holdName(t)]
-		if closed == nil && !isExpiry(entry) && m.ownHolds[SentID{sender, idOf(t.HoldId)}] {
+		isLate := func(hold *api.Entry) bool {
+			return posts && m.level > safeguardsLevel && entry.Time >= deadlineOf(hold)
+		}
+		own := m.ownHolds[SentID{sender, idOf(t.HoldId)}]
+		if closed == nil && !isExpiry(entry) && own != nil && !isLate(own) {
 			return api.Outcome_OUTCOME_HOLD_MISMATCH
 		}
-		if closed == nil || isExpiry(entry) && entry.Time < deadlineOf(closed) && !m.IsReleased(t.DebitAccount) {
+		if closed == nil || isLate(closed) || isExpiry(entry) && entry.Time < deadlineOf(closed) && !m.IsReleased(t.DebitAccount) {
 			return api.Outcome_OUTCOME_HOLD_NOT_OPEN
 		}
 		hold := closed.GetTransfer()
@@ -320,7 +324,7 @@ func (m *Model) reserve(hold *api.Entry) {
 	from.Held += t.Amount
 	from.bank.holds[hold.Position] = hold
 	m.holds[holdName(t)] = hold
-	m.ownHolds[SentID{hold.SenderBank, idOf(t.Id)}] = true
+	m.ownHolds[SentID{hold.SenderBank, idOf(t.Id)}] = hold
 	m.limits.count(hold.SenderBank, 1)
 	countHold(from, m.accounts[t.CreditAccount], t.Amount, 1)
 }

@@ -217,8 +217,8 @@ pub enum Unavailability {
     /// This replica is loading or rebuilding its state machine.
     #[error("this replica is reloading its state")]
     Reloading,
-    /// The request places a hold, and the replicas' clocks disagree too much to compute when it
-    /// expires.
+    /// The request places or posts a hold, and the replicas' clocks disagree too much to compute
+    /// its deadline, or to tell whether that has passed.
     #[error("the replicas' clocks disagree, so holds cannot be timed")]
     ClockInDoubt,
     /// The ledger has been restored from the archive, and the operator has not yet opened it for

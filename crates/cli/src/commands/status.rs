@@ -269,7 +269,7 @@ fn level(reports: &[Report]) -> Option<String> {
         .clone()
         .all(|it| it.replicas as usize == replicas.len());
     let raising = members.map(|it| it.required_level).max()?;
-    Some(if raising > level {
+    let line = if raising > level {
         format!(
             "level: {level}; a raise to {raising} is in a log, and has not taken effect, or a recovery has yet to be logged"
         )
@@ -279,7 +279,31 @@ fn level(reports: &[Report]) -> Option<String> {
         )
     } else {
         format!("level: {level}")
-    })
+    };
+    Some(line + &risks(level))
+}
+
+/// A line for each level above `level`, which says what can go wrong until
+/// the ledger reaches it, and what to do around the raise.
+fn risks(level: u32) -> String {
+    const RISKS: [(u32, &str); 2] = [
+        (
+            3,
+            "a bank can pass its net debit cap with a hold, and can open an account number that is \
+             meant for another bank. Before the raise, check that each cap covers the bank's open \
+             holds. After it, run `mendlog bank range` for each bank that opens its own accounts",
+        ),
+        (
+            4,
+            "a transfer can be paid again after the ID window, a hold can be posted after its \
+             deadline, and a denied bank can pay through a replica that has missed the deny list. \
+             Take the steps in CHANGELOG.md, and then raise the level",
+        ),
+    ];
+    let ahead = RISKS.iter().filter(|(fixed_at, _)| level < *fixed_at);
+    ahead
+        .map(|(fixed_at, risk)| format!("\n  risk below level {fixed_at}: {risk}"))
+        .collect()
 }
 
 /// Formats a line with the range of positions that have receipts. Returns `None` if nothing has

@@ -344,6 +344,14 @@ impl Ledger {
         holds.find(|hold| (hold.debit, hold.credit) == (debit, credit))
     }
 
+    /// The deadline of the open hold that a post or a void names, if there is one.
+    pub fn deadline_for(&self, transfer: &Transfer) -> Option<Timestamp> {
+        let id = transfer.kind.closes()?;
+        let debit = self.accounts.find(transfer.debit)?;
+        let credit = self.accounts.find(transfer.credit)?;
+        Some(self.hold_between(id, debit, credit)?.expiry_key.deadline)
+    }
+
     /// Finds the hold that a post, void or expiry names, or the outcome to refuse it with.
     fn hold_to_close(
         &self,
@@ -354,7 +362,14 @@ impl Ledger {
         credit: Slot,
     ) -> Result<&Hold, Outcome> {
         let is_expiry = matches!(kind, TransferKind::Expire { .. });
+        // The expiry may be logged much later than the deadline, as after an outage.
+        let is_late = |hold: &Hold| {
+            kind.moves_money()
+                && context.time >= hold.expiry_key.deadline
+                && self.level >= Level::FINALITY
+        };
         match self.hold_between(id, debit, credit) {
+            Some(hold) if is_late(hold) => Err(Outcome::HoldNotOpen),
             Some(hold) if self.holds.queues().is_released(hold.expiry_key.queue) => Ok(hold),
             // An expiry has found a hold that is not due yet. So the expiry was meant for an
             // earlier hold with the same ID, which has been closed since. The other possible sender
@@ -367,7 +382,12 @@ impl Ledger {
             // The caller has a hold with this ID, but between different accounts. Report the
             // mismatch only to the hold's sender, so that nobody else can learn that the ID is in
             // use.
-            None if !is_expiry && self.holds.get(context.caller, id).is_some() => {
+            None if !is_expiry
+                && self
+                    .holds
+                    .get(context.caller, id)
+                    .is_some_and(|it| !is_late(it)) =>
+            {
                 Err(Outcome::HoldMismatch)
             }
             None => Err(Outcome::HoldNotOpen),

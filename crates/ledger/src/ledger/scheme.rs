@@ -119,6 +119,17 @@ impl Ledger {
         Ok(())
     }
 
+    /// Whether some bank has a net debit cap, or has opened an account itself. The rules of level 3
+    /// can refuse what such a bank relies on.
+    pub fn has_caps_or_own_accounts(&self) -> bool {
+        self.banks.positions().any(|it| it.cap.is_some())
+            || self
+                .banks
+                .standings
+                .iter()
+                .any(|(_, it)| it.own_accounts > 0)
+    }
+
     /// Replaces the range of numbers in which a bank may open accounts, unless the new range
     /// overlaps another bank's.
     pub(super) fn set_account_range(

@@ -418,7 +418,8 @@ impl Model {
         let hold = holds
             .iter()
             .find(|(.., hold)| is_closed_by(hold, transfer))
-            .or(own);
+            .or(own)
+            .filter(|it| self.level < Level::FINALITY || !moves(transfer) || time < it.0);
         let is_hold_id_in_use = holds.iter().any(|(.., hold)| {
             (hold.id, hold.debit, hold.credit) == (transfer.id, transfer.debit, transfer.credit)
         });

@@ -23,10 +23,11 @@ use super::batch_timer::{BatchTimer, DiskActivity};
 use super::fair_queue::{FairQueue, SMALL_ITEMS, Tenant};
 use super::hold_gate::HoldGate;
 use super::inflight_dedup::InflightDedup;
+use super::late_posts::DoubtedTime;
 use super::rate_limits::RateLimits;
 use super::screening::{MIN_SCREENED_READS, Screening};
 use super::window::{Limits, ReplicationWindow};
-use super::{Answers, ByFrontend, Lookup, Origin, QueryScheduler};
+use super::{Answers, ByFrontend, Lookup, Origin, QueryScheduler, own_raise};
 use crate::apply::Applied;
 use crate::cluster::clock::{Clocks, Time};
 use crate::cluster::gossip::Peers;
@@ -54,6 +55,8 @@ pub(crate) struct Sequencer {
     /// The raises that were refused within the last call timeout. Another copy of one may still be
     /// on its way, and must be refused too, since the operator was told that it is not logged.
     refused_raises: Vec<(Instant, RequestId, Rejection)>,
+    /// Whether this primary has logged a raise of its own.
+    has_raised: bool,
     inflight: VecDeque<InflightBatch>,
     window: ReplicationWindow,
     /// Whether the replication window is the bottleneck: a request has found no room in it, and no
@@ -177,6 +180,7 @@ impl Sequencer {
             queue: FairQueue::default(),
             raise: None,
             refused_raises: Vec::new(),
+            has_raised: false,
             inflight: VecDeque::new(),
             window,
             is_saturated: false,
@@ -582,6 +586,12 @@ impl Sequencer {
         let batch = if let Some(founding) = unlogged_recovery(cx, self.view, primary.state_machine)
         {
             self.seal_recovery(founding, primary)
+        } else if !self.has_raised
+            && primary.controls_only.is_none()
+            && let Some(raise) = own_raise::due(cx, primary.peers, primary.state_machine)
+        {
+            self.has_raised = true;
+            self.build_batch(cx, primary, &[raise], &[])
         } else {
             let control = primary
                 .control
@@ -921,8 +931,8 @@ impl Sequencer {
         controls.into_iter().unzip()
     }
 
-    /// Removes the requests that cannot be decided while the clocks disagree: holds, and transfers
-    /// whose `created_at` appears to be far in the future. Logging such a transfer would reject it
+    /// Removes the requests that cannot be decided while the clocks disagree: holds, posts that may be
+    /// late, and transfers whose `created_at` appears to be far in the future. Logging such a transfer would reject it
     /// permanently, although the fault may be in the cluster's clock and not in the transfer.
     ///
     /// If the clocks leave it possible that such a date is right, an `AllowDates` entry is logged,
@@ -935,6 +945,13 @@ impl Sequencer {
             .possible
             .filter(|_| stats.level >= Level::SAFEGUARDS);
         let allowable = possible.map(|it| (it + MAX_DATE_LEAD).min(self.time + MAX_ALLOWED_LEAD));
+        let mut unapplied = self.inflight.iter().flat_map(|batch| &batch.requests);
+        let doubted = DoubtedTime {
+            stamp: self.time,
+            possible: primary.time.possible,
+            has_unapplied_holds: primary.applied.blocks < primary.start.blocks
+                || unapplied.any(Request::has_holds),
+        };
         let mut kept = Taken::default();
         for (origin, request) in origins.into_iter().zip(requests) {
             let dates = request
@@ -942,7 +959,9 @@ impl Sequencer {
                 .filter_map(|it| it.as_transfer()?.created_at);
             let date = dates.max();
             let is_early = date > Some(latest_date);
-            let is_refused = request.has_holds() || is_early && date > allowable;
+            let is_refused = request.has_holds()
+                || doubted.covers_a_deadline(&request, primary.state_machine)
+                || is_early && date > allowable;
             if !is_refused && date > Some(self.time + MAX_DATE_LEAD) && date <= allowable {
                 self.wanted_date = self.wanted_date.max(date);
             }

@@ -69,6 +69,8 @@ const BANK_RANGE: i128 = 1 << 56;
 struct Money {
     accounts: BTreeMap<AccountId, AccountState>,
     open_holds: BTreeMap<HoldName, (Caller, Transfer, Timestamp)>,
+    /// The time from which each hold cannot be posted, which a release does not bring forward.
+    post_before: BTreeMap<HoldName, Timestamp>,
     /// Every accepted change of a limit, in order.
     limit_changes: Vec<SetLimit>,
     /// The log incarnation that the last restore began, or 0 if there has been no restore.
@@ -743,6 +745,10 @@ impl Money {
         }
         if let TransferKind::Hold { timeout_seconds } = transfer.kind {
             debit.held += transfer.amount;
+            self.post_before
+                .retain(|name, _| self.open_holds.contains_key(name));
+            self.post_before
+                .insert(hold_name(transfer), time + seconds(timeout_seconds.into()));
             self.open_holds.insert(
                 hold_name(transfer),
                 (caller, transfer, time + seconds(timeout_seconds.into())),
@@ -790,6 +796,9 @@ impl Money {
             TransferKind::Immediate | TransferKind::Hold { .. } | TransferKind::Return { .. } => {
                 None
             }
+            TransferKind::Post { .. } if self.level >= Level::FINALITY => named
+                .or_else(own)
+                .filter(|it| time < self.post_before[&hold_name(it.1)]),
             TransferKind::Post { .. } | TransferKind::Void { .. } => named.or_else(own),
             TransferKind::Expire { .. } => named.filter(|&&(.., deadline)| deadline <= time),
         };

@@ -104,6 +104,14 @@ pub fn before_the_raise(setup: Setup) -> Cluster {
     cluster.install(all.clone(), Level::RECEIPTS);
     let accounts = (1..=4).map(|id| Operation::Account(account(id)));
     cluster.start(all.clone()).commit_all(accounts);
+    // A cap keeps the primary from raising the level unasked.
+    cluster.commit_all([Operation::Control(
+        mendlog_ledger::Control::SetNetDebitCap {
+            bank: mendlog_ledger::BankId(99),
+            currency: account(1).currency,
+            cap: Some(0),
+        },
+    )]);
     cluster.assert_converges().stop(all.clone());
     cluster
         .install(all.clone(), Level::NEWEST)

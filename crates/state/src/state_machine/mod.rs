@@ -13,6 +13,7 @@
 mod account_table;
 mod apply;
 mod balances;
+mod deadlines;
 mod duplicates;
 mod holds;
 mod id_window;
@@ -122,6 +123,8 @@ pub struct Stats {
     pub has_key: bool,
     /// The level whose rules the next batch is applied under.
     pub level: Level,
+    /// Whether the ledger is below level 3, and a raise to that level could stop no bank.
+    pub is_ready_for_safeguards: bool,
 }
 
 impl Stats {
@@ -144,6 +147,8 @@ impl Stats {
             archive,
             window: ledger.window(),
             has_key: ledger.key().is_some(),
+            is_ready_for_safeguards: level < Level::SAFEGUARDS
+                && !ledger.has_caps_or_own_accounts(),
             level,
         }
     }

@@ -255,7 +255,7 @@ mod tests {
             answer(&mut far, replica(OURS, 2)).await,
             Err(HelloError::Version(1, 11))
         ));
-        assert_eq!(Hello::read(&mut near).await.unwrap().version, 9);
+        assert_eq!(Hello::read(&mut near).await.unwrap().version, 11);
 
         let (mut near, mut far) = tokio::io::duplex(64);
         send(&mut far, old(2, 1).as_bytes()).await.unwrap();

@@ -259,7 +259,9 @@ fn a_deposed_primarys_tail_does_not_come_back_when_it_loses_its_superblock() {
             let mut cluster = Cluster::led_by(0, Setup::of(replicas));
             let tail = [1, 2, 3, 4].map(|it| cluster.write_uncommitted(0, [], transfer(1, 2, it)));
             let primary = cluster.crash([0]).heal().primary();
-            let x = cluster.commit_and_crash(primary, transfer(1, 2, 100));
+            let x = cluster
+                .settle()
+                .commit_and_crash(primary, transfer(1, 2, 100));
 
             cluster.crash(cluster.all()).lose_superblocks([0]);
             cluster.nominate(candidate);

@@ -259,7 +259,7 @@ fn rule_8_a_later_view_outranks_a_longer_log() {
         .nominate(B)
         .run_until_leading(B)
         .assert_converges();
-    let x = cluster.commit_and_crash(B, transfer(1, 2, 100));
+    let x = cluster.settle().commit_and_crash(B, transfer(1, 2, 100));
 
     cluster
         .crash([C])

@@ -1,0 +1,79 @@
+//! A hold cannot be posted at or after its deadline, whenever its expiry is logged.
+
+use mendlog_ledger::{Outcome, Transfer, TransferKind};
+use mendlog_replica::{Call, Lane, Rejection, Unavailability};
+use mendlog_sim::{Cluster, Setup, hold, seconds, transfer};
+
+use crate::fixtures::*;
+
+/// Places a hold of 100, and returns a post of it.
+fn place(cluster: &mut Cluster, timeout_seconds: u32) -> Transfer {
+    let id = mendlog_ledger::TransferId(1_000_000 + u128::from(timeout_seconds));
+    cluster.commit(Transfer {
+        id,
+        ..hold(1, 2, 100, timeout_seconds)
+    });
+    Transfer {
+        kind: TransferKind::Post { hold: id },
+        ..transfer(1, 2, 100)
+    }
+}
+
+fn outcome_of(cluster: &mut Cluster, transfer: Transfer) -> Outcome {
+    let request = cluster.request(transfer);
+    cluster.write(&request).outcomes[0]
+}
+
+#[test]
+fn a_late_post_is_refused_before_the_expiry_is_logged_and_before_any_mismatch() {
+    let mut cluster = six();
+    let post = place(&mut cluster, 3);
+    cluster.stall(ALL, Lane::Read).run_for(seconds(4));
+
+    let other_accounts = Transfer {
+        kind: post.kind,
+        ..transfer(1, 3, 100)
+    };
+    for post in [
+        Transfer {
+            amount: 101,
+            ..post
+        },
+        other_accounts,
+        post,
+    ] {
+        assert_eq!(outcome_of(&mut cluster, post), Outcome::HoldNotOpen);
+    }
+    assert_eq!(cluster.status(A).open_holds, 1);
+    assert_eq!(cluster.unstall(ALL, Lane::Read).balance(2), 0);
+}
+
+#[test]
+fn below_level_4_a_hold_can_be_posted_until_its_expiry_is_logged() {
+    let mut cluster = before_the_raise(Setup::of(6));
+    let post = place(&mut cluster, 3);
+    cluster.stall(ALL, Lane::Read).run_for(seconds(4));
+    assert_eq!(outcome_of(&mut cluster, post), Outcome::Accepted);
+}
+
+#[test]
+fn a_post_waits_only_while_its_deadline_lies_within_the_doubt_about_the_time() {
+    for (error, outcome) in [(-60, Outcome::HoldNotOpen), (60, Outcome::Accepted)] {
+        let mut cluster = six();
+        let doubted = place(&mut cluster, if error < 0 { 20 } else { 50 });
+        let distant = place(&mut cluster, 3600);
+        cluster
+            .crash(ALL)
+            .jump_clock([C, D], error)
+            .run_for(seconds(20));
+        cluster.start([A, B, C, D]).run_for(seconds(3));
+
+        assert_eq!(outcome_of(&mut cluster, distant), Outcome::Accepted);
+        let request = cluster.request(doubted);
+        assert_eq!(
+            cluster.ask(B, Call::Write(request.clone())),
+            Err(Rejection::Unavailable(Unavailability::ClockInDoubt))
+        );
+        assert_eq!(cluster.start([E]).write(&request).outcomes[0], outcome);
+    }
+}
