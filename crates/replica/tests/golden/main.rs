@@ -245,7 +245,8 @@ fn a_disk_that_was_recovered_without_its_restored_entry_gets_it_when_it_starts()
         assert!(!restores.is_closed());
         assert!(restores.check_cursor(0, Position(vouched_for)).is_ok());
         assert!(restores.check_cursor(0, Position(vouched_for + 1)).is_err());
-        assert_eq!(host.replica.status().required_level, level);
+        let status = host.replica.status();
+        assert_eq!(status.required_level, status.level);
     }
 }
 

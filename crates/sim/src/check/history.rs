@@ -463,9 +463,16 @@ impl Replay<'_> {
             .get(&id)
             .into_iter()
             .flat_map(|write| &write.contents);
-        let Some((request, _)) =
-            sent.find(|(request, _)| request.operations().eq(operations.iter().copied()))
-        else {
+        // The primary may raise a ledger to level 3 by itself.
+        let is_own_raise = id.caller == mendlog_ledger::Caller::Operator
+            && id.client.0.to_be_bytes() == *b"raise to level 3"
+            && operations
+                == [Operation::Control(mendlog_ledger::Control::RaiseLevel(
+                    mendlog_base::Level::SAFEGUARDS,
+                ))];
+        let own_raise = is_own_raise.then(|| Request::new(id, &operations).unwrap());
+        let sent = sent.find(|(request, _)| request.operations().eq(operations.iter().copied()));
+        let Some(request) = sent.map(|it| &it.0).or(own_raise.as_ref()) else {
             Guarantee::Verified.broken(format_args!(
                 "no client sent the request at position {first}"
             ));

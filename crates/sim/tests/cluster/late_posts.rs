@@ -2,7 +2,7 @@
 
 use mendlog_ledger::{Outcome, Transfer, TransferKind};
 use mendlog_replica::{Call, Lane, Rejection, Unavailability};
-use mendlog_sim::{Cluster, Setup, hold, seconds, transfer};
+use mendlog_sim::{Cluster, Setup, hold, millis, seconds, transfer};
 
 use crate::fixtures::*;
 
@@ -19,6 +19,14 @@ fn place(cluster: &mut Cluster, timeout_seconds: u32) -> Transfer {
     }
 }
 
+/// Runs until just after the deadline of a hold of 3 s. The search for expiries hangs meanwhile.
+fn pass_the_deadline_with_no_expiry(cluster: &mut Cluster) {
+    cluster
+        .run_for(millis(2980))
+        .stall(ALL, Lane::Read)
+        .run_for(millis(40));
+}
+
 fn outcome_of(cluster: &mut Cluster, transfer: Transfer) -> Outcome {
     let request = cluster.request(transfer);
     cluster.write(&request).outcomes[0]
@@ -28,7 +36,7 @@ fn outcome_of(cluster: &mut Cluster, transfer: Transfer) -> Outcome {
 fn a_late_post_is_refused_before_the_expiry_is_logged_and_before_any_mismatch() {
     let mut cluster = six();
     let post = place(&mut cluster, 3);
-    cluster.stall(ALL, Lane::Read).run_for(seconds(4));
+    pass_the_deadline_with_no_expiry(&mut cluster);
 
     let other_accounts = Transfer {
         kind: post.kind,
@@ -52,7 +60,7 @@ fn a_late_post_is_refused_before_the_expiry_is_logged_and_before_any_mismatch() 
 fn below_level_4_a_hold_can_be_posted_until_its_expiry_is_logged() {
     let mut cluster = before_the_raise(Setup::of(6));
     let post = place(&mut cluster, 3);
-    cluster.stall(ALL, Lane::Read).run_for(seconds(4));
+    pass_the_deadline_with_no_expiry(&mut cluster);
     assert_eq!(outcome_of(&mut cluster, post), Outcome::Accepted);
 }
 

@@ -260,7 +260,7 @@ mod tests {
         let (mut near, mut far) = tokio::io::duplex(64);
         send(&mut far, old(2, 1).as_bytes()).await.unwrap();
         let offered = offer(&mut near, replica(OURS, 1), ReplicaId(2), Class::Live).await;
-        assert!(matches!(offered, Err(HelloError::Version(9, 1))));
+        assert!(matches!(offered, Err(HelloError::Version(11, 1))));
     }
 
     #[tokio::test]
