@@ -1,8 +1,9 @@
 //! A hold cannot be posted at or after its deadline, whenever its expiry is logged.
 
+use mendlog_base::ReplicaId;
 use mendlog_ledger::{Outcome, Transfer, TransferKind};
 use mendlog_replica::{Call, Lane, Rejection, Unavailability};
-use mendlog_sim::{Cluster, Setup, hold, millis, seconds, transfer};
+use mendlog_sim::{Cluster, CrashKind, Setup, hold, millis, seconds, transfer};
 
 use crate::fixtures::*;
 
@@ -66,14 +67,14 @@ fn below_level_4_a_hold_can_be_posted_until_its_expiry_is_logged() {
 
 #[test]
 fn a_post_waits_only_while_its_deadline_lies_within_the_doubt_about_the_time() {
-    for (error, outcome) in [(-60, Outcome::HoldNotOpen), (60, Outcome::Accepted)] {
+    for (error, outcome) in [(-15, Outcome::HoldNotOpen), (60, Outcome::Accepted)] {
         let mut cluster = six();
-        let doubted = place(&mut cluster, if error < 0 { 20 } else { 50 });
+        let doubted = place(&mut cluster, if error < 0 { 18 } else { 50 });
         let distant = place(&mut cluster, 3600);
-        cluster
-            .crash(ALL)
-            .jump_clock([C, D], error)
-            .run_for(seconds(20));
+        for replica in ALL {
+            cluster.world.end(ReplicaId(replica), CrashKind::PowerCut);
+        }
+        cluster.jump_clock([C, D], error).run_for(seconds(20));
         cluster.start([A, B, C, D]).run_for(seconds(3));
 
         assert_eq!(outcome_of(&mut cluster, distant), Outcome::Accepted);
