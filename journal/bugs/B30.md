@@ -1,6 +1,9 @@
 # B30: a cluster that was replaced while it was down takes payments until its store answers
 
-**Status:** open, partly fixed
+**Status:** fixed
+
+**Closed by [the cold start's wait](../cold-start.md).** A cold start now serves nothing until every store has answered or been waived. Tests: `a_replaced_cluster_serves_nothing_however_slow_its_store_is`, `old_or_replaced_disks_serve_nothing_while_their_store_gives_no_answer`.
+The rest of this page describes the earlier, partial fix.
 
 **How it showed.** Found while fixing B1. Four replicas that were off during a restore start together. They acknowledge
 payments until the store first answers them. Then they stop for good.

@@ -1,6 +1,9 @@
 # B40: old disks take payments until the store first answers
 
-**Status:** open, partly fixed
+**Status:** fixed
+
+**Closed by [the cold start's wait](../cold-start.md).** A cold start now serves nothing until every store has answered or been waived, and no restart ends the halt. Tests: `a_cluster_on_old_disks_serves_nothing_however_slow_its_store_is`, `old_or_replaced_disks_serve_nothing_while_their_store_gives_no_answer`.
+The rest of this page describes the earlier, partial fix.
 
 **How it showed.** After the fix of [B4](B4.md), a cluster that starts on old copies of all its disks stops once it has read its store. A
 payment or a read that arrives before that is served, from a ledger that lacks acknowledged entries.

@@ -11,6 +11,7 @@ mod commands;
 mod connect;
 mod data;
 mod error;
+mod founding_file;
 mod hints;
 mod local;
 mod logging;

@@ -88,6 +88,15 @@ impl Founding {
         count.try_into().unwrap_or(u32::MAX)
     }
 
+    /// Whether a replica that last served this founding may serve `other`: the same one, or a later
+    /// recovery or restore of its ledger. A rehearsal and the real ledger never admit each other.
+    pub fn admits(self, other: Self) -> bool {
+        let is_later = other.ledger == self.ledger
+            && other.generation() > self.generation()
+            && other.is_rehearsal() == self.is_rehearsal();
+        other == self || is_later
+    }
+
     /// Whether this is a copy that was restored for a drill, beside the real ledger.
     pub fn is_rehearsal(self) -> bool {
         self.incarnation & REHEARSAL_BIT != 0
@@ -138,6 +147,19 @@ impl Founding {
     /// The [`generation`](Self::generation) that a view belongs to.
     pub fn generation_of(view: View) -> u64 {
         view.0 / VIEWS_PER_GENERATION
+    }
+}
+
+impl std::str::FromStr for Founding {
+    type Err = std::num::ParseIntError;
+
+    /// The reverse of `Display`.
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (ledger, incarnation) = text.split_once('-').unwrap_or((text, "0"));
+        Ok(Self {
+            ledger: LedgerId(u64::from_str_radix(ledger, 16)?),
+            incarnation: u64::from_str_radix(incarnation, 16)?,
+        })
     }
 }
 

@@ -181,6 +181,7 @@ impl World {
     fn start(&mut self, me: ReplicaId) {
         let config = Config {
             offered: mendlog_base::Level::NEWEST,
+            expected_founding: None,
             environment: 0,
             cluster: self.setup.cluster(),
             me,

@@ -560,6 +560,9 @@ pub enum Event {
         "the ledger is now at level {0}; releases that do not offer that level can no longer run it"
     )]
     LevelRaised(Level),
+    /// This replica has cleared a cold start to serve, from the log that ends at this position.
+    #[error("nothing is left in doubt about the start from position {0}, so the cluster may serve")]
+    ColdStartCleared(Position),
     /// The operator has ended a wait.
     #[error("the operator has decided to go on, with `{}`", .0.command())]
     WaitEnded(crate::Decision),
@@ -585,6 +588,14 @@ pub enum StopReason {
         theirs: Founding,
         /// The replicas in that majority.
         peers: ReplicaSet,
+    },
+    /// The disk belongs to another founding than the one that the host expects.
+    #[error("this disk is of founding {ours}, but this replica's founding file names {expected}")]
+    Unexpected {
+        /// The founding that this disk belongs to.
+        ours: Founding,
+        /// The founding that this replica last served.
+        expected: Founding,
     },
     /// A committed entry is of a kind that only a newer version can apply.
     #[error("the entry at position {0} is of a kind that this version of mendlog does not know")]
@@ -636,6 +647,10 @@ impl StopReason {
                 "start this replica again on the same directory, with the version of mendlog that the other \
                  replicas run; its data is intact"
             }
+            Self::Unexpected { .. } => {
+                "check that the right disk is mounted. Only if this replica is meant to leave its ledger for the one \
+                 on this disk, delete the file that --founding-file names, which by default lies beside --tls-key"
+            }
             Self::Superseded(_) => {
                 "send clients to the restored cluster. Keep this directory: it may hold payments that the restore \
                  did not have. If the restore was a mistake, see \"Undoing a restore\" in docs/archive.md"
@@ -669,6 +684,7 @@ impl Event {
             Leading { .. }
                 | Following { .. }
                 | Rejoined(_)
+                | ColdStartCleared(_)
                 | Checkpointed(_)
                 | ReceiptKeyLoaded(_)
                 | HorizonMoved(_)

@@ -29,6 +29,9 @@ pub struct Config {
     pub cluster: Cluster,
     /// This replica's number in the cluster.
     pub me: ReplicaId,
+    /// The founding that this replica last served, if the host keeps that away from the data disk.
+    /// The replica then takes part only in a founding that it [admits](crate::Founding::admits).
+    pub expected_founding: Option<crate::Founding>,
     /// A digest of the settings that a copy of the cluster would not share, such as the replicas'
     /// addresses. It may change at any start.
     pub environment: u64,
@@ -955,9 +958,8 @@ pub(crate) const BASE_SEARCH_ATTEMPTS: u32 = 10;
 /// restore has replaced it, so this period bounds how long the old cluster keeps running.
 pub(crate) const BUCKET_PROBE_PERIOD: Duration = Duration::from_secs(3);
 
-/// The longest that a newly recovered cluster waits for its first probe of a bucket before it logs
-/// anything. That probe shows whether a restore had replaced the disks that were recovered.
-pub(crate) const FIRST_PROBE_WAIT: Duration = Duration::from_secs(2);
+/// How long a cold start waits for a store before the status reports that to the operator.
+pub(crate) const START_CHECK_PATIENCE: Duration = Duration::from_secs(2);
 
 /// How long a restore must wait for an answer to its roll call: one [`BUCKET_PROBE_PERIOD`], and
 /// time for the probe itself.

@@ -43,6 +43,7 @@ replica_events! {
     HorizonMoved => "HorizonMoved", "Archived history has left the ID window";
     IdWindowDiffers => "IdWindowDiffers", "The ledger's ID window is not the one that this replica was formatted with";
     LevelRaised => "LevelRaised", "The ledger has moved to a higher level, which older releases cannot run";
+    ColdStartCleared => "ColdStartCleared", "After a start of the whole cluster, nothing is left in doubt, and it may serve";
     WaitEnded => "WaitEnded", "The operator has decided to go on in spite of a doubt";
     Pruned => "Pruned", "Old history was deleted from this disk, and is now only in the archive";
     StateTransferStarted => "StateTransferStarted", "This replica is fetching a checkpoint from its peers";

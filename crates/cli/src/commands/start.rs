@@ -15,6 +15,7 @@ use mendlog_server::{
 use crate::archive::{ArchiveFlags, find_foreign_store};
 use crate::data::{self, Member};
 use crate::error::{Error, Exit, Result};
+use crate::founding_file::FoundingFile;
 use crate::logging::Logging;
 use crate::signals;
 use crate::tuning::TuningFlags;
@@ -28,7 +29,8 @@ use crate::tuning::TuningFlags;
 Examples:
   mendlog start --data /var/lib/mendlog --cluster harrowgate --replica 0 \\
       --peers a:7500,b:7500,c:7500,d:7500,e:7500,f:7500 --listen 0.0.0.0:7400 \\
-      --tls-ca ca.pem --tls-cert replica-0.pem --tls-key replica-0.key --http 127.0.0.1:7600
+      --tls-ca ca.pem --tls-cert replica-0.pem --tls-key replica-0.key --http 127.0.0.1:7600 \\
+      --archive s3://harrowgate-ledger
   mendlog start --config /etc/mendlog/replica.toml")]
 pub struct Args {
     #[command(flatten)]
@@ -58,6 +60,15 @@ pub struct Args {
     bank_metrics: bool,
     #[command(flatten)]
     archive: ArchiveFlags,
+    /// Run with TLS although no --archive is given. Nothing can then show that a start of the whole
+    /// cluster is on old disks, and the disks fill up
+    #[arg(long, env = "MENDLOG_ALLOW_NO_ARCHIVE", value_parser = clap::builder::BoolishValueParser::new())]
+    allow_no_archive: bool,
+    /// A file, not on the data disk, that names this replica's ledger. The replica writes it when it
+    /// first serves, and then refuses any other ledger [default with TLS: --tls-key, with the
+    /// extension .founding]
+    #[arg(long, value_name = "FILE", env = "MENDLOG_FOUNDING_FILE")]
+    founding_file: Option<PathBuf>,
     /// How long archived history also stays on this disk, unless room is short
     #[arg(long, value_name = "TIME", env = "MENDLOG_KEEP", default_value = "24h")]
     #[arg(value_parser = humantime::parse_duration)]
@@ -67,8 +78,8 @@ pub struct Args {
     #[arg(long, env = "MENDLOG_PRUNE_WITH_ONE_STORE", value_parser = clap::builder::BoolishValueParser::new())]
     prune_with_one_store: bool,
     /// Sign receipts with this Ed25519 key, as made by `openssl genpkey -algorithm ed25519`. Each
-    /// replica needs its own [default: a key that the replica makes beside --tls-key, or with
-    /// --insecure, in --data]
+    /// replica needs its own [default: a key that the replica makes beside --founding-file, or
+    /// with --insecure, in --data]
     #[arg(long, value_name = "FILE", env = "MENDLOG_RECEIPT_KEY")]
     receipt_key: Option<PathBuf>,
     /// Offer no level above this one, so that the ledger stays at it or is founded at it
@@ -107,7 +118,10 @@ struct SecurityFlags {
 /// Runs `mendlog start`.
 pub async fn run(args: Args) -> Result {
     let _log = args.logging.start();
-    let options = args.options()?;
+    let mut options = args.options()?;
+    args.require_archive()?;
+    let founding_file = args.founding_file()?;
+    options.config.expected_founding = founding_file.as_ref().and_then(FoundingFile::expected);
 
     let cluster = options.config.cluster.clone();
     let buckets = options.config.archive.buckets.clone();
@@ -127,6 +141,9 @@ pub async fn run(args: Args) -> Result {
 
     let archive = args.archive.clone();
     tokio::spawn(archive.remember(args.member.data.clone(), server.handle()));
+    if let Some(file) = founding_file {
+        tokio::spawn(file.keep(server.handle()));
+    }
     tokio::select! {
         () = stop => {}
         error = find_foreign_store(&buckets, server.handle()) => return Err(error),
@@ -147,6 +164,28 @@ pub async fn run(args: Args) -> Result {
 }
 
 impl Args {
+    /// Refuses to run with TLS and no archive, unless the operator has said that it is meant.
+    fn require_archive(&self) -> Result {
+        if self.security.insecure || self.allow_no_archive || !self.archive.urls()?.is_empty() {
+            return Ok(());
+        }
+        Err(Error::new("a replica with TLS needs an --archive")
+            .help("only an archive can show that a start of the whole cluster is on old disks; see docs/archive.md")
+            .help("to run without that protection, pass --allow-no-archive")
+            .exit(Exit::Usage))
+    }
+
+    fn founding_file(&self) -> Result<Option<FoundingFile>> {
+        let beside_key = self
+            .security
+            .tls_key
+            .as_ref()
+            .map(|key| key.with_extension("founding"));
+        let path = self.founding_file.clone().or(beside_key);
+        path.map(|it| FoundingFile::open(&it, &self.member.data))
+            .transpose()
+    }
+
     fn archive(&self) -> Result<ArchiveConfig> {
         let data = std::path::absolute(&self.member.data)?;
         for url in self.archive.urls()? {
@@ -169,7 +208,10 @@ impl Args {
     fn receipt_key(&self) -> ReceiptKeyFile {
         let place = match (&self.receipt_key, &self.security.tls_key) {
             (Some(path), _) => KeyPlace::Supplied(path.clone()),
-            (None, Some(tls_key)) => KeyPlace::Managed(tls_key.with_extension("receipt-key")),
+            (None, Some(tls_key)) => {
+                let beside = self.founding_file.as_ref().unwrap_or(tls_key);
+                KeyPlace::Managed(beside.with_extension("receipt-key"))
+            }
             (None, None) => KeyPlace::DataDirectory,
         };
         ReceiptKeyFile::new(place, &self.member.data, self.environment())
@@ -205,6 +247,7 @@ impl Args {
             config: Config {
                 cluster,
                 me,
+                expected_founding: None,
                 environment: self.environment(),
                 tuning: mendlog_replica::Tuning {
                     prunes_with_one_store: self.prune_with_one_store || self.security.insecure,

@@ -9,11 +9,6 @@
 //! |---|---|
 //! | A hole before the supposed end | The hole is uploaded, and the status shows the lag meanwhile |
 //! | Blocks that differ from the committed log, or go beyond the cluster's | The bucket is reported as `forked` |
-//! | Blocks that continue the log from which the whole cluster has just started | The disks may be old copies, so payments are refused and nothing is uploaded |
-//! | Blocks that part from that log after the commit point that was known then | The same. The real cluster may have dropped the uncommitted end that this one has kept |
-//!
-//! The last two cannot be told apart from a copy of the cluster that wrote to the bucket while the
-//! real one was stopped. Only the operator knows which it is.
 
 use std::ops::Range;
 
@@ -22,11 +17,10 @@ use mendlog_base::{Hash, Instant};
 use mendlog_state::SegmentIndex;
 use mendlog_store::{Address, LogBlock, Store};
 
-use super::{ColdStart, ReplicaContext};
+use super::ReplicaContext;
 use crate::cluster::gossip::Peers;
 use crate::config::{
-    BUCKET_PROBE_PERIOD, COLD_START_LOOKS, FOREIGN_OBJECTS_TO_READ, LOG_AHEAD_SETTLE,
-    LOG_RELIST_PERIOD,
+    BUCKET_PROBE_PERIOD, FOREIGN_OBJECTS_TO_READ, LOG_AHEAD_SETTLE, LOG_RELIST_PERIOD,
 };
 use crate::context::Context;
 use crate::log::Log;
@@ -49,26 +43,6 @@ pub(super) struct LogAudit {
     beyond: Option<(u64, Instant)>,
     /// Whether `beyond` has stood for long enough that this replica is not merely lagging.
     is_ahead: bool,
-    /// Whether the bucket has ever been found to have nothing beyond the cluster's log.
-    was_within: bool,
-    /// The cold start that has been compared with the bucket.
-    compared_start: Option<ColdStart>,
-    /// The bucket's blocks that continue `compared_start`, and are not known to be this cluster's.
-    successors: Vec<Hash>,
-    compared_at: Instant,
-    is_continued: bool,
-    parting: Parting,
-}
-
-/// Whether a bucket has a log that parts from the uncommitted end of the cold start's log.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Parting {
-    #[default]
-    None,
-    /// It may have. That can be told once this replica has committed that end.
-    Undecided,
-    /// It has another block at this index, with the same parent.
-    At(u64),
 }
 
 /// What an audit's job needs.
@@ -84,9 +58,6 @@ pub(super) struct AuditRequest {
     is_trusted: bool,
     /// Whether to record in the bucket that it holds two logs, if it does.
     may_record: bool,
-    cold_start: Option<ColdStart>,
-    /// See [`ColdStart::uncommitted`].
-    uncommitted: Range<u64>,
 }
 
 /// What an audit found.
@@ -98,49 +69,19 @@ pub(super) struct Audited {
     /// Whether the bucket holds two logs, or `None` if this audit could not tell.
     has_two_logs: Option<bool>,
     beyond: Option<u64>,
-    successors: Option<(ColdStart, Vec<Hash>)>,
-    parting: Parting,
-    /// How many blocks this replica had committed when the audit began.
-    committed: u64,
 }
 
 /// Where to find the hashes of this replica's committed blocks.
-struct OwnHashes {
+pub(super) struct OwnHashes {
     segments: Vec<SegmentIndex>,
     tail_start: u64,
     tail: Vec<Option<Hash>>,
 }
 
 impl LogAudit {
-    /// Whether uploads may begin: the bucket's log has been compared with this replica's, and gives
-    /// no reason to think that the disks are old copies.
-    pub fn allows_uploads(&self, replica: ReplicaContext) -> bool {
+    /// Whether the bucket's log has been compared with this replica's, so that uploads may begin.
+    pub fn has_run(&self) -> bool {
         self.has_run
-            && self.has_compared(replica.cold_start)
-            && self.successors.is_empty()
-            && self.parting == Parting::None
-    }
-
-    /// Whether the bucket has gone beyond the cluster's log ever since the first audit. Until that
-    /// has settled, a replica that joined just after a cold start must not call the bucket fit.
-    /// Its word would lift the halt of those that took part.
-    pub fn may_be_ahead(&self) -> bool {
-        self.beyond.is_some() && !self.was_within
-    }
-
-    /// Whether the bucket has been compared with the log from which the cluster started, if it
-    /// started with this process.
-    pub fn has_compared(&self, cold_start: Option<ColdStart>) -> bool {
-        cold_start.is_none() || self.compared_start == cold_start
-    }
-
-    /// The length at which the bucket continues the log from which the cluster started, with
-    /// entries that the cluster does not have.
-    pub fn continued_from(&self) -> Option<u64> {
-        match self.parting {
-            Parting::At(index) => Some(index),
-            _ => (self.compared_start.filter(|_| self.is_continued)).map(|start| start.blocks),
-        }
     }
 
     /// The start of the first hole in the bucket's log, and when it was noticed.
@@ -152,7 +93,7 @@ impl LogAudit {
     pub fn outage(&self) -> Option<Outage> {
         let detail = if self.has_two_logs {
             "it holds two different logs, so a copy of the cluster has written to it"
-        } else if self.is_ahead || self.continued_from().is_some() {
+        } else if self.is_ahead {
             "it holds entries that this cluster does not have"
         } else {
             return None;
@@ -173,24 +114,9 @@ impl LogAudit {
                     .is_some_and(|it| it == cx.me || cx.now - since >= LOG_AHEAD_SETTLE)
         };
         self.beyond.take_if(|&mut (end, _)| end <= reach);
-        self.was_within |= self.has_run && self.beyond.is_none();
         self.is_ahead = self
             .beyond
             .is_some_and(|(_, since)| self.is_ahead || is_settled(since));
-
-        let Some(start) = self.compared_start else {
-            return;
-        };
-        if replica.log.commit().blocks <= start.blocks {
-            self.is_continued |= reach <= start.blocks && is_settled(self.compared_at);
-        } else if let Some(own) = replica.log.tail().name(start.blocks) {
-            self.successors.retain(|&hash| hash != own.hash);
-            self.is_continued = true;
-        } else if !self.is_continued {
-            // The hash has left memory, so the next audit looks it up.
-            self.compared_start.take_if(|_| !self.successors.is_empty());
-        }
-        self.is_continued &= !self.successors.is_empty();
     }
 
     /// The audit that is due, if any. `marked` is the end of the newest epoch that has a marker in
@@ -203,14 +129,7 @@ impl LogAudit {
         marked: u64,
         supposed_end: u64,
     ) -> Option<AuditRequest> {
-        let cold_start = replica
-            .cold_start
-            .filter(|&start| self.compared_start != Some(start));
-        let uncommitted = replica.cold_start.map_or(0..0, ColdStart::uncommitted);
-        let can_decide =
-            self.parting == Parting::Undecided && replica.log.commit().blocks >= uncommitted.end;
-        let is_due = cx.now >= self.due_at || cold_start.is_some() || can_decide;
-        if !is_due || !replica.checkpoints.knows_tail() {
+        if cx.now < self.due_at || !replica.checkpoints.knows_tail() {
             return None;
         }
         let is_relist = cx.now >= self.relist_at;
@@ -218,18 +137,15 @@ impl LogAudit {
         if !is_relist {
             from = from.max(self.checked);
         }
-        let first_hash = cold_start.map_or(from, |start| from.min(start.blocks));
         Some(AuditRequest {
             id,
-            own: OwnHashes::from(replica, first_hash.saturating_sub(1)),
+            own: OwnHashes::from(replica, from.saturating_sub(1)),
             supposed: from..supposed_end,
             marked,
             reach: reach(cx, replica.log, replica.peers),
             is_relist,
             is_trusted: replica.is_trusted,
-            may_record: self.allows_uploads(replica) && self.has_two_logs,
-            cold_start,
-            uncommitted,
+            may_record: replica.is_trusted && self.has_two_logs,
         })
     }
 
@@ -252,16 +168,6 @@ impl LogAudit {
         self.beyond = audited
             .beyond
             .map(|end| self.beyond.unwrap_or((end, cx.now)));
-        if !matches!(self.parting, Parting::At(_)) {
-            self.parting = audited.parting;
-        }
-        if let Some((start, successors)) = &audited.successors {
-            self.compared_start = Some(*start);
-            self.compared_at = cx.now;
-            self.successors.clone_from(successors);
-            // If the cluster had a block of its own there, the audit has already left that one out.
-            self.is_continued = audited.committed > start.blocks && !successors.is_empty();
-        }
     }
 }
 
@@ -277,7 +183,7 @@ pub(super) fn reach(cx: &Context, log: &Log, peers: &Peers) -> u64 {
 
 impl OwnHashes {
     /// The committed log from block `first` on.
-    fn from(replica: ReplicaContext, first: u64) -> Self {
+    pub fn from(replica: ReplicaContext, first: u64) -> Self {
         let history = replica.checkpoints.history();
         let tail = replica.log.tail();
         let end = replica.log.commit().blocks;
@@ -296,7 +202,7 @@ impl OwnHashes {
     }
 
     /// A block's hash, or `None` if the block is not committed or its hash cannot be read.
-    fn get(&self, store: &Store, index: u64) -> Option<Hash> {
+    pub fn get(&self, store: &Store, index: u64) -> Option<Hash> {
         if let Some(nth) = index.checked_sub(self.tail_start) {
             return *self.tail.get(nth as usize)?;
         }
@@ -319,7 +225,6 @@ impl AuditRequest {
         let mut different = Vec::new();
         let mut beyond = Vec::new();
         let mut crossing = Vec::new();
-        let mut doubtful = Vec::new();
         for ListedLog {
             object,
             shared_blocks,
@@ -336,11 +241,6 @@ impl AuditRequest {
             };
             if shared_blocks.is_none() && blocks.contains(&self.own.end()) {
                 crossing.push(object.clone());
-            }
-            let overlap =
-                blocks.start.max(self.uncommitted.start)..blocks.end.min(self.uncommitted.end);
-            if shared_blocks.is_none() && is_own != Some(true) && !overlap.is_empty() {
-                doubtful.push(object.clone());
             }
             match is_own {
                 Some(true) => {
@@ -362,14 +262,6 @@ impl AuditRequest {
                 || self.has_other_parent(store, archive, &crossing)?);
         let has_two_logs = self.has_two_logs(archive, is_different)?;
         let beyond = first_genuine(archive, &beyond)?;
-        let parting = match different.is_empty() && beyond.is_none() {
-            true => Parting::None,
-            false => self.parting(store, archive, &doubtful)?,
-        };
-        let successors = match self.cold_start {
-            Some(start) => Some((start, self.successors(store, archive, start)?)),
-            None => None,
-        };
         archive.expect_bucket(self.id)?;
         let committed = self.supposed.start..self.supposed.end.min(self.own.end());
         Ok(Audited {
@@ -377,37 +269,7 @@ impl AuditRequest {
             holes: holes(committed, &covered),
             has_two_logs,
             beyond: beyond.map(|object| object.blocks.end),
-            successors,
-            parting,
-            committed: self.own.end(),
         })
-    }
-
-    /// Looks in `objects` for a log that parts from the uncommitted end of the cold start's log.
-    fn parting(
-        &self,
-        store: &Store,
-        archive: &Archive,
-        objects: &[Object],
-    ) -> Result<Parting, Outage> {
-        if !objects.is_empty() && self.own.end() < self.uncommitted.end {
-            return Ok(Parting::Undecided);
-        }
-        for object in objects.iter().take(FOREIGN_OBJECTS_TO_READ) {
-            for block in archive.blocks_within(object, self.uncommitted.clone())? {
-                let Address::Log(index @ 1..) = block.address() else {
-                    continue;
-                };
-                let own = |index| self.own.get(store, index);
-                if self.uncommitted.contains(&index)
-                    && own(index - 1) == Some(block.parent())
-                    && own(index).is_some_and(|it| it != block.hash())
-                {
-                    return Ok(Parting::At(index));
-                }
-            }
-        }
-        Ok(Parting::None)
     }
 
     /// Whether the block just after the committed log follows another log, in any of `objects`.
@@ -444,25 +306,6 @@ impl AuditRequest {
             return Ok(None);
         }
         Ok(Some(archive.forked_from()?.is_some()))
-    }
-
-    /// The bucket's blocks that continue `start`, other than this replica's own.
-    fn successors(
-        &self,
-        store: &Store,
-        archive: &Archive,
-        start: ColdStart,
-    ) -> Result<Vec<Hash>, Outage> {
-        let own = self.own.get(store, start.blocks);
-        if own.is_none() && self.own.end() > start.blocks {
-            return Ok(Vec::new());
-        }
-        let mut hashes = Vec::new();
-        for _ in 0..COLD_START_LOOKS {
-            hashes.extend(archive.blocks_at(start.blocks, start.hash)?);
-        }
-        hashes.retain(|&hash| Some(hash) != own);
-        Ok(hashes)
     }
 }
 

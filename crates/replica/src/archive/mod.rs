@@ -16,7 +16,7 @@
 //! | Module | Purpose |
 //! |---|---|
 //! | `target` | Tracks one bucket's health, and drives the modules below for it |
-//! | `first_look` | Asks the buckets, while the replica starts, whether its cluster may run |
+//! | `start_check` | Asks the buckets, after a cold start, whether they contradict its log |
 //! | `probe` | Checks which ledger a bucket belongs to, and lists what is new in it |
 //! | `succession` | Finds out whether a restore has replaced this cluster |
 //! | `log_upload` | Uploads the committed log, a few times a second |
@@ -40,7 +40,6 @@
 mod backlog;
 mod base_finder;
 mod epoch_markers;
-mod first_look;
 mod inventory;
 mod log_audit;
 mod log_upload;
@@ -52,40 +51,38 @@ mod prune;
 mod recompute;
 mod recorded;
 mod removal;
+mod start_check;
 mod succession;
 mod target;
 mod task;
 mod turns;
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_archive::{Archive, BucketId, Identity, Miss, Reader};
-use mendlog_base::{Hash, Head, Instant, Level, ReplicaId, ReplicaSet, View};
-use mendlog_ledger::{Control, RecordStore, StoreSet};
+use mendlog_base::{Hash, Head, Instant, Level, ReplicaId};
+use mendlog_ledger::{Control, RecordStore, StoreName, StoreSet};
 use mendlog_state::{ArchiveMarks, Checkpoint, Epoch};
 use mendlog_store::{Address, Damage, FileName, Store};
 
 use backlog::Backlog;
 use base_finder::BaseFinder;
-use first_look::{FirstLook, Looked};
 pub(crate) use prune::{Conditions, Pruner, removable};
 use recompute::{Attempt, REPLAYING, Recompute};
 use recorded::Recorded;
 use removal::Removal;
+use start_check::{Checked, StartCheck};
 use succession::Lineage;
 use target::{Outcome, Target};
 use turns::BucketIds;
 
 use crate::apply::{BaseSearch, CheckpointSet};
 use crate::cluster::gossip::Peers;
-use crate::config::{
-    ARCHIVE_REVIEW_PERIOD, FIRST_PROBE_WAIT, OLD_READ_CACHE_BLOCKS, PASS_CACHE_BLOCKS,
-};
+use crate::config::{ARCHIVE_REVIEW_PERIOD, OLD_READ_CACHE_BLOCKS, PASS_CACHE_BLOCKS};
 use crate::context::Context;
 use crate::log::Log;
-use crate::message::{ArchiveGossip, Fact, Finding};
+use crate::message::{ArchiveGossip, Verdict};
 use crate::{ArchiveConfig, ArchiveLoss, ArchiveStatus, BucketStatus, Cluster, Event, Founding};
 
 /// One replica's part in keeping the archive.
@@ -102,11 +99,8 @@ pub(crate) struct Archiver {
     /// The index of a pruned log block that has no copy left anywhere. It is remembered until the
     /// block is found or the operator accepts the loss, whatever becomes of the buckets and peers.
     lost_block: Option<u64>,
-    /// The length of the log at a cold start that some bucket has been found to continue. It is
-    /// remembered across cold starts, since whatever was logged after that one would hide it.
-    continued_from: Option<u64>,
     lineage: Lineage,
-    first_look: FirstLook,
+    start_checks: [StartCheck; ArchiveConfig::MAX_BUCKETS],
     base_finder: BaseFinder,
     recorded: Recorded,
     /// What this replica would log about the stores, if it is the primary.
@@ -141,24 +135,6 @@ struct Sources {
     store: Store,
 }
 
-/// The log from which the whole cluster started.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct ColdStart {
-    blocks: u64,
-    /// The hash of its last block. It is `None` if this is an earlier start that was remembered.
-    hash: Option<Hash>,
-    /// How many of its blocks some replica knew to be committed.
-    committed: u64,
-}
-
-impl ColdStart {
-    /// The blocks at its end that may not have been committed. An earlier start from the same disks
-    /// may have dropped them, and put others in their place.
-    fn uncommitted(self) -> Range<u64> {
-        self.committed..self.blocks
-    }
-}
-
 /// What the archiver needs to know of the rest of the replica.
 #[derive(Clone, Copy)]
 pub(crate) struct ReplicaContext<'a> {
@@ -166,8 +142,8 @@ pub(crate) struct ReplicaContext<'a> {
     pub checkpoints: &'a CheckpointSet,
     pub peers: &'a Peers,
     pub primary: Option<ReplicaId>,
-    /// Whether this replica counts in quorums, and its log has been shown not to have forked from
-    /// the cluster's. Until both are true, it writes nothing to a bucket.
+    /// Whether this replica counts in quorums, its log has been shown not to have forked from the
+    /// cluster's, and its view is cleared to serve. Until then, it writes nothing to a bucket.
     pub is_trusted: bool,
     /// Whether the log holds everything that was committed before the present view.
     pub has_whole_log: bool,
@@ -175,8 +151,10 @@ pub(crate) struct ReplicaContext<'a> {
     pub follows_lossy_recovery: bool,
     /// How far the log has been applied, if the state machine is loaded.
     pub applied: Option<Head>,
-    /// The log from which the cluster started, if the whole cluster started with this process.
-    pub cold_start: Option<ColdStart>,
+    /// The log that the present view started from, until the view is cleared to serve.
+    pub uncleared_start: Option<Head>,
+    /// Whether enough of that log has been applied to compare the buckets with it.
+    pub can_judge_start: bool,
     /// Whether the prune floor would rise, if the next epoch had been rechecked.
     pub would_prune: bool,
     /// Whether the cluster would serve as it should with this replica's state machine closed.
@@ -219,8 +197,8 @@ pub(crate) struct ArchiveJob(JobResult);
 enum JobResult {
     /// The job used the bucket with this index in the configuration.
     Target(usize, Outcome),
-    /// The job was part of the first look at the bucket with this index.
-    Look(usize, Looked),
+    /// The job compared the bucket with this index with the log of a cold start.
+    Checked(usize, Checked),
     Recompute(Attempt),
     Base(BaseSearch, Result<Option<Checkpoint>, Miss>),
 }
@@ -246,9 +224,8 @@ impl Archiver {
             removal: Removal::default(),
             recompute: Recompute::default(),
             lost_block: None,
-            continued_from: None,
             lineage: Lineage::default(),
-            first_look: FirstLook::default(),
+            start_checks: Default::default(),
             base_finder: BaseFinder::default(),
             recorded: Recorded::default(),
             store_change: None,
@@ -257,83 +234,16 @@ impl Archiver {
         }
     }
 
-    /// Begins the [`first_look`] at each bucket, if the disk holds a ledger. `end` is the end of the
-    /// disk's log.
-    pub fn begin_first_look(&self, cx: &mut Context, end: Head) {
-        let Some(founding) = cx.founding else {
-            return;
-        };
-        for (nth, bucket) in self.config.buckets.iter().cloned().enumerate() {
-            let geometry = self.cluster.geometry;
-            let archive = Archive::new(bucket, founding.ledger, founding.incarnation, geometry);
-            FirstLook::begin(cx, nth, &archive, founding, end);
-        }
-    }
-
-    /// Takes note of what a peer has found in a bucket, if this replica has one in that place.
-    pub fn on_finding(&mut self, cx: &Context, peer: ReplicaId, finding: Finding) {
-        if let Fact::Superseded {
-            lineage: Some(it),
-            unlogged_ancestor,
-        } = finding.fact
-        {
-            self.lineage.adopt(cx, it, unlogged_ancestor);
-        }
-        if usize::from(finding.bucket) < self.config.buckets.len() {
-            self.first_look.record(peer, finding);
-        }
-    }
-
-    /// Tells a peer what this replica has found. A peer that has just started has missed it.
-    pub fn tell_findings(&self, cx: &mut Context, peer: ReplicaId) {
-        self.first_look.tell(cx, ReplicaSet::NONE.with(peer));
-    }
-
-    /// If the first look has shown that a restore has replaced this cluster, tells the peers, and
-    /// returns the new incarnation.
-    pub fn announce_replacement(&mut self, cx: &mut Context) -> Option<u64> {
-        let (nth, by) = self.replacement(cx)?;
-        self.announce_superseded(cx, nth);
-        Some(by)
-    }
-
-    fn announce_superseded(&mut self, cx: &mut Context, nth: usize) {
-        let bucket = nth as u8;
-        let fact = Fact::Superseded {
-            lineage: self.lineage.get(),
-            unlogged_ancestor: self.lineage.unlogged_ancestor,
-        };
-        self.first_look.announce(cx, Finding { bucket, fact });
-    }
-
-    fn replacement(&self, cx: &Context) -> Option<(usize, u64)> {
-        self.first_look.replacement(cx.founding?, &self.lineage)
-    }
-
-    /// A replica that has found that a restore has replaced this cluster, unless this replica's own
-    /// bucket has said otherwise since it started.
-    pub fn said_replaced_by(&self, cx: &Context) -> Option<ReplicaId> {
-        let has_answered = |nth: usize| {
-            self.first_look.has_answered(nth) && self.lineage.get().is_some()
-                || self.targets().get(nth).is_some_and(Target::knows_standing)
-        };
-        let mut finders = self.first_look.superseded();
-        let peer = finders.find(|&(_, nth)| !has_answered(nth)).map(|it| it.0);
-        self.replacement(cx).map(|_| cx.me).or(peer)
-    }
-
-    /// Whether some replica's first look has found that a bucket continues the log of the cold
-    /// start, and no audit has found otherwise.
-    pub fn doubts_start(
-        &self,
-        cx: &Context,
-        start: Option<ColdStart>,
-        log: &Log,
-        peers: &Peers,
-    ) -> bool {
-        let reach = || log_audit::reach(cx, log, peers);
-        start.is_some_and(|start| self.first_look.continues(start, log, reach))
-            && !peers.gossip(cx).any(|it| it.1.archive.misses_nothing())
+    /// The name of each bucket, with its answer about the log that the view started from.
+    pub fn verdicts(&self, start: Head) -> Vec<(String, Verdict)> {
+        let names = self
+            .config
+            .buckets
+            .iter()
+            .map(|it| StoreName::of(it.name()).to_string());
+        names
+            .zip(self.start_checks.iter().map(|it| it.verdict(start)))
+            .collect()
     }
 
     /// Whether there is an archive.
@@ -396,33 +306,6 @@ impl Archiver {
         self.lost_block = lost_block.filter(|_| self.is_configured());
     }
 
-    /// The length of the log at a cold start that some bucket continues, for the superblock.
-    pub fn continued_from(&self) -> Option<u64> {
-        self.continued_from
-    }
-
-    /// Takes up what the superblock records of [`Self::continued_from`]. It counts until this
-    /// replica joins a cluster that is running, or finds no such log in any bucket.
-    pub fn resume_continued_from(&mut self, blocks: Option<u64>) {
-        self.continued_from = blocks.filter(|_| self.is_configured());
-    }
-
-    /// What to compare the buckets with, given that the whole cluster is starting from `start`, of
-    /// which `committed` blocks are known to be committed.
-    pub fn cold_start(&self, start: Head, committed: u64) -> ColdStart {
-        ColdStart {
-            blocks: self.continued_from.unwrap_or(start.blocks),
-            committed: self.continued_from.unwrap_or(committed),
-            hash: self.continued_from.is_none().then_some(start.hash),
-        }
-    }
-
-    /// Whether some bucket holds entries that this cluster does not have.
-    pub fn has_other_log(&self) -> bool {
-        let mut audits = self.targets().iter().map(Target::audit);
-        self.continued_from.is_some() || audits.any(|it| it.outage().is_some())
-    }
-
     /// What to tell the operator about an archived index that has no intact copy, unless entries
     /// are lost too, or else about the stores.
     pub fn warning(&self) -> Option<String> {
@@ -474,17 +357,6 @@ impl Archiver {
         self.removal
             .on_listed(files, checkpoints, cx.store.geometry());
         self.review_at = cx.now;
-    }
-
-    /// The name of a bucket that continues the log from which the cluster started, with entries
-    /// that the cluster does not have. Writes are refused, since the disks may be old copies.
-    pub fn continued_in(&self) -> Option<&str> {
-        let target = self
-            .targets()
-            .iter()
-            .find(|it| it.audit().continued_from().is_some());
-        let name = target.map_or("the archive", |it| it.archive().bucket().name());
-        self.continued_from.map(|_| name)
     }
 
     /// The `Archived` entry that a primary should log, if more epochs have been verified in the
@@ -550,9 +422,12 @@ impl Archiver {
         if std::mem::replace(&mut self.was_trusted, replica.is_trusted) != replica.is_trusted {
             self.review_at = cx.now;
         }
-        self.review_first_look(cx, replica);
         let was_known = self.lineage.get().is_some();
-        self.lineage.observe(cx, founding, replica);
+        self.lineage.observe(founding, replica);
+        let targets = self.connected.iter().flat_map(|it| &it.targets);
+        for (nth, (check, target)) in self.start_checks.iter_mut().zip(targets).enumerate() {
+            check.poll(cx, replica, nth, target.archive(), &self.lineage);
+        }
         if self.lineage.get().is_some() == was_known && !cx.due(self.review_at) {
             return;
         }
@@ -584,7 +459,6 @@ impl Archiver {
         self.recompute
             .poll(cx, replica, &self.config, reader, can_upload);
         self.review_loss(cx, replica, lost_block);
-        self.review_cold_start(replica);
         self.review_removal(cx, replica);
         self.review_stores(cx, replica);
     }
@@ -616,34 +490,6 @@ impl Archiver {
         self.store_warning = absent
             .or_else(|| self.targets().iter().find_map(|it| it.warning(cx)))
             .or(too_few.map(String::from));
-    }
-
-    /// Acts on a first look that has found the log of the cold start to be continued. A backup may
-    /// only be lagging, so it waits until it has committed another block in that place.
-    fn review_first_look(&mut self, cx: &Context, replica: ReplicaContext) {
-        let targets = self.connected.as_ref().map_or(&[][..], |it| &it.targets);
-        let is_sound = |it: &Target| replica.is_trusted && it.audit().allows_uploads(replica);
-        self.first_look
-            .forget_successors(|nth| targets.get(nth).is_some_and(is_sound));
-        let has_own_next = (replica.cold_start)
-            .is_some_and(|start| self.first_look.note_own_next(start, replica.log));
-        if (has_own_next || replica.primary == Some(cx.me))
-            && self.doubts_start(cx, replica.cold_start, replica.log, replica.peers)
-        {
-            self.continued_from = replica.cold_start.map(|start| start.blocks);
-        }
-    }
-
-    /// Records that a bucket continues the log of the cold start, or forgets that one did.
-    fn review_cold_start(&mut self, replica: ReplicaContext) {
-        let mut audits = self.targets().iter().map(Target::audit);
-        if replica.cold_start.is_none() {
-            self.continued_from.take_if(|_| replica.is_trusted);
-        } else if let Some(blocks) = audits.clone().find_map(|it| it.continued_from()) {
-            self.continued_from = Some(blocks);
-        } else if audits.all(|it| it.allows_uploads(replica)) {
-            self.continued_from = None;
-        }
     }
 
     /// Records the log block that the passes have `found` to be lost, if any, and forgets a loss
@@ -678,25 +524,6 @@ impl Archiver {
         self.removal.is_next_rechecked = is_rechecked;
     }
 
-    /// Whether a primary should log nothing yet, because this is its first start after
-    /// `mendlog recover`, and a bucket has yet to say whether a restore had replaced the disks that
-    /// were recovered. A bucket that fails is not waited for, and one that hangs only for
-    /// [`FIRST_PROBE_WAIT`]. `started_in` is the log view that the disk had at the start.
-    pub fn awaits_first_probe(&self, cx: &mut Context, started_in: View) -> bool {
-        let is_newly_recovered = |it: Founding| {
-            let is_first_start =
-                started_in <= it.first_view() || started_in == it.view_after_loss();
-            is_first_start && self.lineage.get() != Some(it.incarnation)
-        };
-        if !cx.founding.is_some_and(is_newly_recovered) {
-            return false;
-        }
-        let is_awaited = |target: &Target| !target.knows_standing() && !target.is_failing();
-        let since = self.lineage.known_since();
-        self.targets().iter().any(is_awaited)
-            && since.is_none_or(|since| !cx.due(since + FIRST_PROBE_WAIT))
-    }
-
     /// Handles the result of one of the archiver's jobs.
     pub fn on_finished(
         &mut self,
@@ -707,9 +534,10 @@ impl Archiver {
         self.review_at = cx.now;
         let (target, outcome) = match job.0 {
             JobResult::Target(target, outcome) => (target, outcome),
-            JobResult::Look(nth, looked) => {
-                self.first_look.on_looked(cx, nth, looked);
-                return None;
+            JobResult::Checked(nth, checked) => {
+                return self.start_checks[nth]
+                    .on_checked(checked)
+                    .map(Discovery::Superseded);
             }
             JobResult::Base(search, result) => {
                 self.base_finder.on_finished(cx, search, result);
@@ -726,11 +554,7 @@ impl Archiver {
         let part_blocks = mendlog_archive::part_blocks(cx.store.geometry());
         self.lost_block
             .take_if(|&mut index| outcome.has_found(Address::Log(index), part_blocks));
-        let discovery = self.connected.as_mut()?.targets[target].on_finished(cx, outcome);
-        if let Some(Discovery::Superseded(_)) = discovery {
-            self.announce_superseded(cx, target);
-        }
-        discovery
+        self.connected.as_mut()?.targets[target].on_finished(cx, outcome)
     }
 
     /// The archive's part of this replica's gossip.

@@ -9,17 +9,14 @@
 //! count, since they have told no other cluster to stop. Their incarnation numbers show which they are.
 
 use mendlog_archive::{Archive, Incarnation, Outage, Roster};
-use mendlog_base::Instant;
 
 use super::ReplicaContext;
 use crate::Founding;
-use crate::context::Context;
 
 /// Works out this replica's lineage from its log.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Lineage {
-    /// The lineage, and when it became known.
-    known: Option<(u64, Instant)>,
+    known: Option<u64>,
     /// The length of a log that has every `Restored` entry. An earlier state could show a lineage
     /// that has since been rightly superseded.
     whole_at: Option<u64>,
@@ -31,7 +28,7 @@ pub(super) struct Lineage {
 
 impl Lineage {
     /// Learns the lineage, if enough of the log has been applied.
-    pub fn observe(&mut self, cx: &Context, founding: Founding, replica: ReplicaContext) {
+    pub fn observe(&mut self, founding: Founding, replica: ReplicaContext) {
         if self.known.is_some() {
             return;
         }
@@ -47,30 +44,17 @@ impl Lineage {
             .zip(self.whole_at)
             .is_some_and(|(it, end)| it.blocks >= end);
         if last == founding.incarnation && replica.follows_lossy_recovery {
-            self.known = Some((previous, cx.now));
+            self.known = Some(previous);
         } else if logged == founding.incarnation || is_whole {
-            self.known = Some((last, cx.now));
+            self.known = Some(last);
             self.unlogged_ancestor = state_machine.and_then(|it| it.stats().unlogged_ancestor);
             self.passed_over = state_machine.map_or(Vec::new(), |it| it.stats().passed_over);
         }
     }
 
-    /// Takes the lineage from a peer of the same incarnation, which has read it in the same log.
-    pub fn adopt(&mut self, cx: &Context, lineage: u64, unlogged_ancestor: Option<u64>) {
-        if self.known.is_none() {
-            self.known = Some((lineage, cx.now));
-            self.unlogged_ancestor = unlogged_ancestor;
-        }
-    }
-
     /// The lineage, once it is known.
     pub fn get(&self) -> Option<u64> {
-        self.known.map(|(lineage, _)| lineage)
-    }
-
-    /// When the lineage became known.
-    pub fn known_since(&self) -> Option<Instant> {
-        self.known.map(|(_, since)| since)
+        self.known
     }
 }
 
@@ -87,7 +71,7 @@ pub(super) enum Standing {
 
 /// The incarnation that has replaced this cluster, if any has. `listed` is the ledger's incarnations
 /// in a bucket, and `superseded_by` gives what the bucket says has replaced one of them.
-pub(super) fn replacement<E>(
+fn replacement<E>(
     listed: &[Incarnation],
     founding: Founding,
     lineage: Option<u64>,

@@ -259,11 +259,6 @@ impl Target {
         !self.is_unreadable && (markers.uploaded() > 0 || markers.has_later(u32::MAX))
     }
 
-    /// What the audits of this bucket's log have shown.
-    pub fn audit(&self) -> &LogAudit {
-        &self.audit
-    }
-
     /// Whether calls to this bucket are failing.
     pub fn is_failing(&self) -> bool {
         matches!(self.health, BucketHealth::Failing(_))
@@ -361,8 +356,7 @@ impl Target {
             && replica.checkpoints.gap.is_none()
             && self.health == BucketHealth::Healthy
             && self.writes.count == 0
-            && self.audit.allows_uploads(replica)
-            && !self.audit.may_be_ahead()
+            && self.audit.has_run()
             && !self.log.is_overdue(cx);
         let bucket_peers = BucketPeers::of(cx, replica, ids, self.nth, self.is_fit);
         self.rechecks.rank = (ids[0] != ids[1])
@@ -378,7 +372,7 @@ impl Target {
             return;
         };
         self.poll_audit(cx, replica, id);
-        if may_write && self.audit.allows_uploads(replica) {
+        if may_write && self.audit.has_run() {
             self.poll_log(cx, replica, backlog, id, &bucket_peers);
             self.poll_passes(cx, replica, sources, id, &bucket_peers);
         } else if self.health == BucketHealth::Healthy {

@@ -8,6 +8,7 @@
 //! | Proposed | Every peer has recorded the same proposal, or one is already a member of it | Becomes a founding member |
 //! | Anything but member | Enough peers to rebuild from are members of one founding | Joins that founding, and counts as empty |
 //! | Member | A majority belongs to another founding, and too few to its own | Stops, having written nothing |
+//! | A founding that the expected one does not admit | | Stops, having sent and written nothing |
 //! | Anything | Enough peers to deny it a majority are at a level that it does not offer | Stops (rule 18) |
 //!
 //! Founding a cluster needs every replica. So if replicas are formatted by mistake, a single
@@ -97,6 +98,8 @@ pub(crate) struct Founder {
     /// The ledger and founding that the log blocks on this disk belong to, as read from the blocks.
     /// This is used only if the disk has no superblock.
     logged: LogOrigin,
+    /// See [`Config::expected_founding`](crate::Config::expected_founding).
+    expected: Option<Founding>,
     peers: [Peer; ReplicaId::LIMIT as usize],
     /// Whether the replica has left standby, and takes part in the protocol.
     running: bool,
@@ -110,10 +113,11 @@ pub(crate) struct Founder {
 impl Founder {
     /// Creates the state for a replica that starts on standby. If the disk has no superblock,
     /// `logged` says which ledger its log belongs to. Otherwise `logged` is the default value.
-    pub fn new(membership: Membership, logged: LogOrigin) -> Self {
+    pub fn new(membership: Membership, logged: LogOrigin, expected: Option<Founding>) -> Self {
         Self {
             membership,
             logged,
+            expected,
             peers: Default::default(),
             running: false,
             announced: None,
@@ -261,6 +265,16 @@ impl Founder {
         recorded: Membership,
         empty: bool,
     ) -> Option<Decision> {
+        if let Some((expected, ours)) = self.expected.zip(self.membership.founding())
+            && !expected.admits(ours)
+        {
+            return Some(Decision::Stop(StopReason::Unexpected { ours, expected }));
+        }
+        // A replica that has served a ledger founds no other, however its disk was formatted.
+        let empty = empty
+            || self
+                .expected
+                .is_some_and(|it| self.membership != Membership::Proposed(it));
         let claim = match recorded {
             Membership::Member(founding) => Claim::Member(founding),
             _ if empty => Claim::Empty,
@@ -366,6 +380,13 @@ impl Founder {
                  newly formatted, and too few others count for them to rebuild; {advice}give them their own disks back"
             ));
         }
+        if let Some(expected) = self.expected {
+            return Some(format!(
+                "no replica in touch holds a ledger, but this one's founding file names founding {expected}; check \
+                 --data, mount the disks and start the others; only if that ledger is given up for good, delete \
+                 every replica's founding file"
+            ));
+        }
         let empty: ReplicaSet = self
             .claiming(cx, Claim::Empty)
             .iter()
@@ -413,6 +434,7 @@ impl Founder {
     /// that must rebuild.
     fn founding_to_join(&self, cx: &Context) -> Option<(Founding, bool)> {
         if let Membership::Proposed(proposal) = self.membership
+            && !self.excludes(proposal)
             && (self.claiming(cx, Claim::Proposed(proposal)) == cx.peers()
                 || !self.claiming(cx, Claim::Member(proposal)).is_empty())
         {
@@ -475,7 +497,8 @@ impl Founder {
             ledger: self.logged.ledger(),
             incarnation: 0,
         };
-        let ours = self.membership.founding().unwrap_or(logged);
+        let expected = self.expected.filter(|it| !it.admits(theirs));
+        let ours = self.membership.founding().or(expected).unwrap_or(logged);
         cx.due(since + cx.tuning.foreign_majority_timeout())
             .then_some(StopReason::Foreign {
                 ours,
@@ -488,7 +511,10 @@ impl Founder {
     fn excludes(&self, founding: Founding) -> bool {
         match self.membership {
             Membership::Member(ours) => ours != founding,
-            _ => self.logged.excludes(founding),
+            _ => {
+                self.logged.excludes(founding)
+                    || self.expected.is_some_and(|it| !it.admits(founding))
+            }
         }
     }
 

@@ -7,6 +7,7 @@
 //! The encoding of every message is frozen, and `golden_tests` pins its bytes. To send something
 //! new, add a variant to [`Body`] with the next tag, and give its wire version in [`Body::since`].
 
+mod clearance;
 mod finding;
 mod gossip;
 mod version;
@@ -24,7 +25,10 @@ use mendlog_store::{Batch, Block, BlockRef, ClusterId};
 use mendlog_vsr::{BootId, Lineage, Report, Stalemate};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub(crate) use finding::{Fact, Finding};
+pub(crate) use clearance::{Clearance, ElectionId, Verdict};
+#[cfg(test)]
+pub(crate) use finding::Fact;
+pub(crate) use finding::Finding;
 pub(crate) use gossip::{
     Alarms, ArchiveGossip, BucketGossip, ClockSample, Gossip, LogEnd, Ping, WantedTimeouts,
 };
@@ -146,7 +150,7 @@ pub(crate) enum Body {
 
     /// A lower bound on the time that the sender remembers, and that the clocks no longer give.
     KnownTime { earliest: Timestamp } = 21,
-    /// What the sender has found in a store, which may mean that the cluster must not run.
+    /// Only the previous release sends this, and it is ignored.
     FirstLook(Finding) = 20,
 
     /// How the sender has divided a tight ID window, for a peer that has restarted since.
@@ -162,9 +166,15 @@ pub(crate) enum Body {
     /// To the primary: how many blocks the sender's superblock says are committed.
     CommitRecorded { blocks: u64 } = 31,
 
-    /// The first view in which the sender's process served. If it voted in a later one, that was no
-    /// cold start.
+    /// Only the previous release sends this, and it is ignored.
     ServingSince { view: View } = 35,
+
+    /// Whether the sender's view is cleared to serve, and what the sender knows that bears on that.
+    Clearance {
+        /// How often the sender's account has changed, so that a late message can be told from a new one.
+        changes: u64,
+        account: Box<Clearance>,
+    } = 50,
 
     /// A `DoViewChange` with its sender's lineage, or a `Heartbeat` with its view's.
     WithLineage(Box<(mendlog_vsr::Message, Lineage)>) = 60,
@@ -176,6 +186,7 @@ impl Body {
     /// The oldest wire version that this build speaks, and that has this kind of message.
     fn since(&self) -> WireVersion {
         match self {
+            Self::Clearance { .. } => WireVersion::FINALITY,
             Self::Protocol(_)
             | Self::Gossip(_)
             | Self::Forward { .. }
@@ -421,6 +432,7 @@ impl Message {
             Body::Environment(_) => "environment",
             Body::FirstLook(_) => "first-look",
             Body::ServingSince { .. } => "serving-since",
+            Body::Clearance { .. } => "clearance",
             Body::TreeRoot(_) => "tree-root",
             Body::Archived { .. } => "archived",
             Body::KnownTime { .. } => "known-time",

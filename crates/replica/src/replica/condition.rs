@@ -32,7 +32,7 @@ impl Replica {
             .rfind(|epoch| epoch.floor_after() <= checkpoints.floor);
         Status {
             view: self.node.hard_state().view,
-            role: self.role(),
+            role: self.shown_role(),
             durable: self.superblock_writer.durable().head.position,
             commit: self.log.commit().position,
             durable_commit: (self.log.commit()).min(self.superblock_writer.durable().head),
@@ -90,7 +90,7 @@ impl Replica {
             incarnation: ledger.incarnation,
             restored_at: ledger.restored_at,
             closed: ledger.closed,
-            foreign_peers: self.founder.foreign_peers(&self.cx),
+            foreign_peers: self.fencing.founder().foreign_peers(&self.cx),
             diverged_peers: self.divergence.peers(&self.cx),
             // The process exits when it sees this, and would start again without the mark.
             stopped: self.stopped.filter(|_| self.pending_mark.is_none()),
@@ -195,9 +195,6 @@ impl Replica {
                 self.fitness.on_view_active();
             }
         }
-        if self.warm_view.serving_since.is_none() && self.role() != Role::Recovering {
-            self.warm_view.serving_since = self.active;
-        }
         let cx = &self.cx;
         let full = self.health.is_full(cx);
         self.alarms = Alarms {
@@ -206,8 +203,7 @@ impl Replica {
             lost: self.repairer.summary().loss.is_some() && self.peers.detector.has_majority(cx),
             awaiting_archive: self.repairer.summary().awaiting_archive.is_some()
                 && self.peers.detector.has_majority(cx),
-            archive_lost: self.archiver.lost_block().is_some()
-                || self.cold_start.and(self.archiver.continued_in()).is_some(),
+            archive_lost: self.archiver.lost_block().is_some(),
             full,
             // If this replica's replay of the log is stuck, stop telling the peers that it is
             // recomputing a table. Otherwise they would keep waiting for it instead of recomputing
@@ -261,8 +257,7 @@ impl Replica {
         }
     }
 
-    /// Whether archived entries are lost, or the archive has entries that the cluster has lost.
-    /// While that is so, only control entries are logged.
+    /// Whether archived entries are lost. While that is so, only control entries are logged.
     ///
     /// A replica that hears of a missing block looks for it too. So the alarm counts only if more
     /// replicas raise it than can use all their buckets and miss nothing. Otherwise one replica
@@ -288,23 +283,6 @@ impl Replica {
         alarmed.len() > content.count()
     }
 
-    /// Whether a first look at a store has shown that the disks may be old copies. This stops
-    /// payments and reads until the audits have decided.
-    pub(super) fn doubts_start(&self) -> bool {
-        self.archiver
-            .doubts_start(&self.cx, self.cold_start, &self.log, &self.peers)
-    }
-
-    /// Whether writes are halted because the disks may be old copies. Reads would then be wrong.
-    pub(super) fn may_be_on_old_disks(&self) -> bool {
-        // A peer that raises this alarm and misses no block has found a later log.
-        let has_found = |it: &Gossip| it.alarms.archive_lost && it.archive.missing.is_none();
-        let is_reported = self.peers.gossip(&self.cx).any(|it| has_found(it.1));
-        (self.archiver.has_other_log() || is_reported)
-            && (self.archiver.continued_in().is_some() || self.archiver.lost_block().is_none())
-            && self.archive_loss_halts()
-    }
-
     /// Sends this replica's gossip, and updates the background I/O budget from the latest commit
     /// latency.
     fn gossip(&mut self) {
@@ -321,7 +299,7 @@ impl Replica {
         let gossip = Gossip {
             boot: self.cx.boot,
             view: self.node.hard_state().view,
-            role: self.role(),
+            role: self.gossiped_role(),
             trust_level: self.node.trust_level(),
             alarms: self.alarms,
             hears: self.peers.detector.reachable(&self.cx),
@@ -630,7 +608,7 @@ impl Replica {
         self.applier.applied().unwrap_or(Head::GENESIS)
     }
 
-    fn role(&self) -> Role {
+    pub(super) fn role(&self) -> Role {
         match self.node.active_view() {
             _ if self.stopped.is_some() => Role::Recovering,
             _ if !self.node.is_caught_up() || self.applier.applied().is_none() => Role::Recovering,

@@ -11,6 +11,7 @@ use crate::{Cluster, Config, HashSeed, Now, Tuning};
 #[test]
 fn the_hash_tables_are_seeded_with_a_secret_and_not_from_the_boot_id() {
     let config = Config {
+        expected_founding: None,
         environment: 0,
         cluster: Cluster {
             name: "test".into(),

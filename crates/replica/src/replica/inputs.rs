@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_base::ReplicaId;
 use mendlog_ledger::Request;
 use mendlog_store::{Address, NoteKind};
 use mendlog_vsr::{self as vsr, BootId, RoleInfo};
@@ -45,7 +45,7 @@ impl Replica {
                     .applier
                     .checkpoints
                     .state_machine()
-                    .filter(|_| self.node.is_caught_up());
+                    .filter(|_| self.node.is_caught_up() && self.permits.forwarding.is_ok());
                 if let Some(retry) =
                     self.frontend
                         .write(cx, token, request, state_machine, &mut self.node)
@@ -84,10 +84,7 @@ impl Replica {
                 self.environments
                     .on_claim(&mut self.cx, from, message.boot, **claim);
             }
-            if let Body::ServingSince { view } = message.body {
-                self.warm_view.hear(from, message.boot, view);
-                self.review_warm_view();
-            }
+            self.fencing.hear(&mut self.cx, from, &message);
             self.lineages.hear(from, &message);
             if let Body::Testimony(testimony) = &message.body {
                 self.lineages.on_testimony(from, message.boot, testimony);
@@ -333,11 +330,7 @@ impl Replica {
             }
             Body::Gossip(gossip) => {
                 self.clocks.on_clock_sample(cx, from, gossip.clock_sample);
-                let is_alarmed = gossip.alarms.archive_lost;
                 self.peers.on_gossip(cx, from, *gossip);
-                if is_alarmed {
-                    self.tell_serving_since(ReplicaSet::NONE.with(from));
-                }
             }
             Body::Clock {
                 sample,
@@ -429,8 +422,7 @@ impl Replica {
                         .on_pulled(cx, from, start, batches, &mut self.log);
                 }
             }
-            // `accepts` has dealt with it.
-            Body::FirstLook(_) => {}
+            Body::FirstLook(_) | Body::ServingSince { .. } => {}
             Body::TreeRoot(root) => {
                 let state_machine = self.applier.checkpoints.state_machine();
                 self.notary.on_root(cx, from, *root, state_machine);
@@ -452,7 +444,7 @@ impl Replica {
             | Body::CommitHash(_)
             | Body::Testimony(_)
             | Body::EarlierHash(_)
-            | Body::ServingSince { .. }
+            | Body::Clearance { .. }
             | Body::RecordCommit { .. }
             | Body::CommitRecorded { .. }
             | Body::Environment(_) => {}

@@ -19,7 +19,6 @@ mod trouble;
 mod unknown_entry_tests;
 mod unknown_log;
 mod unreadable;
-mod warm_view;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -41,10 +40,9 @@ use environment::Environments;
 use lineage::Lineages;
 use unknown_log::UnknownLogNote;
 use unreadable::Unreadable;
-use warm_view::WarmView;
 
 use crate::apply::{Applier, Need, ReloadAction, ReloadActions};
-use crate::archive::{Archiver, ColdStart, Pruner, ReplicaContext, removable};
+use crate::archive::{Archiver, Pruner, ReplicaContext, removable};
 use crate::budget::Budget;
 use crate::cluster::acks::AckMonitor;
 use crate::cluster::clock::Clocks;
@@ -56,11 +54,12 @@ use crate::cluster::health::Health;
 use crate::cluster::time_note::TimeNote;
 use crate::config::FETCH_STALL_STEPS;
 use crate::context::Context;
+use crate::fencing::Fencing;
 use crate::levels::Levels;
 use crate::log::{
     Audience, BlockServer, CommitRecorder, Fetch, Log, LogPuller, Overflow, RelayPicker,
 };
-use crate::message::{Alarms, Body, Gossip};
+use crate::message::{Alarms, Gossip};
 use crate::notary::Notary;
 use crate::note::Note;
 use crate::permits::Permits;
@@ -88,7 +87,6 @@ pub struct Replica {
     /// Set while startup is waiting for an unreadable disk. Until it is cleared, all the other
     /// fields are idle placeholders.
     unreadable: Option<Unreadable>,
-    founder: Founder,
     /// What is left of the log, if this replica started as empty.
     remnants: Remnants,
     /// The ID window that was given to `mendlog format`. It is kept in the superblock.
@@ -104,8 +102,6 @@ pub struct Replica {
     deferred: VecDeque<(Instant, CallToken, Call)>,
     stopped: Option<StopReason>,
     pending_mark: Option<standby::PendingMark>,
-    /// The log view that the disk had when this process started.
-    first_log_view: View,
     node: Node,
     superblock_writer: SuperblockWriter,
     commit_recorder: CommitRecorder,
@@ -120,9 +116,7 @@ pub struct Replica {
     repairer: Repairer,
     scrubber: Scrubber,
     archiver: Archiver,
-    /// The log from which the cluster started, if the whole cluster started with this process.
-    cold_start: Option<ColdStart>,
-    warm_view: WarmView,
+    fencing: Fencing,
     pruner: Pruner,
     notary: Notary,
     budget: Budget,
@@ -194,6 +188,7 @@ impl Replica {
         let Config {
             cluster,
             me,
+            expected_founding,
             environment,
             uptime,
             tuning,
@@ -266,7 +261,7 @@ impl Replica {
         }
         let ledger = (membership.founding()).map_or(logged.ledger(), |it| it.ledger);
         let environments = Environments::open(&cx, environment, ledger, state.last_move);
-        let founder = Founder::new(membership, logged);
+        let founder = Founder::new(membership, logged, expected_founding);
         let mut replica = Self::assemble(
             cx,
             superblock_writer,
@@ -310,7 +305,6 @@ impl Replica {
         (wall, uptime): (Timestamp, Option<Uptime>),
     ) -> Self {
         let state = *superblock_writer.state();
-        archiver.begin_first_look(&mut cx, state.head);
         let (time_note, noted_time) = TimeNote::open(&cx, uptime);
         let now = Now {
             instant: cx.now,
@@ -318,7 +312,6 @@ impl Replica {
         };
         let log = Log::open(&mut cx, &state, used);
         archiver.resume_loss(state.lost_in_archive);
-        archiver.resume_continued_from(state.continued_from);
         let mut repairer = Repairer::default();
         let mut scrubber = Scrubber::new(&cx, state.hints.scrubbed);
         if let Some(loss) = state.critical.loss {
@@ -332,7 +325,6 @@ impl Replica {
             time_note,
             division_note: DivisionNote::open(&cx),
             unreadable: None,
-            founder,
             remnants: Remnants::default(),
             formatted_id_window: state.critical.id_window,
             reported_id_window: None,
@@ -343,7 +335,6 @@ impl Replica {
             deferred: VecDeque::new(),
             stopped: None,
             pending_mark: None,
-            first_log_view: state.critical.hard_state.log_view,
             node: Node::new(
                 cx.me,
                 cx.quorums,
@@ -364,8 +355,7 @@ impl Replica {
             reload_actions: ReloadActions::default(),
             repairer,
             scrubber,
-            cold_start: None,
-            warm_view: WarmView::default(),
+            fencing: Fencing::new(founder, state.continued_from),
             pruner: Pruner::new(archiver.keep()),
             archiver,
             notary,
@@ -421,6 +411,7 @@ impl Replica {
         self.poll_overflow();
         self.poll_protocol();
         self.poll_notes();
+        self.poll_fencing();
         self.poll_requests();
         self.poll_receipts();
         self.poll_background();
@@ -504,11 +495,14 @@ impl Replica {
                 .node
                 .active_view()
                 .map(|view| self.cx.quorums.owner(view)),
-            is_trusted: self.node.is_caught_up() && self.log.is_proven_unforked(),
+            is_trusted: self.node.is_caught_up()
+                && self.log.is_proven_unforked()
+                && self.fencing.is_cleared(),
             follows_lossy_recovery: crate::Founding::follows_loss(hard_state.view),
             has_whole_log: self.node.is_caught_up() && hard_state.log_view == hard_state.view,
             applied: self.applier.applied(),
-            cold_start: self.cold_start,
+            uncleared_start: self.start_to_check(),
+            can_judge_start: self.state_at_start().is_some(),
             would_prune: self.pruner.would_prune(),
             can_be_spared: self.can_be_spared(),
             rate: self.budget.archive_rate,
@@ -910,28 +904,10 @@ impl Replica {
     /// primary copies it from the batches that it fetched as a candidate.
     fn begin_install(&mut self, view: View, start: Head, installed: bool, voters: Vec<BootId>) {
         let primary = self.cx.quorums.owner(view);
-        let took_part = primary == self.cx.me || voters.contains(&self.cx.boot);
         self.abandon_overflow();
         self.overflow.begin_view(view, start);
         self.commit_recorder.on_view(&self.log, start);
-        if self.cx.counters.views == 0 || self.cold_start.is_some() && !self.node.is_caught_up() {
-            let cold_start = self.archiver.cold_start(start, self.committed_before(view));
-            // A view that this replica installed before its restart has been running since.
-            let is_rejoining = installed && self.cx.counters.views == 0;
-            // A replica that missed the view change may be joining a view that began long ago.
-            // Only the primary's gossip can rule that out.
-            let is_view_new = took_part
-                || self.cold_start.is_some()
-                || self.peers.gossip(&self.cx).any(|it| it.0 == primary);
-            let is_cold = !is_rejoining && is_view_new && self.is_nobody_serving(primary);
-            self.cold_start = is_cold.then_some(cold_start);
-            self.warm_view.doubted = is_cold.then_some((view, voters));
-            self.review_warm_view();
-        } else if took_part {
-            let peers = self.peers.gossip(&self.cx);
-            let starting = peers.filter(|it| it.1.role == Role::Recovering);
-            self.tell_serving_since(starting.map(|it| it.0).collect());
-        }
+        self.fencing.on_view(&self.cx, view, start, voters);
         let cx = &mut self.cx;
         self.applier.drop_uncommitted(self.log.commit());
         if let Some(fetch) = self.candidacy.fetch.as_ref().filter(|_| primary == cx.me) {
@@ -956,47 +932,6 @@ impl Replica {
         } else {
             cx.event(Event::Following { view, primary });
         }
-    }
-
-    /// Forgets the cold start if it has turned out to be a view change in a running cluster.
-    fn review_warm_view(&mut self) {
-        self.cold_start.take_if(|_| self.warm_view.is_proven());
-    }
-
-    /// Tells peers that may have seen a cold start how long this process has been serving, unless it
-    /// suspects old disks itself.
-    fn tell_serving_since(&mut self, peers: ReplicaSet) {
-        if let Some(view) = self.warm_view.serving_since
-            && self.archiver.is_configured()
-            && !self.alarms.archive_lost
-            && !self.doubts_start()
-        {
-            self.cx.broadcast(peers, Body::ServingSince { view });
-        }
-    }
-
-    /// How many blocks are known to have been committed before `view`. A power cut loses the last
-    /// commit point, so those that a majority holds from the newest earlier view count too.
-    fn committed_before(&self, view: View) -> u64 {
-        let peers = self.peers.gossip(&self.cx).map(|it| it.1);
-        let (log_view, head) = self.superblock_writer.durable().reported();
-        let mut ranks: Vec<_> = peers.clone().map(|it| it.rank).collect();
-        ranks.push((log_view, head.blocks));
-        ranks.retain(|it| it.0 < view);
-        ranks.sort_by(|a, b| b.cmp(a));
-        let held = ranks.get(self.cx.quorums.majority() - 1);
-        let held = held.filter(|it| it.0 == ranks[0].0).map_or(0, |it| it.1);
-        let commits = peers.map(|it| it.commit.blocks);
-        commits.fold(self.log.commit().blocks.max(held), u64::max)
-    }
-
-    /// Whether no peer that has gossiped has been in a view since it started. A vote can overtake
-    /// its sender's gossip, so this cannot wait for a majority's. A backup that has none at all may
-    /// be joining a running cluster.
-    fn is_nobody_serving(&self, primary: ReplicaId) -> bool {
-        let mut peers = self.peers.gossip(&self.cx).peekable();
-        (primary == self.cx.me || peers.peek().is_some())
-            && peers.all(|(_, gossip)| gossip.role == Role::Recovering)
     }
 
     /// Advances clients' calls: forwards writes, forms and applies batches, and runs reads.
@@ -1127,26 +1062,28 @@ impl Replica {
         let control = self
             .archiver
             .control(cx, &self.peers, &self.applier.checkpoints);
+        let control = control.filter(|_| self.permits.pruning_marks.is_ok());
         let halt = self.permits.halt().and_then(Blocked::rejection);
         if self.permits.controls.is_err() {
             match halt {
                 Some(rejection) => sequencer.refuse(cx, rejection),
                 None => sequencer.shed(cx, false),
             }
-            if self.permits.pruning_marks.is_err() || control.is_none() {
+            if control.is_none() && !self.fencing.is_acceptance_due() {
                 return;
             }
-        }
-        if self.archiver.said_replaced_by(cx).is_some() {
-            return sequencer.shed(cx, false);
-        }
-        if self.archiver.awaits_first_probe(cx, self.first_log_view) {
-            return sequencer.shed(cx, false);
         }
         // After a loss in the archive, refuse payments but still log control entries, since the
         // operator accepts the loss by submitting a control entry.
         let blocked = self.permits.payments.as_ref().err();
-        let controls_only = halt.or(blocked.and_then(Blocked::rejection));
+        // The refusal of a wait is never sent to a peer, which may not know it.
+        let standby = Rejection::Unavailable(Unavailability::Standby);
+        let refusal = |it: &Blocked| {
+            it.rejection()
+                .filter(|_| self.permits.forwarding.is_ok())
+                .unwrap_or(standby)
+        };
+        let controls_only = halt.or(blocked.map(refusal));
         let (
             RoleInfo::Primary {
                 view,
@@ -1172,6 +1109,11 @@ impl Replica {
         if let Some(round_trip) = self.node.round_trip() {
             sequencer.on_round_trip(cx, round_trip);
         }
+        let stamp = time.latest.unwrap_or(time.earliest);
+        let control = self
+            .fencing
+            .acceptance(cx.levels.in_force(), stamp)
+            .or(control);
         let window = cx.tuning.window_blocks;
         let commit = self.log.commit();
         let apply_lag = self.fitness.apply_lag(cx);
@@ -1323,7 +1265,7 @@ impl Replica {
             gap: checkpoints.gap,
             floor: checkpoints.floor,
             loss: self.repairer.summary().loss.map(|(loss, _)| loss),
-            membership: self.founder.membership(),
+            membership: self.fencing.founder().membership(),
             id_window: self.formatted_id_window,
         };
         let hints = Hints {
@@ -1335,7 +1277,7 @@ impl Replica {
             head: self.log.recordable(),
             hints,
             lost_in_archive: self.archiver.lost_block(),
-            continued_from: self.archiver.continued_from(),
+            continued_from: self.fencing.halted_at(),
             last_move: self.environments.last_move(),
         }
     }

@@ -49,14 +49,9 @@ impl Replica {
                 offered: self.cx.offered,
             });
         }
-        if self.stopped.is_none()
-            && let Some(by) = self.archiver.announce_replacement(&mut self.cx)
-        {
-            self.supersede(by);
-        }
         self.poll_mark();
         let stopped = self.stopped.is_some();
-        if self.founder.is_running() && !stopped {
+        if self.fencing.founder().is_running() && !stopped {
             while let Some((_, token, call)) = self.deferred.pop_front() {
                 self.dispatch(token, call);
             }
@@ -95,7 +90,7 @@ impl Replica {
             return None;
         }
         let has_deadline = !matches!(call, Call::Scrub | Call::StateHash);
-        if self.stopped.is_none() && (self.founder.is_running() || has_deadline) {
+        if self.stopped.is_none() && (self.fencing.founder().is_running() || has_deadline) {
             return Some(call);
         }
         self.deferred
@@ -111,20 +106,12 @@ impl Replica {
             unreadable.observe(self.cx.now, from, message);
             return false;
         }
-        self.founder.observe(&mut self.cx, from, message);
+        self.fencing.observe(&mut self.cx, from, message);
         let is_ours = message.founding.is_some() && message.founding == self.cx.founding;
-        // These need no echo, since a replica that has stopped gives none.
-        match message.body {
-            Body::FirstLook(finding) if is_ours => {
-                self.archiver.on_finding(&self.cx, from, finding)
-            }
-            Body::Announce(_) if is_ours => self.archiver.tell_findings(&mut self.cx, from),
-            _ => {}
-        }
         if !is_ours || matches!(message.body, Body::Announce(_)) {
             return false;
         }
-        if !self.founder.is_verified(from, message.boot) {
+        if !self.fencing.founder().is_verified(from, message.boot) {
             return false;
         }
         if message.levels.in_force > self.cx.offered {
@@ -193,10 +180,10 @@ impl Replica {
 
     /// Applies the founder's decisions to join a cluster or to stop.
     fn poll_founder(&mut self) {
-        if self.founder.is_running() {
+        if self.fencing.founder().is_running() {
             // Keep checking whether a majority holds another ledger. A replica on the wrong disk
             // can get this far if it starts while its peers are down.
-            let foreign = self.founder.reason_to_stop(&mut self.cx);
+            let foreign = self.fencing.reason_to_stop(&mut self.cx);
             if let Some(reason) = foreign.or_else(|| self.divergence.reason_to_stop(&self.cx)) {
                 self.stop(reason);
             }
@@ -211,15 +198,16 @@ impl Replica {
         };
         self.cx.founding = recorded.founding();
         match self
-            .founder
-            .poll(&mut self.cx, recorded, self.node.hard_state().lost_state)
+            .fencing
+            .poll_standby(&mut self.cx, recorded, self.node.hard_state().lost_state)
         {
             Some(Decision::Join { founding, empty }) => self.join(founding, empty),
             Some(Decision::Stop(reason)) => return self.stop(reason),
             None => {}
         }
         // On standby, write the superblock only to record a proposed or newly joined founding.
-        if recorded.founding().is_none() && self.founder.membership() != Membership::None {
+        if recorded.founding().is_none() && self.fencing.founder().membership() != Membership::None
+        {
             let wanted = self.wanted_superblock();
             self.superblock_writer
                 .poll(&mut self.cx, wanted, self.log.activity());

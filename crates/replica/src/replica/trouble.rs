@@ -19,9 +19,6 @@ const SUPERBLOCK_LOST: &str =
     "this replica has lost its superblock but still has its log, so do not empty its directory";
 const CLOSED: &str =
     "the ledger has been restored, and is closed; check it, and then run `mendlog open`";
-const ARCHIVE_GOES_FURTHER: &str = "has later entries than the disks that the cluster started from; if those are old \
-    copies, stop every replica and start on the current disks; if a copy of the cluster wrote those entries, stop the \
-    copy, and";
 const OWN_DISK_FULL: &str = "this replica's disk is full, and the others go on without it; it catches up when there is room";
 const DISK_STALLED: &str = "this replica acknowledges nothing, because writes to its disk fail or do not finish; its \
     log has any errors; repair or replace the disk";
@@ -70,9 +67,14 @@ impl Replica {
             }
             None if self.misses_the_primary() => return Some(PRIMARY_UNHEARD.into()),
             None if let Some(why) = self.why_no_view() => {
-                let keep_log = self.founder.has_only_a_log().then_some(SUPERBLOCK_LOST);
+                let keep_log = self
+                    .fencing
+                    .founder()
+                    .has_only_a_log()
+                    .then_some(SUPERBLOCK_LOST);
                 let last_resort = self.may_need_recovery().then_some(LAST_RESORT);
-                let runbook = (!self.founder.hears_every_peer(&self.cx)).then_some(GONE_FOR_GOOD);
+                let runbook =
+                    (!self.fencing.founder().hears_every_peer(&self.cx)).then_some(GONE_FOR_GOOD);
                 let parts = [Some(why.as_str()), keep_log, last_resort.or(runbook)];
                 parts.into_iter().flatten().collect::<Vec<_>>().join("; ")
             }
@@ -127,14 +129,14 @@ impl Replica {
     /// Whether `mendlog recover` may be the only way to a view: no replica is left to start, and some
     /// disk has lost something. It can give up payments, so it is not mentioned otherwise.
     fn may_need_recovery(&self) -> bool {
-        self.founder.hears_every_peer(&self.cx) && self.has_some_disk_lost_anything()
+        self.fencing.founder().hears_every_peer(&self.cx) && self.has_some_disk_lost_anything()
     }
 
     /// Whether this replica or one in reach has lost its state or part of its log.
     fn has_some_disk_lost_anything(&self) -> bool {
         let mut peers = self.peers.gossip(&self.cx);
-        self.founder.has_only_a_log()
-            || self.founder.hears_blank_and_member(&self.cx)
+        self.fencing.founder().has_only_a_log()
+            || self.fencing.founder().hears_blank_and_member(&self.cx)
             || self.cx.founding.is_some() && !self.node.trust_level().is_sound()
             || self.repairer.summary().unobtainable.is_some()
             || self.damaged_blocks() > 0
@@ -162,12 +164,6 @@ impl Replica {
 
     /// The status text for whatever blocks payments, unless it passes in moments.
     fn why_halted(&self) -> Option<String> {
-        if let Some(peer) = self.archiver.said_replaced_by(&self.cx) {
-            return Some(format!(
-                "replica {peer} has found that a restore has replaced this cluster, and this one's store has not \
-                 answered yet; if that replica's --archive was wrong, restart the others one at a time"
-            ));
-        }
         // The superblock records a lost entry, so that is known even on standby.
         let recorded = self.repairer.summary().loss.map(|_| &Blocked::EntryLost);
         let halt = match recorded.or(self.permits.blocked())? {
@@ -210,14 +206,6 @@ impl Replica {
     }
 
     fn why_archive_lost(&self) -> String {
-        if let Some(store) = self.archiver.continued_in() {
-            // Every start of a lone replica is a cold start.
-            let way_out = match self.cx.peers().is_empty() {
-                true => "start once without --archive to make a write",
-                false => "restart the replicas one at a time",
-            };
-            return format!("{store} {ARCHIVE_GOES_FURTHER} {way_out}");
-        }
         let Some(loss) = self.archiver.loss(&self.applier.checkpoints) else {
             let reporters = self.alarmed(|alarms| alarms.archive_lost);
             return format!(
@@ -240,7 +228,11 @@ impl Replica {
         if self.active.is_some() || cx.now - self.active_since < cx.tuning.normal_view_change() {
             return None;
         }
-        if let Some(why) = self.founder.obstacle(cx, self.node.hard_state().lost_state) {
+        if let Some(why) = self
+            .fencing
+            .founder()
+            .obstacle(cx, self.node.hard_state().lost_state)
+        {
             return Some(why);
         }
         let diverged = self.divergence.peers(cx);

@@ -69,6 +69,7 @@ impl Host {
     ) -> Self {
         let config = Config {
             cluster,
+            expected_founding: None,
             environment: 0,
             me: ReplicaId(0),
             tuning: Tuning::default(),

@@ -317,6 +317,7 @@ impl World {
             }),
             cluster: self.setup.cluster(),
             me,
+            expected_founding: None,
             environment: self.machine(me).environment,
             tuning: self.setup.tuning.clone(),
             archive,

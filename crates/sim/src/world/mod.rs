@@ -318,7 +318,7 @@ impl World {
 
     fn feed(&mut self, me: ReplicaId, input: Input) {
         if let Input::Message(from, message) = &input {
-            if !self.can_carry(me, message) {
+            if !self.can_carry(me, message) || !self.can_carry(*from, message) {
                 return self.coverage.reach(Mark::NewerMessageWithheld);
             }
             self.detail(format_args!("r{me} <- r{from} {message:?}"));

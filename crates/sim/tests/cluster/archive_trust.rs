@@ -858,8 +858,7 @@ fn a_replay_gives_the_memory_back_when_the_cluster_can_no_longer_spare_the_backu
 }
 
 #[test]
-#[should_panic(expected = "a payment was taken on the old disks")]
-fn known_bug_b40_a_cluster_on_old_disks_takes_no_payment_before_its_store_answers() {
+fn a_cluster_on_old_disks_takes_no_payment_before_its_store_answers() {
     let (mut cluster, later) = cluster_and_copys_objects(one_bucket(), 20);
     add_objects(cluster.crash(ALL), 0, later);
     cluster.bucket(0).service().latency = seconds(1);

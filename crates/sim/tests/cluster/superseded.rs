@@ -80,8 +80,7 @@ fn a_superseded_replica_never_starts_again_even_while_the_store_is_down() {
 }
 
 #[test]
-#[should_panic(expected = "the replaced cluster acknowledged a payment")]
-fn known_bug_b30_a_cluster_that_was_replaced_while_it_was_down_acknowledges_nothing() {
+fn a_cluster_that_was_replaced_while_it_was_down_acknowledges_nothing() {
     let mut cluster = with_bucket();
     restore_elsewhere(cluster.crash(ALL));
     cluster.bucket(0).service().latency = millis(300);

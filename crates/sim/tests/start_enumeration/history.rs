@@ -151,6 +151,7 @@ impl History {
         let setup = &cluster.world.setup;
         let config = Config {
             cluster: setup.cluster(),
+            expected_founding: None,
             environment: 0,
             me: ReplicaId(replica),
             tuning: setup.tuning.clone(),

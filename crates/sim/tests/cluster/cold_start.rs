@@ -1,18 +1,20 @@
-//! A cluster that was replaced, or is on old disks, acknowledges nothing if a store answers in the
-//! time that its start takes anyway. No healthy cluster waits for that answer.
+//! A cold start serves nothing until its stores have shown that its disks are not old or replaced.
+//! A cluster that is running never waits for a store.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_archive::{MemoryBucket, OutageCause};
 use mendlog_base::Position;
-use mendlog_ledger::{AccountId, Caller};
+use mendlog_ledger::{AccountId, Caller, Control, Operation};
 use mendlog_offline::restore::{History, Plan, Sequential, Settings};
-use mendlog_replica::{Call, Rejection, StopReason};
+use mendlog_replica::{Call, Decision, Rejection, Reply, StopReason, Unavailability, WaitKind};
 use mendlog_sim::{Cluster, Messages, Setup, millis, replicas, seconds, transfer};
 use mendlog_state::Query;
 
 use crate::fixtures::*;
+
+const WAITING: Rejection = Rejection::Unavailable(Unavailability::Waiting);
 
 /// A cluster with an archive, just after a power cut. Every call gives the same one.
 fn stopped() -> Cluster {
@@ -74,12 +76,8 @@ fn time_until_served(cluster: &mut Cluster, started: &[u8], limit: Duration) -> 
     None
 }
 
-/// How long a healthy cluster takes to start, beside a store that never answers.
-fn time_to_start() -> Duration {
-    let mut healthy = stopped();
-    healthy.bucket(0).service().hangs_for = replicas(ALL);
-    time_to_serve(&mut healthy, millis(500)).expect("no payment waits for the store")
-}
+/// Delays of a store, from far less than a start takes to far more.
+const LATENCIES: [Duration; 4] = [millis(1), millis(10), millis(100), millis(600)];
 
 fn is_superseded(cluster: &Cluster, replica: u8) -> bool {
     let stopped = cluster.status(replica).stopped;
@@ -87,22 +85,223 @@ fn is_superseded(cluster: &Cluster, replica: u8) -> bool {
 }
 
 #[test]
-fn a_replaced_cluster_serves_nothing_if_one_round_trip_fits_in_its_start() {
-    let mut cluster = replaced();
-    cluster.bucket(0).service().latency = time_to_start() / 2;
+fn a_replaced_cluster_serves_nothing_however_slow_its_store_is() {
+    for latency in LATENCIES {
+        let mut cluster = replaced();
+        cluster.bucket(0).service().latency = latency;
 
-    assert_eq!(time_to_serve(&mut cluster, seconds(2)), None);
-    assert!(ALL.iter().all(|&it| is_superseded(&cluster, it)));
+        assert_eq!(time_to_serve(&mut cluster, seconds(2) + latency * 8), None);
+        assert!(ALL.iter().all(|&it| is_superseded(&cluster, it)));
+    }
 }
 
 #[test]
-fn a_cluster_on_old_disks_serves_nothing_if_two_round_trips_fit_in_its_start() {
-    let mut cluster = rolled_back();
-    cluster.bucket(0).service().latency = time_to_start() / 4;
+fn a_cluster_on_old_disks_serves_nothing_however_slow_its_store_is() {
+    for latency in LATENCIES {
+        let mut cluster = rolled_back();
+        cluster.bucket(0).service().latency = latency;
 
-    assert_eq!(time_to_serve(&mut cluster, seconds(3)), None);
-    let trouble = cluster.status(B).trouble;
-    assert!(trouble.contains("one at a time"), "{trouble}");
+        assert_eq!(time_to_serve(&mut cluster, seconds(3) + latency * 12), None);
+        let trouble = cluster.status(B).trouble;
+        assert!(
+            trouble.contains("`mendlog accept-disks --position"),
+            "{trouble}"
+        );
+    }
+}
+
+/// Ways in which a store gives no answer.
+const SILENCES: [fn(&Cluster); 4] = [
+    |it| it.bucket(0).service().outage = Some(OutageCause::Unreachable),
+    |it| it.bucket(0).service().hangs_for = replicas(ALL),
+    |it| it.bucket(0).divert(ALL),
+    |it| _ = it.bucket(0).remove("identity"),
+];
+
+fn restart_in_turn(cluster: &mut Cluster) -> &mut Cluster {
+    for replica in ALL {
+        cluster.reboot([replica]).run_until_caught_up(replica);
+    }
+    cluster
+}
+
+#[test]
+fn no_restart_or_timer_ends_the_wait_for_a_store_and_a_waiver_lasts_for_one_start() {
+    for silence in &SILENCES[..3] {
+        let mut cluster = stopped();
+        silence(&cluster);
+        cluster.start(ALL).run_for(seconds(120));
+        restart_in_turn(cluster.assert_waits(WaitKind::Store)).assert_waits(WaitKind::Store);
+
+        cluster.end_wait(WaitKind::Store).assert_serves();
+
+        silence(cluster.crash(ALL));
+        cluster.start(ALL).assert_waits(WaitKind::Store);
+    }
+}
+
+#[test]
+fn old_or_replaced_disks_serve_nothing_while_their_store_gives_no_answer() {
+    for make in [replaced, rolled_back] {
+        for silence in SILENCES {
+            let mut cluster = make();
+            silence(&cluster);
+
+            assert_eq!(time_to_serve(&mut cluster, seconds(4)), None);
+        }
+    }
+}
+
+#[test]
+fn a_waiting_cluster_answers_no_retry_or_feed_and_logs_signs_and_uploads_nothing() {
+    let mut cluster = stopped();
+    let request = cluster.request(transfer(1, 2, 7));
+    let receipt = cluster.start(ALL).write(&request);
+    let end = cluster.commit(mendlog_sim::hold(1, 2, 5, 2)).position;
+    cluster.settle().crash(ALL).bucket(0).divert(ALL);
+
+    cluster.start(ALL).run_for(seconds(10));
+
+    for replica in ALL {
+        assert_eq!(
+            cluster.ask(replica, Call::Write(request.clone())),
+            Err(WAITING)
+        );
+        let feed = cluster.ask(replica, Call::Tail(Some(Position(0))));
+        assert!(!matches!(feed, Ok(Reply::Tail(Some(_)))), "{feed:?}");
+        let status = cluster.status(replica);
+        assert_eq!((status.durable, status.receipts.signed), (end, Position(0)));
+        assert_eq!(
+            cluster.archive_status(replica).buckets[0].health.label(),
+            "unknown"
+        );
+    }
+    assert_eq!(cluster.end_wait(WaitKind::Store).write(&request), receipt);
+    cluster.run_until("the hold expires", |it| it.status(A).open_holds == 0);
+}
+
+#[test]
+fn a_cold_start_waits_for_every_store_and_serves_unaided_when_the_last_answers() {
+    let mut cluster = Cluster::with(Setup {
+        buckets: 2,
+        ..Setup::of(6)
+    });
+    cluster.assert_archived().crash(ALL);
+    cluster.bucket(1).service().outage = Some(OutageCause::Refused);
+    cluster.start(ALL).assert_waits(WaitKind::Store);
+    let other = Decision {
+        kind: WaitKind::Store,
+        subject: "sim://0".into(),
+    };
+    assert_eq!(
+        cluster.ask(A, Call::EndWait(other)),
+        Ok(Reply::WaitEnded { was_waiting: false })
+    );
+
+    // No one replica reaches both stores.
+    cluster.bucket(1).heal();
+    cluster.bucket(0).service().hangs_for = replicas([A, B, C]);
+    cluster.bucket(1).service().hangs_for = replicas([D, E, F]);
+
+    cluster.assert_serves();
+}
+
+#[test]
+fn a_recorded_store_is_awaited_even_if_the_settings_leave_it_out() {
+    let mut cluster = stopped();
+    cluster.world.buckets.clear();
+
+    cluster.start(ALL).assert_waits(WaitKind::Store);
+
+    cluster.end_wait(WaitKind::Store).assert_serves();
+}
+
+#[test]
+fn a_new_and_empty_store_holds_up_no_cold_start() {
+    stopped()
+        .add_bucket()
+        .start(ALL)
+        .assert_serves()
+        .assert_archived();
+}
+
+#[test]
+fn a_running_cluster_never_waits_for_a_store_through_any_rolling_restart() {
+    let mut cluster = stopped();
+    cluster.start(ALL).assert_converges();
+    cluster.bucket(0).service().hangs_for = replicas(ALL);
+    for at_once in 1..=3 {
+        for group in ALL.chunks(at_once) {
+            cluster.reboot(group.to_vec());
+            for &replica in group {
+                cluster.run_until_caught_up(replica);
+            }
+        }
+        cluster.assert_serves();
+    }
+    cluster.crash([E, F]);
+    for replica in [A, B, C, D, A, B, C, D] {
+        cluster.reboot([replica]).run_until_caught_up(replica);
+    }
+    cluster.assert_serves();
+}
+
+#[test]
+fn the_halt_on_old_disks_outlasts_restarts_and_the_store_and_ends_by_a_logged_decision() {
+    let mut cluster = rolled_back();
+    cluster.start(ALL).assert_waits(WaitKind::OldDisks);
+    let end = cluster.status(A).commit;
+    restart_in_turn(&mut cluster).assert_waits(WaitKind::OldDisks);
+    let log = cluster.crash(ALL).bucket(0).remove("/log/");
+    cluster
+        .start(ALL)
+        .run_for(seconds(60))
+        .assert_waits(WaitKind::OldDisks);
+    cluster.bucket(0).objects.with_objects(|it| it.extend(log));
+    let wrong = Decision {
+        kind: WaitKind::OldDisks,
+        subject: (end + 1).to_string(),
+    };
+    assert_eq!(
+        cluster.ask(A, Call::EndWait(wrong)),
+        Ok(Reply::WaitEnded { was_waiting: false })
+    );
+
+    let log = cluster
+        .end_wait(WaitKind::OldDisks)
+        .assert_serves()
+        .read_log();
+
+    let next = log.iter().find(|it| it.position == end + 1).unwrap();
+    assert!(matches!(
+        next.result.unwrap().0,
+        Operation::Control(Control::AcceptDisks { .. })
+    ));
+    cluster.run_for(seconds(5)).reboot(ALL).assert_serves();
+}
+
+#[test]
+fn accepting_the_disks_once_does_not_hide_that_they_are_old_again() {
+    let accepted = || {
+        let mut cluster = rolled_back();
+        cluster
+            .start(ALL)
+            .end_wait(WaitKind::OldDisks)
+            .assert_serves();
+        cluster.run_for(seconds(5)).crash(ALL);
+        cluster
+    };
+    let mut later = accepted();
+    later.start(ALL).assert_serves().run_for(seconds(5));
+    let first = later.bucket(0).keys("");
+    later.assert_serves().run_for(seconds(5));
+    // The store has lost the block that follows the disks' last, and has only a later one.
+    let mut objects = later.bucket(0).objects.with_objects(|it| it.clone());
+    objects.retain(|key, _| !first.contains(key));
+    let mut cluster = accepted();
+    (cluster.bucket(0).objects).with_objects(|it| it.extend(objects));
+
+    cluster.start(ALL).assert_waits(WaitKind::OldDisks);
 }
 
 #[test]
@@ -125,15 +324,19 @@ fn replaced_disks_that_were_recovered_serve_nothing_at_a_later_start() {
     let mut cluster = stopped();
     cluster.recover(ALL);
     replace(&mut cluster).bucket(0).service().outage = Some(OutageCause::Unreachable);
-    cluster.start(ALL).assert_serves().assert_converges();
+    cluster.start(ALL).assert_waits(WaitKind::Store);
+    cluster
+        .end_wait(WaitKind::Store)
+        .assert_serves()
+        .assert_converges();
     cluster.crash(ALL).bucket(0).heal();
-    cluster.bucket(0).service().latency = time_to_start() / 4;
+    cluster.bucket(0).service().latency = millis(100);
 
     assert_eq!(time_to_serve(&mut cluster, seconds(2)), None);
 }
 
 #[test]
-fn one_replica_with_the_wrong_store_does_not_stop_a_healthy_cluster() {
+fn one_replica_with_the_wrong_store_stops_no_other_replica() {
     for make in [replaced, rolled_back] {
         let objects = make().bucket(0).objects.with_objects(|it| it.clone());
         for misled in ALL {
@@ -143,7 +346,12 @@ fn one_replica_with_the_wrong_store_does_not_stop_a_healthy_cluster() {
             cluster.bucket(0).service().latency = millis(50);
             cluster.bucket(0).divert_to([misled], wrong);
 
-            assert!(time_to_serve(&mut cluster, seconds(3)).is_some());
+            if time_to_serve(&mut cluster, seconds(3)).is_none() {
+                // Nothing shows which of the two stores is the wrong one.
+                assert!(!is_superseded(&cluster, misled));
+                cluster.end_wait(WaitKind::OldDisks);
+                assert!(time_until_served(&mut cluster, &ALL, seconds(3)).is_some());
+            }
             cluster.run_for(seconds(5));
             for replica in cluster.all_but([misled]) {
                 let payment = Call::Write(cluster.request(transfer(1, 2, 1)));
@@ -219,14 +427,12 @@ fn old_disks_are_noticed_even_if_they_start_from_a_block_that_the_real_cluster_d
         cluster.run_for(seconds(5)).bucket(0).heal();
 
         cluster.run_for(seconds(10));
-        assert_eq!(pay(&mut cluster, replica), Err(Rejection::DataLoss));
+        assert_eq!(pay(&mut cluster, replica), Err(WAITING));
         cluster.crash(ALL).start(ALL).run_for(seconds(10));
-        assert_eq!(pay(&mut cluster, replica), Err(Rejection::DataLoss));
+        assert_eq!(pay(&mut cluster, replica), Err(WAITING));
 
         // The way out for a cluster whose store was written by a copy.
-        for replica in ALL {
-            cluster.reboot([replica]).run_until_caught_up(replica);
-        }
+        cluster.end_wait(WaitKind::OldDisks);
         assert_eq!(pay(cluster.run_for(seconds(5)), replica), Ok(()));
         cluster.reboot(ALL).run_for(seconds(10));
         assert_eq!(pay(&mut cluster, replica), Ok(()));
@@ -234,28 +440,30 @@ fn old_disks_are_noticed_even_if_they_start_from_a_block_that_the_real_cluster_d
 }
 
 #[test]
-fn old_disks_whose_heads_differ_serve_nothing_beside_a_quick_store() {
+fn old_disks_whose_heads_differ_serve_nothing() {
     let mut cluster = rolled_back_to_a_dropped_tail(20);
-    cluster.bucket(0).service().latency = time_to_start() / 4;
+    cluster.bucket(0).service().latency = millis(100);
     let started = start_from_the_tail(&mut cluster);
 
     assert_eq!(time_until_served(&mut cluster, &started, seconds(3)), None);
 }
 
 #[test]
-fn a_copys_log_that_parts_before_the_commit_point_does_not_halt_a_cold_start() {
+fn a_copys_log_that_parts_before_the_commit_point_halts_a_cold_start_until_it_is_given_up() {
     let objects = rolled_back()
         .bucket(0)
         .objects
         .with_objects(|it| it.clone());
     let mut cluster = stopped();
     cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
-    cluster.start([A, B, C, D, E]).commit(transfer(2, 1, 9));
+    cluster.start([A, B, C, D, E]).end_wait(WaitKind::Store);
+    cluster.commit(transfer(2, 1, 9));
     cluster.commit_blocks(3).crash(ALL).bucket(0).heal();
     (cluster.bucket(0).objects).with_objects(|it| it.extend(objects));
 
     // F has been down since the copy was made.
-    cluster.start(ALL).run_for(seconds(10));
+    cluster.start(ALL).assert_waits(WaitKind::OldDisks);
+    cluster.end_wait(WaitKind::OldDisks).run_for(seconds(10));
 
     assert_eq!(pay(&mut cluster, B), Ok(()));
 }
@@ -271,7 +479,7 @@ fn old_disks_are_noticed_even_if_a_vote_overtakes_its_senders_gossip() {
         let served = time_until_served(cluster.start(started), &started, seconds(1));
 
         cluster.heal().run_for(seconds(10));
-        assert_eq!(pay(&mut cluster, B), Err(Rejection::DataLoss), "{late}");
+        assert_eq!(pay(&mut cluster, B), Err(WAITING), "{late}");
         assert_eq!(served, None, "{late}");
     }
 }
@@ -370,7 +578,7 @@ fn a_power_cut_with_uncommitted_tails_halts_nothing_beside_the_clusters_own_stor
 }
 
 #[test]
-fn one_replica_whose_wrong_store_parts_from_the_tail_does_not_stop_a_healthy_cluster() {
+fn one_replica_whose_wrong_store_parts_from_the_tail_halts_a_cold_start_until_it_is_given_up() {
     let objects = rolled_back_to_a_dropped_tail(20).bucket(0).objects.clone();
     for nth in 0..4 {
         let wrong = Arc::<MemoryBucket>::default();
@@ -379,7 +587,8 @@ fn one_replica_whose_wrong_store_parts_from_the_tail_does_not_stop_a_healthy_clu
         let started = start_from_the_tail(&mut cluster);
         cluster.bucket(0).divert_to([started[nth]], wrong);
 
-        cluster.run_for(seconds(10));
+        cluster.assert_waits(WaitKind::OldDisks);
+        cluster.end_wait(WaitKind::OldDisks).run_for(seconds(10));
 
         assert_eq!(pay(&mut cluster, started[(nth + 1) % 4]), Ok(()), "{nth}");
     }
@@ -441,7 +650,7 @@ fn two_voters_that_miss_all_other_gossip_do_not_halt_a_running_cluster() {
 }
 
 #[test]
-fn voters_that_hear_of_the_running_cluster_late_end_their_halt() {
+fn voters_that_hear_of_the_running_cluster_late_end_their_wait() {
     for reboots_primary in [false, true] {
         let copy = rolled_back().bucket(0).objects.clone();
         let mut cluster = stopped();
@@ -450,19 +659,22 @@ fn voters_that_hear_of_the_running_cluster_late_end_their_halt() {
         let objects = copy.with_objects(|it| it.clone());
         (cluster.bucket(0).objects).with_objects(|it| it.extend(objects));
         cluster.lose(Messages::of("gossip").from([A, B, C, D]).to([E, F]));
-        cluster.lose(Messages::of("serving-since"));
+        cluster.lose(Messages::of("clearance"));
         cluster.start([E, F]).run_for(seconds(1)).heal();
-        cluster.lose(Messages::of("serving-since"));
-        assert_eq!(
-            pay(cluster.run_for(seconds(100)), E),
-            Err(Rejection::DataLoss)
-        );
+        cluster.lose(Messages::of("clearance"));
+        assert_eq!(pay(cluster.run_for(seconds(100)), E), Err(WAITING));
         if reboots_primary {
             let next = cluster.primary();
             cluster.reboot([next]).run_for(seconds(5));
         }
 
         cluster.heal().run_for(seconds(2));
+        if reboots_primary {
+            // Only two processes that have served are left.
+            cluster
+                .assert_waits(WaitKind::OldDisks)
+                .end_wait(WaitKind::OldDisks);
+        }
 
         assert_eq!(pay(&mut cluster, E), Ok(()));
     }
@@ -477,9 +689,9 @@ fn after_the_serving_voters_restart_unheard() -> Cluster {
     let objects = copy.with_objects(|it| it.clone());
     (cluster.bucket(0).objects).with_objects(|it| it.extend(objects));
     cluster.lose(Messages::of("gossip").from([A, B, C, D]).to([E, F]));
-    cluster.lose(Messages::of("serving-since"));
+    cluster.lose(Messages::of("clearance"));
     cluster.start([E, F]).run_for(seconds(1)).heal();
-    cluster.lose(Messages::of("serving-since"));
+    cluster.lose(Messages::of("clearance"));
     for replica in cluster.all_but([primary, E, F]) {
         cluster.reboot([replica]).run_until_caught_up(replica);
     }
@@ -488,20 +700,15 @@ fn after_the_serving_voters_restart_unheard() -> Cluster {
 }
 
 #[test]
-#[should_panic(expected = "a running cluster was halted")]
-fn known_bug_b73_a_running_cluster_is_not_halted_if_its_serving_voters_restart_unheard() {
-    let paid = pay(&mut after_the_serving_voters_restart_unheard(), E);
-
-    assert_eq!(paid, Ok(()), "a running cluster was halted");
-}
-
-#[test]
-fn a_halt_that_outlasts_the_serving_voters_ends_when_the_alarmed_replicas_restart() {
+fn a_cluster_whose_serving_voters_all_restart_unheard_has_started_cold() {
     let mut cluster = after_the_serving_voters_restart_unheard();
-
     for replica in [E, F] {
         cluster.reboot([replica]).run_for(seconds(5));
     }
+
+    cluster
+        .assert_waits(WaitKind::OldDisks)
+        .end_wait(WaitKind::OldDisks);
 
     assert_eq!(pay(&mut cluster, E), Ok(()));
 }

@@ -1,0 +1,249 @@
+//! Asks each bucket, after a cold start, whether it contradicts the log that the cluster starts from.
+//!
+//! Only a bucket can show that the disks are old copies, or that a restore has replaced the cluster.
+//! This module only asks. [`Fencing`](crate::fencing::Fencing) decides what the answers mean. The
+//! question is repeated for as long as the cluster waits, so that no answer is stale when it serves.
+
+use mendlog_archive::{Archive, Identity, MetadataError, Object, Outage, OutageCause, Roster};
+use mendlog_base::{Head, Instant, Timestamp};
+use mendlog_store::{LogBlock, Store};
+
+use super::log_audit::{OwnHashes, reach};
+use super::succession::{self, Lineage, Standing};
+use super::{ArchiveJob, JobResult, ReplicaContext};
+use crate::config::{
+    BUCKET_PROBE_PERIOD, COLD_START_LOOKS, FOREIGN_OBJECTS_TO_READ, MAX_BUCKET_RETRY_WAIT,
+};
+use crate::context::Context;
+use crate::job::{Finished, Payload};
+use crate::message::Verdict;
+use crate::{Founding, Lane};
+
+/// The checks of one bucket against one starting log.
+#[derive(Default)]
+pub(super) struct StartCheck {
+    /// The starting log that `verdict` is about.
+    start: Option<Head>,
+    verdict: Verdict,
+    is_running: bool,
+    due_at: Instant,
+    /// A result that the next poll will judge.
+    finished: Option<Checked>,
+}
+
+/// The result of one check.
+pub(super) struct Checked {
+    start: Head,
+    /// The end of the committed log that the bucket was compared with.
+    commit: Head,
+    found: Result<Found, Outage>,
+}
+
+enum Found {
+    Verdict(Verdict),
+    /// The incarnation with this number has replaced the cluster.
+    Superseded(u64),
+}
+
+/// What a check's job needs.
+struct Request {
+    founding: Founding,
+    lineage: Lineage,
+    commit: Head,
+    /// The first block to compare. Earlier ones have been read back from every bucket.
+    from: u64,
+    own: OwnHashes,
+    /// When the operator last gave up the entries that the disks lacked.
+    accepted_at: Timestamp,
+}
+
+impl StartCheck {
+    /// The bucket's latest answer about the log `start`.
+    pub fn verdict(&self, start: Head) -> Verdict {
+        if self.start == Some(start) {
+            self.verdict
+        } else {
+            Verdict::Asking
+        }
+    }
+
+    /// Starts a check of the bucket at index `nth`, if the replica awaits one and it is due.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        replica: ReplicaContext,
+        nth: usize,
+        archive: &Archive,
+        lineage: &Lineage,
+    ) {
+        if self.start != replica.uncleared_start {
+            self.start = replica.uncleared_start;
+            self.verdict = Verdict::Asking;
+            self.due_at = cx.now;
+        }
+        if let Some(checked) = self.finished.take() {
+            self.judge(cx, replica, checked);
+        }
+        let Some((start, founding)) = self.start.zip(cx.founding) else {
+            return;
+        };
+        let commit = replica.log.commit();
+        let can_compare = replica.log.is_anchored()
+            && commit.blocks >= start.blocks
+            && replica.checkpoints.knows_tail()
+            && replica.can_judge_start
+            && lineage.get().is_some();
+        if self.is_running || !can_compare || !cx.due(self.due_at) {
+            return;
+        }
+        let marks = replica.marks();
+        let archived = replica.epochs().iter().take(marks.archived_epochs as usize);
+        let from = archived.fold(cx.store.floor().blocks, |from, it| from.max(it.end.blocks));
+        let request = Request {
+            founding,
+            lineage: lineage.clone(),
+            commit,
+            from,
+            own: OwnHashes::from(replica, from),
+            accepted_at: replica.stores().disks_accepted_at(),
+        };
+        self.is_running = true;
+        let archive = archive.clone();
+        cx.run(Lane::Archive, "check start", move |store| {
+            let found = request.run(store, &archive);
+            let checked = Checked {
+                start,
+                commit,
+                found,
+            };
+            Finished::Archive(Payload::new(ArchiveJob(JobResult::Checked(nth, checked))))
+        });
+    }
+
+    /// Handles the result of a check. Returns the incarnation that has replaced the cluster, if any.
+    pub fn on_checked(&mut self, checked: Checked) -> Option<u64> {
+        self.is_running = false;
+        if let Ok(Found::Superseded(by)) = checked.found {
+            return Some(by);
+        }
+        self.finished = Some(checked);
+        None
+    }
+
+    fn judge(&mut self, cx: &Context, replica: ReplicaContext, checked: Checked) {
+        if self.start != Some(checked.start) {
+            return;
+        }
+        let has_log_grown = reach(cx, replica.log, replica.peers) > checked.commit.blocks;
+        self.verdict = match checked.found {
+            // This replica has yet to hear that the cluster is serving, and the entries may be new.
+            Ok(Found::Verdict(Verdict::Contradicts(_))) if has_log_grown => Verdict::Asking,
+            Ok(Found::Verdict(verdict)) => verdict,
+            Err(outage) if outage.cause == OutageCause::Foreign => Verdict::Foreign,
+            Ok(Found::Superseded(_)) | Err(_) => Verdict::Failing,
+        };
+        let pause = match self.verdict {
+            Verdict::Agrees(_) | Verdict::Contradicts(_) => BUCKET_PROBE_PERIOD,
+            _ => MAX_BUCKET_RETRY_WAIT,
+        };
+        self.due_at = cx.now + pause;
+    }
+}
+
+impl Request {
+    /// Checks the bucket. This blocks until the bucket answers or its calls time out.
+    fn run(&self, store: &Store, archive: &Archive) -> Result<Found, Outage> {
+        let bucket = archive.bucket();
+        let identity = MetadataError::allow_lost(Identity::read(bucket))?;
+        let ledger = match &identity {
+            Some(identity) => Some(identity.ledger),
+            None => Identity::ledger_of_objects(bucket)?,
+        };
+        match ledger {
+            None => return Ok(Found::Verdict(Verdict::Empty)),
+            Some(it) if it != self.founding.ledger => return Ok(Found::Verdict(Verdict::Foreign)),
+            Some(_) => {}
+        }
+        if let Some(by) = self.replacement(archive)? {
+            return Ok(Found::Superseded(by));
+        }
+        let id = identity.map(|it| it.bucket);
+        if self.has_successor(archive)? || self.has_other_log(store, archive)? {
+            return Ok(Found::Verdict(Verdict::Contradicts(id)));
+        }
+        let Some(id) = id else {
+            return Ok(Found::Verdict(Verdict::Unidentified));
+        };
+        // A share that was unmounted meanwhile would have listed nothing.
+        archive.expect_bucket(id)?;
+        Ok(Found::Verdict(Verdict::Agrees(id)))
+    }
+
+    /// The incarnation that has replaced this cluster, if any has.
+    fn replacement(&self, archive: &Archive) -> Result<Option<u64>, Outage> {
+        // Read the marker by name first, because a listing can be stale.
+        if let Some(by) = archive.superseded_by()? {
+            return Ok(Some(by));
+        }
+        let standing = succession::check(
+            archive,
+            &Roster::read(archive.bucket())?,
+            self.founding,
+            self.lineage.get(),
+            self.lineage.unlogged_ancestor,
+            &self.lineage.passed_over,
+            false,
+        )?;
+        Ok(match standing {
+            Standing::Superseded(by) => Some(by),
+            Standing::Current | Standing::Undecided => None,
+        })
+    }
+
+    /// Whether the bucket has a block that follows the committed log. This finds most old disks
+    /// without listing all that was uploaded after them.
+    fn has_successor(&self, archive: &Archive) -> Result<bool, Outage> {
+        for _ in 0..COLD_START_LOOKS {
+            let next = archive.blocks_at(self.commit.blocks, Some(self.commit.hash))?;
+            if !next.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether the bucket has a block that is not in the committed log, and that the operator has
+    /// not given up. It fails if such a block is listed and cannot be read, since that is no agreement.
+    fn has_other_log(&self, store: &Store, archive: &Archive) -> Result<bool, Outage> {
+        let is_foreign = |object: &Object| match self.own.get(store, object.blocks.end - 1) {
+            Some(own) => own != object.root,
+            None => object.blocks.end > self.commit.blocks,
+        };
+        let listed = archive.list_log(self.from)?.into_iter();
+        let own_uploads = listed.filter(|it| it.shared_blocks.is_none());
+        let mut foreign: Vec<_> = own_uploads.map(|it| it.object).filter(is_foreign).collect();
+        // A log that was given up may have thousands of objects. One that went on from these disks
+        // begins near their end, so read the nearest objects and the furthest.
+        foreign.sort_by_key(|object| object.blocks.start.abs_diff(self.commit.blocks));
+        let nearest = foreign.len().min(2 * FOREIGN_OBJECTS_TO_READ);
+        let furthest = foreign.len().saturating_sub(FOREIGN_OBJECTS_TO_READ);
+        foreign.drain(nearest..furthest.max(nearest));
+
+        let mut is_any_unreadable = false;
+        for object in &foreign {
+            let last = archive.blocks_within(object, object.blocks.end - 1..object.blocks.end)?;
+            let genuine = last.into_iter().find(|block| block.hash() == object.root);
+            match genuine.and_then(LogBlock::parse) {
+                // Times never go back in a log, so an earlier block cannot follow the decision.
+                Some(block) if block.stamp().time < self.accepted_at => {}
+                Some(_) => return Ok(true),
+                None => is_any_unreadable = true,
+            }
+        }
+        if is_any_unreadable {
+            let detail = "it lists entries that the disks lack, and they cannot be read";
+            return Err(Outage::new(OutageCause::Unreliable, detail));
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,148 @@
+//! [`Fencing`], which keeps a replica from serving a ledger that is foreign, old or replaced.
+//!
+//! | Question | Answered by | From |
+//! |---|---|---|
+//! | Is this disk of the cluster's ledger? | [`Founder`] | The peers' announcements, and the expected founding |
+//! | Are all our disks old, or has a restore replaced us? | `start` | The archive's stores, at a cold start |
+
+mod start;
+mod stores;
+
+use mendlog_base::{Head, Level, ReplicaId, Timestamp, View};
+use mendlog_ledger::Control;
+use mendlog_vsr::BootId;
+
+use start::Start;
+pub(crate) use start::StartFacts;
+pub(crate) use stores::Recorded;
+
+use crate::cluster::founder::{self, Founder};
+use crate::context::Context;
+use crate::message::Body;
+use crate::permits::Permit;
+use crate::{Decision, Message, StopReason};
+use mendlog_datadir::Membership;
+
+/// Owns the decisions about whether this replica's cluster may serve at all.
+pub(crate) struct Fencing {
+    founder: Founder,
+    start: Start,
+}
+
+impl Fencing {
+    /// The state of a new process. `halted_at` is the halt that its superblock records.
+    pub fn new(founder: Founder, halted_at: Option<u64>) -> Self {
+        Self {
+            founder,
+            start: Start::new(halted_at),
+        }
+    }
+
+    /// What is known of which founding each replica belongs to.
+    pub fn founder(&self) -> &Founder {
+        &self.founder
+    }
+
+    /// Records what a message shows about its sender's founding, before it is accepted.
+    pub fn observe(&mut self, cx: &mut Context, from: ReplicaId, message: &Message) {
+        self.founder.observe(cx, from, message);
+    }
+
+    /// On standby, decides whether to join a founding or to stop. See [`Founder::poll`].
+    pub fn poll_standby(
+        &mut self,
+        cx: &mut Context,
+        recorded: Membership,
+        empty: bool,
+    ) -> Option<founder::Decision> {
+        self.founder.poll(cx, recorded, empty)
+    }
+
+    /// Why a running replica must stop, if the cluster has turned out to be another.
+    pub fn reason_to_stop(&mut self, cx: &mut Context) -> Option<StopReason> {
+        self.founder.reason_to_stop(cx)
+    }
+
+    /// Records what an accepted message says about clearance.
+    pub fn hear(&mut self, cx: &mut Context, from: ReplicaId, message: &Message) {
+        match &message.body {
+            Body::Clearance { changes, account } => {
+                self.start
+                    .on_clearance(cx, from, message.boot, *changes, (**account).clone())
+            }
+            Body::Gossip(gossip) if message.levels.offered.min(cx.offered) < Level::FINALITY => {
+                self.start.on_earlier_gossip(cx, from, gossip)
+            }
+            _ => {}
+        }
+    }
+
+    /// Records that this replica has begun to install a view, which is not cleared yet.
+    pub fn on_view(&mut self, cx: &Context, view: View, start: Head, voters: Vec<BootId>) {
+        self.start.on_view(cx, view, start, voters);
+    }
+
+    /// Clears the view if it can be, and tells the peers. `facts` must be given while there is an
+    /// [uncleared start](Self::uncleared_start).
+    pub fn poll(&mut self, cx: &mut Context, is_caught_up: bool, facts: Option<StartFacts>) {
+        assert_eq!(facts.is_some(), self.uncleared_start().is_some());
+        if let Some(facts) = &facts {
+            self.start.review(cx, facts);
+        }
+        if facts.is_some() || !self.has_served() {
+            self.start.announce(cx, is_caught_up, facts);
+        }
+        assert!(
+            !self.is_cleared() || self.halted_at().is_none(),
+            "a halted replica is cleared"
+        );
+    }
+
+    /// Whether the cluster has been cleared to serve since its last cold start, as far as this
+    /// replica's latest view shows.
+    pub fn is_cleared(&self) -> bool {
+        self.start.is_cleared()
+    }
+
+    /// Like [`Self::is_cleared`], with the reason.
+    pub fn clearance(&self) -> Permit {
+        self.start.clearance()
+    }
+
+    /// Whether this process has ever been caught up in a cleared view.
+    pub fn has_served(&self) -> bool {
+        self.start.has_served()
+    }
+
+    /// The log that the latest view started from, unless that view is cleared.
+    pub fn uncleared_start(&self) -> Option<Head> {
+        self.start.uncleared_start()
+    }
+
+    /// The length of the longest log that a store has contradicted, for the superblock.
+    pub fn halted_at(&self) -> Option<u64> {
+        self.start.halted_at()
+    }
+
+    /// Takes the operator's decision. Returns false if this replica is not waiting for it.
+    pub fn end_wait(&mut self, decision: &Decision) -> bool {
+        self.start.end_wait(decision)
+    }
+
+    /// Whether the primary must log that the operator has accepted the disks. That is the only
+    /// entry that a view logs before it is cleared.
+    pub fn is_acceptance_due(&self) -> bool {
+        self.start.is_acceptance_due()
+    }
+
+    /// That entry, if it is due. `time` must be no later than its timestamp. Below the level that
+    /// has `AcceptDisks`, accepting the loss of no epochs stands for it.
+    pub fn acceptance(&self, level: Level, time: Timestamp) -> Option<Control> {
+        let control = Control::AcceptDisks { before: time };
+        self.is_acceptance_due()
+            .then_some(match level >= control.level() {
+                true => control,
+                false => Control::AcceptArchiveLoss { epochs: 0 },
+            })
+    }
+}

@@ -1,0 +1,413 @@
+//! Decides whether a view is *cleared* to serve. See `docs/design/cold-start.md`.
+//!
+//! A process *has served* once it has been caught up in a cleared view. A view is cleared if:
+//!
+//! - a witness set of its voters or members have served. The cluster has then been running
+//!   throughout, and one of them holds every acknowledged entry. This is the test by which a view
+//!   change tells a cold start (rule 3), except that catching up in a waiting cluster does not count;
+//! - or else, at a cold start, its primary finds that every store has answered or been waived, and
+//!   that none has contradicted the log.
+//!
+//! Nothing that clears a view is kept on a disk, since an old disk would bring it back. Only the halt
+//! after a contradiction is.
+
+use mendlog_base::{Head, Instant, ReplicaId, View};
+use mendlog_vsr::BootId;
+
+use super::stores::{self, Awaited, Recorded};
+use crate::cluster::failure_detector::is_recent;
+use crate::config::START_CHECK_PATIENCE;
+use crate::context::Context;
+use crate::message::{Body, Clearance, ElectionId, Gossip, Verdict};
+use crate::permits::Permit;
+use crate::{Blocked, Decision, Event, Role, Wait, WaitKind};
+
+/// What the rest of the replica knows that bears on a view that is not cleared.
+pub(crate) struct StartFacts {
+    /// Whether a hash has shown that the view's log extends this replica's committed log.
+    pub is_anchored: bool,
+    /// The end of this replica's log.
+    pub head: Head,
+    /// The end of its committed log.
+    pub commit: Head,
+    /// Each store in this replica's settings, with its answer about the view's log.
+    pub answers: Vec<(String, Verdict)>,
+    /// What the view's log records of the stores, once it has been applied.
+    pub recorded: Option<Recorded>,
+    /// Whether anything but the stores keeps a cold start from serving.
+    pub has_other_wait: bool,
+}
+
+/// This process's part in clearing views.
+#[derive(Default)]
+pub(super) struct Start {
+    election: Option<Election>,
+    has_served: bool,
+    /// See [`Clearance::halted_at`]. The halt applies to any log that is no longer.
+    halted_at: Option<u64>,
+    /// The log that the operator has accepted in spite of the halt.
+    accepted: Option<Head>,
+    waived: Vec<String>,
+    awaited: Vec<Awaited>,
+    wait: Option<Wait>,
+    is_acceptance_due: bool,
+    peers: [Option<Peer>; ReplicaId::LIMIT as usize],
+    /// What this process last told its peers, and how often that has changed.
+    told: Clearance,
+    changes: u64,
+    repeat_at: Instant,
+}
+
+/// The last view that this replica began to install.
+struct Election {
+    id: ElectionId,
+    start: Head,
+    voters: Vec<BootId>,
+    is_cleared: bool,
+    /// Since when this replica has been in views that are not cleared.
+    since: Instant,
+}
+
+/// The latest account of a peer's process.
+struct Peer {
+    boot: BootId,
+    changes: u64,
+    heard_at: Instant,
+    said: Clearance,
+    /// Whether it runs the previous release, so that `said` has been inferred from its gossip.
+    is_earlier: bool,
+}
+
+impl Start {
+    /// The state of a new process. `halted_at` is the halt that its superblock records.
+    pub fn new(halted_at: Option<u64>) -> Self {
+        Self {
+            halted_at,
+            ..Self::default()
+        }
+    }
+
+    /// Whether this replica's latest view is cleared to serve.
+    pub fn is_cleared(&self) -> bool {
+        self.election.as_ref().is_some_and(|it| it.is_cleared)
+    }
+
+    /// Whether this process has ever been caught up in a cleared view.
+    pub fn has_served(&self) -> bool {
+        self.has_served
+    }
+
+    /// Like [`Self::is_cleared`], with the reason.
+    pub fn clearance(&self) -> Permit {
+        if self.is_cleared() {
+            return Ok(());
+        }
+        Err(self
+            .wait
+            .clone()
+            .map_or(Blocked::Starting, Blocked::Waiting))
+    }
+
+    /// The log that the latest view started from, unless that view is cleared.
+    pub fn uncleared_start(&self) -> Option<Head> {
+        self.election
+            .as_ref()
+            .filter(|it| !it.is_cleared)
+            .map(|it| it.start)
+    }
+
+    /// The halt for the superblock to record.
+    pub fn halted_at(&self) -> Option<u64> {
+        self.halted_at
+    }
+
+    /// Whether the primary must log the operator's acceptance of the disks now.
+    pub fn is_acceptance_due(&self) -> bool {
+        self.is_acceptance_due
+    }
+
+    /// Records that this replica has begun to install a view.
+    pub fn on_view(&mut self, cx: &Context, view: View, start: Head, voters: Vec<BootId>) {
+        let id = ElectionId {
+            view,
+            voters: voters.iter().fold(0, |all, boot| all ^ boot.0),
+        };
+        let last = self.election.as_ref();
+        if last.is_some_and(|it| it.id == id) {
+            return;
+        }
+        let since = last
+            .filter(|it| !it.is_cleared)
+            .map_or(cx.now, |it| it.since);
+        self.election = Some(Election {
+            id,
+            start,
+            voters,
+            is_cleared: false,
+            since,
+        });
+        self.wait = None;
+        self.is_acceptance_due = false;
+    }
+
+    /// Records a peer's account. A peer that is not cleared is told at once if this replica is.
+    pub fn on_clearance(
+        &mut self,
+        cx: &mut Context,
+        from: ReplicaId,
+        boot: BootId,
+        changes: u64,
+        said: Clearance,
+    ) {
+        if self.told.is_cleared && !said.is_cleared {
+            cx.send(from, self.message());
+        }
+        let peer = &mut self.peers[from.index()];
+        if peer
+            .as_ref()
+            .is_none_or(|it| it.boot != boot || it.changes <= changes)
+        {
+            *peer = Some(Peer {
+                boot,
+                changes,
+                heard_at: cx.now,
+                said,
+                is_earlier: false,
+            });
+        }
+    }
+
+    /// Infers the account of a peer that runs the previous release, during an upgrade. That release
+    /// serves without being cleared. So it counts as having served only if it was serving before
+    /// this process first heard it, or while this replica was cleared.
+    pub fn on_earlier_gossip(&mut self, cx: &Context, from: ReplicaId, gossip: &Gossip) {
+        let known = self.peers[from.index()]
+            .as_ref()
+            .filter(|it| it.boot == gossip.boot);
+        if known.is_some_and(|it| !it.is_earlier) {
+            return;
+        }
+        let is_serving = gossip.role != Role::Recovering && !gossip.alarms.archive_lost;
+        let has_served = known.is_some_and(|it| it.said.has_served)
+            || is_serving && (known.is_none() || self.is_cleared());
+        self.peers[from.index()] = Some(Peer {
+            boot: gossip.boot,
+            changes: 0,
+            heard_at: cx.now,
+            said: Clearance {
+                election: Some(ElectionId {
+                    view: gossip.rank.0,
+                    voters: 0,
+                }),
+                has_served,
+                ..Clearance::default()
+            },
+            is_earlier: true,
+        });
+    }
+
+    /// Takes the operator's decision. Returns false if this replica is not waiting for it.
+    pub fn end_wait(&mut self, decision: &Decision) -> bool {
+        let Some(start) = self.uncleared_start() else {
+            return false;
+        };
+        let Decision { kind, subject } = decision;
+        if *kind == WaitKind::Store && self.awaited.iter().any(|it| it.name == *subject) {
+            self.waived.push(subject.clone());
+            return true;
+        }
+        if self.is_halted(start) && *decision == accept_disks(start) {
+            self.accepted = Some(start);
+            return true;
+        }
+        false
+    }
+
+    /// Clears the view if it can be, or else works out what it waits for.
+    pub fn review(&mut self, cx: &mut Context, facts: &StartFacts) {
+        let Some(mut election) = self.election.take() else {
+            return;
+        };
+        self.wait = None;
+        self.is_acceptance_due = false;
+        if self.is_running(cx, &election, facts) {
+            election.is_cleared = true;
+        } else if self.review_cold_start(cx, &election, facts) {
+            election.is_cleared = true;
+            cx.event(Event::ColdStartCleared(election.start.position));
+        }
+        if election.is_cleared {
+            self.halted_at = None;
+            self.accepted = None;
+            self.waived.clear();
+            self.awaited.clear();
+        }
+        self.election = Some(election);
+    }
+
+    /// Tells the peers of any change, and repeats it while the view is not cleared. `facts` are
+    /// needed only then.
+    pub fn announce(&mut self, cx: &mut Context, is_caught_up: bool, facts: Option<StartFacts>) {
+        let is_cleared = self.is_cleared();
+        self.has_served |= is_cleared && is_caught_up;
+        let facts = facts.filter(|_| !is_cleared);
+        let is_member = is_cleared || facts.as_ref().is_some_and(|it| it.is_anchored);
+        let election = self.election.as_ref().filter(|_| is_member);
+        let account = Clearance {
+            election: election.map(|it| it.id),
+            is_cleared,
+            has_served: self.has_served,
+            halted_at: self.halted_at,
+            are_disks_accepted: election.is_some_and(|it| self.accepted == Some(it.start)),
+            stores: facts.map(|it| it.answers).unwrap_or_default(),
+            waived: self.waived.clone(),
+        };
+        if account != self.told {
+            self.told = account;
+            self.changes += 1;
+        } else if self.uncleared_start().is_none() || !cx.due(self.repeat_at) {
+            return;
+        }
+        self.repeat_at = cx.now + cx.tuning.gossip_period();
+        cx.broadcast(cx.peers(), self.message());
+    }
+
+    fn message(&self) -> Body {
+        Body::Clearance {
+            changes: self.changes,
+            account: Box::new(self.told.clone()),
+        }
+    }
+
+    fn is_halted(&self, start: Head) -> bool {
+        self.halted_at.is_some_and(|at| start.blocks <= at)
+    }
+
+    /// Whether the view belongs to a cluster that is already running: a peer says that the view is
+    /// cleared, or a witness set of its voters and members have served.
+    fn is_running(&self, cx: &Context, election: &Election, facts: &StartFacts) -> bool {
+        let mut peers = self.peers.iter().flatten();
+        let takes_part =
+            |peer: &&Peer| peer.is_in(election) || election.voters.contains(&peer.boot);
+        let others = peers
+            .clone()
+            .filter(|it| it.said.has_served)
+            .filter(takes_part);
+        let counts = self.has_served && (facts.is_anchored || election.voters.contains(&cx.boot));
+        others.count() + usize::from(counts) >= cx.quorums.witnesses()
+            || peers.any(|it| it.is_in(election) && it.said.is_cleared)
+    }
+
+    /// Works out what a cold start waits for. Returns whether this replica may clear it.
+    fn review_cold_start(
+        &mut self,
+        cx: &mut Context,
+        election: &Election,
+        facts: &StartFacts,
+    ) -> bool {
+        let start = election.start;
+        self.adopt_findings(election, facts);
+        let peers = self.peers.iter().flatten();
+        let members = peers.filter(|it| it.is_in(election) && is_recent(cx, it.heard_at));
+        let own = [&facts.answers[..]];
+        let answers: Vec<_> = own
+            .into_iter()
+            .chain(members.map(|it| &it.said.stores[..]))
+            .collect();
+        // A minority may have been started without the archive, or may not know of a halt.
+        let has_majority = answers.len() >= cx.quorums.majority();
+        let unknown = Recorded {
+            stores: Vec::new(),
+            is_complete: false,
+        };
+        let recorded = facts.recorded.as_ref().unwrap_or(&unknown);
+        self.awaited = stores::awaited(&answers, recorded, &self.waived);
+
+        let is_halted = self.is_halted(start);
+        if is_halted && self.accepted != Some(start) {
+            self.wait = Some(old_disks_wait(start, &answers));
+            return false;
+        }
+        if let Some(store) = self.awaited.first() {
+            let is_late = cx.due(election.since + START_CHECK_PATIENCE);
+            self.wait = (is_late && facts.recorded.is_some()).then(|| store_wait(store));
+            return false;
+        }
+        if facts.has_other_wait || facts.recorded.is_none() || !has_majority {
+            return false;
+        }
+        let primary = cx.quorums.owner(election.id.view);
+        if primary != cx.me {
+            // A primary of the previous release clears nothing, so its backups decide.
+            return self.peers[primary.index()]
+                .as_ref()
+                .is_some_and(|it| it.is_earlier);
+        }
+        self.is_acceptance_due = is_halted && facts.head == start;
+        !is_halted || facts.commit.blocks > start.blocks
+    }
+
+    /// Takes up the contradictions that any replica has found, and the decisions that the operator
+    /// has given to other members of the view.
+    fn adopt_findings(&mut self, election: &Election, facts: &StartFacts) {
+        let contradicts = |answer: &(String, Verdict)| matches!(answer.1, Verdict::Contradicts(_));
+        if facts.answers.iter().any(contradicts) {
+            self.halted_at = self.halted_at.max(Some(election.start.blocks));
+        }
+        for peer in self.peers.iter().flatten().filter(|it| it.is_in(election)) {
+            self.halted_at = self.halted_at.max(peer.said.halted_at);
+            if peer.said.are_disks_accepted {
+                self.accepted = Some(election.start);
+            }
+            self.waived.extend(peer.said.waived.iter().cloned());
+        }
+        self.waived.sort();
+        self.waived.dedup();
+    }
+}
+
+impl Peer {
+    /// Whether the peer has said that it is in this view. The previous release gives only a number.
+    fn is_in(&self, election: &Election) -> bool {
+        let is_same =
+            |id: ElectionId| id == election.id || self.is_earlier && id.view == election.id.view;
+        self.said.election.is_some_and(is_same)
+    }
+}
+
+fn accept_disks(start: Head) -> Decision {
+    Decision {
+        kind: WaitKind::OldDisks,
+        subject: start.position.0.to_string(),
+    }
+}
+
+fn old_disks_wait(start: Head, answers: &[&[(String, Verdict)]]) -> Wait {
+    let mut all = answers.iter().copied().flatten();
+    let witness = all.find(|it| matches!(it.1, Verdict::Contradicts(_)));
+    let store = witness.map_or("the archive", |it| &it.0);
+    let position = start.position;
+    Wait {
+        doubt: format!(
+            "{store} was found to hold entries that the disks lack, and the disks end at position {position}; if they \
+             are old copies, stop every replica, and start on the current disks or restore from the archive; if a copy \
+             of the cluster wrote those entries, stop the copy and give them up"
+        ),
+        decision: accept_disks(start),
+    }
+}
+
+fn store_wait(store: &Awaited) -> Wait {
+    let name = &store.name;
+    let problem = store.problem();
+    Wait {
+        doubt: format!(
+            "the whole cluster has started, and only its stores can show that its disks are not old or replaced, \
+             but {name} {problem}"
+        ),
+        decision: Decision {
+            kind: WaitKind::Store,
+            subject: name.clone(),
+        },
+    }
+}
