@@ -131,6 +131,7 @@ pub fn simulate_with(seed: u64, replicas: u8, trace: Trace, change: fn(Setup) ->
     cluster.clients = Some(clients);
     // No disk in this run is a copy's, so the latest log may always be accepted.
     cluster.always_end_waits(mendlog_replica::WaitKind::Log);
+    cluster.always_end_waits(mendlog_replica::WaitKind::Store);
     let upgrades = Upgrades::draw(seed, &mut cluster.world);
     cluster.start(cluster.all());
     draw_subscribers(&mut cluster, Rng::new(seed.rotate_left(41)));
