@@ -490,8 +490,7 @@ fn a_pass_that_runs_alone_fills_an_emptied_bucket_with_all_the_jobs_that_passes_
 }
 
 #[test]
-#[should_panic(expected = "the repair was far slower")]
-fn known_bug_f11_a_bucket_that_has_lost_its_tables_is_filled_as_fast_as_an_emptied_one() {
+fn a_bucket_that_has_lost_its_tables_is_filled_as_fast_as_an_emptied_one() {
     let time_to_refill = |lost: &str| {
         let mut cluster = with_epochs(1);
         cluster.commit_blocks(320).assert_archived();

@@ -353,8 +353,7 @@ fn a_store_that_is_emptied_slowly_is_filled_again() {
 }
 
 #[test]
-#[should_panic(expected = "the store counts as verified without its history")]
-fn known_bug_f11_a_store_that_is_emptied_across_a_restart_is_filled_again() {
+fn a_store_that_is_emptied_across_a_restart_is_filled_again() {
     let (mut cluster, _) = pruned(2);
     pass_epochs(&mut cluster, 4).assert_archived();
     let bucket = cluster.bucket(1);

@@ -1,0 +1,68 @@
+# Judging the archive's stores
+
+## The problem
+
+Two reviews of bd276b04, made by models, showed that the archive believed the wrong things about its stores (G8 of issue 36, and J3 of issue 45).
+An error with status 200 was an empty listing. One unreadable object was an outage. A store that had lost pruned history was "current" ([F11](bugs/F11.md)),
+and the other store could then be dropped by editing the settings. Nothing recorded which stores a ledger has.
+
+## Where the set of stores lives
+
+| Option | Why not |
+|---|---|
+| A note on each disk | Already there for `recover`. It follows the settings, so it cannot contradict them |
+| An object in each store | The store that is left out cannot speak, and an expiry rule deletes the object |
+| **The log, and each manifest** | Chosen. Offline tools read it without loading the ledger |
+
+A `Control` is `Copy` and shares an enum with `Transfer`, so a long URL would enlarge every payment in memory. A name is therefore at most 100 bytes, and a longer URL is cut and ends in a hash.
+A test asserts that `Operation` is still the size of `Transfer`.
+
+Neither the ID nor the name identifies a store: a copy has its original's ID, an emptied store gets a new one, and sites may use different URLs. Records are paired by both, then by ID, then by name.
+
+## Finding lost history
+
+| Option | Cost for a year's archive (6,500 epochs, 290 TB), by calculation |
+|---|---|
+| The scrub, as before | 145 days for a round |
+| Read everything back after any finding, which is what a changed ID used to cause | Weeks, by each replica, with no pruning meanwhile. The disks last two days |
+| A pass that lists one part at a time | 40 million listings |
+| **List a thousand keys at a time, and download only epochs with a gap** | About 180,000 listings: 8 hours at one a second from each of six replicas |
+
+The last replaced the in-memory doubt and the watched marker of F11's first fix. Both of F11's expected failures now pass unchanged.
+A loss is still unknown until a survey reaches it. That takes seconds for an expiry rule or a mass deletion, and hours for one object in a large archive. The drop does not rely on surveys.
+
+Wrong guesses, each caught by an existing test:
+
+- Mending at first ended by rewriting the epoch's marker, as the scrub does. In an emptied store that hid the missing marker from the probes, so the read-back statements were never rewritten.
+- A survey at first did not check the bucket's ID. It began to mend an emptied bucket before a probe had claimed it, and the refill took 390 round trips against a limit of 300.
+- Surveys at first shared the passes' cache, and so kept old epoch tables in memory.
+
+## Dropping
+
+| Option | Why not |
+|---|---|
+| The command runs `archive verify`, and then logs the drop | It needs the stores' keys and a terminal that lasts weeks, cannot mend, and the API could skip it |
+| The primary refuses `DropStore` until it has a proof in memory | Each change of primary loses the work |
+| **`DropStore` is a request, and the primary logs its progress** | Chosen |
+
+At first a store that was missing from the settings stopped pruning until the drop had ended. With a dead store the disks would fill long before that, so pruning resumes once the drop has been asked for.
+A new store is recorded only when no peer in reach lacks it. Otherwise the replicas that had yet to be restarted would warn, and `status --wait` would hold up the restart that adds it.
+
+## Unreadable objects
+
+Error codes cannot tell a bad object from a bad store: MinIO and Amazon use 500 and 503 for both. So the test is behavioural, and in the deterministic crate: fail, read another object, fail again.
+A flaky store can pass that test by chance, which costs one needless upload. The audit of the log still treats an unreadable object that may be another log's as no answer.
+
+A pass retried a failed step for ever and started no other. With one store, one bad object would thus have ended all scrubbing. Such steps are now set aside, up to 64.
+
+## One store is enough to prune
+
+True, and now it needs `--prune-with-one-store`. Refusing to start was simpler, but would stop an upgrade half way. `--insecure` implies the flag, since `mendlog dev` has one store.
+
+## Downloads
+
+Each byte was downloaded eight times: once after its upload, by two readers, and by all six replicas before pruning. Now one replica makes the last download and the others list the objects.
+A message carries that news, not a statement in the store, because a statement has no trustworthy age.
+
+The aim was three. Getting there means giving up the read after each upload, which protects a restore of the last 80 minutes, or the second reader, on whom
+forgetting IDs relies. Both would check less, so both stay.
