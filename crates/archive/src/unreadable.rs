@@ -8,8 +8,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
+use crate::bucket::LIST_PAGE;
 use crate::key;
 use crate::{Bucket, BucketError, Outage, OutageCause};
+
+/// How many objects must fail before the whole bucket counts as failing. Damage comes in clusters.
+const SAMPLE_SIZE: usize = 24;
 
 /// Like [`Bucket::get`], but an object that fails both before and after another has been read gives
 /// an outage with the cause [`OutageCause::Unreadable`]. Every other outage is the whole bucket's.
@@ -32,12 +36,17 @@ pub(crate) fn get(
     })
 }
 
-/// Whether some object other than `key` can be read: the identity, or else an incarnation's.
+/// Whether some object other than `key` can be read: the identity, or else one of a sample.
 fn can_read_another(bucket: &dyn Bucket, key: &str) -> bool {
-    if key != key::IDENTITY && bucket.get(key::IDENTITY, None).is_ok() {
-        return true;
-    }
-    let origins = bucket.list(key::INCARNATIONS, "", 2).unwrap_or_default();
-    let other = origins.iter().find(|it| *it != key);
-    other.is_some_and(|it| bucket.get(it, None).is_ok())
+    let try_one = |other: &str| match (other != key).then(|| bucket.get(other, Some(0..1)))? {
+        Ok(_) => Some(true),
+        Err(BucketError::Unavailable(_)) => Some(false),
+        Err(_) => None,
+    };
+    let try_sample = || {
+        let keys = bucket.list("", "", LIST_PAGE).ok()?;
+        let mut sample = keys.iter().step_by(keys.len().div_ceil(SAMPLE_SIZE).max(1));
+        sample.find_map(|other| try_one(other))
+    };
+    try_one(key::IDENTITY).or_else(try_sample) == Some(true)
 }

@@ -210,6 +210,14 @@ impl SimulatedBucket {
         service.hangs_for = ReplicaSet::NONE;
         service.outage = None;
         service.lies.clear();
+        // A bucket in which no object at all can be read is having an outage.
+        if self
+            .keys("")
+            .iter()
+            .all(|key| service.unreadable.contains(key))
+        {
+            service.unreadable.clear();
+        }
     }
 }
 
