@@ -34,3 +34,4 @@ pub use metadata::{
 };
 pub use reader::Reader;
 pub use roster::{Addresses, Roster};
+pub use unreadable::get as get_object;

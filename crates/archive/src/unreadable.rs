@@ -17,7 +17,7 @@ const SAMPLE_SIZE: usize = 24;
 
 /// Like [`Bucket::get`], but an object that fails both before and after another has been read gives
 /// an outage with the cause [`OutageCause::Unreadable`]. Every other outage is the whole bucket's.
-pub(crate) fn get(
+pub fn get(
     bucket: &dyn Bucket,
     key: &str,
     range: Option<Range<u64>>,

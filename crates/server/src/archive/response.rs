@@ -57,6 +57,7 @@ pub(super) enum Expected {
 enum Document {
     #[serde(rename_all = "PascalCase")]
     ListBucketResult {
+        #[serde(default)]
         is_truncated: bool,
         #[serde(default)]
         next_continuation_token: String,
@@ -76,7 +77,7 @@ impl Expected {
     }
 
     /// Fails unless the response is a success, by both its status and its body. A listing must be
-    /// complete, and must either say that it is the last page or give the token of the next.
+    /// complete, and must give the token of the next page if it says that there is one.
     pub fn check(self, status: StatusCode, body: &[u8]) -> Result<(), ErrorResponse> {
         let is_success = status.is_success()
             && match self {

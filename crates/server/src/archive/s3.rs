@@ -369,6 +369,7 @@ mod tests {
         };
         let whole = listing("<IsTruncated>false</IsTruncated>");
         assert_eq!(list(&whole).unwrap(), ["k", "k"]);
+        assert_eq!(list(&listing("")).unwrap(), ["k", "k"]);
         for body in [
             ERROR,
             PAGE,
@@ -376,7 +377,6 @@ mod tests {
             "{}",
             "<ListAllMyBucketsResult><IsTruncated>false</IsTruncated></ListAllMyBucketsResult>",
             whole.strip_suffix("</ListBucketResult>").unwrap(),
-            &listing(""),
             &listing("<IsTruncated>true</IsTruncated>"),
             &listing("<IsTruncated>false</IsTruncated><Error><Code>InternalError</Code></Error>"),
         ] {
