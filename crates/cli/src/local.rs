@@ -333,6 +333,12 @@ impl LocalCluster {
             .filter(|(_, child)| child.is_some());
         let statuses = join_all(running.map(|(replica, _)| replica.status())).await;
         let statuses: Vec<_> = statuses.into_iter().collect::<Result<_, _>>().ok()?;
+        // These replicas share the user's own clock, so there is nobody better to ask.
+        let time = mendlog_replica::WaitKind::Time.label();
+        for status in statuses.iter().filter(|it| it.wait.kind == time) {
+            let replica = self.replicas.get(status.replica as usize)?;
+            replica.end_wait(time, "").await.ok()?;
+        }
         let primary = statuses
             .iter()
             .find(|status| status.role == Role::ROLE_PRIMARY)?;

@@ -806,6 +806,8 @@ pub(crate) const DATE_ALLOWANCE_MARGIN: Duration = Duration::from_secs(300);
 /// How often the lower bound is noted on the disk while any hold is open. After a power cut, the
 /// noted bound may be this old.
 pub(crate) const TIME_NOTE_PERIOD_WITH_HOLDS: Duration = Duration::from_secs(5);
+/// The longest outage that a cold start takes from the clocks without asking the operator.
+pub(crate) const MAX_UNCONFIRMED_OUTAGE: Duration = Duration::from_secs(24 * 3600);
 /// How often it is noted otherwise, when only the check of dates needs it.
 pub(crate) const TIME_NOTE_PERIOD: Duration = Duration::from_secs(600);
 /// Correct clocks are assumed to differ by less than this.

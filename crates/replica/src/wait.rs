@@ -12,19 +12,22 @@ pub enum WaitKind {
     Store,
     /// A store holds entries that the disks lack. The subject is the disks' last position.
     OldDisks,
+    /// The clocks are over a day past the last time that the cluster knew. There is no subject.
+    Time,
     /// No log is sure to be the right one for a new view. The subject names the latest log.
     Log,
 }
 
 impl WaitKind {
     /// Every kind of wait.
-    pub const ALL: &[Self] = &[Self::Store, Self::OldDisks, Self::Log];
+    pub const ALL: &[Self] = &[Self::Store, Self::OldDisks, Self::Time, Self::Log];
 
     /// The kind's name in the API and in metrics.
     pub fn label(self) -> &'static str {
         match self {
             Self::Store => "store",
             Self::OldDisks => "old_disks",
+            Self::Time => "time",
             Self::Log => "log",
         }
     }
@@ -50,6 +53,7 @@ impl Decision {
         let subject = &self.subject;
         match self.kind {
             WaitKind::Store => format!("mendlog waive-store '{}'", subject.replace('\'', r"'\''")),
+            WaitKind::Time => "mendlog accept-time".into(),
             WaitKind::OldDisks => format!("mendlog accept-disks --position {subject}"),
             WaitKind::Log => format!("mendlog accept-log {subject}"),
         }

@@ -62,6 +62,24 @@ pub async fn accept_log(args: AcceptLog) -> Result {
     send(&args.cluster, WaitKind::Log, &args.log).await
 }
 
+/// Confirm that the clocks are right, when a cluster starts after more than a day
+///
+/// Check the date on the replicas' machines first. Holds whose deadlines have passed by those clocks
+/// will expire, and the log's time never goes back.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  mendlog accept-time")]
+pub struct AcceptTime {
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+/// Runs `mendlog accept-time`.
+pub async fn accept_time(args: AcceptTime) -> Result {
+    send(&args.cluster, WaitKind::Time, "").await
+}
+
 /// Runs `mendlog waive-store`.
 pub async fn waive_store(args: WaiveStore) -> Result {
     send(&args.cluster, WaitKind::Store, &args.store).await

@@ -462,11 +462,15 @@ impl Replica {
 
     /// Keeps the lower bound on the time up to date on the disk.
     fn note_time(&mut self) {
-        if self.log.is_anchored() && !self.alarms.full {
+        if self.fencing.is_cleared() && self.log.is_anchored() && !self.alarms.full {
             let state_machine = self.applier.checkpoints.state_machine();
             let has_open_holds = state_machine.is_some_and(|it| it.stats().open_holds > 0);
-            self.time_note
-                .poll(&mut self.cx, &self.clocks, has_open_holds);
+            self.time_note.poll(
+                &mut self.cx,
+                &self.clocks,
+                self.log.head().time,
+                has_open_holds,
+            );
         }
     }
 

@@ -1,7 +1,7 @@
 //! Gathers the facts from which [`Permits`] are decided, and routes the operator's decisions.
 
 use mendlog_archive::BucketId;
-use mendlog_base::{Head, Level};
+use mendlog_base::{Head, Level, Timestamp};
 use mendlog_state::StateMachine;
 
 use super::{Replica, stalemate};
@@ -38,7 +38,25 @@ impl Replica {
 
     /// The doubt that keeps this replica from serving, if any part of it has one.
     fn wait(&self) -> Option<Wait> {
-        self.stalemate().and_then(stalemate::wait)
+        self.stalemate().and_then(stalemate::wait).or_else(|| {
+            let start = self.start_to_lead()?;
+            self.time_note.wait(self.earliest_time()?, start.time)
+        })
+    }
+
+    /// The log of the uncleared view that this replica leads. Only the primary judges the clocks,
+    /// since a backup may merely have been away from a cluster that kept running.
+    fn start_to_lead(&self) -> Option<Head> {
+        self.fencing
+            .uncleared_start()
+            .filter(|_| self.sequencer.is_some())
+    }
+
+    /// The lower bound on the time, once enough clocks have been read.
+    fn earliest_time(&self) -> Option<Timestamp> {
+        let reachable = self.peers.detector.reachable(&self.cx);
+        let time = self.clocks.time(&self.cx, reachable, self.log.head().time);
+        time.map(|it| it.earliest)
     }
 
     /// Passes the operator's decision to the part that waits for it. Returns false if none does.
@@ -49,6 +67,12 @@ impl Replica {
         let is_awaited = self.wait().is_some_and(|wait| wait.decision == *decision);
         if is_awaited && decision.kind == WaitKind::Log {
             self.candidacy.accept();
+        }
+        if is_awaited
+            && decision.kind == WaitKind::Time
+            && let Some(earliest) = self.earliest_time()
+        {
+            self.time_note.accept(earliest);
         }
         is_awaited
     }
@@ -63,7 +87,8 @@ impl Replica {
                 .start_to_check()
                 .map_or(Vec::new(), |it| self.archiver.verdicts(it)),
             recorded: self.recorded_stores(start),
-            has_other_wait: self.wait().is_some(),
+            has_other_wait: self.wait().is_some()
+                || self.start_to_lead().is_some() && self.earliest_time().is_none(),
         });
         let was_uncleared = facts.is_some();
         self.fencing

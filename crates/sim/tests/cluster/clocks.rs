@@ -3,7 +3,7 @@
 
 use mendlog_base::{Level, ReplicaId, Timestamp};
 use mendlog_ledger::{Operation, Outcome, Transfer};
-use mendlog_replica::{Call, Event, Rejection, Reply, Unavailability};
+use mendlog_replica::{Call, Event, Rejection, Reply, Unavailability, WaitKind};
 use mendlog_sim::{
     Clock, Cluster, CrashKind, Messages, RuleAction, Setup, account, hold, millis, seconds,
     transfer,
@@ -334,8 +334,11 @@ fn case_13_two_slow_clocks_expire_no_hold_early_when_two_right_ones_fall_silent(
         .stop(ALL)
         .jump_clock(ALL, 86_400)
         .jump_clock([C, D], -3600)
-        .start(ALL)
-        .run_for(seconds(2));
+        .start(ALL);
+    cluster
+        .assert_waits(WaitKind::Time)
+        .end_wait(WaitKind::Time);
+    cluster.run_for(seconds(2));
     cluster.stop([E, F]).run_for(seconds(10));
 
     assert_a_hold_lasts(&mut cluster);
@@ -421,6 +424,9 @@ fn a_new_primary_remembers_the_time_that_silent_peers_had_confirmed() {
     let mut cluster = six();
     cluster.stop(ALL).jump_clock(ALL, DAY);
     cluster.jump_clock([C, D], -3600).nominate(A).start(ALL);
+    cluster
+        .assert_waits(WaitKind::Time)
+        .end_wait(WaitKind::Time);
     cluster.run_until_leading(A).run_for(seconds(2));
     cluster.stop([E, F]).run_for(seconds(10));
     cluster.nominate(B).reboot([A]).run_until_leading(B).heal();
@@ -495,6 +501,9 @@ fn a_step_that_corrects_a_clock_is_believed_if_others_confirm_it_or_after_a_rest
 fn the_status_says_that_the_logs_time_is_ahead_of_the_clocks() {
     let mut cluster = six();
     cluster.stop(ALL).jump_clock(ALL, DAY).start(ALL);
+    cluster
+        .assert_waits(WaitKind::Time)
+        .end_wait(WaitKind::Time);
     cluster.run_for(seconds(2)).commit(transfer(1, 2, 1));
 
     cluster.jump_clock(ALL, -DAY).run_for(seconds(3));

@@ -18,6 +18,7 @@ mod disk_faults;
 mod duplicates;
 mod evaluation;
 mod failover;
+mod fast_clocks;
 mod feeds;
 mod fixtures;
 mod flow_control;
