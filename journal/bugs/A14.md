@@ -1,6 +1,10 @@
 # A14: one staging disk keeps five healthy replicas from forming a view
 
-**Status:** open, partly fixed
+**Status:** fixed by a change of the promise; the start still waits
+
+**Since [one rule chooses the log](../log-choice.md).** The wait is now what the contract asks for: a start may wait while the disks show that one is a copy's. The status names the replica.
+The expected failure became `rule_17_five_replicas_start_once_a_copy_that_extends_their_log_has_been_moved_aside`.
+The rest of this page is from before that.
 
 **How it showed.** In a cold start with one disk from a copy, no view formed. Either the copy had a later view and a shorter log,
 or the real cluster had the later view and the copy one more payment. In the second case `recover` kept that payment.

@@ -1,6 +1,11 @@
 # A181: a cold start of four waits if one of them has an idle copy's disk
 
-**Status:** open, tried and failed
+**Status:** fixed by a change of the promise; the start still waits
+
+**Since [one rule chooses the log](../log-choice.md).** The wait is now what the contract asks for. Dropping it was measured, and lets more wrong starts through beyond the bounds.
+The expected failures are gone. `rule_17_one_holder_keeps_a_recorded_payment_until_a_fourth_real_disk_starts` and
+`rule_17_four_that_include_a_copy_wait_for_a_fourth_real_disk_and_keep_a_recorded_payment` have the same disks.
+The rest of this page is from before that.
 
 **How it showed.** Two tests failed with [A53](A53.md)'s fix, and were then run only with its wait switched off. The power fails just after a payment. Three real disks start,
 with one from a copy that has changed views and taken no payment. They used to serve. Now they wait, and the status names the replica to stop. The payment is kept.

@@ -2,6 +2,11 @@
 
 **Status:** open, partly fixed
 
+**Since [one rule chooses the log](../log-choice.md).** A copy that starts cold under this release is kept out, at any addresses, because its cold start has a name (rule 19). The argument below
+assumed that the last holder beside three old disks must be served unaided; both now wait. `rule_19_a_copy_that_extends_an_idle_clusters_log_brings_in_no_payment`.
+What remains is a clone of running machines, or a copy on an earlier release: `known_bug_a30_a_clone_of_running_machines_does_not_win_a_cold_start`.
+The rest of this page is from before that.
+
 **How it showed.** It is what [A5](A5.md) leaves. The real cluster commits nothing after its disks are copied. The copy takes a
 payment. One of its disks then joins a cold start of the real replicas, and its log is chosen.
 

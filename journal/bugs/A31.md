@@ -1,6 +1,11 @@
 # A31: with three or five replicas, an old disk beside a fault on every other holder loses payments with no error
 
-**Status:** open, partly fixed
+**Status:** fixed
+
+**Since [one rule chooses the log](../log-choice.md).** The argument below assumed that the start must serve. It now waits until the operator runs `mendlog accept-log`, and the status says that
+this is right only if no disk has been rolled back. The cost is that three replicas need that command whenever a replaced disk meets a restart of another replica.
+`rule_3_three_replicas_wait_if_one_disk_is_old_and_another_is_empty`.
+The rest of this page is from before that.
 
 **How it showed.** It is what [A3](A3.md) leaves. Two of three replicas acknowledge a payment. One is rolled back, the other loses its
 superblock or is emptied, and all three start. They served without the payment, and overwrote it if it was still intact.

@@ -1,6 +1,10 @@
 # E115: one old disk of three stopped the cluster, and the status blamed a sound replica
 
-**Status:** open, partly fixed
+**Status:** fixed; the start still waits, and one command ends that
+
+**Since [one rule chooses the log](../log-choice.md).** The exceptions below are deleted, so this start waits at every level: two logs stand, and they conflict. The status no longer blames the sound
+replica, and `mendlog accept-log` ends the wait with nothing lost. `rule_8_one_old_disk_of_three_that_follows_a_deposed_primary_waits_and_loses_nothing`.
+The rest of this page is from before that.
 
 **How it showed.** Seed 723000020000826, with three replicas, after the fix of [A163](A163.md). A new primary committed payments, was rolled back, and followed the old primary, which had yet to notice.
 No view formed again.

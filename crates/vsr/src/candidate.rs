@@ -232,11 +232,11 @@ impl Candidate {
                 self.enter(common, Stage::Fetching(head));
             }
             Choice::Doubt(doubt) => {
-                let witnesses = self.findings.witnesses(&self.reports);
                 let stalemate = Stalemate {
                     view: self.view,
                     doubt,
-                    reports: witnesses.iter().map(|it| (it.replica, it.report)).collect(),
+                    witnesses: self.findings.witnesses(&self.reports),
+                    is_confirmed: false,
                 };
                 if self.stalemate.as_ref() != Some(&stalemate) {
                     self.stalemate = Some(stalemate.clone());

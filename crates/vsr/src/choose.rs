@@ -20,7 +20,7 @@ use mendlog_base::{Head, ReplicaId, ReplicaSet, View};
 use crate::{Lineage, Quorums, Report, StartName, TrustLevel};
 
 /// One replica's account of its disk.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Witness {
     /// The replica.
     pub replica: ReplicaId,
@@ -35,7 +35,7 @@ pub struct Witness {
 }
 
 /// How a replica takes part in a view change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Part {
     /// It has promised the view. Examining a log compares that log with its commit point.
     Voter,
@@ -45,6 +45,9 @@ pub enum Part {
     /// Its committed log has forked from the candidate's, so it has promised nothing. It is still
     /// heard, because the candidate may be the one with the wrong disk.
     Forked,
+    /// It was heard in an earlier attempt that ended in a doubt, and is down now. Its report is kept,
+    /// because a restart of the one replica with the right disk would otherwise end the wait.
+    Departed,
 }
 
 /// Whether a reported log can be had.
@@ -335,7 +338,7 @@ impl<'a> Reports<'a> {
                 rivals.insert(voter.replica);
             }
         }
-        let voting = holders.clone().filter(|it| it.part != Part::Forked);
+        let voting = holders.clone().filter(|it| it.has_promised());
         if holders.clone().all(|it| it.is_doubted) {
             Err(self.doubted_environments())
         } else if !rivals.is_empty() {
@@ -469,7 +472,7 @@ impl<'a> Reports<'a> {
 
     /// The replicas that have promised.
     fn voters(&self) -> impl Iterator<Item = &'a Witness> + Clone {
-        self.all().filter(|it| it.part != Part::Forked)
+        self.all().filter(|it| it.has_promised())
     }
 
     /// The voters from whose logs the view could start.
@@ -479,6 +482,10 @@ impl<'a> Reports<'a> {
 }
 
 impl Witness {
+    fn has_promised(&self) -> bool {
+        matches!(self.part, Part::Voter | Part::Unchecked)
+    }
+
     fn is_caught_up(&self) -> bool {
         self.report.trust_level == TrustLevel::CaughtUp
     }

@@ -13,8 +13,8 @@ use crate::{Availability, BootId, Doubt, Lineage, Logs, Part, Report, Witness};
 pub struct Findings {
     /// The lineage of each process that has given one, by its boot ID.
     pub lineages: BTreeMap<u64, Lineage>,
-    /// The reports of the peers that do not vote because their committed logs have forked from ours.
-    pub forked: BTreeMap<ReplicaId, Report>,
+    /// The witnesses that have not promised, because they have forked or departed.
+    pub absentees: Vec<Witness>,
     /// Pairs of a forked peer's head, and a voter's commit point that its log is known to lack.
     pub forks: Vec<(Head, Head)>,
     /// The voters whose commit points cannot be compared with the local log (rule 17).
@@ -59,7 +59,9 @@ pub struct Stalemate {
     /// Why it was not.
     pub doubt: Doubt,
     /// The reports on which that rests.
-    pub reports: Vec<(ReplicaId, Report)>,
+    pub witnesses: Vec<Witness>,
+    /// Whether an earlier attempt has ended in a doubt too. The caller sets it.
+    pub is_confirmed: bool,
 }
 
 impl Fetched {
@@ -86,9 +88,12 @@ impl Findings {
         self.examined.clear();
     }
 
-    /// The `voters`, and then the forked peers.
+    /// The `voters`, and then the absentees.
     pub(crate) fn witnesses(&self, voters: &BTreeMap<ReplicaId, Report>) -> Vec<Witness> {
-        let forked = self.forked.iter().filter(|it| !voters.contains_key(it.0));
+        let absentees = self
+            .absentees
+            .iter()
+            .filter(|it| !voters.contains_key(&it.replica));
         let witness = |(&replica, &report): (&ReplicaId, &Report)| Witness {
             replica,
             report,
@@ -96,16 +101,18 @@ impl Findings {
                 Some(lineage) => lineage.clone(),
                 None => Lineage::unknown_through(report.log_view),
             },
-            part: if !voters.contains_key(&replica) {
-                Part::Forked
-            } else if self.unchecked.contains(replica) {
+            part: if self.unchecked.contains(replica) {
                 Part::Unchecked
             } else {
                 Part::Voter
             },
             is_doubted: self.doubted.contains(&report.boot),
         };
-        voters.iter().chain(forked).map(witness).collect()
+        voters
+            .iter()
+            .map(witness)
+            .chain(absentees.cloned())
+            .collect()
     }
 }
 

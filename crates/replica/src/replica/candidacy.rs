@@ -5,8 +5,12 @@
 //! reported head and commit point. It also keeps what the operator needs if no log can be chosen:
 //! the latest stalemate, whichever replica was its candidate, and the log that the operator accepts.
 
+use std::collections::VecDeque;
+
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
-use mendlog_vsr::{BootId, Examined, Fetched, Node, Reason, Report, Stalemate, TrustLevel};
+use mendlog_vsr::{
+    BootId, Cause, Examined, Fetched, Node, Part, Reason, Report, Stalemate, TrustLevel, Witness,
+};
 
 use super::divergence::{Check, Divergence, Inclusion, OwnLog};
 use crate::cluster::failure_detector::is_recent;
@@ -14,6 +18,9 @@ use crate::context::Context;
 use crate::log::{Fetch, FetchResult};
 use crate::message::Testimony;
 use crate::repair::Repairer;
+
+/// How many doubts are kept until one of them is confirmed. Each candidate may have its own.
+const MAX_UNCONFIRMED: usize = ReplicaId::LIMIT as usize;
 
 /// This replica's part in choosing a view's log.
 #[derive(Default)]
@@ -24,7 +31,10 @@ pub(super) struct Candidacy {
     testimonies: [Option<(Box<Testimony>, Instant)>; ReplicaId::LIMIT as usize],
     /// The process whose gossip has last come from each peer, even a forked one.
     gossiping: [Option<Process>; ReplicaId::LIMIT as usize],
-    stalemate: Option<Stalemate>,
+    /// The latest stalemate that this replica or a peer has come to.
+    latest: Option<Stalemate>,
+    /// The ones before it, while none is confirmed.
+    unconfirmed: VecDeque<Stalemate>,
     /// The last view that this process has seen start. It has ended every earlier stalemate.
     started: View,
     /// The log that the operator has accepted. A restart forgets it, and the wait then goes on.
@@ -52,23 +62,46 @@ impl Candidacy {
     /// Keeps what a peer says of its log. Call it for forked peers too.
     pub fn on_testimony(&mut self, cx: &Context, from: ReplicaId, testimony: &Testimony) {
         if let Some(stalemate) = &testimony.stalemate {
-            self.on_stalemate(stalemate.clone());
+            let everyone = cx.quorums.everyone().len();
+            if stalemate
+                .witnesses
+                .iter()
+                .all(|it| it.replica.index() < everyone)
+            {
+                self.on_stalemate(stalemate.clone());
+            }
         }
         self.testimonies[from.index()] = Some((Box::new(testimony.clone()), cx.now));
     }
 
     /// Keeps a candidate's reason for starting no view, unless a later view change has replaced it.
-    pub fn on_stalemate(&mut self, stalemate: Stalemate) {
-        let known = self.stalemate.as_ref().map_or(View(0), |it| it.view);
-        if stalemate.view > self.started && stalemate.view >= known {
-            self.stalemate = Some(stalemate);
+    ///
+    /// A lost message can cause a doubt that the next attempt does not have. So a doubt becomes a wait
+    /// only when a second attempt has the same one.
+    pub fn on_stalemate(&mut self, mut stalemate: Stalemate) {
+        let known = self.latest.as_ref().map_or(View(0), |it| it.view);
+        if stalemate.view <= self.started || stalemate.view < known {
+            return;
         }
+        if let Some(earlier) = self.latest.take() {
+            stalemate.is_confirmed |= earlier.is_confirmed;
+            if !stalemate.is_confirmed && earlier.view < stalemate.view {
+                self.unconfirmed.truncate(MAX_UNCONFIRMED - 1);
+                self.unconfirmed.push_front(earlier);
+            }
+        }
+        stalemate.is_confirmed |= self
+            .unconfirmed
+            .iter()
+            .any(|it| it.doubt == stalemate.doubt);
+        self.latest = Some(stalemate);
     }
 
     /// Notes that a view has started.
     pub fn on_view(&mut self, view: View) {
         self.started = view;
-        self.stalemate = None;
+        self.latest = None;
+        self.unconfirmed.clear();
     }
 
     /// Forgets the operator's decision, which has had its effect once this replica has caught up.
@@ -77,19 +110,21 @@ impl Candidacy {
         self.accepted = None;
     }
 
-    /// Why no view forms, if that is a doubt about processes which are all still running.
+    /// The latest stalemate, unless one of the processes that took part in it has gone since.
     pub fn stalemate(&self, cx: &Context) -> Option<&Stalemate> {
-        let is_running = |&(replica, report): &(ReplicaId, Report)| {
-            let heard = self.gossiping.get(replica.index()).copied().flatten();
-            (replica, report.boot) == (cx.me, cx.boot)
-                || heard.is_some_and(|it| it.boot == report.boot && is_recent(cx, it.last_heard_at))
+        let is_as_reported = |witness: &Witness| {
+            let boot = witness.report.boot;
+            let heard = self.gossiping[witness.replica.index()];
+            witness.part == Part::Departed
+                || boot == cx.boot
+                || heard.is_some_and(|it| it.boot == boot && is_recent(cx, it.last_heard_at))
         };
-        (self.stalemate.as_ref()).filter(|it| it.reports.iter().all(is_running))
+        (self.latest.as_ref()).filter(|it| it.witnesses.iter().all(is_as_reported))
     }
 
     /// Lets the view start from the stalemate's acceptable log, at the operator's word.
     pub fn accept(&mut self) {
-        self.accepted = self.stalemate.as_ref().and_then(|it| it.doubt.acceptable);
+        self.accepted = self.latest.as_ref().and_then(|it| it.doubt.acceptable);
     }
 
     /// On a candidate, brings the protocol's findings up to date, and advances the fetch.
@@ -104,23 +139,18 @@ impl Candidacy {
         checking_log_since: Option<Instant>,
     ) {
         let voters = node.reports();
-        let forked = self.forked_reports(cx, divergence);
         let Some(findings) = node.findings() else {
             return;
         };
-        findings.forked = forked.iter().copied().collect();
-        for &(peer, report) in &forked {
-            let testimony = self.testimonies[peer.index()].iter();
-            findings
-                .lineages
-                .extend(testimony.map(|it| (report.boot.0, it.0.lineage.clone())));
-        }
-        findings.forks = self.forks(divergence, &forked, &voters);
+        findings.absentees = self.absentees(cx, divergence, &voters);
+        let absentees = findings.absentees.iter();
+        let absentees: Vec<_> = absentees.map(|it| (it.replica, it.report)).collect();
+        findings.forks = self.forks(divergence, &absentees, &voters);
         findings.accepted = self.accepted;
         let Some(fetch) = &mut self.fetch else { return };
 
         // The fetch stops at this replica's commit point. Earlier points are compared with its log.
-        let reports = voters.iter().chain(&forked);
+        let reports = voters.iter().chain(&absentees);
         let mut earlier = Comparisons::default();
         earlier.add_commits(cx, divergence, own, &voters, node.is_caught_up());
         if fetch.is_cold() {
@@ -165,11 +195,11 @@ impl Candidacy {
     fn forks(
         &self,
         divergence: &Divergence,
-        forked: &[(ReplicaId, Report)],
+        absentees: &[(ReplicaId, Report)],
         voters: &[(ReplicaId, Report)],
     ) -> Vec<(Head, Head)> {
         let mut forks = Vec::new();
-        for &(peer, report) in forked {
+        for &(peer, report) in absentees {
             if let Some(process) = self.gossiping[peer.index()].filter(|it| it.boot == report.boot)
                 && let Some(index) = divergence.fork_seen_after(peer, process.first_heard_at)
             {
@@ -181,15 +211,42 @@ impl Candidacy {
         forks
     }
 
-    /// The recent reports of the peers that ignore this replica, or that it ignores, because their
-    /// committed logs differ.
-    fn forked_reports(&self, cx: &Context, divergence: &Divergence) -> Vec<(ReplicaId, Report)> {
-        let report = |peer: ReplicaId| {
+    /// The peers that are heard although they have not promised.
+    fn absentees(
+        &self,
+        cx: &Context,
+        divergence: &Divergence,
+        voters: &[(ReplicaId, Report)],
+    ) -> Vec<Witness> {
+        let forked = |peer: ReplicaId| {
             let (testimony, at) = self.testimonies[peer.index()].as_ref()?;
             let has_forked = divergence.has_diverged(peer) || testimony.diverged.contains(cx.me);
-            (has_forked && is_recent(cx, *at)).then_some((peer, testimony.report))
+            (has_forked && is_recent(cx, *at)).then(|| Witness {
+                replica: peer,
+                report: testimony.report,
+                lineage: testimony.lineage.clone(),
+                part: Part::Forked,
+                is_doubted: false,
+            })
         };
-        cx.peers().iter().filter_map(report).collect()
+        // A lost tail casts no doubt on any other disk, and a later view has settled any doubt.
+        let wait = self.latest.as_ref().filter(|it| {
+            it.is_confirmed
+                && it.doubt.cause != Cause::LostTail
+                && voters.iter().all(|(_, report)| report.log_view < it.view)
+        });
+        let departed = |peer: ReplicaId| {
+            let witness = wait?.witnesses.iter().find(|it| it.replica == peer)?;
+            Some(Witness {
+                part: Part::Departed,
+                ..witness.clone()
+            })
+        };
+        let promised: ReplicaSet = voters.iter().map(|it| it.0).collect();
+        let others = cx.peers().minus(promised).iter();
+        others
+            .filter_map(|peer| forked(peer).or_else(|| departed(peer)))
+            .collect()
     }
 }
 

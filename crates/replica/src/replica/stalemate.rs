@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use mendlog_base::{Head, ReplicaId, ReplicaSet};
-use mendlog_vsr::{Cause, Report, Stalemate, TrustLevel};
+use mendlog_vsr::{Cause, Part, Report, Stalemate, TrustLevel, Witness};
 
 use crate::{Decision, Wait, WaitKind};
 
@@ -13,6 +13,9 @@ const STOP_COPIES: &str =
 
 /// The wait that `mendlog accept-log` can end, if any log is acceptable.
 pub(super) fn wait(stalemate: &Stalemate) -> Option<Wait> {
+    if !stalemate.is_confirmed {
+        return None;
+    }
     let decision = Decision {
         kind: WaitKind::Log,
         subject: log_name(stalemate.doubt.acceptable?),
@@ -65,20 +68,27 @@ pub(super) fn describe(stalemate: &Stalemate) -> String {
             head.position
         ),
         (Some(head), false) => format!(
-            "if no disk is a copy's, the log that ends at position {} is the latest",
+            "if no running replica has a copy's disk, and all that have this cluster's are up, the \
+             log that ends at position {} is the latest",
             head.position
         ),
     };
-    let logs = list_logs(&stalemate.reports);
+    let logs = list_logs(&stalemate.witnesses);
     format!("{cause} ({logs}); start any replica that is down; {STOP_COPIES}; {advice}")
 }
 
 /// Describes each distinct log, and names its holders.
-fn list_logs(reports: &[(ReplicaId, Report)]) -> String {
+fn list_logs(witnesses: &[Witness]) -> String {
     let mut logs: Vec<(String, ReplicaSet)> = Vec::new();
-    for &(replica, report) in reports {
+    for &Witness {
+        replica,
+        report,
+        part,
+        ..
+    } in witnesses
+    {
         let Report { log_view, head, .. } = report;
-        let log = match report.trust_level {
+        let mut log = match report.trust_level {
             TrustLevel::Empty if head.blocks == 0 => "empty".to_string(),
             _ => format!(
                 "view {log_view}, log {}, last entry at Unix time {}",
@@ -86,6 +96,9 @@ fn list_logs(reports: &[(ReplicaId, Report)]) -> String {
                 Duration::from_nanos(head.time.0).as_secs()
             ),
         };
+        if part == Part::Departed {
+            log += ", now down";
+        }
         match logs.iter_mut().find(|it| it.0 == log) {
             Some((_, holders)) => holders.insert(replica),
             None => logs.push((log, [replica].into_iter().collect())),

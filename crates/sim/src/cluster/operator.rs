@@ -3,7 +3,8 @@
 use mendlog_replica::{Call, Reply, Wait, WaitKind};
 
 use super::Cluster;
-use crate::millis;
+use crate::check::{Guarantee, ensure};
+use crate::{DiskCondition, millis};
 
 impl Cluster {
     /// A running replica that has a wait of this kind, and that wait.
@@ -25,9 +26,27 @@ impl Cluster {
     #[track_caller]
     pub fn end_wait(&mut self, kind: WaitKind) -> &mut Self {
         let (replica, wait) = self.run_until_waiting(kind);
-        let reply = self.ask(replica, Call::EndWait(wait.decision));
+        let reply = self.ask(replica, Call::EndWait(wait.decision.clone()));
         assert_eq!(reply, Ok(Reply::WaitEnded { was_waiting: true }));
+        for other in self.running().iter().filter(|it| it.0 != replica) {
+            self.world.call(other, Call::EndWait(wait.decision.clone()));
+        }
         self.settle()
+    }
+
+    /// Asserts that no view forms until the operator accepts the latest log, and accepts it.
+    #[track_caller]
+    pub fn accept_log(&mut self) -> &mut Self {
+        self.assert_waits(WaitKind::Log).end_wait(WaitKind::Log)
+    }
+
+    /// Does that if the cluster has three replicas, since only they wait for one empty disk.
+    #[track_caller]
+    pub fn accept_log_of_three(&mut self) -> &mut Self {
+        if self.all().len() == 3 {
+            self.accept_log();
+        }
+        self
     }
 
     /// From now on, the operator ends every wait of this kind within half a second.
@@ -53,9 +72,24 @@ impl Cluster {
         for replica in self.running().iter() {
             let wait = self.status(replica.0).wait;
             if let Some(wait) = wait.filter(|it| self.operator.kinds.contains(&it.decision.kind)) {
+                if wait.decision.kind == WaitKind::Log {
+                    self.check_doubt(&wait);
+                }
                 self.world.call(replica, Call::EndWait(wait.decision));
             }
         }
+    }
+
+    /// Checks that a doubt about the log has a cause, so that the operator hides no needless wait.
+    fn check_doubt(&self, wait: &Wait) {
+        let unsound = self
+            .world
+            .those(|it| it.condition != DiskCondition::default());
+        ensure!(
+            !unsound.is_empty() || wait.doubt.contains("have lost their last blocks"),
+            Guarantee::Live,
+            "no disk is old or empty, and yet {wait}"
+        );
     }
 }
 

@@ -118,6 +118,10 @@ fn judge(mut cluster: Cluster) -> Verdict {
             statuses.all(|status| status.founding.is_some())
         });
     }
+    if cluster.has_event(|event| *event == Event::Empty) {
+        // The other two cannot show that neither of their disks is old (rule 3).
+        cluster.accept_log().primary();
+    }
     let mut response = cluster.ask(asked.0, Call::Write(request.clone()));
     if is_copy_out_of_reach && response == Err(Rejection::DataLoss) {
         // The only intact copy of an entry is on a replica that cannot read its superblock, so it

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use mendlog_archive::OutageCause;
-use mendlog_replica::Event;
+use mendlog_replica::{Event, WaitKind};
 use mendlog_store::LogBlock;
 
 use super::archive::heal_buckets;
@@ -45,8 +45,12 @@ pub fn simulate_fork(seed: u64, replicas: u8, trace: Trace) -> Coverage {
     }
     let has_own_addresses = !rng.one_in(3);
     if has_own_addresses {
-        copy.readdress(0..replicas, 1).reboot(0..replicas);
-        copy.assert_converges();
+        copy.readdress(0..replicas, 1);
+    }
+    // The others were cloned with their memory.
+    let has_started_cold = has_own_addresses || seed % 3 != 1;
+    if has_started_cold {
+        copy.reboot(0..replicas).assert_converges();
     }
     go_own_way(&mut copy, 7, &mut rng);
     go_own_way(&mut cluster, 100, &mut rng);
@@ -60,12 +64,12 @@ pub fn simulate_fork(seed: u64, replicas: u8, trace: Trace) -> Coverage {
     let is_forked = !extends(&cluster, &copy);
 
     // After a restart, a copy that extends the cluster's log looks like the one holder of entries
-    // that old disks have lost. If it ran "at the same addresses and with the same CA", it wins
-    // (the limits in docs/design/foundings.md, and known issue A30).
+    // that old disks have lost. If it was cloned with its memory, it wins (the limits in
+    // docs/design/foundings.md).
     let may_win = is_forked && has_later_view && extends(&copy, &cluster);
     // And after a restart "a new view needs all three" of a cluster of three (docs/guarantees.md).
     let needs_every_disk = is_forked && replicas == 3;
-    let is_restarted = !needs_every_disk && (has_own_addresses || !may_win) && rng.one_in(2);
+    let is_restarted = !needs_every_disk && (has_started_cold || !may_win) && rng.one_in(2);
     if is_restarted {
         let count = rng.of(&[1, 2, others.len(), others.len()]);
         cluster.crash(rng.several(count, others.clone()));
@@ -88,9 +92,17 @@ pub fn simulate_fork(seed: u64, replicas: u8, trace: Trace) -> Coverage {
             .run_for(rng.span(micros(10), millis(300)));
     }
     cluster.run_for(rng.span(millis(100), seconds(5)));
-    // Otherwise "no view forms until that replica is stopped" (the same limits, and A14).
+    // Otherwise no view forms until the operator has stopped that replica and accepted the real log.
     if is_restarted && may_win {
-        cluster.stop([victim]).assert_served_by(others.clone());
+        if cluster
+            .stop([victim])
+            .run_for(seconds(5))
+            .leader()
+            .is_none()
+        {
+            cluster.accept_log();
+        }
+        cluster.assert_served_by(others.clone());
         cluster.assert_converges().start([victim]);
     }
     cluster.assert_served_by(others);
@@ -141,6 +153,7 @@ fn cut_power_after_first_payment(copy: &mut Cluster, cluster: &mut Cluster, rng:
     }
     // The copy's disk may hold up the view change, until it is emptied.
     cluster.crash([victim]).run_for(seconds(1));
+    cluster.always_end_waits(WaitKind::Log);
     cluster.wipe([victim]).start([victim]).assert_converges();
     cluster.assert_holds(paid).assert_guarantees_hold();
 }

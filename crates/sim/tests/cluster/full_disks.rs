@@ -8,7 +8,7 @@ use mendlog_base::{Level, ReplicaId};
 use mendlog_ledger::{AccountId, Caller, Control, Operation};
 use mendlog_offline::restore::{self, Sequential, Settings};
 use mendlog_offline::restore::{LossKind, Plan, RestoreError};
-use mendlog_replica::{Call, Event, Lane, RecordedLog, Rejection};
+use mendlog_replica::{Call, Event, Lane, RecordedLog, Rejection, WaitKind};
 use mendlog_sim::{
     Cluster, Corruption, Image, Messages, Paid, Rng, Setup, SimulatedDisk, account,
     check_write_to_full_disks, millis, seconds, transfer,
@@ -575,7 +575,7 @@ fn an_empty_replica_of_three_reports_what_is_in_its_overflow_area() {
         let mut cluster = leave_a_batch_only_in_an_overflow_area();
         make_room(&mut cluster, [C]).lose_superblocks([C]);
 
-        cluster.nominate(candidate).start([A, B, C]);
+        cluster.nominate(candidate).start([A, B, C]).accept_log();
         assert_eq!(cluster.run_for(seconds(5)).heal().balance(2), 1000);
     }
 }
@@ -741,7 +741,7 @@ fn a_disk_that_vouched_in_a_copy_of_the_cluster_does_not_win_a_cold_start() {
     let (mut cluster, disks) = vouch_in_a_copy();
     cluster.crash(ALL).mount_foreign([E], &disks);
     assert_eq!(cluster.start(ALL).run_for(seconds(10)).leader(), None);
-    assert_eq!(cluster.stop([E]).balance(2), 0);
+    assert_eq!(cluster.stop([E]).accept_log().balance(2), 0);
 }
 
 /// Commits a batch on A's log and C's overflow area, cuts the power, and makes A's disk old. C's
@@ -773,7 +773,7 @@ fn a_flipped_bit_in_a_header_does_not_hide_an_overflow_area_from_a_view_change()
         damage_overflow(&mut cluster, &[C], offset);
         make_room(&mut cluster, [C]).lose_superblocks([C]);
 
-        assert_eq!(cluster.start([A, B, C]).balance(2), 1000);
+        assert_eq!(cluster.start([A, B, C]).accept_log().balance(2), 1000);
     }
 }
 
@@ -850,7 +850,11 @@ fn damaged_padding_and_any_flipped_byte_of_a_header_do_not_hide_an_overflow_area
         });
         make_room(&mut cluster, [C]).lose_superblocks([C]);
 
-        assert_eq!(cluster.start([A, B, C]).balance(2), 1000, "byte {offset}");
+        assert_eq!(
+            cluster.start([A, B, C]).accept_log().balance(2),
+            1000,
+            "byte {offset}"
+        );
     }
 }
 
@@ -896,7 +900,11 @@ fn a_damaged_parent_ledger_or_index_does_not_hide_the_last_block_of_an_overflow_
     ] {
         for offset in [16, 32, 56, 59] {
             let start = || invert_a_byte(make(), offset);
-            assert_eq!(start().start([A, B, C]).balance(2), 1000, "byte {offset}");
+            assert_eq!(
+                start().start([A, B, C]).accept_log().balance(2),
+                1000,
+                "byte {offset}"
+            );
 
             let mut cluster = start();
             cluster.lose_superblocks([A]).wipe([B]).recover([A, B, C]);
@@ -977,6 +985,15 @@ fn the_offline_tools_keep_a_last_block_whose_hash_is_destroyed() {
     assert_offline_tools_keep_the_last_batch(0..64, 0);
 }
 
+/// Asserts that no view has formed, and accepts whatever log the status offers.
+#[track_caller]
+fn accept_log_if_offered(cluster: &mut Cluster) {
+    assert_eq!(cluster.leader(), None);
+    if cluster.find_wait(WaitKind::Log).is_some() {
+        cluster.accept_log().run_for(seconds(10));
+    }
+}
+
 #[test]
 fn a_cold_start_keeps_or_waits_for_a_last_block_whose_hash_is_destroyed() {
     // For each of `ONLY_ON_C`, whether C can work out what the hash was.
@@ -989,6 +1006,7 @@ fn a_cold_start_keeps_or_waits_for_a_last_block_whose_hash_is_destroyed() {
         for (nth, make) in ONLY_ON_C.into_iter().enumerate() {
             let mut cluster = destroy_the_last_header(make(), span.clone(), filler);
             cluster.start([A, B, C]).run_for(seconds(10));
+            accept_log_if_offered(&mut cluster);
             assert_eq!(cluster.leader().is_some(), is_shown[nth], "{span:?} {nth}");
             if !is_shown[nth] {
                 cluster.crash([A, B, C]).recover([A, B, C]);
@@ -1015,8 +1033,8 @@ fn a_batch_is_not_dropped_from_a_disk_that_has_no_header_left() {
         });
 
         if starts_first {
-            let leader = cluster.start([A, B, C]).run_for(seconds(10)).leader();
-            assert_eq!(leader.is_some(), is_shown);
+            accept_log_if_offered(cluster.start([A, B, C]).run_for(seconds(10)));
+            assert_eq!(cluster.leader().is_some(), is_shown);
             if is_shown {
                 assert_eq!(cluster.balance(2), 1000);
             }
@@ -1037,7 +1055,11 @@ fn a_batch_is_kept_if_its_disk_has_nothing_left_but_the_overflow_area() {
         });
         cluster
     };
-    assert_eq!(start().start([A, B, C]).balance(2), 1000, "cold start");
+    assert_eq!(
+        start().start([A, B, C]).accept_log().balance(2),
+        1000,
+        "cold start"
+    );
 
     let mut cluster = start();
     cluster.recover([A, B, C]);
@@ -1077,7 +1099,7 @@ fn a_destroyed_header_does_not_hold_up_replicas_that_have_the_batch_but_not_its_
             }
         });
 
-        cluster.nominate(candidate).start([A, B, C]);
+        cluster.nominate(candidate).start([A, B, C]).accept_log();
         assert_eq!(cluster.run_for(seconds(5)).heal().balance(2), 1000);
     }
 }
@@ -1129,7 +1151,7 @@ fn a_damaged_hash_in_an_overflow_area_does_not_hold_up_replicas_that_have_the_ba
         make_room(cluster.crash([A, C]), [C]).lose_superblocks([C]);
 
         let mut cluster = invert_a_byte(cluster, 0);
-        cluster.nominate(candidate).start([A, B, C]);
+        cluster.nominate(candidate).start([A, B, C]).accept_log();
         assert_eq!(cluster.run_for(seconds(5)).heal().balance(2), 1000);
     }
 }
@@ -1143,7 +1165,7 @@ fn an_empty_replica_waits_for_an_overflow_area_that_it_cannot_read() {
         assert!(cluster.status(C).trouble.contains("overflow"));
 
         cluster.tamper([C], |it| it.medium.unreadable_overflow = 0..0);
-        assert_eq!(cluster.balance(2), 1000);
+        assert_eq!(cluster.accept_log().balance(2), 1000);
     }
 }
 
@@ -1277,6 +1299,9 @@ fn an_abandoned_block_does_not_hide_the_overflow_area_from_a_view_change() {
         }
 
         cluster.nominate(candidate).start([A, B, C]);
+        if !has_superblock {
+            cluster.accept_log();
+        }
         assert_eq!(cluster.run_for(seconds(5)).heal().balance(2), 1000);
         cluster.assert_converges();
     }
@@ -1316,7 +1341,11 @@ fn a_disk_that_vouched_in_a_copy_does_not_win_with_an_old_note_or_no_superblock(
         }
 
         cluster.start(ALL).run_for(seconds(10));
-        assert_eq!(cluster.stop([E]).balance(2), 0);
+        cluster.stop([E]);
+        if has_superblock {
+            cluster.accept_log();
+        }
+        assert_eq!(cluster.balance(2), 0);
     }
 }
 
@@ -1449,7 +1478,11 @@ fn a_stale_overflow_area_does_not_hide_a_damaged_block_that_a_recovery_can_splic
 fn an_old_disk_beside_an_empty_one_does_not_start_a_view_again() {
     let mut cluster = leave_a_batch_behind_an_abandoned_payment();
 
-    cluster.lose_superblocks([C]).nominate(A).start([A, B, C]);
+    cluster
+        .lose_superblocks([C])
+        .nominate(A)
+        .start([A, B, C])
+        .accept_log();
     assert_eq!(cluster.run_for(seconds(5)).heal().balance(2), 1000);
     cluster.assert_converges();
 }
@@ -1502,6 +1535,7 @@ fn a_recovery_does_not_join_a_dropped_views_block_to_a_log_that_it_never_followe
     let mut cluster = Cluster::led_by(A, Setup::of(5));
     cluster.commit_blocks(3).settle();
     let kept = cluster.write_uncommitted(A, [], transfer(1, 2, 1));
+    let old = cluster.disk_image(B);
     // C's view gives that place to another payment, and writes one more after it.
     cluster.stop([A, E]).heal().nominate(C);
     cluster.run_until_leading(C).run_for(seconds(1));
@@ -1510,8 +1544,13 @@ fn a_recovery_does_not_join_a_dropped_views_block_to_a_log_that_it_never_followe
     let stray = cluster.write_uncommitted(C, [], transfer(1, 2, 100));
     let found = cluster.world.find_entry(ReplicaId(C), stray.position);
     let (place, _) = found.unwrap();
-    // A cold start without C commits A's payment after all, and C then overwrites the rival.
-    cluster.crash([B, C, D]).heal().nominate(A);
+    // Beside an old disk, a cold start without C commits A's payment after all. C then overwrites
+    // the rival.
+    cluster
+        .crash([B, C, D])
+        .roll_back(B, &old)
+        .heal()
+        .nominate(A);
     cluster.start([A, B, D, E]).run_until_leading(A);
     assert_eq!(cluster.heal().balance(2), 1);
     cluster.start([C]).run_for(seconds(5)).stop([A, B, C, D, E]);
@@ -1539,6 +1578,7 @@ fn an_empty_replica_learns_from_its_peers_what_its_block_without_a_header_follow
     assert!(
         cluster
             .start([A, B, C])
+            .accept_log()
             .run_for(seconds(10))
             .leader()
             .is_some()

@@ -1648,11 +1648,13 @@ fn an_abandoned_block_does_not_outrank_a_payment_that_full_disks_know_to_be_comm
     let request = cluster.run_for(seconds(1)).request(transfer(1, 2, 100));
     let write = Call::Write(request.clone());
     cluster.partition([A, B]).call(A, write.clone());
+    let old = cluster.disk_image(D);
     cluster.settle().crash([A, B]).heal().nominate(C);
     cluster.run_until_leading(C).heal().settle();
     cluster.write_uncommitted(C, [], transfer(2, 1, 7));
-    // A cold start keeps the payment, and D and E can only vouch for it.
-    cluster.crash(ALL).heal().leave_room([D, E], 0).nominate(A);
+    // Beside an old disk, a cold start keeps the payment, and D and E can only vouch for it.
+    cluster.crash(ALL).roll_back(D, &old);
+    cluster.heal().leave_room([D, E], 0).nominate(A);
     cluster.start([A, B, D, E]).run_for(seconds(3));
     assert!(cluster.ask(A, write).is_ok());
     let paid = Paid::of(&request, cluster.world.truth.commit_position());

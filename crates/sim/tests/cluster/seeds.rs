@@ -103,12 +103,6 @@ fn the_nemesis_keeps_count_of_a_disk_whose_bad_slot_may_hide_a_superblock() {
 }
 
 #[test]
-#[should_panic(expected = "last ran with other addresses or another CA")]
-fn known_bug_a178_four_serve_beside_a_note_from_before_a_rebuild() {
-    simulate(725_000_000_002_470, 6, Trace::Off);
-}
-
-#[test]
 #[should_panic(expected = "would answer: look up 1 accounts")]
 fn known_bug_e119_reads_go_on_when_all_six_disks_fill_under_load() {
     simulate(725_000_000_006_486, 6, Trace::Off);

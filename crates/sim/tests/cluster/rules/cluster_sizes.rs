@@ -1,7 +1,7 @@
 //! The quorum rules in clusters of one, three, five and six replicas.
 
 use mendlog_base::ReplicaId;
-use mendlog_replica::Event;
+use mendlog_replica::{Event, WaitKind};
 use mendlog_sim::{Cluster, Corruption, Messages, Paid, Setup, millis, seconds, transfer};
 use mendlog_store::BLOCK_SIZE;
 
@@ -47,6 +47,7 @@ fn an_empty_disk_does_not_make_up_a_majority() {
             .assert_refuses_writes();
         cluster
             .start(cluster.all())
+            .accept_log_of_three()
             .assert_converges()
             .assert_holds(x);
     }
@@ -135,19 +136,23 @@ fn a_holder_that_reports_but_supplies_no_blocks_is_waited_for_beside_an_old_disk
     cluster.heal().assert_serves().assert_holds(x);
 }
 
-fn three_replicas_wait_if_one_disk_is_old_and_another_is_empty() {
-    let (mut cluster, holders) = bare_majority(3);
-    let (_, intact) = roll_one_back(&mut cluster, &holders);
-
-    cluster.wipe(intact).start(0..3).assert_refuses_writes();
-}
-
 #[test]
-#[should_panic(expected = "but an earlier one committed")]
-fn known_bug_a31_three_replicas_that_record_commits_wait_beside_an_old_and_an_empty_disk() {
-    mendlog_sim::with_commit_records(&[
-        three_replicas_wait_if_one_disk_is_old_and_another_is_empty,
-    ]);
+fn rule_3_three_replicas_wait_if_one_disk_is_old_and_another_is_empty() {
+    let (mut cluster, _) = bare_majority(3);
+    let old = cluster.disk_image(1);
+    let x = cluster.commit(transfer(1, 2, 100));
+    let current = cluster.crash(0..3).disk_image(1);
+
+    cluster.roll_back(1, &old).wipe([0]);
+    cluster.start(0..3).assert_waits(WaitKind::Log);
+    let trouble = cluster.status(2).trouble;
+    assert!(trouble.contains("has been rolled back"), "{trouble}");
+    cluster.reboot(0..3).assert_waits(WaitKind::Log);
+    cluster
+        .roll_back(1, &current)
+        .start([1])
+        .run_for(seconds(5));
+    cluster.accept_log().assert_converges().assert_holds(x);
 }
 
 #[test]
@@ -179,7 +184,11 @@ fn a_payment_is_kept_if_one_holder_is_old_and_the_others_have_lost_their_superbl
             let (x, intact) = roll_one_back(&mut cluster, &holders);
 
             cluster.lose_superblocks(intact).nominate(candidate);
-            cluster.start(cluster.all()).run_for(seconds(1)).heal();
+            cluster
+                .start(cluster.all())
+                .accept_log()
+                .run_for(seconds(5))
+                .heal();
             cluster.assert_serves().assert_repairs().assert_holds(x);
         }
     }
@@ -195,7 +204,11 @@ fn a_holder_that_has_lost_its_superblock_still_reports_its_log_after_a_restart()
         .lose_superblocks(intact)
         .lose(Messages::of("do-view-change"));
     cluster.start(0..3).run_for(seconds(2)).crash(0..3).heal();
-    cluster.start(0..3).assert_serves().assert_holds(x);
+    cluster
+        .start(0..3)
+        .accept_log()
+        .assert_serves()
+        .assert_holds(x);
 }
 
 #[test]
@@ -212,7 +225,7 @@ fn a_holder_that_has_lost_its_superblock_keeps_a_view_that_no_other_disk_remembe
         cluster.crash(0..3).roll_back(1, &before);
 
         cluster.lose_superblocks([0]).nominate(candidate);
-        cluster.start(0..3).run_for(seconds(1)).heal();
+        cluster.start(0..3).accept_log().run_for(seconds(5)).heal();
         cluster.assert_serves().assert_repairs().assert_holds(x);
     }
 }
@@ -229,7 +242,7 @@ fn a_holder_that_has_lost_its_superblock_waits_for_a_log_that_it_cannot_read_at_
         .lose_superblocks([0])
         .damage_block([0], block, Corruption::Unreadable);
     cluster.start(0..3).run_for(seconds(5));
-    cluster.put_back([0], x.position);
+    cluster.put_back([0], x.position).accept_log();
     cluster.assert_serves().assert_holds(x);
 }
 
@@ -246,7 +259,7 @@ fn a_holder_that_has_lost_its_superblock_keeps_a_payment_whose_block_is_damaged_
                 drive.medium.edit(block, |bytes| bytes[byte] ^= 1)
             });
             cluster.nominate(candidate);
-            cluster.start(0..3).run_for(seconds(1)).heal();
+            cluster.start(0..3).accept_log().run_for(seconds(5)).heal();
             cluster.assert_serves().assert_repairs().assert_holds(x);
         }
     }
@@ -265,7 +278,11 @@ fn a_deposed_primarys_tail_does_not_come_back_when_it_loses_its_superblock() {
 
             cluster.crash(cluster.all()).lose_superblocks([0]);
             cluster.nominate(candidate);
-            cluster.start(cluster.all()).run_for(seconds(1)).heal();
+            cluster
+                .start(cluster.all())
+                .accept_log_of_three()
+                .run_for(seconds(5))
+                .heal();
             cluster.assert_serves().assert_repairs().assert_holds(x);
             assert_eq!(cluster.position_of(tail[0].transfer.id), None);
         }
@@ -292,12 +309,16 @@ fn an_empty_replica_that_has_skipped_past_its_old_log_does_not_hold_up_a_cold_st
     }
     assert!(status.checkpoint < status.commit);
     cluster.reboot([0]).heal().lose_superblocks([2]);
-    cluster.lose(Messages::of("pulled").to([2])).start([2]);
-    cluster.run_until_event(2, "takes a checkpoint", |event| {
-        matches!(event, Event::StateTransferStarted(_))
+    cluster
+        .lose(Messages::of("pulled").to([2]))
+        .start([2])
+        .accept_log();
+    cluster.run_until("replica 2 takes a checkpoint", |it| {
+        let mut events = it.replica_events(2);
+        events.any(|event| matches!(event, Event::StateTransferStarted(_)))
     });
 
-    cluster.settle().nominate(0).reboot([0, 1]);
+    cluster.settle().nominate(0).reboot([0, 1]).accept_log();
     cluster.assert_served_by([0, 1]).heal().assert_holds(x);
 }
 

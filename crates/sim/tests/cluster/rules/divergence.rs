@@ -4,10 +4,11 @@
 //!
 //! The numbered rules are in `docs/design/protocol.md`.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use mendlog_archive::OutageCause;
-use mendlog_base::{Position, ReplicaId};
+use mendlog_base::{Hash, Position, ReplicaId};
 use mendlog_ledger::{AccountId, Caller};
 use mendlog_replica::{Call, Event, StopReason};
 use mendlog_sim::{
@@ -15,7 +16,7 @@ use mendlog_sim::{
     simulate_fork, transfer,
 };
 use mendlog_state::Query;
-use mendlog_store::{FileName, NoteKind};
+use mendlog_store::{Block, FileName, NoteKind};
 
 use crate::fixtures::*;
 use crate::pruning::{archived, prune};
@@ -132,14 +133,61 @@ fn rule_17_a_forked_disk_that_has_lost_its_superblock_brings_in_nothing() {
     }
 }
 
-/// The disk's checkpoints show that the copy has committed other entries.
+/// The intact log blocks on a disk, including those that have been set aside.
+fn log_blocks(disk: &Image) -> BTreeSet<Hash> {
+    let medium = &disk.medium;
+    let mut files = medium.list();
+    files.retain(|it| matches!(it, FileName::LogFile(_) | FileName::SetAside { .. }));
+    let places = files
+        .into_iter()
+        .flat_map(|file| medium.written(file).into_iter().map(move |at| (file, at)));
+    places
+        .filter_map(|(file, at)| Block::verify(medium.read(file, at, 1).ok()?).ok())
+        .map(|block| block.hash())
+        .collect()
+}
+
+#[track_caller]
+fn assert_keeps_every_block(cluster: &Cluster, replica: u8, before: &[Image]) {
+    let before = log_blocks(&before[usize::from(replica)]);
+    let after = log_blocks(&cluster.disk_image(replica));
+    assert!(before.len() > 1);
+    let lost: Vec<_> = before.difference(&after).collect();
+    assert!(lost.is_empty(), "{lost:?} were not set aside");
+}
+
 #[test]
-#[should_panic(expected = "the copy's log was overwritten")]
-fn known_bug_a182_a_forked_disk_that_has_lost_its_superblock_is_not_overwritten() {
-    let (mut cluster, _, staging) = fork(six_tiny, 30, 30, 0);
+fn rule_17_a_disk_that_has_lost_its_superblock_sets_aside_each_block_that_it_replaces() {
+    for (nth, (mut cluster, _, staging)) in every_fork().enumerate() {
+        cluster.mount_foreign([E], &staging).lose_superblocks([E]);
+        cluster.start([E]).run_for(millis(1 << nth)).reboot([E]);
+        assert_keeps_every_block(cluster.assert_converges(), E, &staging);
+
+        // The real log may reach the rest of the copy's only much later.
+        cluster.run_for(seconds(1)).reboot([E]).commit_blocks(40);
+        assert_keeps_every_block(cluster.assert_converges(), E, &staging);
+    }
+}
+
+#[test]
+fn rule_17_an_unknown_log_is_set_aside_and_not_deleted_if_the_cluster_has_pruned_that_far() {
+    let (mut cluster, staging) = fork_below_the_floor();
     cluster.mount_foreign([E], &staging).lose_superblocks([E]);
-    cluster.start([E]).run_for(seconds(10));
-    assert_not_overwritten(&cluster, E, &staging);
+    cluster.start([E]).assert_converges().run_for(seconds(30));
+    assert!(!cluster.files(E).contains(&FileName::LogFile(0)));
+    assert_keeps_every_block(&cluster, E, &staging);
+}
+
+#[test]
+fn a_replica_that_has_lost_only_its_own_superblock_sets_nothing_aside() {
+    let mut cluster = with_checkpoints();
+    cluster.crash([E]).lose_superblocks([E]).start([E]);
+    let files = cluster.commit_blocks(8).assert_converges().files(E);
+    assert!(
+        !files
+            .iter()
+            .any(|it| matches!(it, FileName::SetAside { .. }))
+    );
 }
 
 #[test]
@@ -452,7 +500,8 @@ fn rule_17_a_candidate_does_not_count_voters_whose_commit_points_it_has_pruned()
             .contains("replicas {4} cannot check")
     );
 
-    set_outage(&mut cluster, None).assert_served_by([A, B, C, D, F]);
+    set_outage(&mut cluster, None).run_until("E stops", |it| it.status(E).stopped.is_some());
+    cluster.accept_log().assert_served_by([A, B, C, D, F]);
     assert_eq!(cluster.status(E).stopped, Some(StopReason::PrunedElsewhere));
     assert_not_overwritten(&cluster, E, &staging);
     cluster.stop([E]).assert_holds(x);
@@ -605,7 +654,7 @@ fn rule_17_a_copys_payment_in_an_earlier_view_does_not_hold_up_a_cold_start() {
 
 #[test]
 #[should_panic(expected = "have flushed block 1 while caught up")]
-fn known_bug_a30_a_copy_at_the_same_addresses_does_not_win_a_cold_start() {
+fn known_bug_a30_a_clone_of_running_machines_does_not_win_a_cold_start() {
     let mut copy = six();
     change_views(&mut copy, 3).commit(transfer(2, 1, 7));
     let staging = disks_of(&mut copy);

@@ -55,7 +55,7 @@ fn rule_17_a_copy_that_extends_an_idle_clusters_log_does_not_win_a_cold_start() 
         cluster.nominate(candidate).start(started.iter().copied());
         assert_waits_for(&mut cluster, "{4}").heal();
 
-        assert_eq!(cluster.stop([E]).start([D, F]).balance(1), 0);
+        assert_eq!(cluster.stop([E]).start([D, F]).accept_log().balance(1), 0);
         assert_stops(cluster.assert_converges().start([E]), E);
         assert_not_overwritten(&cluster, E, &staging);
     }
@@ -71,7 +71,11 @@ fn rule_17_a_copy_does_not_win_a_cold_start_of_three_or_five() {
         cluster.mount_foreign([B], &staging(start(), SECOND));
         assert_waits_for(cluster.start(all), "{1}");
 
-        cluster.wipe([B]).start([B]).assert_converges();
+        cluster
+            .wipe([B])
+            .start([B])
+            .accept_log_of_three()
+            .assert_converges();
         assert_eq!(cluster.balance(1), 0);
     }
 }
@@ -92,7 +96,11 @@ fn wait_for_a_copy_that_has_lost_its_superblock(pay: PayAndCrash) {
         cluster.lose_superblocks([B]).nominate(candidate);
         assert_waits_for(cluster.start(all), "{1}").heal();
 
-        cluster.wipe([B]).start([B]).assert_converges();
+        cluster
+            .wipe([B])
+            .start([B])
+            .accept_log_of_three()
+            .assert_converges();
         cluster.assert_holds(x);
     }
 }
@@ -108,7 +116,10 @@ fn rule_17_a_copy_that_has_lost_its_superblock_does_not_replace_a_recorded_payme
         cluster.mount_foreign([B], &staging(start(), SECOND));
         cluster.lose_superblocks([B]).nominate(candidate);
         cluster.start(all).run_for(seconds(10)).heal();
-        cluster.assert_converges().assert_holds(x);
+        cluster
+            .accept_log_of_three()
+            .assert_converges()
+            .assert_holds(x);
         assert_eq!(cluster.balance(2), 100);
 
         cluster.wipe([B]).start([B]).assert_converges();
@@ -123,7 +134,10 @@ fn rule_17_two_disks_of_a_copy_do_not_vouch_for_each_other() {
 
     cluster.crash(ALL).mount_foreign([E, F], &staging);
     assert_waits_for(cluster.start([A, B, E, F]), "{4, 5}");
-    assert_eq!(cluster.stop([E, F]).start([C, D]).balance(1), 0);
+    assert_eq!(
+        cluster.stop([E, F]).start([C, D]).accept_log().balance(1),
+        0
+    );
 }
 
 #[test]
@@ -222,7 +236,10 @@ fn rule_17_three_old_disks_are_survived_whenever_the_addresses_change() {
             for &replica in after {
                 cluster.readdress([replica], list(SECOND, replica));
             }
-            cluster.start(ALL).assert_converges().assert_holds(x);
+            // The old disks lack the cold start before the payment. The addresses must raise no doubt.
+            let trouble = cluster.start(ALL).run_for(seconds(10)).status(A).trouble;
+            assert!(trouble.contains("the rest know nothing of"), "{trouble}");
+            cluster.accept_log().assert_converges().assert_holds(x);
         }
     }
 }
@@ -238,7 +255,11 @@ fn rule_17_a_last_holder_from_addresses_that_no_other_disk_knows_is_waited_for()
 
     assert_waits_for(cluster.readdress(ALL, FIRST).start(ALL), "{4}");
     forget(cluster.stop([E]), [E], &[NoteKind::Environment]);
-    cluster.start([E]).assert_converges().assert_holds(x);
+    cluster
+        .start([E])
+        .accept_log()
+        .assert_converges()
+        .assert_holds(x);
 }
 
 /// The peers must not be told of an environment that the replica's own disk may never show.
@@ -407,6 +428,10 @@ fn rule_17_addresses_change_on_full_disks_and_beside_the_previous_release() {
             forget(&mut cluster, [D, F], &NoteKind::ALL).leave_room([D, F], 0);
         }
         cluster.install(ALL, Level::NEWEST).start(ALL);
+        // The old disks lack the last cold start, unless the earlier release left it unnamed on E.
+        if !is_mixed {
+            cluster.accept_log();
+        }
         cluster.assert_served_by([A, B, C, E]);
         cluster.stop([D, F]).assert_holds(x);
     }
@@ -450,14 +475,13 @@ fn rule_17_a_recovery_keeps_a_payment_from_after_a_change_of_addresses() {
 }
 
 #[test]
-#[should_panic(expected = "the five real replicas have no primary")]
-fn known_bug_a14_five_replicas_start_beside_a_copy_that_extends_their_log() {
+fn rule_17_five_replicas_start_once_a_copy_that_extends_their_log_has_been_moved_aside() {
     let mut cluster = six();
     cluster.crash(ALL);
     cluster.mount_foreign([E], &staging(six(), SECOND));
 
-    let leader = cluster.start(ALL).run_for(seconds(30)).leader();
-    assert!(leader.is_some(), "the five real replicas have no primary");
+    assert_waits_for(cluster.start(ALL), "{4}");
+    assert_eq!(cluster.wipe([E]).start([E]).balance(1), 0);
 }
 
 /// Leaves A, B and C with an entry that was never committed, and the others in a later view that
@@ -479,7 +503,10 @@ fn rule_17_a_tail_that_three_replicas_hold_never_replaces_a_later_payment() {
         let x = cluster.commit_and_crash(D, transfer(1, 2, 100));
 
         cluster.crash(ALL).roll_back(C, &old).nominate(candidate);
-        cluster.start(started.iter().copied()).assert_holds(x);
+        cluster
+            .start(started.iter().copied())
+            .accept_log()
+            .assert_holds(x);
         assert_eq!(cluster.position_of(dropped.transfer.id), None);
     }
 }
@@ -580,16 +607,6 @@ fn a_recovery_keeps_a_payment_on_two_disks_that_a_copys_later_view_lacks() {
 }
 
 #[test]
-#[should_panic(expected = "replica 1 has the latest view but lacks entries")]
-fn known_bug_a181_four_that_include_a_copy_with_nothing_of_its_own_serve_a_recorded_payment() {
-    let [mut copy, mut cluster] = [(); 2].map(|()| six());
-    change_views(&mut copy, 3).crash(ALL);
-    let x = cluster.settle().stop([B, F]).commit(transfer(1, 2, 100));
-    cluster.crash(ALL).roll_back(B, &copy.disk_image(B));
-    cluster.start([A, B, C, F]).assert_holds(x);
-}
-
-#[test]
 fn rule_17_a_copy_with_nothing_of_its_own_drops_no_acked_payment_when_four_start() {
     let (mut cluster, x) = with_an_acked_payment_that_a_copy_lacks(&[B, F]);
     cluster.start([A, B, C, F]).assert_holds(x);
@@ -626,7 +643,7 @@ fn rule_17_a_replica_rebuilt_at_new_addresses_knows_the_old_ones_as_soon_as_it_c
         cluster.write_uncommitted(A, [], transfer(1, 2, 7));
         cluster.crash([A]).heal();
 
-        cluster.start([A, B]).assert_serves();
+        cluster.start([A, B]).accept_log().assert_serves();
     }
 }
 
@@ -647,7 +664,11 @@ fn rule_17_a_rebuilt_replica_that_was_not_yet_told_the_old_addresses_holds_up_no
         cluster.write_uncommitted(A, [], transfer(1, 2, 7));
         cluster.crash([A]).heal();
 
-        let leader = cluster.start([A, B]).run_for(seconds(30)).leader();
+        let leader = cluster
+            .start([A, B])
+            .accept_log()
+            .run_for(seconds(30))
+            .leader();
         assert!(
             leader.is_some(),
             "three replicas with their own disks have no primary"

@@ -8,7 +8,7 @@ use std::time::Duration;
 use mendlog_base::Level;
 use mendlog_ledger::{AccountId, Caller, Control, Operation};
 use mendlog_offline::restore::RestoreError;
-use mendlog_replica::{Call, Lane, Rejection, Role};
+use mendlog_replica::{Call, Lane, Rejection, Role, WaitKind};
 use mendlog_sim::{Cluster, Image, Messages, Paid, Setup, millis, replicas, seconds, transfer};
 use mendlog_state::Query;
 
@@ -37,7 +37,11 @@ fn assert_survives(cluster: &mut Cluster, x: Paid, staging: &[Image], started: &
     cluster.mount_foreign([B], staging);
     cluster.start(started.iter().copied()).run_for(seconds(5));
     cluster.crash([B]).run_for(seconds(1));
-    cluster.wipe([B]).start(all).assert_holds(x);
+    cluster
+        .wipe([B])
+        .start(all)
+        .accept_log_of_three()
+        .assert_holds(x);
     assert_eq!(cluster.balance(2), 100);
 }
 
@@ -327,8 +331,13 @@ fn rule_17_the_status_names_a_copy_that_lacks_what_a_majority_holds() {
             cluster.nominate(candidate).start(all).run_for(seconds(3));
             assert_eq!(cluster.heal().run_for(seconds(10)).leader(), None);
             let trouble = cluster.status(A).trouble;
-            assert!(trouble.contains("replica 1 has the latest"), "{trouble}");
-            cluster.wipe([B]).start([B]).assert_holds(x);
+            assert!(trouble.contains("{1}: view"), "{trouble}");
+            assert!(trouble.contains("stop its replica"), "{trouble}");
+            cluster
+                .wipe([B])
+                .start([B])
+                .accept_log_of_three()
+                .assert_holds(x);
         }
     }
 }
@@ -350,7 +359,11 @@ fn assert_is_refused(mut cluster: Cluster, more: usize, copy: &[Image], candidat
     cluster.mount_foreign([B], copy);
     cluster.nominate(candidate).start(all).run_for(seconds(3));
     assert_eq!(cluster.heal().run_for(seconds(5)).leader(), None);
-    cluster.wipe([B]).start([B]).assert_holds(x);
+    cluster
+        .wipe([B])
+        .start([B])
+        .accept_log_of_three()
+        .assert_holds(x);
 }
 
 #[test]
@@ -389,7 +402,11 @@ fn the_last_holder_leads_a_start_beside_a_stale_tail_and_an_old_disk_from_before
         cluster.crash([A]).heal().commit_blocks(70);
         let x = cluster.commit(transfer(1, 2, 100));
         cluster.crash([B, C]).roll_back(C, &old);
-        cluster.start([A, B, C]).assert_holds(x);
+        cluster.start([A, B, C]);
+        if has_tail {
+            cluster.accept_log();
+        }
+        cluster.assert_holds(x);
     }
 }
 
@@ -407,15 +424,6 @@ fn rule_17_no_copy_replaces_a_payment_if_every_commit_is_recorded_first() {
     let mut cluster = six();
     let x = cluster.commit(transfer(1, 2, 100));
     assert_survives(&mut cluster, x, &staging(six()), &ALL);
-}
-
-#[test]
-#[should_panic(expected = "replica 1 has the latest view but lacks entries")]
-fn known_bug_a181_one_holder_serves_a_recorded_payment_beside_a_copy() {
-    for candidate in [A, B, F] {
-        let (mut cluster, x) = start_one_holder_beside_a_copy(candidate, true);
-        cluster.assert_holds(x);
-    }
 }
 
 #[test]
@@ -491,7 +499,7 @@ fn rule_17_a_longer_tail_that_does_not_follow_the_best_log_replaces_nothing() {
         }
 
         cluster.crash(ALL).roll_back(C, &old).nominate(candidate);
-        cluster.start([A, B, C, D]).assert_holds(x);
+        cluster.start([A, B, C, D]).accept_log().assert_holds(x);
         assert_eq!(cluster.position_of(dropped.transfer.id), None);
     }
 }
@@ -599,7 +607,11 @@ fn rule_17_a_copys_tail_is_not_kept_although_few_have_the_later_view() {
     for started in [[A, B, C, E], [A, B, E, F]] {
         for candidate in [A, B, E] {
             let mut cluster = with_a_copys_tail();
-            cluster.nominate(candidate).start(started);
+            cluster
+                .nominate(candidate)
+                .start(started)
+                .assert_waits(WaitKind::Log);
+            cluster.heal().wipe([B]).start(ALL);
             assert_eq!(cluster.balance(1), 0);
         }
     }
@@ -669,7 +681,10 @@ fn rule_17_a_tail_whose_holder_does_not_answer_holds_nothing_up_beside_an_empty_
 
     cluster.run_for(seconds(1)).crash([B, C]).wipe([C]);
     cluster.lose(Messages::of("blocks").from([A]));
-    cluster.start([A, B, C]).assert_served_by([A, B]);
+    cluster
+        .start([A, B, C])
+        .accept_log()
+        .assert_served_by([A, B]);
 }
 
 #[test]
@@ -836,32 +851,29 @@ fn old_disk_follows_a_deposed_primary(mut cluster: Cluster, rebooted: &[u8]) -> 
     cluster
         .reboot(rebooted.to_vec())
         .heal()
+        .accept_log()
         .run_for(seconds(10));
     cluster
 }
 
+/// The same disks could be two real ones with a payment, and a copy's.
 #[test]
-fn rule_17_one_old_disk_of_three_does_not_make_the_latest_view_a_copy() {
-    let mut cluster = old_disk_follows_a_deposed_primary(recording(3), &[A, B, C]);
-    assert!(cluster.leader().is_some(), "no view has formed");
-    assert_eq!(cluster.balance(2), 100);
-}
-
-#[test]
-fn rule_17_one_old_disk_of_three_does_not_stop_a_ledger_that_has_been_raised() {
-    let mut cluster = before_the_raise(Setup::of(3));
-    let level = mendlog_base::Level::SAFEGUARDS;
-    cluster.commit_all([Operation::Control(Control::RaiseLevel(level))]);
-    let mut cluster = old_disk_follows_a_deposed_primary(cluster, &[A, B, C]);
-    assert!(cluster.leader().is_some(), "no view has formed");
-    assert_eq!(cluster.balance(2), 100);
-}
-
-#[test]
-#[should_panic(expected = "no view has formed")]
-fn known_bug_e115_one_old_disk_of_three_does_not_stop_a_ledger_at_level_2() {
-    let cluster = old_disk_follows_a_deposed_primary(before_the_raise(Setup::of(3)), &[A, B, C]);
-    assert!(cluster.leader().is_some(), "no view has formed");
+fn rule_8_one_old_disk_of_three_that_follows_a_deposed_primary_waits_and_loses_nothing() {
+    let raised = || {
+        let mut cluster = before_the_raise(Setup::of(3));
+        cluster.commit_all([Operation::Control(Control::RaiseLevel(Level::SAFEGUARDS))]);
+        cluster
+    };
+    for (cluster, rebooted) in [
+        (recording(3), &[A, B, C][..]),
+        (raised(), &[A, B, C]),
+        (before_the_raise(Setup::of(3)), &[A, B, C]),
+        (before_the_raise(Setup::of(3)), &[B, C]),
+    ] {
+        let mut cluster = old_disk_follows_a_deposed_primary(cluster, rebooted);
+        assert!(cluster.leader().is_some(), "no view has formed");
+        assert_eq!(cluster.balance(2), 100);
+    }
 }
 
 #[test]
@@ -872,11 +884,4 @@ fn rule_17_a_copy_of_three_that_has_been_raised_is_still_refused() {
         change_views(&mut copy, 3).commit_all([Operation::Control(Control::RaiseLevel(level))]);
         assert_is_refused(on_the_previous_release(3), 0, &staging(copy), candidate);
     }
-}
-
-#[test]
-fn rule_17_one_old_disk_of_three_does_not_stop_a_deposed_primary_that_has_not_restarted() {
-    let mut cluster = old_disk_follows_a_deposed_primary(before_the_raise(Setup::of(3)), &[B, C]);
-    assert!(cluster.leader().is_some(), "no view has formed");
-    assert_eq!(cluster.balance(2), 100);
 }

@@ -40,7 +40,7 @@ fn rule_8_two_wrong_disks_and_two_that_are_behind_do_not_outvote_the_holders() {
         assert_eq!(cluster.find_wait(WaitKind::Log), None);
         let trouble = cluster.status(E).trouble;
         assert!(trouble.contains("stop its replica"), "{trouble}");
-        cluster.stop([B, C]).assert_holds(x);
+        cluster.stop([B, C]).end_wait(WaitKind::Log).assert_holds(x);
     }
 }
 
@@ -76,7 +76,11 @@ fn rule_19_a_copy_that_extends_an_idle_clusters_log_brings_in_no_payment() {
             assert!(trouble.contains("the rest know nothing of"), "{trouble}");
 
             cluster.crash(copies.to_vec()).run_for(seconds(1));
-            assert_eq!(cluster.roll_back(E, &own).start([E]).balance(1), 0);
+            cluster.roll_back(E, &own).start([E]);
+            if copies.len() > 1 {
+                cluster.accept_log();
+            }
+            assert_eq!(cluster.balance(1), 0);
         }
     }
 }
@@ -93,7 +97,14 @@ fn rule_19_a_copys_harmless_disk_does_not_vouch_for_a_later_one() {
     cluster.start(ALL).assert_converges().crash(ALL);
     cluster.mount_foreign([F], &ALL.map(|it| copy.disk_image(it)));
     cluster.start(ALL).assert_waits(WaitKind::Log);
-    assert_eq!(cluster.stop([F]).balance(1), 0);
+    assert_eq!(
+        cluster
+            .stop([F])
+            .run_for(seconds(1))
+            .end_wait(WaitKind::Log)
+            .balance(1),
+        0
+    );
 }
 
 /// Leaves a payment only on E. The cluster has started cold since A, B and C's disks were copied,
@@ -114,7 +125,7 @@ fn rule_8_only_the_operator_ends_a_wait_and_only_by_naming_the_latest_log() {
     cluster.start(ALL).run_for(seconds(600));
     for replica in ALL {
         let trouble = cluster.status(replica).trouble;
-        let command = format!("mendlog accept-log {}-", x.position);
+        let command = format!("mendlog accept-log {}-", cluster.status(E).durable);
         assert!(trouble.contains(&command), "{trouble}");
     }
     for replica in [A, B, C] {
@@ -129,7 +140,7 @@ fn rule_8_only_the_operator_ends_a_wait_and_only_by_naming_the_latest_log() {
     };
     let reply = cluster.ask(replica, Call::EndWait(another));
     assert_eq!(reply, Ok(Reply::WaitEnded { was_waiting: false }));
-    cluster.assert_waits(WaitKind::Log).end_wait(WaitKind::Log);
+    cluster.accept_log();
     cluster.assert_converges().assert_holds(x);
     cluster.reboot(ALL).assert_serves();
 }
@@ -139,7 +150,11 @@ fn rule_8_a_wait_does_not_end_because_the_last_holder_restarts() {
     let (mut cluster, x) = with_three_old_disks();
     cluster.start(ALL).assert_waits(WaitKind::Log);
 
-    cluster.crash([E]).run_for(seconds(20)).start([E]);
+    cluster
+        .crash([E])
+        .run_for(seconds(20))
+        .assert_waits(WaitKind::Log);
+    cluster.start([E]).run_for(seconds(10));
     cluster.end_wait(WaitKind::Log).assert_holds(x);
 }
 

@@ -258,7 +258,8 @@ fn rule_8_a_later_view_outranks_a_longer_log() {
         .heal()
         .nominate(B)
         .run_until_leading(B)
-        .assert_converges();
+        .assert_converges()
+        .settle();
     let x = cluster.settle().commit_and_crash(B, transfer(1, 2, 100));
 
     cluster
