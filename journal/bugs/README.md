@@ -298,7 +298,7 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [E41](E41.md) | A search that finds many pruned entries inside the ID window never finishes | fixed |
 | [E42](E42.md) | A flood of invalid calls is read at full speed | fixed |
 | [E43](E43.md) | A stale copy of the deny list lets a denied bank back in | fixed |
-| [E44](E44.md) | A rolled-back disk and an unusable deny list let a denied bank back in | **open, partly fixed** |
+| [E44](E44.md) | A rolled-back disk and an unusable deny list let a denied bank back in | fixed |
 | [E45](E45.md) | A replica overwrites the copy of the deny list in another ledger's directory | fixed |
 | [E46](E46.md) | `recover` and salvage dropped a committed payment that was intact in an overflow area | fixed |
 | [E47](E47.md) | A replica ignored its own overflow area in a view change | fixed |

@@ -237,12 +237,16 @@ pub enum Unavailability {
         "the cluster has started, and waits because something is in doubt; the operator's status says what"
     )]
     Waiting,
+    /// The caller or its certificate has been denied access. A write that this replica had already
+    /// forwarded may have been logged before the denial.
+    #[error("the caller has been denied access")]
+    Denied,
 }
 
 impl Rejection {
     /// Every possible rejection, so that each one's counter can be exported as zero before it first
     /// occurs.
-    pub const ALL: [Self; 24] = [
+    pub const ALL: [Self; 25] = [
         Self::NumberUsed,
         Self::Overloaded(Overload::Admission),
         Self::Overloaded(Overload::Sequencer),
@@ -257,6 +261,7 @@ impl Rejection {
         Self::Unavailable(Unavailability::Reloading),
         Self::Unavailable(Unavailability::ClockInDoubt),
         Self::Unavailable(Unavailability::Closed),
+        Self::Unavailable(Unavailability::Denied),
         Self::Unavailable(Unavailability::Archive),
         Self::Unavailable(Unavailability::Disconnected),
         Self::Unavailable(Unavailability::Waiting),
@@ -286,6 +291,7 @@ impl Rejection {
             Self::Unavailable(Unavailability::Reloading) => "unavailable_reloading",
             Self::Unavailable(Unavailability::ClockInDoubt) => "unavailable_clock_in_doubt",
             Self::Unavailable(Unavailability::Closed) => "unavailable_closed",
+            Self::Unavailable(Unavailability::Denied) => "unavailable_denied",
             Self::Unavailable(Unavailability::Disconnected) => "unavailable_disconnected",
             Self::Unavailable(Unavailability::Archive) => "unavailable_archive",
             Self::Unavailable(Unavailability::Waiting) => "unavailable_waiting",

@@ -18,7 +18,7 @@ use mendlog_datadir::superblock::{Critical, Gap, Hints, Loss, State, Superblock}
 use mendlog_ledger::{
     Account, AccountId, AccountRange, BankId, BankStatus, Caller, CertificateSerial, ClientId,
     Control, Currency, Horizon, IdWindow, KeySeed, Limit, Operation, Original, Outcome, Reason,
-    Reference, Request, RequestId, Restored, SetLimit, Transfer, TransferId, TransferKind,
+    Reference, Request, RequestId, Restored, SetLimit, Subject, Transfer, TransferId, TransferKind,
 };
 use mendlog_offline::restore::Target;
 use mendlog_state::{Checkpoint, Receipt, seal_control, seal_with_seed};
@@ -502,6 +502,20 @@ fn operations() -> Vec<(&'static str, Operation)> {
                 cap: Some(3),
             },
         ),
+        (
+            "deny-bank",
+            Control::SetAccess {
+                subject: Subject::Bank(BankId(2)),
+                is_allowed: false,
+            },
+        ),
+        (
+            "allow-certificate",
+            Control::SetAccess {
+                subject: Subject::Certificate(CertificateSerial([3; 20])),
+                is_allowed: true,
+            },
+        ),
         ("close-cycle", Control::CloseCycle { cycle: 1 }),
         ("raise-level", Control::RaiseLevel(Level(2))),
         (
@@ -703,6 +717,11 @@ fn bodies() -> Vec<Body> {
         Body::Forward {
             frontend,
             requests: (1..).map(CallId).zip(requests()).collect(),
+        },
+        Body::ForwardChecked {
+            frontend,
+            revision: 3,
+            requests: (1..).map(CallId).zip(requests()).take(1).collect(),
         },
         Body::Answer {
             frontend,

@@ -71,7 +71,7 @@ pub const TLS_RELOAD_PERIOD: Duration = Duration::from_secs(1);
 /// How long a read of one of those files may take before the file is reported as unusable.
 pub const TLS_READ_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// How long a start waits for the deny list if it has no copy to go on with, and would have to fail.
+/// How long a start waits for the deny list if a read of it hangs, and the start would have to fail.
 pub const FIRST_DENY_LIST_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The most certificates in a chain. A chain is kept for the life of its connection, and each

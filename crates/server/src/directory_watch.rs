@@ -2,20 +2,21 @@
 //!
 //! A replica uses the directory that it opened at the start. If its disk is mounted later, the mount
 //! hides that directory, and the replica would never see the disk. So this thread checks what the
-//! path names. It also keeps the directory's copy of the deny list current.
+//! path names. It also removes the files of earlier releases that are unsafe to keep.
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::{io, thread};
 
 use futures::executor::block_on;
+use mendlog_base::Level;
 use mendlog_replica::Role;
 use parking_lot::Mutex;
+use rustix::fs::{AtFlags, unlinkat};
 
 use crate::config::DIRECTORY_CHECK_PERIOD;
-use crate::disk::{AtPath, FileDisk};
+use crate::disk::{AtPath, FileDisk, LAST_DENY_LIST_FILES};
 use crate::inbox::Handle;
-use crate::net::security::{Security, last_deny_list};
 use crate::receipt_key::ReceiptKeyFile;
 
 /// What the thread has found. Clones share it.
@@ -27,20 +28,12 @@ impl DirectoryWatch {
     pub fn start(
         disk: Arc<FileDisk>,
         path: PathBuf,
-        security: Security,
         receipt_key: Arc<ReceiptKeyFile>,
         replica: Handle,
     ) -> io::Result<Self> {
         let watch = Self(Arc::new(Mutex::new(AtPath::Same)));
         let found = watch.0.clone();
         let directory = disk.directory()?;
-        let mut saved = last_deny_list::read(&path);
-        // A copy that was made under another certificate may be another ledger's.
-        let certificate = security.deny_list_copy().and_then(|it| it.certificate);
-        let inherited = saved
-            .clone()
-            .filter(|it| it.certificate.is_none() || it.certificate == certificate);
-        let mut is_own = false;
         let watch_forever = move || loop {
             thread::sleep(DIRECTORY_CHECK_PERIOD);
             if let Ok(now) = disk.at_path(&path)
@@ -49,27 +42,18 @@ impl DirectoryWatch {
             {
                 tracing::warn!(event = "DataDirectoryMoved", "{MOVED}");
             }
-            // Until the replica has joined a view, the disk may be another ledger's, or an empty one
-            // that is about to be formatted. So only add to a copy that seems to be its own.
+            // Until the replica has joined a view, the disk may be another ledger's. After a
+            // failure to remove a file, the next round tries again.
             let status = block_on(replica.status());
-            is_own |= matches!(status.role, Role::Primary | Role::Backup);
-            if is_own && status.level >= mendlog_base::Level::FINALITY {
-                receipt_key.erase_replaced().ok();
-            }
-            let Some(mut copy) = security.deny_list_copy() else {
+            if !matches!(status.role, Role::Primary | Role::Backup) {
                 continue;
-            };
-            match &inherited {
-                _ if is_own => {}
-                Some(inherited) => copy.list.add(&inherited.list),
-                None => continue,
             }
-            if saved.as_ref() != Some(&copy) {
-                // After a failure, as on a full disk, the next round tries again. Remove the old
-                // copy meanwhile, since a restart from it could let a denied caller back in.
-                let written = last_deny_list::write(&directory, &copy)
-                    .inspect_err(|_| drop(last_deny_list::remove(&directory)));
-                saved = written.is_ok().then_some(copy);
+            // This copy is not kept current, so after a rollback it could let a denied caller in.
+            for name in LAST_DENY_LIST_FILES {
+                unlinkat(&directory, name, AtFlags::empty()).ok();
+            }
+            if status.level >= Level::FINALITY {
+                receipt_key.erase_replaced().ok();
             }
         };
         thread::Builder::new()

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use mendlog_base::ReplicaId;
-use mendlog_ledger::RequestId;
+use mendlog_ledger::{Credentials, RequestId};
 use mendlog_replica::{Call, Done, Message, Status};
 use mendlog_replica::{Rejection, Reply};
 use parking_lot::Mutex;
@@ -173,6 +173,8 @@ pub struct Waiter {
     pub thread: usize,
     /// Where the reply goes.
     pub to: ReplyTo,
+    /// Who made the call.
+    pub credentials: Credentials,
     /// The call's label in the metrics.
     pub kind: CallKind,
     /// When the call was accepted.

@@ -11,6 +11,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use mendlog_archive::Addresses;
+use mendlog_base::Level;
 use mendlog_replica::{Config, OpenError, Replica, Status, StopReason};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
@@ -25,6 +26,7 @@ use crate::disk::{AtPath, Writer, spawn_space_keeper};
 use crate::inbox::{Handle, Input};
 use crate::metrics::Metrics;
 use crate::net::peers::{Links, Runtimes};
+use crate::net::security::TlsError;
 use crate::observe::{Monitor, Pages};
 use crate::runtime::{Clock, Driver};
 use crate::threads::{
@@ -82,6 +84,9 @@ pub enum StartError {
     /// The data in the directory does not belong to this replica, or cannot be used.
     #[error(transparent)]
     Open(#[from] OpenError),
+    /// The deny list is unusable, and the log cannot stand in for it.
+    #[error(transparent)]
+    DenyList(#[from] TlsError),
     /// The process may have too few files open.
     #[error("the limit on open files is {0}, and a replica needs at least {MIN_OPEN_FILES}")]
     TooFewFiles(u64),
@@ -147,19 +152,18 @@ impl Server {
         let seed = getrandom::u64().map_err(io::Error::from)?;
         let replica = Replica::open(config.clone(), disk.clone(), seed, clock.now())?;
         let boot_id = replica.boot_id();
+        // Before level 4, only the file says who is denied. A replica with no peers cannot tell
+        // whether its disk is from before a denial.
+        if replica.status().level < Level::FINALITY || config.cluster.replicas == 1 {
+            security.require_deny_list().await?;
+        }
         // Only now is the directory known to be this replica's, and in use by no other process.
         if let Some(scratch) = &config.archive.scratch {
             scratch.clear();
         }
 
         let handle = Handle::default();
-        let watch = DirectoryWatch::start(
-            disk.clone(),
-            data,
-            security.clone(),
-            receipt_key,
-            handle.clone(),
-        )?;
+        let watch = DirectoryWatch::start(disk.clone(), data, receipt_key, handle.clone())?;
         let inbox = handle.clone();
         let (writer, io) = Writer::start(disk.clone(), io, &runtimes.live, move |done| {
             inbox.send(Input::Done(done))
@@ -205,7 +209,7 @@ impl Server {
         let links = Links::start(
             &config,
             &peers,
-            security,
+            security.clone(),
             peer_listener,
             runtimes,
             handle.clone(),
@@ -231,7 +235,7 @@ impl Server {
             writer,
             &metrics,
         )?
-        .spawn(&live)?;
+        .spawn(&live, security)?;
         Ok(Self {
             handle,
             address,

@@ -107,7 +107,8 @@ struct SecurityFlags {
     #[arg(long, value_name = "FILE", env = "MENDLOG_TLS_KEY")]
     tls_key: Option<PathBuf>,
     /// A file of callers to refuse despite a valid certificate, one per line: bank-17, or
-    /// serial=HEX for one certificate
+    /// serial=HEX for one certificate. Its entries go into the log, and stay denied until
+    /// `mendlog access allow`
     #[arg(long, value_name = "FILE", env = "MENDLOG_DENY_LIST")]
     deny_list: Option<PathBuf>,
     /// Turn TLS and authorization off: anyone who can reach a port can move anyone's money
@@ -287,7 +288,7 @@ impl SecurityFlags {
         let error = match (tls_ca, tls_cert, tls_key, insecure) {
             (Some(ca), Some(cert), Some(key), false) => {
                 let files = TlsFiles { ca, cert, key, deny_list };
-                return Security::tls(files, &member.data, &member.cluster, member.id()).map_err(|error| {
+                return Security::tls(files, &member.cluster, member.id()).map_err(|error| {
                     Error::new(&error)
                         .hint(&error.to_string())
                         .help("`mendlog certs` issues certificates; docs/security.md has the rules")
@@ -342,6 +343,8 @@ fn explain(args: &Args, cluster: &Cluster, error: StartError) -> Error {
             };
             Error::new(error).help(help)
         }
+        StartError::DenyList(_) => Error::new(error)
+            .help("fix --deny-list; without it, this replica cannot be sure who is denied"),
         StartError::TooFewFiles(_) => Error::new(error)
             .help("raise the hard limit, as LimitNOFILE in deploy/mendlog.service does"),
         StartError::System(error) => error.into(),

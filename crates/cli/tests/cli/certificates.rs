@@ -17,6 +17,7 @@ use rustls::{
 use serde_json::json;
 
 use crate::cluster::{Cluster, NAME, Ran, TEST_TIMEOUT, eventually, host};
+use crate::denials::{operate, wait_for_denial};
 use crate::load::{Load, assert_restarts_in_turn};
 
 type Wire = StreamOwned<ClientConnection, TcpStream>;
@@ -210,7 +211,12 @@ async fn a_bank_is_denied_and_let_back_in_while_the_others_stay_connected() {
     pay(&other, 2).await.unwrap();
 
     cluster.set_deny_list("");
-    eventually(async || pay(&suspect, 1).await.map_err(|error| error.to_string())).await;
+    eventually(async || {
+        // A replica that has yet to reread its file denies the bank again.
+        operate(&cluster, "access allow bank-1");
+        pay(&suspect, 1).await.map_err(|error| error.to_string())
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -283,7 +289,7 @@ async fn a_deny_list_that_replaces_one_whose_read_hangs_takes_effect() {
     let next = cluster.root().join("next");
     fs::write(&next, "bank-2\n").unwrap();
     fs::rename(next, cluster.root().join("deny-list")).unwrap();
-    wait_for_copy(&cluster, "bank-2").await;
+    wait_for_denial(&cluster, "bank-2").await;
 }
 
 #[tokio::test]
@@ -297,16 +303,17 @@ async fn a_first_start_waits_for_a_deny_list_that_is_slow_to_read() {
     fs::write(&next, "bank-2\n").unwrap();
     fs::rename(next, cluster.root().join("deny-list")).unwrap();
     cluster.settle().await;
-    wait_for_copy(&cluster, "bank-2").await;
+    wait_for_denial(&cluster, "bank-2").await;
 }
 
 #[tokio::test]
 async fn a_replica_restarts_with_a_deny_list_whose_read_hangs_and_lets_nobody_back_in() {
-    let mut cluster = Cluster::secure(1).await;
-    save_deny_list(&mut cluster, "bank-1\n").await;
+    let mut cluster = Cluster::secure(3).await;
+    cluster.set_deny_list("bank-1\n");
+    wait_for_denial(&cluster, "bank-1").await;
     hang_deny_list(cluster.kill([0]));
 
-    cluster.start([0]).settle().await;
+    cluster.start([0]).assert_converges().await;
     for (bank, is_served) in [(1, false), (2, true)] {
         let options = cluster.options_of(&format!("certs/bank-{bank}"));
         let replica = mendlog_client::Replica::new(&cluster.address(0), &options).unwrap();
@@ -508,189 +515,6 @@ async fn the_documented_recipe_for_ones_own_ca_works() {
         cluster.curl("certs/bank-17", "ReplicaService/Scrub", &json!({})),
         Err("permission_denied".into())
     );
-}
-
-#[tokio::test]
-async fn a_replica_restarts_with_an_unusable_deny_list_and_lets_nobody_back_in() {
-    let mut cluster = Cluster::secure(1).await;
-    let copy = cluster.data(0).join("last-deny-list");
-    cluster.set_deny_list("bank-1\n");
-    eventually(async || {
-        let text = std::fs::read_to_string(&copy).unwrap_or_default();
-        text.contains("bank-1").then_some(()).ok_or(text)
-    })
-    .await;
-
-    cluster.kill([0]).set_deny_list("bnak 1\nbank-2\n");
-    cluster.start([0]).settle().await;
-    for (bank, is_served) in [(1, false), (2, false), (3, true)] {
-        let options = cluster.options_of(&format!("certs/bank-{bank}"));
-        let replica = mendlog_client::Replica::new(&cluster.address(0), &options).unwrap();
-        assert_eq!(replica.status().await.is_ok(), is_served, "bank {bank}");
-    }
-
-    let warnings = cluster.replica(0).status().await.unwrap().warnings;
-    assert!(
-        warnings.concat().contains("deny-list: line 1"),
-        "{warnings:?}"
-    );
-
-    // Without the copy, nothing says who was meant.
-    cluster.kill([0]);
-    std::fs::remove_file(copy).unwrap();
-    crate::cluster::Ran::of(&mut cluster.start_command(0)).assert_fails(1, "line 1");
-    cluster.assert_no_last_resort();
-}
-
-/// Puts `list` in force at replica 0, and waits until its copy in the data directory has it.
-async fn save_deny_list(cluster: &mut Cluster, list: &str) {
-    cluster.set_deny_list(list);
-    wait_for_copy(cluster, list).await;
-}
-
-/// Waits until replica 0's copy of the deny list begins with `list`.
-async fn wait_for_copy(cluster: &Cluster, list: &str) {
-    eventually(async || {
-        let text = std::fs::read_to_string(cluster.data(0).join("last-deny-list"));
-        let text = text.unwrap_or_default();
-        text.starts_with(list).then_some(()).ok_or(text)
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn the_copy_of_the_deny_list_is_kept_current_during_an_outage() {
-    let mut cluster = Cluster::secure(3).await;
-    save_deny_list(&mut cluster, "bank-1\n").await;
-
-    cluster.kill([0, 1, 2]).start([0]);
-    save_deny_list(&mut cluster, "bank-1\nbank-2\n").await;
-}
-
-#[tokio::test]
-async fn a_copy_of_the_deny_list_that_cannot_be_replaced_is_removed() {
-    let mut cluster = Cluster::secure(1).await;
-    save_deny_list(&mut cluster, "bank-1\n").await;
-    let copy = cluster.data(0).join("last-deny-list");
-
-    // This makes the next write fail, as a full disk would.
-    std::os::unix::fs::symlink("/dev/full", copy.with_extension("new")).unwrap();
-    cluster.set_deny_list("bank-1\nbank-2\n");
-    let is_gone = async || (!copy.exists()).then_some(()).ok_or("it is stale".into());
-    eventually(is_gone).await;
-
-    std::fs::remove_file(copy.with_extension("new")).unwrap();
-    save_deny_list(&mut cluster, "bank-1\nbank-2\n").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "a denied bank is let back in")]
-async fn known_bug_e44_a_denied_bank_stays_out_of_a_rolled_back_replica_with_an_unusable_list() {
-    let mut cluster = Cluster::secure(1).await;
-    let copy = cluster.data(0).join("last-deny-list");
-    save_deny_list(&mut cluster, "bank-1\n").await;
-    let old = std::fs::read(&copy).unwrap();
-    save_deny_list(&mut cluster, "bank-1\nbank-2\n").await;
-
-    cluster.kill([0]).set_deny_list("bank-1\nbnak-2\n");
-    std::fs::write(copy, old).unwrap();
-    cluster.start([0]).settle().await;
-
-    let options = cluster.options_of("certs/bank-2");
-    let replica = mendlog_client::Replica::new(&cluster.address(0), &options).unwrap();
-    assert!(
-        replica.status().await.is_err(),
-        "a denied bank is let back in"
-    );
-}
-
-#[tokio::test]
-async fn another_ledgers_copy_of_the_deny_list_is_left_as_it_was() {
-    let mut other = Cluster::secure(3).await;
-    save_deny_list(&mut other, "bank-1\n").await;
-    other.kill(0..3);
-    let mut cluster = Cluster::secure(3).await;
-    cluster.kill(0..3).set_deny_list("bank-2\n");
-    fs::remove_dir_all(cluster.data(0)).unwrap();
-    fs::rename(other.data(0), cluster.data(0)).unwrap();
-    let copy = cluster.data(0).join("last-deny-list");
-    let before = fs::read(&copy).unwrap();
-
-    // With its peers down, the replica cannot tell that the disk is the wrong one.
-    cluster.start([0]);
-    // One thread both saves the copy and notices these moves, so it has finished a round once it
-    // has noticed the second.
-    let [data, aside] = [cluster.data(0), cluster.root().join("aside")];
-    eventually(async || {
-        cluster
-            .replica(0)
-            .status()
-            .await
-            .map_err(|it| it.to_string())
-    })
-    .await;
-    for (from, to) in [(&data, &aside), (&aside, &data)] {
-        fs::rename(from, to).unwrap();
-        eventually(async || {
-            let status = cluster.replica(0).status().await;
-            let warnings = status.map_err(|it| it.to_string())?.warnings.concat();
-            let is_noticed = warnings.contains("no longer names") == (to == &aside);
-            is_noticed.then_some(()).ok_or(warnings)
-        })
-        .await;
-    }
-    let is_unchanged = fs::read(&copy).is_ok_and(|now| now == before);
-    assert!(is_unchanged, "another ledger's directory was changed");
-}
-
-#[tokio::test]
-async fn nothing_is_taken_from_the_copy_of_the_deny_list_before_a_view() {
-    let mut cluster = Cluster::secure(3).await;
-    save_deny_list(&mut cluster, "bank-1\n").await;
-
-    cluster.kill(0..3).set_deny_list("bank-2\n");
-    cluster.start([0]);
-    wait_for_copy(&cluster, "bank-1\nbank-2\n").await;
-    cluster.start([1, 2]).settle().await;
-    wait_for_copy(&cluster, "bank-2\n").await;
-}
-
-#[tokio::test]
-async fn a_rolled_back_replica_with_an_unusable_list_learns_the_denials_from_its_peers() {
-    let mut cluster = Cluster::secure(3).await;
-    let copy = cluster.data(0).join("last-deny-list");
-    save_deny_list(&mut cluster, "bank-1\n").await;
-    let old = fs::read(&copy).unwrap();
-    cluster.kill(0..3).set_deny_list("bank-1\nbank-2\n");
-    cluster.start([1, 2]);
-    for peer in [1, 2] {
-        eventually(async || {
-            cluster
-                .replica(peer)
-                .status()
-                .await
-                .map_err(|it| it.to_string())
-        })
-        .await;
-    }
-
-    cluster.set_deny_list("bank-1\nbnak-2\n");
-    fs::write(copy, old).unwrap();
-    cluster.start([0]).settle().await;
-    let is_served = async |cluster: &Cluster, bank: u32| {
-        let options = cluster.options_of(&format!("certs/bank-{bank}"));
-        let replica = mendlog_client::Replica::new(&cluster.address(0), &options).unwrap();
-        replica.status().await.is_ok()
-    };
-    assert!(
-        !is_served(&cluster, 2).await,
-        "a denied bank is let back in"
-    );
-    assert!(is_served(&cluster, 3).await);
-
-    // Once its own file is usable, that alone counts.
-    save_deny_list(&mut cluster, "bank-3\n").await;
-    assert!(is_served(&cluster, 2).await);
 }
 
 #[test]

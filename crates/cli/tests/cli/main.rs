@@ -9,6 +9,7 @@ mod certificates;
 mod cluster;
 mod console;
 mod curl;
+mod denials;
 mod directories;
 mod enquiries;
 mod faults;

@@ -67,6 +67,13 @@ pub(crate) enum Body {
         frontend: BootId,
         requests: Vec<(CallId, Request)>,
     } = 2,
+    /// Like `Forward`, from a frontend that has checked these writes' callers against this revision
+    /// of the denials. `Forward` stands for revision 0.
+    ForwardChecked {
+        frontend: BootId,
+        revision: u64,
+        requests: Vec<(CallId, Request)>,
+    } = 70,
     /// The primary's answers to forwarded writes. `frontend` is the boot ID of the process that
     /// forwarded them.
     Answer {
@@ -186,6 +193,7 @@ impl Body {
     /// The oldest wire version that this build speaks, and that has this kind of message.
     fn since(&self) -> WireVersion {
         match self {
+            Self::ForwardChecked { .. } => WireVersion::FINALITY,
             Self::Clearance { .. } => WireVersion::FINALITY,
             Self::Protocol(_)
             | Self::Gossip(_)
@@ -415,6 +423,7 @@ impl Message {
             Body::Testimony(_) => "testimony",
             Body::Gossip(_) => "gossip",
             Body::Forward { .. } => "forward",
+            Body::ForwardChecked { .. } => "forward-checked",
             Body::Answer { .. } => "answer",
             Body::BatchSlots { .. } => "batch-slots",
             Body::Prepare { .. } => "prepare",
@@ -447,7 +456,9 @@ impl fmt::Debug for Message {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match &self.body {
             Body::Protocol(message) => message.fmt(f),
-            Body::Forward { requests, .. } => write!(f, "Forward of {}", requests.len()),
+            Body::Forward { requests, .. } | Body::ForwardChecked { requests, .. } => {
+                write!(f, "Forward of {}", requests.len())
+            }
             Body::Answer { answers, .. } => write!(f, "Answer to {}", answers.len()),
             Body::Blocks(give) => write!(
                 f,

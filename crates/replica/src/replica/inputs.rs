@@ -2,9 +2,10 @@
 //! routed to.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use mendlog_base::ReplicaId;
-use mendlog_ledger::Request;
+use mendlog_ledger::{Caller, Credentials, Denials, Request};
 use mendlog_store::{Address, NoteKind};
 use mendlog_vsr::{self as vsr, BootId, RoleInfo};
 
@@ -17,17 +18,45 @@ use crate::job::Finished;
 use crate::log::pass_on;
 use crate::message::{Body, CallId, RequestBlocks};
 use crate::repair::StepId;
+use crate::request::CallSource;
 use crate::request::{NO_ARCHIVE, WindowRoom};
-use crate::{Call, CallToken, Done, Effect, Event, Message, Now, Reply};
+use crate::{Call, CallToken, Done, Effect, Event, Message, Now, Rejection, Reply, Unavailability};
 
 impl Replica {
     /// Accepts a client's call. Its reply will be an [`Effect::Reply`](crate::Effect::Reply) with
     /// the same token.
     pub fn call(&mut self, now: Now, token: CallToken, call: Call) {
+        let caller = match &call {
+            Call::Write(request) => request.id().caller,
+            Call::Read(caller, _) => *caller,
+            _ => Caller::Operator,
+        };
+        let certificate = None;
+        self.call_as(
+            now,
+            token,
+            call,
+            Credentials {
+                caller,
+                certificate,
+            },
+        );
+    }
+
+    /// Like [`Self::call`], for a connection that was authenticated with these credentials.
+    pub fn call_as(&mut self, now: Now, token: CallToken, call: Call, credentials: Credentials) {
         self.tick(now);
-        if let Some(call) = self.defer(token, call) {
-            self.dispatch(token, call);
+        if self.denials().covers(credentials) {
+            let denied = Rejection::Unavailable(Unavailability::Denied);
+            self.cx.effects.push(Effect::Reply(token, Err(denied)));
+        } else if let Some(call) = self.defer(token, call) {
+            self.dispatch(token, call, credentials);
         }
+    }
+
+    /// The banks and certificates that the log denies, as far as this replica has applied it.
+    pub fn denials(&self) -> &Arc<Denials> {
+        self.frontend.denials()
     }
 
     /// Reports that the callers of these reads have disconnected. Reads that have not started will
@@ -37,7 +66,8 @@ impl Replica {
     }
 
     /// Passes a call to the module that answers it.
-    pub(super) fn dispatch(&mut self, token: CallToken, call: Call) {
+    pub(super) fn dispatch(&mut self, token: CallToken, call: Call, credentials: Credentials) {
+        let source = CallSource { token, credentials };
         let cx = &mut self.cx;
         match call {
             Call::Write(request) => {
@@ -48,13 +78,14 @@ impl Replica {
                     .filter(|_| self.node.is_caught_up() && self.permits.forwarding.is_ok());
                 if let Some(retry) =
                     self.frontend
-                        .write(cx, token, request, state_machine, &mut self.node)
+                        .write(cx, source, request, state_machine, &mut self.node)
                 {
                     self.queries.submit(cx, retry);
                 }
             }
             Call::Read(caller, query) => {
-                self.frontend.read(cx, token, caller, query, &mut self.node)
+                self.frontend
+                    .read(cx, source, caller, query, &mut self.node)
             }
             Call::Tail(after) => self.tail_reader.request(cx, token, after),
             Call::StateHash => self.applier.request_hash(token),
@@ -348,7 +379,12 @@ impl Replica {
             Body::RecordCommit { view, commit } if from == cx.quorums.owner(view) => {
                 self.commit_recorder.on_request(view, commit)
             }
-            Body::Forward { frontend, requests } => self.on_forward(from, frontend, requests),
+            Body::Forward { frontend, requests } => self.on_forward(from, frontend, 0, requests),
+            Body::ForwardChecked {
+                frontend,
+                revision,
+                requests,
+            } => self.on_forward(from, frontend, revision, requests),
             Body::Answer { frontend, answers } if frontend == cx.boot => {
                 let can_look_up = from != cx.me
                     && self.node.is_caught_up()
@@ -462,10 +498,21 @@ impl Replica {
 
     /// Queues forwarded writes at the primary. A replica that is not the primary drops them, and
     /// the sender will resend them to the actual primary.
-    fn on_forward(&mut self, from: ReplicaId, frontend: BootId, requests: Vec<(CallId, Request)>) {
+    fn on_forward(
+        &mut self,
+        from: ReplicaId,
+        frontend: BootId,
+        revision: u64,
+        requests: Vec<(CallId, Request)>,
+    ) {
         let Some(sequencer) = &mut self.sequencer else {
             return;
         };
+        sequencer.note_denials(&mut self.cx, revision);
+        // A frontend that has missed a denial sends its writes again once it has applied that.
+        if revision < sequencer.denials_revision() {
+            return;
+        }
         let state_machine = self
             .applier
             .checkpoints

@@ -936,6 +936,12 @@ impl Replica {
 
     /// Advances clients' calls: forwards writes, forms and applies batches, and runs reads.
     fn poll_requests(&mut self) {
+        if let Some(state_machine) = self.applier.checkpoints.state_machine() {
+            self.frontend.enforce(&mut self.cx, state_machine.denials());
+        }
+        if let Some(sequencer) = &mut self.sequencer {
+            sequencer.note_denials(&mut self.cx, self.frontend.denials().revision());
+        }
         self.update_permits();
         let cause = self.unavailability();
         let refusal = self.permits.refusal();

@@ -10,6 +10,7 @@ use std::io;
 use mendlog_base::{Instant, ReplicaId};
 use mendlog_datadir::Membership;
 use mendlog_datadir::superblock::mark_superseded;
+use mendlog_ledger::Credentials;
 
 use super::Replica;
 use super::divergence::OwnLog;
@@ -53,7 +54,7 @@ impl Replica {
         let stopped = self.stopped.is_some();
         if self.fencing.founder().is_running() && !stopped {
             while let Some((_, token, call)) = self.deferred.pop_front() {
-                self.dispatch(token, call);
+                self.dispatch(token, call, Credentials::OPERATOR);
             }
             return true;
         }

@@ -3,11 +3,15 @@
 //! The frontend forwards writes to the primary, and sends them again to each new primary, which
 //! hides a failover from clients. Resending is safe because a request runs at most once, however
 //! often it is logged. Reads wait here for their read index.
+//!
+//! Only the frontend knows a call's certificate, so it enforces the log's denials. It tells the
+//! primary which revision of them it has applied, and the primary ignores it while that is old.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use mendlog_base::{Head, Instant, Level, ReplicaId, View};
-use mendlog_ledger::{Caller, Request};
+use mendlog_ledger::{Caller, Credentials, Denials, Request};
 use mendlog_state::{Query, Receipt, StateMachine, weight};
 use mendlog_vsr::{Node, ReadId};
 
@@ -40,10 +44,19 @@ pub(crate) struct Frontend {
     /// Reads that have a read index, and are waiting for the state machine to apply the log that
     /// far.
     unapplied: VecDeque<(Head, CallId, Read)>,
+    /// The newest denials that this replica has applied. They cover no open call.
+    denials: Arc<Denials>,
+}
+
+/// A call's token, and who made the call.
+#[derive(Clone, Copy)]
+pub(crate) struct CallSource {
+    pub token: CallToken,
+    pub credentials: Credentials,
 }
 
 struct Open {
-    token: CallToken,
+    source: CallSource,
     deadline: Instant,
     write: Option<Write>,
     /// Whether the caller has disconnected or given up on the call.
@@ -83,12 +96,38 @@ impl Frontend {
         self.admission.limit(cx.now, &cx.tuning)
     }
 
+    /// The newest denials that this replica has applied.
+    pub fn denials(&self) -> &Arc<Denials> {
+        &self.denials
+    }
+
+    /// Rejects the open calls that `denials` covers, if it is newer than the last set. Call this
+    /// after applying, and before any read is run.
+    pub fn enforce(&mut self, cx: &mut Context, denials: Arc<Denials>) {
+        if denials.revision() <= self.denials.revision() {
+            return;
+        }
+        for call in (self.first..self.end()).map(CallId) {
+            if matches!(self.slot(call), Some(Some(open)) if denials.covers(open.source.credentials))
+            {
+                self.answer(
+                    cx,
+                    call,
+                    Err(Rejection::Unavailable(Unavailability::Denied)),
+                );
+            }
+        }
+        self.denials = denials;
+        // The primary drops the writes that were checked against the earlier set.
+        self.restart_admission();
+    }
+
     /// Registers a client's write. If `state_machine` shows that the request has already run, the
     /// write is not forwarded. A look-up for its original answer is returned instead.
     pub fn write(
         &mut self,
         cx: &mut Context,
-        token: CallToken,
+        source: CallSource,
         request: Request,
         state_machine: Option<&StateMachine>,
         node: &mut Node,
@@ -97,19 +136,19 @@ impl Frontend {
             // An older primary could not decode the request, so it must not be forwarded. But this
             // replica may only be behind, and another copy may have run. So read the level before
             // saying that nothing ran.
-            let call = self.open(cx, token, None);
+            let call = self.open(cx, source, None);
             self.ungranted
                 .push_back((node.begin_read(), call, Read::Level(request)));
             return None;
         }
         if !state_machine.is_some_and(|state_machine| state_machine.has_run(request.id())) {
-            self.open(cx, token, Some(request));
+            self.open(cx, source, Some(request));
             return None;
         }
         let origin = Origin {
             replica: cx.me,
             frontend: cx.boot,
-            call: self.open(cx, token, None),
+            call: self.open(cx, source, None),
         };
         Some(Lookup::Retry(origin, request))
     }
@@ -118,12 +157,12 @@ impl Frontend {
     pub fn read(
         &mut self,
         cx: &mut Context,
-        token: CallToken,
+        source: CallSource,
         caller: Caller,
         query: Query,
         node: &mut Node,
     ) {
-        let call = self.open(cx, token, None);
+        let call = self.open(cx, source, None);
         let read = Read::Query(Lookup::Query(call, caller, query));
         self.ungranted.push_back((node.begin_read(), call, read));
     }
@@ -133,7 +172,7 @@ impl Frontend {
     /// that memory, so answering it early would let the bank exceed its quota.
     pub fn cancel(&mut self, tokens: &BTreeSet<CallToken>) {
         for open in self.calls.iter_mut().flatten() {
-            open.is_cancelled |= tokens.contains(&open.token);
+            open.is_cancelled |= tokens.contains(&open.source.token);
         }
     }
 
@@ -161,7 +200,7 @@ impl Frontend {
             self.admission
                 .finish(cx.now, &cx.tuning, admitted, reply.is_ok());
         }
-        cx.effects.push(Effect::Reply(open.token, reply));
+        cx.effects.push(Effect::Reply(open.source.token, reply));
         while self.calls.pop_front_if(|open| open.is_none()).is_some() {
             self.first += 1;
         }
@@ -284,7 +323,7 @@ impl Frontend {
         }
         if !outgoing.is_empty() {
             self.forward_at = cx.now + cx.tuning.forward_interval();
-            send(cx, view, outgoing);
+            send(cx, view, self.denials.revision(), outgoing);
         }
     }
 
@@ -357,13 +396,13 @@ impl Frontend {
             .get_mut(usize::try_from(call.0.checked_sub(self.first)?).ok()?)
     }
 
-    fn open(&mut self, cx: &Context, token: CallToken, request: Option<Request>) -> CallId {
+    fn open(&mut self, cx: &Context, source: CallSource, request: Option<Request>) -> CallId {
         let write = request.map(|request| Write {
             request,
             in_flight: None,
         });
         self.calls.push_back(Some(Open {
-            token,
+            source,
             deadline: cx.now + cx.tuning.call_timeout,
             write,
             is_cancelled: false,
@@ -451,8 +490,9 @@ impl Frontend {
     }
 }
 
-/// Sends writes to the primary of a view, in messages of a bounded size.
-fn send(cx: &mut Context, view: View, mut requests: Vec<(CallId, Request)>) {
+/// Sends writes to the primary of a view, in messages of a bounded size. Their callers have been
+/// checked against this `revision` of the denials.
+fn send(cx: &mut Context, view: View, revision: u64, mut requests: Vec<(CallId, Request)>) {
     while !requests.is_empty() {
         let mut total = 0;
         let fit = requests.iter().take_while(|(_, request)| {
@@ -461,13 +501,16 @@ fn send(cx: &mut Context, view: View, mut requests: Vec<(CallId, Request)>) {
             has_room
         });
         let rest = requests.split_off(fit.count());
-        cx.send(
-            cx.quorums.owner(view),
-            Body::Forward {
-                frontend: cx.boot,
+        let frontend = cx.boot;
+        let body = match revision {
+            0 => Body::Forward { frontend, requests },
+            _ => Body::ForwardChecked {
+                frontend,
+                revision,
                 requests,
             },
-        );
+        };
+        cx.send(cx.quorums.owner(view), body);
         requests = rest;
     }
 }

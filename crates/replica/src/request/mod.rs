@@ -39,7 +39,7 @@ use mendlog_vsr::BootId;
 pub(crate) use batch_timer::DiskActivity;
 pub(crate) use division_note::DivisionNote;
 pub use fair_queue::PeakDelay;
-pub(crate) use frontend::Frontend;
+pub(crate) use frontend::{CallSource, Frontend};
 pub(crate) use queries::{Capacity, NO_ARCHIVE, QueryScheduler};
 pub(crate) use sequencer::{PrimaryState, Sequencer, unlogged_recovery};
 pub(crate) use tail::TailReader;

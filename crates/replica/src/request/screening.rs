@@ -28,6 +28,8 @@ const KEPT_RESULTS: usize = 4;
 #[derive(Default)]
 pub(super) struct Screening {
     pub queue: FairQueue<(Origin, Request)>,
+    has_job: bool,
+    /// The job's request, unless it has been abandoned.
     running: Option<(Origin, Request)>,
     results: VecDeque<(Instant, Arc<KnownDuplicates>)>,
 }
@@ -44,9 +46,10 @@ impl Screening {
     pub fn poll(&mut self, cx: &mut Context, view: View, state_machine: &StateMachine) {
         self.results
             .retain(|&(at, _)| cx.now - at < cx.tuning.call_timeout);
-        if self.running.is_none()
+        if !self.has_job
             && let Some((origin, request)) = self.queue.pop_if(cx.now, |_| true)
         {
+            self.has_job = true;
             self.running = Some((origin, request.clone()));
             let state_machine = state_machine.clone();
             // If a block is damaged, the apply pipeline will find that too, and have it repaired.
@@ -75,6 +78,12 @@ impl Screening {
         if self.results.len() > KEPT_RESULTS {
             self.results.pop_front();
         }
+        self.has_job = false;
+        self.running.take()
+    }
+
+    /// Takes the running job's request, which [`Self::finish`] will then not return.
+    pub fn abandon_running(&mut self) -> Option<(Origin, Request)> {
         self.running.take()
     }
 }

@@ -89,6 +89,10 @@ pub(crate) struct Sequencer {
     /// The log length, in blocks, at the end of the last batch with a control entry that this
     /// primary generated itself.
     control_end: u64,
+    /// The newest revision of the denials that is known. Every waiting request was checked against it.
+    denials_revision: u64,
+    /// The log length, in blocks, at the end of the last batch that may change the denials.
+    denials_end: u64,
     /// The timestamp for the next batch. It never goes back, so a hold's expiry is never stamped
     /// earlier than the time at which the hold was found to be due.
     time: Timestamp,
@@ -197,6 +201,8 @@ impl Sequencer {
             expiries: Expiries::NotBefore(Instant(0)),
             seek_from: 0,
             control_end: 0,
+            denials_revision: 0,
+            denials_end: 0,
             time: Timestamp(0),
             doubt: None,
             wanted_date: None,
@@ -427,6 +433,26 @@ impl Sequencer {
         }
     }
 
+    /// The revision of the denials against which a frontend must have checked its writes.
+    pub fn denials_revision(&self) -> u64 {
+        self.denials_revision
+    }
+
+    /// If this revision of the denials is new, drops every request that has not been sealed. Their
+    /// frontends send again those that the new denials do not cover.
+    pub fn note_denials(&mut self, cx: &mut Context, revision: u64) {
+        if revision <= self.denials_revision {
+            return;
+        }
+        self.denials_revision = revision;
+        while self.hold_gate.pop().is_some() {}
+        let waiting = self.queue.drain(cx.now).chain(self.raise.take());
+        let waiting = waiting.chain(self.screening.abandon_running());
+        let waiting = waiting.chain(self.screening.queue.drain(cx.now));
+        let waiting = waiting.chain(self.parked.drain(cx.now));
+        self.dismiss(cx, waiting, None);
+    }
+
     /// Rejects every queued request.
     pub fn refuse(&mut self, cx: &mut Context, rejection: Rejection) {
         self.refuse_holds(rejection);
@@ -504,6 +530,11 @@ impl Sequencer {
         let unflushed = primary.head.position - primary.flushed.position;
         self.window.set_unflushed(unflushed as usize);
         self.update_near_stall(cx, primary);
+        // Until the log that may hold a denial has been applied, any waiting request may be a denied
+        // caller's.
+        if primary.applied.blocks < self.denials_end.max(primary.start.blocks) {
+            return None;
+        }
         if let Some(batch) = self
             .seal_control(cx, primary)
             .or_else(|| self.seal_raise(cx, primary))
@@ -533,6 +564,9 @@ impl Sequencer {
             return None;
         }
         let batch = self.build_batch(cx, primary, &requests, &expiries);
+        if requests.iter().any(Request::sets_access) {
+            self.denials_end = batch.head().blocks;
+        }
         if !expiries.is_empty() {
             let more = expiries.len() == mendlog_state::MAX_EXPIRIES;
             self.expiries = Expiries::NotBefore(if more {

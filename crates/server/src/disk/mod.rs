@@ -38,8 +38,10 @@ use space::Space;
 use unflushed::Unflushed;
 
 use crate::config::{DESCRIPTORS_PER_DATA_FILE, MAX_OPEN_DATA_FILES, SPACE_CHECK_PERIOD};
-use crate::net::security::LAST_DENY_LIST_FILES;
 use crate::receipt_key::RECEIPT_KEY_FILE;
+
+/// The files in which the level 3 release keeps a copy of the deny list.
+pub(crate) const LAST_DENY_LIST_FILES: [&str; 2] = ["last-deny-list", "last-deny-list.new"];
 
 /// The file in a data directory that lists the stores with which its replica last ran.
 pub const ARCHIVE_URLS_FILE: &str = "archive-urls";

@@ -9,7 +9,7 @@ use std::mem::swap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use mendlog_ledger::{AccountState, PlacedHold};
+use mendlog_ledger::{AccountState, Credentials, PlacedHold};
 use mendlog_replica::{Call, Overload, Rejection, Reply, Unavailability};
 use mendlog_state::{Answer, BankLimits, Entry, HoldStatus, Query};
 
@@ -38,6 +38,7 @@ pub const BUFFERED_CALLS: usize = 4096;
 /// A call that has been charged to its caller's quota, and is ready to submit.
 pub struct Accepted {
     call: Call,
+    credentials: Credentials,
     kind: CallKind,
     since: Instant,
     /// The memory reserved for the call and its reply.
@@ -143,6 +144,10 @@ impl Dispatcher {
         };
         Ok(Accepted {
             call,
+            credentials: Credentials {
+                caller: caller_context.caller,
+                certificate: caller_context.certificate,
+            },
             kind,
             since: Instant::now(),
             charge,
@@ -154,6 +159,7 @@ impl Dispatcher {
         &self,
         Accepted {
             call,
+            credentials,
             kind,
             since,
             charge,
@@ -165,6 +171,7 @@ impl Dispatcher {
             Waiter {
                 thread: self.thread,
                 to,
+                credentials,
                 kind,
                 since,
                 charge,

@@ -12,6 +12,7 @@ mod coalesce;
 mod connections;
 mod controls;
 mod decode;
+mod denial_logger;
 mod dispatch;
 mod encode;
 mod enquiries;
@@ -62,12 +63,15 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime;
 
 use crate::Security;
-use crate::config::{CLIENT_HANDSHAKE_QUEUE, CLIENT_LONGEST_POLL, MAX_DECODED_BYTES, MAX_MESSAGE};
+use crate::config::{
+    CLIENT_HANDSHAKE_QUEUE, CLIENT_LONGEST_POLL, MAX_DECODED_BYTES, MAX_MESSAGE,
+    OPERATOR_POOL_BYTES,
+};
 use crate::directory_watch::DirectoryWatch;
 use crate::inbox::Handle;
 use crate::metrics::Metrics;
 use crate::net::handshakes::{HandshakePermit, HandshakeQueue};
-use crate::quota::MemoryQuota;
+use crate::quota::{MemoryPool, MemoryQuota};
 use crate::status_cache::StatusCache;
 use crate::threads::{self, ThreadPriority};
 use coalesce::Coalescer;
@@ -152,6 +156,17 @@ impl CallerContext {
         self.caller != Caller::Operator
     }
 
+    /// The caller of one of the server's own tasks. It has a memory pool of its own, so that callers
+    /// who fill the shared pools cannot stop the task.
+    fn internal(metrics: &Metrics) -> Self {
+        Self {
+            caller: Caller::Operator,
+            quota: MemoryPool::new(OPERATOR_POOL_BYTES).quota(metrics.callers.of(Caller::Operator)),
+            limits: Arc::default(),
+            certificate: None,
+        }
+    }
+
     /// A caller with its own memory pool and limits, for tests.
     #[cfg(test)]
     fn alone(caller: Caller) -> Self {
@@ -196,6 +211,7 @@ pub fn start(
     let mut replies = Replies::default();
     let feeds_runtime = threads::spawn_runtime("feeds".into(), ThreadPriority::Live)?;
     let feeds_dispatcher = Dispatcher::open(&shared, &feeds_runtime, Arc::default(), &mut replies);
+    feeds_runtime.spawn(denial_logger::run(shared.clone(), feeds_dispatcher.clone()));
     let subscribers = Subscribers::start(shared.metrics.clone(), feeds_dispatcher, &feeds_runtime);
     let open = |number| {
         let coalescer = Arc::<Coalescer>::default();

@@ -48,16 +48,23 @@ impl api::ReplicaService for Replica {
         _: ServiceRequest<'_, api::GetStatusRequest>,
     ) -> ServiceResult<api::GetStatusResponse> {
         let mut fresh = Arc::unwrap_or_clone(self.status.fresh().await);
+        let mut denied = Vec::new();
         if CallerContext::of(&context)?.is_bank() {
             redact(&mut fresh);
         } else {
+            denied = self.shared.security.denied();
+            // Keep the answer within the size that clients accept.
+            denied.truncate(mendlog_ledger::MAX_ITEMS);
             let unusable = self.shared.security.problem();
             let unusable =
                 unusable.map(|why| format!("{why}; fix it before this replica restarts"));
             fresh.warnings.extend(unusable);
             fresh.warnings.extend(self.shared.directory.warning());
         }
-        Response::ok(status(&self.shared, fresh))
+        Response::ok(api::GetStatusResponse {
+            denied,
+            ..status(&self.shared, fresh)
+        })
     }
 
     async fn get_state_hash(

@@ -22,15 +22,13 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::CallerContext;
 use crate::config::{
-    FEED_HEALTH_CHECK_PERIOD, FEED_TICK, MAX_BANK_SUBSCRIPTIONS, OPERATOR_POOL_BYTES,
-    TAIL_RETRY_PAUSE,
+    FEED_HEALTH_CHECK_PERIOD, FEED_TICK, MAX_BANK_SUBSCRIPTIONS, TAIL_RETRY_PAUSE,
 };
 
 use super::dispatch::Dispatcher;
 use super::shared_scan::SharedScan;
 use super::wake_queue::WakeQueue;
 use crate::metrics::{Metrics, QueueName};
-use crate::quota::MemoryPool;
 
 /// A feed that has had no new entries of its own is still woken once the log has advanced by this
 /// many positions, so that its cursor advances too. Otherwise the cursor would fall behind the
@@ -138,17 +136,7 @@ impl Subscribers {
     }
 
     async fn run(self: Arc<Self>, dispatcher: Arc<Dispatcher>) {
-        // Give this task a memory pool of its own, so that callers who fill the shared pools cannot
-        // stop the tail from being read.
-        let quota =
-            MemoryPool::new(OPERATOR_POOL_BYTES).quota(self.metrics.callers.of(Caller::Operator));
-        let limits = Arc::default();
-        let caller_context = CallerContext {
-            caller: Caller::Operator,
-            quota,
-            limits,
-            certificate: None,
-        };
+        let caller_context = CallerContext::internal(&self.metrics);
         loop {
             while self.feeds.lock().followed.is_empty() {
                 self.subscribed.notified().await;

@@ -29,6 +29,7 @@ use crate::disk::Writer;
 use crate::inbox::{Handle, Input, Waiter};
 use crate::metrics::Metrics;
 use crate::net::peers::Links;
+use crate::net::security::Security;
 use crate::rpc::{BUFFERED_CALLS, Replies};
 use abandoned::OpenReads;
 pub use clock::Clock;
@@ -82,14 +83,16 @@ impl Driver {
         })
     }
 
-    /// Starts the driver on `runtime`, where it runs until the process ends.
-    pub fn spawn(self, runtime: &runtime::Handle) -> io::Result<()> {
+    /// Starts the driver on `runtime`, where it runs until the process ends. It tells `security` of
+    /// each change to the log's denials.
+    pub fn spawn(self, runtime: &runtime::Handle, security: Security) -> io::Result<()> {
         let _inside = runtime.enter();
-        runtime.spawn(self.run(Timer::new()?));
+        runtime.spawn(self.run(Timer::new()?, security));
         Ok(())
     }
 
-    async fn run(mut self, mut timer: Timer) {
+    async fn run(mut self, mut timer: Timer, security: Security) {
+        let mut denials_revision = 0;
         let mut inputs = Vec::new();
         let mut calls = Vec::new();
         let mut effects = Vec::new();
@@ -103,6 +106,11 @@ impl Driver {
             self.open_reads
                 .cancel_abandoned(now.instant, &self.waiters, &mut self.replica);
             let deadline = self.replica.poll(now, &mut effects);
+            let denials = self.replica.denials();
+            if denials.revision() != denials_revision {
+                denials_revision = denials.revision();
+                security.set_logged_denials(denials.clone());
+            }
             self.perform(now, &mut effects);
             if let Some(retired) = self.retiring.take_if(|_| self.replica.has_retired()) {
                 retired.send(()).ok();
@@ -135,9 +143,10 @@ impl Driver {
     }
 
     fn call(&mut self, now: Now, call: Call, waiter: Waiter) {
+        let credentials = waiter.credentials;
         let token = self.waiters.insert(waiter);
         self.open_reads.track(token, &call);
-        self.replica.call(now, token, call);
+        self.replica.call_as(now, token, call, credentials);
     }
 
     fn take(&mut self, now: Now, input: Input) {

@@ -14,6 +14,7 @@ mod checkpoints;
 mod clocks;
 mod cold_start;
 mod damaged_start;
+mod denials;
 mod disk_faults;
 mod duplicates;
 mod evaluation;

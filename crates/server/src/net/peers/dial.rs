@@ -95,9 +95,10 @@ async fn dial(
     let greet = async {
         let (mut transport, grant) = peer_links.security.connect_peer(socket, peer).await?;
         let wire = hello::offer(&mut transport, peer_links.speaker, peer, class).await?;
-        // Send the deny list before any message. A peer that has lost its own list then has this
-        // one before it has heard enough to serve a call.
-        if let Some(list) = peer_links.security.deny_list_text()
+        // A peer of the level 3 release starts without a usable deny list, and relies on getting
+        // its peers' lists before any message.
+        if wire < WireVersion::FINALITY
+            && let list = peer_links.security.denied().join("\n")
             && (1..=Message::MAX_SIZE).contains(&list.len())
         {
             let frame = frame(&mut Vec::new(), DENY_LIST, |it| it.extend(list.as_bytes()));

@@ -18,7 +18,7 @@ use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 use super::hello::{self, HelloError};
 use super::{
-    CONSOLE_SAMPLE, Class, DENY_LIST, LATE_MESSAGE, LENGTH_SIZE, MESSAGE, PeerLinks, Runtimes,
+    CONSOLE_SAMPLE, Class, LATE_MESSAGE, LENGTH_SIZE, MESSAGE, PeerLinks, Runtimes,
     enable_keepalive,
 };
 use crate::config::{
@@ -153,10 +153,6 @@ impl Listener {
                 Some((&(MESSAGE | LATE_MESSAGE), bytes)) => bytes,
                 Some((&CONSOLE_SAMPLE, bytes)) => {
                     (self.peer_links.on_sample)(from, bytes);
-                    continue;
-                }
-                Some((&DENY_LIST, bytes)) => {
-                    self.peer_links.security.on_peers_deny_list(bytes);
                     continue;
                 }
                 _ => continue,

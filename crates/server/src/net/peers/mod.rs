@@ -8,7 +8,7 @@
 //! The protocol retransmits whatever matters, so a link simply drops messages when its queue is
 //! full or its peer is down. After the hello, a connection carries frames: a four-byte big-endian
 //! length, a one-byte kind, and then a protocol message, a status sample for the web console, or
-//! the sender's deny list.
+//! the sender's deny list, for a peer of wire version 11.
 
 mod dial;
 mod hello;

@@ -4,19 +4,19 @@
 //! A bank's connection may last for months, so checking only at the handshake is not enough. Once a
 //! second a thread rereads the files, and then withdraws the [`ConnectionGrant`] of each connection
 //! whose certificate has expired, is on the deny list, or is from a CA that is no longer trusted.
+//! Another thread does that as soon as the log's denials change.
 //!
 //! Unusable files are ignored, so a half-copied renewal does no harm. The deny list is reloaded
 //! separately, so a broken certificate cannot delay a change to it. Other threads do the reading, so
 //! a read that hangs delays neither the other kind of file nor the check for expiry.
 
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::SystemTime;
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+use std::time::{Instant, SystemTime};
 use std::{fs, future, io, mem, thread};
 
 use mendlog_base::ReplicaId;
-use mendlog_ledger::CertificateSerial;
+use mendlog_ledger::{CertificateSerial, Denials};
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use tokio::sync::oneshot;
@@ -24,7 +24,7 @@ use tokio::sync::oneshot;
 use super::deny_list::DenyList;
 use super::identity::{CertIdentity, Identity};
 use super::trust::{CertRejection, Keys, Trust};
-use super::{TlsError, TlsFiles, last_deny_list, refusal};
+use super::{TlsError, TlsFiles, refusal};
 use crate::config::{FIRST_DENY_LIST_TIMEOUT, TLS_READ_TIMEOUT, TLS_RELOAD_PERIOD};
 use crate::file_reader::{Contents, FileReader, Unread};
 
@@ -71,11 +71,12 @@ pub struct CertStats {
 pub struct CertReloader {
     current: Mutex<(Arc<Trust>, CertStats)>,
     grants: Mutex<Vec<GrantEntry>>,
-    has_deny_list: bool,
-    /// Whether the deny list still rests on the data directory's copy, because its file has not
-    /// been usable since the start.
-    rests_on_copy: AtomicBool,
-    /// Held while the trust is changed or enforced, which a peer's link may do too.
+    /// Why the deny list's file is unusable, if it has been ever since the start.
+    never_usable: Mutex<Option<TlsError>>,
+    /// How long a start that needs that file waits for it.
+    give_up_at: Instant,
+    logged: mpsc::Sender<Arc<Denials>>,
+    /// Held while the trust is changed or enforced, which two threads do.
     changing: Mutex<()>,
     /// Why a file is being ignored, if one is.
     problem: Mutex<Option<String>>,
@@ -83,53 +84,48 @@ pub struct CertReloader {
 
 impl CertReloader {
     /// Reads the files, and starts the thread that rereads them. Fails if they are unusable, or if
-    /// the certificate is not replica `me`'s. An unusable deny list is allowed if the directory
-    /// `data` has a copy of the last one.
-    pub fn start(
-        files: TlsFiles,
-        data: &Path,
-        cluster: &str,
-        me: ReplicaId,
-    ) -> Result<Arc<Self>, TlsError> {
+    /// the certificate is not replica `me`'s. An unusable deny list is left to
+    /// [`Self::require_deny_list`].
+    pub fn start(files: TlsFiles, cluster: &str, me: ReplicaId) -> Result<Arc<Self>, TlsError> {
         let reader = Reader {
             files,
             cluster: cluster.into(),
             me,
         };
-        let last = reader
-            .files
-            .deny_list
-            .as_ref()
-            .and_then(|_| last_deny_list::read(data));
-        let has_last = last.is_some();
-        let mut deny_list = last.map(|last| last.list).unwrap_or_default();
+        let mut deny_list = DenyList::default();
         let path = reader.files.cert.clone();
         let start_reader = |paths| FileReader::start(paths).map_err(TlsError::about(&path));
         let mut deny_list_thread = start_reader(reader.files.deny_list.as_slice().to_vec())?;
         let keys_thread = start_reader(reader.pem_paths())?;
-        let patience = if has_last {
-            TLS_READ_TIMEOUT
+        let started = Instant::now();
+        let read = deny_list_thread
+            .wait(TLS_READ_TIMEOUT)
+            .map_err(TlsError::from);
+        let never_usable = read
+            .and_then(|it| reader.deny_list(&it, &mut deny_list))
+            .err();
+        let problem = never_usable.as_ref().map(TlsError::to_string);
+        let has_hung = started.elapsed() >= TLS_READ_TIMEOUT;
+        let give_up_at = if has_hung {
+            started + FIRST_DENY_LIST_TIMEOUT
         } else {
-            FIRST_DENY_LIST_TIMEOUT
+            started
         };
-        let read_at_first = deny_list_thread.wait(patience).map_err(TlsError::from);
-        let problem = match read_at_first.and_then(|it| reader.deny_list(&it, &mut deny_list)) {
-            Err(error) if !has_last => return Err(error),
-            result => result.err().map(|error| error.to_string()),
-        };
+        let (logged, logged_changes) = mpsc::channel();
         let pems = read_all(&reader.pem_paths())?;
         let (keys, mine) = reader.keys(&pems)?;
         let cert_stats = CertStats {
             expires: mine.expires,
             files_usable: problem.is_none(),
-            deny_list: deny_list.len(),
+            deny_list: deny_list.entries().len(),
         };
         let current = Mutex::new((Arc::new(Trust::new(keys, Arc::new(deny_list))), cert_stats));
         let cert_reloader = Arc::new(Self {
             current,
             grants: Mutex::default(),
-            has_deny_list: reader.files.deny_list.is_some(),
-            rests_on_copy: AtomicBool::new(problem.is_some()),
+            never_usable: Mutex::new(never_usable),
+            give_up_at,
+            logged,
             changing: Mutex::default(),
             problem: Mutex::new(problem),
         });
@@ -139,6 +135,11 @@ impl CertReloader {
         thread::Builder::new()
             .name("cert-reloader".into())
             .spawn(move || reloader.reload_forever(&reader, threads, pems))
+            .map_err(TlsError::about(&path))?;
+        let reloader = cert_reloader.clone();
+        thread::Builder::new()
+            .name("denials".into())
+            .spawn(move || logged_changes.iter().for_each(|it| reloader.enforce(it)))
             .map_err(TlsError::about(&path))?;
         Ok(cert_reloader)
     }
@@ -158,27 +159,31 @@ impl CertReloader {
         self.problem.lock().clone()
     }
 
-    /// The deny list that is in force, if the replica has one.
-    pub fn deny_list(&self) -> Option<Arc<DenyList>> {
-        self.has_deny_list.then(|| self.trust().deny_list.clone())
+    /// Fails unless the deny list's file has been usable at some time. If its first read hung,
+    /// this waits a while longer.
+    pub async fn require_deny_list(&self) -> Result<(), TlsError> {
+        loop {
+            let never_usable = self.never_usable.lock().clone();
+            match never_usable {
+                None => return Ok(()),
+                Some(error) if Instant::now() >= self.give_up_at => return Err(error),
+                Some(_) => tokio::time::sleep(TLS_RELOAD_PERIOD).await,
+            }
+        }
     }
 
-    /// Adds a peer's entries to a deny list that rests on the data directory's copy, and closes the
-    /// connections that they cover. That copy lacks the newest entries if the disk was rolled back.
-    pub fn add_peers_deny_list(&self, text: &str) {
-        // The caller may be the driver's thread, so a healthy replica must not wait for the lock.
-        if !self.rests_on_copy.load(Relaxed) {
-            return;
-        }
+    /// Has the log's denials applied to new and open connections. This does not block.
+    pub fn set_logged(&self, denials: Arc<Denials>) {
+        let sent = self.logged.send(denials);
+        sent.expect("its thread runs for as long as the process");
+    }
+
+    fn enforce(&self, denials: Arc<Denials>) {
         let _changing = self.changing.lock();
-        let mut deny_list = DenyList::default();
-        if self.rests_on_copy.load(Relaxed) && deny_list.update(text).is_ok() {
-            // The peer's list may be an old copy too, which must not split the cluster.
-            deny_list.remove_replicas();
-            deny_list.add(&self.trust().deny_list);
-            self.set_deny_list(deny_list);
-            self.check_grants();
-        }
+        let mut deny_list = DenyList::clone(&self.trust().deny_list);
+        deny_list.set_logged(denials);
+        self.set_deny_list(deny_list);
+        self.check_grants();
     }
 
     /// Registers a connection whose handshake used `trust` and presented `chain`. Returns its
@@ -194,7 +199,7 @@ impl CertReloader {
             .cert_identity(&chain)
             .ok_or(io::ErrorKind::InvalidData)?;
         let (identity, (grant, held)) = (cert_identity.identity, oneshot::channel());
-        let certificate = Some(cert_identity.serial.to_bytes());
+        let certificate = Some(cert_identity.serial);
         let mut grants = self.grants.lock();
         // The list may have grown during the handshake.
         if self.trust().deny_list.covers(&cert_identity) {
@@ -250,12 +255,11 @@ impl CertReloader {
     }
 
     fn update_deny_list(&self, reader: &Reader, read: &Contents) -> Result<(), TlsError> {
-        let mut deny_list = DenyList::default();
-        let result = reader.deny_list(read, &mut deny_list);
         let _changing = self.changing.lock();
-        match result {
-            Ok(()) => self.rests_on_copy.store(false, Relaxed),
-            Err(_) => deny_list.add(&self.trust().deny_list),
+        let mut deny_list = DenyList::clone(&self.trust().deny_list);
+        let result = reader.deny_list(read, &mut deny_list);
+        if result.is_ok() {
+            *self.never_usable.lock() = None;
         }
         self.set_deny_list(deny_list);
         result
@@ -264,7 +268,7 @@ impl CertReloader {
     fn set_deny_list(&self, deny_list: DenyList) {
         let trust = self.trust();
         if deny_list != *trust.deny_list {
-            let lines = deny_list.len();
+            let lines = deny_list.entries().len();
             let trust = Trust::new(trust.keys.clone(), Arc::new(deny_list));
             let mut current = self.current.lock();
             current.0 = Arc::new(trust);
@@ -293,7 +297,7 @@ impl CertReloader {
             *in_use = pems;
             tracing::info!(
                 event = "CertificatesChanged",
-                "now using new certificates; mine has {}",
+                "now using new certificates; mine has serial={}",
                 mine.serial
             );
         }
@@ -366,11 +370,11 @@ impl Reader {
     }
 
     fn deny_list(&self, read: &Contents, list: &mut DenyList) -> Result<(), TlsError> {
-        let Some((path, text)) = self.files.deny_list.as_ref().zip(read.first()) else {
+        let Some((path, bytes)) = self.files.deny_list.as_ref().zip(read.first()) else {
             return Ok(());
         };
-        list.update(&String::from_utf8_lossy(text))
-            .map_err(TlsError::about(path))
+        let text = mendlog_text::decode(bytes).map_err(TlsError::about(path))?;
+        list.update(&text).map_err(TlsError::about(path))
     }
 }
 

@@ -1,81 +1,117 @@
-//! The deny list (`--deny-list`): callers that are refused although their certificates are valid.
+//! The deny list: callers that are refused although their certificates are valid.
 //!
-//! Each line names either a holder, which covers all its certificates, or one certificate by its
-//! serial number. Fingerprints are not used, because ECDSA signatures are malleable: the holder of
-//! a certificate can make a valid copy with a different fingerprint.
+//! It has two sources: the log's denials, and the lines of the file `--deny-list`. A line applies at
+//! this replica at once. From level 4 the replica also logs each line that names a bank or a
+//! certificate. The lines `operator` and `replica-I` are never logged, since nobody might be left to
+//! undo such a denial.
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
 
-use super::identity::{CertIdentity, Identity, Serial};
+use mendlog_ledger::{Denials, Subject};
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+use super::identity::{CertIdentity, Identity};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Line {
-    Holder(Identity),
-    Certificate(Serial),
+    Loggable(Subject),
+    /// The operator or a replica.
+    Local(Identity),
 }
 
 /// The parsed entries of the deny list.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct DenyList(BTreeSet<Line>);
+pub struct DenyList {
+    lines: BTreeSet<Line>,
+    logged: Arc<Denials>,
+}
 
 impl DenyList {
-    /// Replaces the list with the entries in `text`. If a line is invalid, the valid lines are
+    /// Replaces the file's entries with those in `text`. If a line is invalid, the valid lines are
     /// added and nothing is removed, because the invalid line may be a mistyped entry that should
     /// still apply.
     pub fn update(&mut self, text: &str) -> Result<(), String> {
         let mut lines = BTreeSet::new();
         let mut result = Ok(());
-        for (line, number) in text.lines().zip(1..) {
+        for (line, number) in mendlog_text::lines(text).zip(1..) {
+            // An editor may show these as line breaks, and a comment would hide what follows them.
+            if line.contains(['\x0b', '\x0c', '\u{85}', '\u{2028}', '\u{2029}']) {
+                let why = format!("line {number}: it has a line break other than LF, CRLF or CR");
+                result = result.and(Err(why));
+            }
             let line = line.split('#').next().unwrap_or_default().trim();
-            let parsed = match line.strip_prefix("serial=") {
-                Some(serial) => serial.parse().map(Line::Certificate),
-                None if line.is_empty() => continue,
-                None => line.parse().map(Line::Holder),
-            };
-            match parsed {
+            match line.parse::<Line>() {
                 Ok(line) => drop(lines.insert(line)),
+                Err(_) if line.is_empty() => {}
                 Err(why) => result = result.and(Err(format!("line {number}: {why}"))),
             }
         }
         if result.is_ok() {
-            self.0.clear();
+            self.lines.clear();
         }
-        self.0.extend(lines);
+        self.lines.extend(lines);
         result
     }
 
-    /// Adds the entries of `other`.
-    pub fn add(&mut self, other: &Self) {
-        self.0.extend(other.0.iter().cloned());
+    /// Replaces the log's entries.
+    pub fn set_logged(&mut self, logged: Arc<Denials>) {
+        self.logged = logged;
     }
 
-    /// Removes the entries that name a replica as the holder.
-    pub fn remove_replicas(&mut self) {
-        self.0
-            .retain(|line| !matches!(line, Line::Holder(Identity::Replica(_))));
+    /// The file's entries that belong in the log, and are not there.
+    pub fn unlogged(&self) -> impl Iterator<Item = Subject> {
+        self.lines.iter().filter_map(|line| match line {
+            Line::Loggable(subject) if !self.logged.subjects().contains(subject) => Some(*subject),
+            _ => None,
+        })
     }
 
     /// Whether the certificate or its holder is on the list.
     pub fn covers(&self, cert_identity: &CertIdentity) -> bool {
-        self.0.contains(&Line::Holder(cert_identity.identity))
-            || self
-                .0
-                .contains(&Line::Certificate(cert_identity.serial.clone()))
+        let certificate = Line::Loggable(Subject::Certificate(cert_identity.serial));
+        [cert_identity.identity.into(), certificate].iter().any(|line| {
+            self.lines.contains(line)
+                || matches!(line, Line::Loggable(subject) if self.logged.subjects().contains(subject))
+        })
     }
 
-    /// The number of entries.
-    pub fn len(&self) -> usize {
-        self.0.len()
+    /// The entries of both sources, as the file would spell them.
+    pub fn entries(&self) -> Vec<String> {
+        let mut all = self.lines.clone();
+        all.extend(self.logged.subjects().iter().copied().map(Line::Loggable));
+        all.iter().map(Line::to_string).collect()
     }
 }
 
-impl fmt::Display for DenyList {
+impl From<Identity> for Line {
+    fn from(holder: Identity) -> Self {
+        match holder {
+            Identity::Bank(bank) => Self::Loggable(Subject::Bank(bank)),
+            Identity::Operator | Identity::Replica(_) => Self::Local(holder),
+        }
+    }
+}
+
+impl FromStr for Line {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        if text.starts_with("serial=") {
+            text.parse().map(Self::Loggable)
+        } else {
+            text.parse::<Identity>().map(Self::from)
+        }
+    }
+}
+
+impl fmt::Display for Line {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        self.0.iter().try_for_each(|line| match line {
-            Line::Holder(holder) => writeln!(f, "{holder}"),
-            Line::Certificate(serial) => writeln!(f, "{serial}"),
-        })
+        match self {
+            Self::Loggable(subject) => subject.fmt(f),
+            Self::Local(holder) => holder.fmt(f),
+        }
     }
 }
 
@@ -112,5 +148,25 @@ mod tests {
 
         list.update("bank-2").unwrap();
         assert!(!covers(&list, "bank-1", "0a1b"));
+    }
+
+    #[test]
+    fn no_kind_of_line_break_lets_a_comment_hide_an_entry() {
+        for ending in ["\n", "\r\n", "\r", "\x0c", "\u{85}", "\u{2028}"] {
+            let mut list = DenyList::default();
+            let result = list.update(&format!("# Shut out{ending}bank-1{ending}"));
+            assert_eq!(result.is_ok(), covers(&list, "bank-1", "05"), "{ending:?}");
+        }
+    }
+
+    #[test]
+    fn the_operator_and_replicas_are_denied_only_locally() {
+        let mut list = DenyList::default();
+        list.update("operator\nreplica-2\nbank-3").unwrap();
+        assert!(covers(&list, "operator", "05") && covers(&list, "replica-2", "05"));
+        assert_eq!(
+            list.unlogged().collect::<Vec<_>>(),
+            ["bank-3".parse().unwrap()]
+        );
     }
 }

@@ -79,44 +79,6 @@ impl FromStr for Identity {
     }
 }
 
-/// A certificate's serial number, in hex without leading zeros.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Serial(String);
-
-impl Serial {
-    /// The serial number as the bytes that are stored in log entries. If it is longer than the 20
-    /// bytes that X.509 allows, the low bytes are kept.
-    pub fn to_bytes(&self) -> CertificateSerial {
-        let mut bytes = [0; 20];
-        for (byte, digits) in bytes.iter_mut().rev().zip(self.0.as_bytes().rchunks(2)) {
-            let values = digits
-                .iter()
-                .filter_map(|&digit| char::from(digit).to_digit(16));
-            *byte = values.fold(0, |high, low| high << 4 | low as u8);
-        }
-        CertificateSerial(bytes)
-    }
-}
-
-impl FromStr for Serial {
-    type Err = String;
-
-    /// Parses hex digits in either case, with optional colons between bytes.
-    fn from_str(text: &str) -> Result<Self, String> {
-        let digits = text.replace(':', "").to_ascii_uppercase();
-        if digits.is_empty() || !digits.bytes().all(|digit| digit.is_ascii_hexdigit()) {
-            return Err(format!("{text:?} is not a serial number in hex"));
-        }
-        Ok(Self(digits.trim_start_matches('0').into()))
-    }
-}
-
-impl fmt::Display for Serial {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "serial={:0>1}", self.0)
-    }
-}
-
 /// The identity, serial number and expiry parsed from a certificate. Parsing does not verify the
 /// certificate.
 #[derive(Clone, Debug)]
@@ -124,7 +86,7 @@ pub struct CertIdentity {
     /// The certificate's holder.
     pub identity: Identity,
     /// The certificate's serial number.
-    pub serial: Serial,
+    pub serial: CertificateSerial,
     /// The end of the certificate's validity.
     pub expires: SystemTime,
 }

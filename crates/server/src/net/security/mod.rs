@@ -8,7 +8,6 @@
 mod cert_reloader;
 mod deny_list;
 mod identity;
-pub(crate) mod last_deny_list;
 mod socket;
 mod trust;
 
@@ -18,7 +17,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use mendlog_base::ReplicaId;
-use mendlog_ledger::Caller;
+use mendlog_ledger::{Caller, CertificateSerial, Denials, Subject};
 use rustls::pki_types::ServerName;
 use rustls::{CertificateError, InvalidMessage, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
@@ -27,11 +26,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use cert_reloader::CertReloader;
 pub(crate) use cert_reloader::{CertStats, ConnectionGrant};
-use deny_list::DenyList;
 pub(super) use identity::names_a_replica;
 pub use identity::{CertIdentity, Identity};
-pub use last_deny_list::LAST_DENY_LIST_FILES;
-use last_deny_list::LastDenyList;
 use socket::Socket;
 use trust::Trust;
 pub(super) use trust::provider;
@@ -66,7 +62,7 @@ impl TlsFiles {
 }
 
 /// A TLS file that is missing or invalid, and the reason.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 #[error("cannot use {}: {why}", path.display())]
 pub struct TlsError {
     path: PathBuf,
@@ -91,15 +87,9 @@ impl Security {
     /// believed.
     pub const INSECURE: Self = Self(None);
 
-    /// Mutual TLS as replica `me` of `cluster`, whose data directory is `data`. Fails if the files
-    /// are unusable.
-    pub fn tls(
-        files: TlsFiles,
-        data: &Path,
-        cluster: &str,
-        me: ReplicaId,
-    ) -> Result<Self, TlsError> {
-        Ok(Self(Some(CertReloader::start(files, data, cluster, me)?)))
+    /// Mutual TLS as replica `me` of `cluster`. Fails if the certificates or the key are unusable.
+    pub fn tls(files: TlsFiles, cluster: &str, me: ReplicaId) -> Result<Self, TlsError> {
+        Ok(Self(Some(CertReloader::start(files, cluster, me)?)))
     }
 
     /// Why one of the TLS files or the deny list is unusable, if one is.
@@ -107,26 +97,40 @@ impl Security {
         self.0.as_ref()?.problem()
     }
 
-    /// What the data directory's copy of the deny list should say, if the replica has a list.
-    pub(crate) fn deny_list_copy(&self) -> Option<LastDenyList> {
-        let cert_reloader = self.0.as_ref()?;
-        Some(LastDenyList {
-            list: DenyList::clone(&*cert_reloader.deny_list()?),
-            certificate: Some(cert_reloader.trust().keys.own_hash().to_string()),
-        })
-    }
-
-    /// The entries of the deny list that is in force, one to a line, for a peer.
-    pub(crate) fn deny_list_text(&self) -> Option<String> {
-        Some(self.0.as_ref()?.deny_list()?.to_string())
-    }
-
-    /// Takes a peer's [`deny_list_text`](Self::deny_list_text), which matters only to a replica
-    /// that started without a usable list of its own.
-    pub(crate) fn on_peers_deny_list(&self, text: &[u8]) {
-        if let Some(cert_reloader) = &self.0 {
-            cert_reloader.add_peers_deny_list(&String::from_utf8_lossy(text));
+    /// Fails if there is a `--deny-list`, and it has not been usable since the start.
+    pub(crate) async fn require_deny_list(&self) -> Result<(), TlsError> {
+        match &self.0 {
+            Some(cert_reloader) => cert_reloader.require_deny_list().await,
+            None => Ok(()),
         }
+    }
+
+    /// The entries of the deny list that is in force, from the file and from the log.
+    pub(crate) fn denied(&self) -> Vec<String> {
+        self.0
+            .as_ref()
+            .map(|it| it.trust().deny_list.entries())
+            .unwrap_or_default()
+    }
+
+    /// The entries of `--deny-list` that belong in the log, and are not there.
+    pub(crate) fn unlogged_denials(&self) -> Vec<Subject> {
+        self.0
+            .as_ref()
+            .map(|it| it.trust().deny_list.unlogged().collect())
+            .unwrap_or_default()
+    }
+
+    /// Has the log's denials applied to new and open connections. This does not block.
+    pub(crate) fn set_logged_denials(&self, denials: Arc<Denials>) {
+        if let Some(cert_reloader) = &self.0 {
+            cert_reloader.set_logged(denials);
+        }
+    }
+
+    /// The serial number of this replica's own certificate, if that is valid.
+    pub(crate) fn own_serial(&self) -> Option<CertificateSerial> {
+        Some(self.0.as_ref()?.trust().keys.own_identity().ok()?.serial)
     }
 
     /// The state of the TLS files, or `None` without TLS.

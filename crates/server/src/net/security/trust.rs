@@ -8,7 +8,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use mendlog_base::Hash;
 use mendlog_text::pem::{certificates, private_key};
 use rustls::client::Resumption;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -44,7 +43,7 @@ pub enum CertRejection {
     #[error("{0}")]
     InvalidIdentity(String),
     /// The certificate or its holder is on the deny list.
-    #[error("{} ({}) is on the deny list", .0.identity, .0.serial)]
+    #[error("{} (serial={}) is on the deny list", .0.identity, .0.serial)]
     DenyList(CertIdentity),
     /// A client's certificate was presented on the peer port, or a replica's on the client port.
     #[error("it is {0}'s, which is not allowed on this port")]
@@ -82,11 +81,6 @@ impl Keys {
     /// Verifies this replica's own certificate as its peers would, and returns its parsed identity.
     pub fn own_identity(&self) -> Result<CertIdentity, CertRejection> {
         self.verify(&self.mine.cert)
-    }
-
-    /// The hash of this replica's own certificate.
-    pub fn own_hash(&self) -> Hash {
-        Hash::of(&self.mine.cert[0])
     }
 
     /// Verifies `chain` against the trusted CAs, and returns the identity in its leaf certificate.

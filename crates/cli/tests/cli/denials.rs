@@ -1,0 +1,136 @@
+//! Denials on real replicas: the command, the file that adds to the log, and starts without that file.
+
+use std::fs;
+use std::time::Duration;
+
+use mendlog_client::{AccountId, Client, Transfer};
+
+use crate::cluster::{Cluster, Ran, eventually};
+
+const OPERATOR: &str =
+    "--tls-ca certs/ca.pem --tls-cert certs/operator.pem --tls-key certs/operator.key";
+
+/// Runs a command as the operator, and returns what it printed.
+pub fn operate(cluster: &Cluster, line: &str) -> String {
+    cluster.run(&format!("{line} {OPERATOR}")).assert_ok()
+}
+
+/// Waits until the log has a denial of `whom`.
+pub async fn wait_for_denial(cluster: &Cluster, whom: &str) {
+    eventually(async || {
+        let log = operate(cluster, "log");
+        log.contains(&format!("{whom} denied"))
+            .then_some(())
+            .ok_or(log)
+    })
+    .await;
+}
+
+/// Whether the holder of an account can pay from it, and read it, through one replica.
+async fn gets_through(cluster: &Cluster, replica: usize, holder: &str, account: u64) -> [bool; 2] {
+    let client = Client::new([cluster.address(replica)], cluster.options_of(holder)).unwrap();
+    let client = client.with_deadline(Duration::from_secs(20));
+    let payment = Transfer::new(AccountId(account), AccountId(account % 3 + 1), 1);
+    let (paid, read) = tokio::join!(client.pay(payment), client.account(AccountId(account)));
+    [paid.is_ok(), read.is_ok()]
+}
+
+#[tokio::test]
+async fn a_bank_and_a_certificate_stay_out_of_a_replica_that_was_down_when_they_were_denied() {
+    let mut cluster = Cluster::secure(3).await;
+    let issued = cluster.certs("--dir certs --issue bank-2");
+    let mut words = issued.split_whitespace();
+    let serial = words.find(|word| word.starts_with("serial=")).unwrap();
+    cluster.copy("certs/bank-2", "stolen");
+    cluster.certs("--dir certs --issue bank-2");
+    cluster.kill([2]);
+    operate(&cluster, &format!("access deny bank-1 {serial}"));
+
+    cluster.start([2]);
+    let answers = tokio::join!(
+        gets_through(&cluster, 2, "certs/bank-1", 1),
+        gets_through(&cluster, 2, "stolen", 2),
+        gets_through(&cluster, 2, "certs/bank-2", 2),
+    );
+    assert_eq!(answers, ([false; 2], [false; 2], [true; 2]));
+    let balance = async |id| {
+        cluster
+            .client()
+            .account(AccountId(id))
+            .await
+            .unwrap()
+            .unwrap()
+            .balance
+    };
+    assert_eq!([balance(1).await, balance(2).await], [0, -1]);
+    cluster.assert_converges().await;
+    assert!(operate(&cluster, "access list").contains("bank-1  at replicas 0, 1, 2"));
+
+    operate(&cluster, "access allow bank-1");
+    cluster.assert_converges().await;
+    assert_eq!(
+        gets_through(&cluster, 2, "certs/bank-1", 1).await,
+        [true; 2]
+    );
+    for command in ["access list", "access deny bank-2"] {
+        let as_bank = OPERATOR.replace("operator", "bank-1");
+        cluster
+            .run(&format!("{command} {as_bank}"))
+            .assert_fails(1, "only the operator");
+    }
+}
+
+#[tokio::test]
+async fn a_line_of_the_file_is_logged_in_any_encoding_and_outlasts_the_file() {
+    let mut cluster = Cluster::secure(3).await;
+    cluster.kill([2]);
+    let text = "\u{feff}# Shut out\rbank-1\r".encode_utf16();
+    let bytes: Vec<u8> = text.flat_map(u16::to_le_bytes).collect();
+    fs::write(cluster.root().join("deny-list"), bytes).unwrap();
+    wait_for_denial(&cluster, "bank-1").await;
+
+    // Replica 2's disk is from before the denial, and its file no longer says who was meant.
+    cluster.set_deny_list("bnak-1\nbank-2\n");
+    cluster.start([2]);
+    for (bank, is_served) in [(1, false), (2, false), (3, true)] {
+        let answers = gets_through(&cluster, 2, &format!("certs/bank-{bank}"), bank).await;
+        assert_eq!(answers, [is_served; 2], "bank {bank}");
+    }
+    let warnings = cluster.replica(2).status().await.unwrap().warnings;
+    assert!(
+        warnings.concat().contains("deny-list: line 1"),
+        "{warnings:?}"
+    );
+    cluster.assert_no_last_resort();
+}
+
+#[tokio::test]
+async fn without_a_usable_file_a_replica_does_not_start_alone_or_before_level_4() {
+    for (replicas, level) in [(1, 4), (3, 3)] {
+        let mut cluster = Cluster::certified(replicas);
+        cluster.add_flags([format!("--max-level={level}")]);
+        let mut cluster = cluster.start_with_banks().await;
+        cluster.kill([0]).set_deny_list("bnak-1\n");
+        Ran::of(&mut cluster.start_command(0)).assert_fails(1, "line 1");
+
+        let stale_copy = cluster.data(0).join("last-deny-list");
+        fs::write(&stale_copy, "").unwrap();
+        cluster.set_deny_list("bank-1\n");
+        cluster.start([0]).settle().await;
+        assert_eq!(
+            gets_through(&cluster, 0, "certs/bank-1", 1).await,
+            [false; 2]
+        );
+        assert_eq!(
+            gets_through(&cluster, 0, "certs/bank-2", 2).await,
+            [true; 2]
+        );
+        eventually(async || {
+            (!stale_copy.exists())
+                .then_some(())
+                .ok_or("it is kept".into())
+        })
+        .await;
+        cluster.assert_no_last_resort();
+    }
+}

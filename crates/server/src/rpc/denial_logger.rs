@@ -1,0 +1,48 @@
+//! Logs the entries of this replica's `--deny-list`, so that every replica enforces them.
+
+use std::sync::Arc;
+
+use mendlog_base::Level;
+use mendlog_ledger::{Caller, ClientId, Control, MAX_ITEMS, Operation, Request, RequestId};
+use mendlog_replica::Call;
+
+use super::dispatch::Dispatcher;
+use super::{CallerContext, Shared};
+use crate::config::TLS_RELOAD_PERIOD;
+
+/// Sends a denial for each entry that the log lacks, for as long as the process runs. The entries
+/// carry this replica's certificate, which tells an auditor whose file they came from.
+pub(super) async fn run(shared: Arc<Shared>, dispatcher: Arc<Dispatcher>) {
+    let caller_context = CallerContext::internal(&shared.metrics);
+    let mut random = [0; 16];
+    getrandom::fill(&mut random).expect("the server has already drawn random numbers");
+    let mut id = RequestId {
+        caller: Caller::Operator,
+        client: ClientId(u128::from_le_bytes(random) | 1),
+        number: 0,
+    };
+    loop {
+        tokio::time::sleep(TLS_RELOAD_PERIOD / 4).await;
+        let unlogged = shared.security.unlogged_denials();
+        if unlogged.is_empty() || shared.replica.status().await.level < Level::FINALITY {
+            continue;
+        }
+        let deny = |subject| {
+            Operation::Control(Control::SetAccess {
+                subject,
+                is_allowed: false,
+            })
+        };
+        let controls: Vec<_> = unlogged.into_iter().take(MAX_ITEMS).map(deny).collect();
+        id.number += 1;
+        let request = Request::new(id, &controls).expect("the file's entries are valid");
+        let request = request.with_certificate(shared.security.own_serial());
+        // After a failure the entries are still unlogged, so the next round sends them again. After
+        // a success, this replica may need a moment to apply them.
+        dispatcher
+            .call(&caller_context, Call::Write(request))
+            .await
+            .ok();
+        tokio::time::sleep(TLS_RELOAD_PERIOD).await;
+    }
+}

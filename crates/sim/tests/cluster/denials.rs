@@ -1,0 +1,121 @@
+//! Denials in the log: once one has been answered, its bank can neither pay nor read, however far
+//! behind the replica that it calls, or the primary, may be.
+
+use mendlog_ledger::{
+    BankId, Caller, ClientId, Control, Operation, Request, RequestId, Subject, Transfer, TransferId,
+};
+use mendlog_replica::{Call, CallToken, Lane, Rejection, Unavailability};
+use mendlog_sim::{Cluster, millis, transfer};
+use mendlog_state::Query;
+
+use crate::fixtures::*;
+
+const BANK: BankId = BankId(11);
+const DENIED: Rejection = Rejection::Unavailable(Unavailability::Denied);
+
+fn set_access(is_allowed: bool) -> [Operation; 1] {
+    let subject = Subject::Bank(BANK);
+    [Operation::Control(Control::SetAccess {
+        subject,
+        is_allowed,
+    })]
+}
+
+fn payment(bank: BankId, number: u64) -> Call {
+    let id = RequestId {
+        caller: Caller::Bank(bank),
+        client: ClientId(77),
+        number,
+    };
+    let payment = Transfer {
+        id: TransferId(number.into()),
+        ..transfer(1, 2, 1)
+    };
+    Call::Write(Request::new(id, &[Operation::Transfer(payment)]).unwrap())
+}
+
+/// Has the denied bank send a payment and a read to a replica.
+fn try_both(cluster: &mut Cluster, replica: u8) -> [CallToken; 2] {
+    let read = Call::Read(Caller::Bank(BANK), Query::Limits(Some(BANK)));
+    [payment(BANK, 1), read].map(|call| cluster.call(replica, call))
+}
+
+#[track_caller]
+fn assert_denied(cluster: &mut Cluster, calls: [CallToken; 2]) {
+    for call in calls {
+        assert_eq!(cluster.response(call).err(), Some(DENIED));
+    }
+    let query = Query::TransfersFrom(Caller::Bank(BANK), vec![TransferId(1)]);
+    let found = cluster.settle().read(query);
+    assert!(
+        matches!(&found, mendlog_state::Found::Transfers(entries, ..) if entries.is_empty()),
+        "the denied bank's payment was logged: {found:?}"
+    );
+}
+
+#[test]
+fn a_denied_bank_gets_nothing_through_a_replica_that_has_not_applied_the_denial() {
+    let mut cluster = six();
+    cluster.stall([F], Lane::Apply);
+    cluster.commit_all(set_access(false));
+    let calls = try_both(&mut cluster, F);
+    let bystander = cluster.call(F, payment(BankId(12), 1));
+    cluster
+        .run_for(millis(100))
+        .unstall([F], Lane::Apply)
+        .run_for(millis(100));
+
+    assert!(cluster.is_answered(bystander));
+    assert!(cluster.response(bystander).is_ok());
+    assert_denied(&mut cluster, calls);
+
+    cluster.commit_all(set_access(true));
+    assert!(cluster.assert_converges().ask(F, payment(BANK, 2)).is_ok());
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn a_new_primary_logs_nothing_for_a_denied_bank_before_it_has_applied_the_denial() {
+    let mut cluster = six();
+    let backups = cluster.all_but([A]);
+    cluster.stall(backups.clone(), Lane::Apply);
+    cluster.commit_all(set_access(false));
+    cluster.crash([A]);
+    cluster.run_until("a new primary", |it| it.leader().is_some_and(|it| it != A));
+    let calls = try_both(&mut cluster, F);
+    cluster.run_for(millis(100)).unstall(backups, Lane::Apply);
+
+    assert_denied(cluster.start([A]), calls);
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn a_primary_logs_nothing_for_a_denied_bank_after_a_denial_that_it_has_not_applied() {
+    let mut cluster = six();
+    cluster.stall([A], Lane::Apply);
+    let denial = cluster.request_all(set_access(false));
+    cluster.call(B, Call::Write(denial));
+    cluster.run_for(millis(50));
+    let calls = try_both(&mut cluster, A);
+    cluster.run_for(millis(50)).unstall([A], Lane::Apply);
+
+    assert_denied(&mut cluster, calls);
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn a_denial_reaches_a_new_disk_in_a_checkpoint() {
+    let mut cluster = six_tiny();
+    let denied_at = cluster.commit_all(set_access(false)).first;
+    while cluster.status(A).checkpoint <= denied_at {
+        cluster.commit_all([Operation::Transfer(transfer(1, 2, 1)); 500]);
+    }
+    cluster.stop(ALL).start(ALL).settle();
+    cluster.stop([F]).wipe([F]).start([F]).assert_converges();
+
+    for replica in [A, F] {
+        let calls = try_both(&mut cluster, replica);
+        assert_denied(&mut cluster, calls);
+    }
+    cluster.assert_guarantees_hold();
+}
