@@ -11,5 +11,6 @@ rule_files:
 scrape_configs:
   - job_name: mendlog
     scrape_interval: 5s
+    # Set `http` in each replica.toml to an internal address. The sample listens only on the loopback address.
     static_configs:
       - targets: [ledger-0:7600, ledger-1:7600, ledger-2:7600, ledger-3:7600, ledger-4:7600, ledger-5:7600]
