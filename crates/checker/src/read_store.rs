@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use mendlog_archive::{
-    Archive, Bucket, BucketError, ListedEpochMarker, MetadataError, Object, Outage, Task,
+    Archive, Bucket, BucketError, ListedEpochMarker, MetadataError, Object, Outage, OutageCause,
+    Task,
 };
 use mendlog_base::{Hash, ReplicaId, ReplicaSet};
 use mendlog_state::Checkpoint;
@@ -88,6 +89,9 @@ impl Prefix {
 
     /// Fails unless the outage is of one object only, which then counts as damaged.
     pub fn allow_damage(&self, outage: Outage) -> Result<(), CheckError> {
+        if outage.cause == OutageCause::Unreadable {
+            return Ok(());
+        }
         Err(failure(self.archive.bucket(), outage))
     }
 
@@ -159,11 +163,17 @@ impl Prefix {
         for _ in 0..READ_ATTEMPTS {
             let range = offset(indexes.start)..offset(indexes.end);
             let bytes = match self.archive.bucket().get(&object.key, Some(range)) {
-                Err(BucketError::Unavailable(outage)) => {
+                Ok(bytes) => bytes,
+                Err(BucketError::NotFound) => continue,
+                // The archive's own read finds out whether the fault is this object's or the store's.
+                Err(BucketError::Unreadable(_)) => {
+                    let Err(outage) = self.archive.blocks_within(object, indexes.clone()) else {
+                        continue;
+                    };
                     self.allow_damage(outage)?;
-                    Bytes::new()
+                    break;
                 }
-                other => other.unwrap_or_default(),
+                Err(other) => return Err(failure(self.archive.bucket(), other.into_outage())),
             };
             for (slot, chunk) in found.iter_mut().zip(bytes.chunks_exact(BLOCK_SIZE)) {
                 if let Found::Damaged(index, _) = *slot {
@@ -264,7 +274,7 @@ fn list(
     {
         return Ok(keys);
     }
-    let cause = mendlog_archive::OutageCause::Unreliable;
+    let cause = OutageCause::Unreliable;
     let outage = Outage::new(cause, "it lists keys that were not asked for");
     Err(failure(bucket, outage))
 }

@@ -4,18 +4,16 @@
 
 use std::fs::File;
 use std::io::Write;
-use std::ops::Range;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use bytesize::ByteSize;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use indicatif::ProgressBar;
-use mendlog_archive::{Bucket, BucketError, Identity, MetadataError, OutageCause, PutMode, Task};
+use mendlog_archive::{Bucket, Identity, MetadataError, OutageCause};
 use mendlog_offline::restore::{Branch, Host, RestoreError, Stage};
 use mendlog_replica::{ArchiveConfig, Role};
 use mendlog_server::{ARCHIVE_URLS_FILE, ArchiveUrl, Handle, IfAbsent, OpenStoreError};
@@ -25,14 +23,6 @@ use tokio::task::spawn_blocking;
 
 use crate::error::{Error, Exit, Result};
 use crate::output;
-
-/// The delays between a command's attempts to reach a store. Together they are long enough to
-/// outlast a brief outage, and short enough that a wrong URL is reported quickly.
-const RETRY_PAUSES: [Duration; 3] = [
-    Duration::from_millis(100),
-    Duration::from_millis(500),
-    Duration::from_secs(2),
-];
 
 /// How often progress is printed if standard error is not a terminal.
 const PROGRESS_LINE_PERIOD: Duration = Duration::from_secs(10);
@@ -140,11 +130,10 @@ impl ArchiveFlags {
     /// Like [`Self::open`], for commands that cannot work without the stores: each store must
     /// exist, and a call that cannot reach its store is retried.
     pub fn open_with_retries(&self) -> Result<Vec<Arc<dyn Bucket>>> {
-        let retrying = |bucket| Arc::new(Retrying(bucket)) as Arc<dyn Bucket>;
         Ok(self
             .open(IfAbsent::Fail)?
             .into_iter()
-            .map(retrying)
+            .map(mendlog_server::with_retries)
             .collect())
     }
 }
@@ -230,6 +219,9 @@ async fn is_disk_confirmed(replica: &Handle) -> bool {
 pub fn explain(error: RestoreError) -> Error {
     let failure = Error::new(&error);
     match error {
+        RestoreError::Unavailable(outage) if outage.cause == OutageCause::Unreadable => {
+            failure.help("put that object back from the other store, or from this one's versions or backups")
+        }
         RestoreError::Unavailable(_) => failure
             .help("once it works, run this again; if a store is gone for good, leave it out, and name it to `restore` or `recover` with --gone URL")
             .exit(Exit::NoAnswer),
@@ -295,54 +287,6 @@ pub fn explain(error: RestoreError) -> Error {
             failure.help("if this is the version that the replicas ran, that is a bug in mendlog: please report it")
         }
         RestoreError::NotEmpty(_) | RestoreError::Io(_) => failure.help("once the cause is gone, it is safe to run this again"),
-    }
-}
-
-/// A store whose calls are retried if it is unreachable, so that one dropped connection does not
-/// end a long command. The store's name is added to each `Unavailable` error.
-struct Retrying(Arc<dyn Bucket>);
-
-impl Retrying {
-    fn retry<T>(&self, call: impl Fn() -> Result<T, BucketError>) -> Result<T, BucketError> {
-        let mut pauses = RETRY_PAUSES.into_iter();
-        loop {
-            let mut answer = call();
-            let Err(BucketError::Unavailable(outage) | BucketError::Unreadable(outage)) =
-                &mut answer
-            else {
-                return answer;
-            };
-            let Some(pause) = pauses
-                .next()
-                .filter(|_| outage.cause == OutageCause::Unreachable)
-            else {
-                outage.detail = format!("{}: {}", self.name(), outage.detail);
-                return answer;
-            };
-            std::thread::sleep(pause);
-        }
-    }
-}
-
-impl Bucket for Retrying {
-    fn name(&self) -> &str {
-        self.0.name()
-    }
-
-    fn run_concurrently(&self, tasks: Vec<Task<'_>>) {
-        self.0.run_concurrently(tasks);
-    }
-
-    fn put(&self, key: &str, bytes: Bytes, mode: PutMode) -> Result<(), BucketError> {
-        self.retry(|| self.0.put(key, bytes.clone(), mode))
-    }
-
-    fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
-        self.retry(|| self.0.get(key, range.clone()))
-    }
-
-    fn list(&self, prefix: &str, after: &str, limit: usize) -> Result<Vec<String>, BucketError> {
-        self.retry(|| self.0.list(prefix, after, limit))
     }
 }
 

@@ -198,6 +198,7 @@ pub struct TestBucket {
     name: &'static str,
     pub objects: MemoryBucket,
     pub fails_gets: AtomicBool,
+    pub unreadable: std::sync::OnceLock<&'static str>,
     pub lists: AtomicUsize,
     pub gets: AtomicUsize,
     pub bytes: AtomicUsize,
@@ -229,6 +230,12 @@ impl Bucket for TestBucket {
     fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
         if self.fails_gets.load(Relaxed) && key.contains("/tables/") {
             return Err(Outage::new(OutageCause::Unreachable, "down").into());
+        }
+        if self.unreadable.get().is_some_and(|it| key.contains(it)) {
+            return Err(BucketError::Unreadable(Outage::new(
+                OutageCause::Unreachable,
+                "EIO",
+            )));
         }
         self.gets.fetch_add(1, Relaxed);
         let bytes = self.objects.get(key, range)?;

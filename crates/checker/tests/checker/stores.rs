@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use mendlog_archive::{Bucket, PutMode};
 use mendlog_checker::CheckError;
 use mendlog_checker::LossKind::{Branch, Unreadable};
 
@@ -108,5 +109,19 @@ fn an_outage_is_an_error_and_not_damage() {
     assert!(
         matches!(result, Err(CheckError::Store { .. })),
         "{result:?}"
+    );
+}
+
+#[test]
+fn an_object_that_gives_an_error_is_listed_if_others_can_be_read() {
+    let log = Log::of(37);
+    let store = log.store();
+    store
+        .put("mendlog-identity", "any".into(), PutMode::Create)
+        .unwrap();
+    store.unreadable.set("/log/0000000000/004/").unwrap();
+    assert_eq!(
+        losses(&sources(&[], &[&store]), &log.cut(32)),
+        [(Unreadable, 32..37)]
     );
 }

@@ -398,12 +398,13 @@ impl Verify {
             "through_time": time,
             "intact_blocks": checked.intact_blocks,
             "missing": missing,
+            "read_errors": checked.read_errors,
         });
         self.format.print_one(&line, || {
             let what = epoch.map_or("newest checkpoint and log".to_owned(), |number| {
                 format!("epoch {number}")
             });
-            let verdict = if missing.is_empty() {
+            let verdict = if checked.is_intact() {
                 "intact"
             } else {
                 "DAMAGED"
@@ -417,6 +418,9 @@ impl Verify {
             }
             if missing.len() > MAX_LISTED {
                 text += &format!("\n    and of {} more stretches", missing.len() - MAX_LISTED);
+            }
+            for error in &checked.read_errors {
+                text += &format!("\n    {error}");
             }
             text
         })

@@ -90,11 +90,15 @@ fn refusal(error: &ClientError) -> Option<Error> {
 /// Logs an `Open`, and returns its position. The deadline does not run while a replica says that it
 /// is comparing the stores.
 async fn open(client: &Client, control: &Control) -> std::result::Result<u64, ClientError> {
+    let mut was_comparing = false;
     loop {
         match client.apply_controls(vec![control.clone()]).await {
             Err(error) if error.to_string().contains(COMPARING_STORES) => {
                 eprintln!("Waiting: {COMPARING_STORES}.");
+                was_comparing = true;
             }
+            // The deadline may have passed in the middle of an attempt.
+            Err(error) if was_comparing && refusal(&error).is_none() => was_comparing = false,
             receipts => return receipts?.all_accepted(),
         }
     }

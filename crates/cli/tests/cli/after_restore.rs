@@ -45,11 +45,20 @@ async fn restore(cluster: &mut Cluster, target: &str) {
     })
     .await;
     cluster.kill([0]);
+    restore_closed(cluster, target);
+    cluster.run("open").assert_ok();
+}
+
+/// Replaces a stopped replica's disk with a restore to `target`, and starts the replica.
+pub fn restore_closed(cluster: &mut Cluster, target: &str) {
     fs::remove_dir_all(cluster.data(0)).unwrap();
-    let archive = archive_flag(cluster);
-    let line = format!("restore {archive} {target} --yes --data 0");
-    cluster.run(&line).assert_ok();
-    cluster.start([0]).run("open").assert_ok();
+    let line = format!("restore {} {target}", archive_flag(cluster));
+    let plan = json_of(cluster, &line);
+    let token = plan["token"].as_str().unwrap();
+    cluster
+        .run(&format!("{line} --confirm {token} --data 0"))
+        .assert_ok();
+    cluster.start([0]);
 }
 
 fn pay(debit: u64, credit: u64, amount: u64) -> Transfer {

@@ -25,6 +25,7 @@ mod load;
 mod local;
 mod metrics;
 mod mistakes;
+mod opening;
 mod operating;
 mod payments;
 mod permissions;

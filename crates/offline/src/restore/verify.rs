@@ -4,9 +4,10 @@
 //! on its own, and an interrupted check can resume at any epoch. The log after that checkpoint is
 //! followed forward by its hashes, as in a restore.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use mendlog_archive::Bucket;
+use mendlog_archive::{Bucket, OutageCause};
 use mendlog_base::Head;
 use mendlog_checker::{KeptLog, Review};
 use mendlog_datadir::Founding;
@@ -37,6 +38,8 @@ pub struct Checked {
     pub missing: Vec<MissingBlocks>,
     /// The segment counts of the newest epoch markers, if those cannot be read.
     pub unreadable_markers: Vec<u32>,
+    /// The error of each object that the store could not read, which names its key.
+    pub read_errors: BTreeSet<String>,
 }
 
 /// Consecutive blocks of which the buckets have no intact copy.
@@ -51,7 +54,7 @@ pub struct MissingBlocks {
 impl Checked {
     /// Whether nothing wrong was found.
     pub fn is_intact(&self) -> bool {
-        self.missing.is_empty() && self.unreadable_markers.is_empty()
+        self.missing.is_empty() && self.unreadable_markers.is_empty() && self.read_errors.is_empty()
     }
 
     fn add_missing(&mut self, missing: MissingBlocks) {
@@ -63,14 +66,19 @@ impl Checked {
         }
     }
 
-    /// Unwraps `result`. If its error is a missing block, records the block and returns `None`
-    /// instead of failing.
+    /// Unwraps `result`. If its error is a missing block or an unreadable object, records that and
+    /// returns `None` instead of failing.
     fn note<T>(&mut self, result: Result<T, RestoreError>) -> Result<Option<T>, RestoreError> {
-        if let Err(RestoreError::Missing(first)) = result {
-            self.add_missing(MissingBlocks { first, count: 1 });
-            return Ok(None);
+        match result {
+            Err(RestoreError::Missing(first)) => {
+                self.add_missing(MissingBlocks { first, count: 1 })
+            }
+            Err(RestoreError::Unavailable(outage)) if outage.cause == OutageCause::Unreadable => {
+                self.read_errors.insert(outage.detail);
+            }
+            other => return other.map(Some),
         }
-        result.map(Some)
+        Ok(None)
     }
 }
 
@@ -172,6 +180,7 @@ impl ArchiveCheck {
         checked.intact_blocks += end.blocks - chain.start().blocks;
         let listed_end = listed_end.max(self.epochs.marked_end());
         if listed_end > end.blocks {
+            checked.note(self.read_objects_at(end.blocks))?;
             let first = Address::Log(end.blocks);
             checked.add_missing(MissingBlocks {
                 first,
@@ -179,6 +188,17 @@ impl ArchiveCheck {
             });
         }
         Ok((checked, end))
+    }
+
+    /// Reads a log block from each object that has it, only to learn why it could not be followed.
+    fn read_objects_at(&self, index: u64) -> Result<(), RestoreError> {
+        for archive in self.source.archives() {
+            let listed = archive.list_log(index)?;
+            for it in listed.iter().filter(|it| it.object.blocks.contains(&index)) {
+                archive.blocks_within(&it.object, index..index + 1)?;
+            }
+        }
+        Ok(())
     }
 
     /// Lists all that the buckets hold, under any incarnation, and that this one's log lacks.
@@ -229,6 +249,7 @@ impl ArchiveCheck {
         })?;
         for result in results {
             checked.intact_blocks += result.intact_blocks;
+            checked.read_errors.extend(result.read_errors);
             result
                 .missing
                 .into_iter()
@@ -257,7 +278,10 @@ impl ArchiveCheck {
             checked.intact_blocks += u64::from(block.is_some());
         }
         // A fork that has been recorded is reported last, after any damage.
-        if self.source.other_log_within(&names)?.is_some() && self.source.forked_from()?.is_none() {
+        let other_log = checked
+            .note(self.source.other_log_within(&names).map_err(Into::into))?
+            .flatten();
+        if other_log.is_some() && self.source.forked_from()?.is_none() {
             return Err(RestoreError::TwoLogs(Vec::new()));
         }
         Ok(checked)

@@ -24,8 +24,9 @@ pub const COMPARING_STORES: &str = "the stores are still being compared with the
 /// How the message begins with which an `Open` is refused.
 pub const STAYS_CLOSED: &str = "the ledger stays closed";
 
-/// How long a call waits for the check before it tells the client to try again.
-const CALL_WAIT: Duration = Duration::from_secs(1);
+/// How long the call that begins a check waits for it, which is enough for a small archive. A client
+/// would take a much longer wait for a dead replica.
+const FIRST_CALL_WAIT: Duration = Duration::from_millis(250);
 /// How long a finished check may wait to be collected. After that it is made again, since the
 /// stores may have changed.
 const RESULT_LIFETIME: Duration = Duration::from_secs(10);
@@ -72,7 +73,13 @@ impl OpenGate {
                  start it without --archive"
             )));
         }
-        let review = timeout(CALL_WAIT, self.review(config, status, founding)).await;
+        let is_first = self.pending.try_lock().is_ok_and(|it| it.is_none());
+        let wait = if is_first {
+            FIRST_CALL_WAIT
+        } else {
+            Duration::ZERO
+        };
+        let review = timeout(wait, self.review(config, status, founding)).await;
         let review = review.map_err(|_| ConnectError::unavailable(COMPARING_STORES))??;
         if review.unrecorded.is_empty() {
             return Ok(Vec::new());

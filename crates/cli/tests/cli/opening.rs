@@ -1,0 +1,148 @@
+//! Tests of what `mendlog open` and `mendlog archive verify` make of entries that a restore lacks.
+
+use std::fs;
+use std::process::Command;
+
+use mendlog_client::Control;
+
+use crate::after_restore::restore_closed;
+use crate::cluster::{Cluster, Ran, eventually};
+use crate::payments::balance;
+
+const PAY: &str = "pay --from 1 --to 2 --amount 1";
+
+async fn uploaded(cluster: &Cluster) {
+    eventually(async || {
+        let status = cluster.replica(0).status().await.unwrap();
+        let is_done = status.archive.stores[0].uploaded_position >= status.commit_position;
+        is_done.then_some(()).ok_or(format!("{status:?}"))
+    })
+    .await;
+}
+
+fn copy(cluster: &Cluster, from: &str, to: &str) {
+    let mut command = Command::new("cp");
+    Ran::of(command.args(["-aT", from, to]).current_dir(cluster.root())).assert_ok();
+}
+
+fn flag(cluster: &Cluster, store: &str) -> String {
+    format!("--archive=file://{}/{store}", cluster.root().display())
+}
+
+/// A closed ledger that was restored with one payment. The directory `later` has a copy of its store
+/// from after two more.
+async fn restored_from_a_lagging_store() -> Cluster {
+    let mut cluster = Cluster::formatted_with(1, &["--geometry=tiny"]);
+    cluster.add_flags([flag(&cluster, "archive")]);
+    cluster.start([0]).settle().await;
+    let accounts = "account create 1 2 --bank 1 --currency GBP --overdraft-limit 100";
+    cluster.run(accounts).assert_ok();
+    cluster.run(PAY).assert_ok();
+    uploaded(&cluster).await;
+    copy(cluster.stop([0]), "archive", "lagging");
+    cluster.start([0]).run(PAY).assert_ok();
+    cluster.run(PAY).assert_ok();
+    uploaded(&cluster).await;
+    cluster.kill([0]);
+    for (from, to) in [("archive", "later"), ("lagging", "archive")] {
+        fs::rename(cluster.root().join(from), cluster.root().join(to)).unwrap();
+    }
+    restore_closed(&mut cluster, "");
+    cluster
+}
+
+fn token(refusal: &Ran) -> &str {
+    &refusal.stderr.split_once("--confirm ").unwrap().1[..32]
+}
+
+#[tokio::test]
+async fn entries_that_turn_up_after_a_restore_keep_it_closed_until_they_are_given_up() {
+    let cluster = restored_from_a_lagging_store().await;
+    let verify = format!("archive verify {}", flag(&cluster, "archive"));
+    assert_eq!(balance(&cluster, 2), 1);
+    uploaded(&cluster).await;
+    cluster.run(&verify).assert_ok();
+
+    copy(&cluster, "later", "archive");
+    let refusal = cluster
+        .run("open")
+        .assert_fails(1, "incarnation 0: positions");
+    let report = cluster.run(&verify).assert_fails(1, "nobody gave up");
+    assert!(report.stdout.contains("NOT IN THE LEDGER"), "{report:?}");
+    let wrong = format!("open --confirm {}", "0".repeat(32));
+    cluster.run(&wrong).assert_fails(1, "stays closed");
+    let incarnation = cluster.replica(0).status().await.unwrap().incarnation;
+    let by_api = cluster
+        .client()
+        .apply_controls(vec![Control::Open { incarnation }])
+        .await;
+    assert!(by_api.unwrap_err().to_string().contains("stays closed"));
+    assert!(cluster.replica(0).status().await.unwrap().closed);
+
+    let token = token(&refusal);
+    cluster.run(&format!("open --confirm {token}")).assert_ok();
+    cluster.run(PAY).assert_ok();
+    assert_eq!(balance(&cluster, 2), 2);
+    let log = cluster.run("log").assert_ok();
+    assert!(
+        log.contains(&format!("as given up, by the plan {token}")),
+        "{log}"
+    );
+    uploaded(&cluster).await;
+    assert!(
+        cluster
+            .run(&verify)
+            .assert_ok()
+            .contains("given up on purpose")
+    );
+}
+
+#[tokio::test]
+async fn a_store_that_does_not_answer_keeps_the_ledger_closed_until_it_does_or_is_given_up() {
+    for returns in [true, false] {
+        let cluster = restored_from_a_lagging_store().await;
+        assert_eq!(balance(&cluster, 2), 1);
+        uploaded(&cluster).await;
+        let [store, away] = ["archive", "away"].map(|it| cluster.root().join(it));
+        fs::rename(&store, &away).unwrap();
+
+        // The check outlasts this deadline, since it tries the store several times.
+        let refusal = cluster
+            .run("open --deadline 2s")
+            .assert_fails(1, "was not read");
+        if returns {
+            fs::rename(&away, &store).unwrap();
+            cluster.run("open").assert_ok();
+        } else {
+            cluster
+                .run(&format!("open --confirm {}", token(&refusal)))
+                .assert_ok();
+        }
+        cluster.run(PAY).assert_ok();
+    }
+}
+
+#[tokio::test]
+async fn a_check_names_an_object_that_gives_a_read_error() {
+    let mut cluster = restored_from_a_lagging_store().await;
+    let mut path = cluster.kill([0]).root().join("later");
+    let first_in = |path: &std::path::Path| {
+        let entries = path.read_dir().unwrap().map(|it| it.unwrap().path());
+        entries
+            .filter(|it| !it.file_name().unwrap().as_encoded_bytes().starts_with(b"."))
+            .min()
+            .unwrap()
+    };
+    path = first_in(&path).join("log");
+    while path.is_dir() {
+        path = first_in(&path);
+    }
+    // A link to itself cannot be opened, even by root.
+    fs::remove_file(&path).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+
+    let verify = format!("archive verify {}", flag(&cluster, "later"));
+    let report = cluster.run(&verify).assert_fails(1, "there is damage");
+    let name = path.file_name().unwrap().to_str().unwrap();
+    assert!(report.stdout.contains(name), "{report:?}");
+}
