@@ -1,0 +1,71 @@
+# An import pays each line once
+
+## The problem
+
+Three scripts each made bd276b04 pay a line twice, with exit code 0 (G1 and G2):
+
+1. A bank and the operator ran one file. Each sender has its own IDs.
+2. A spreadsheet turned the reference `000417` into `417`, which changed the derived ID.
+3. `--new` looked for eight sampled lines for ten seconds, and missed one old line in twenty.
+
+Any fix also had to recognise every file that bd276b04 had paid. [The design page](../docs/design/import.md) has the result.
+The options that lost were reasoned about, and not built.
+
+## The IDs stay as they are
+
+| Option | Verdict |
+|---|---|
+| Version 7 IDs, dated from the name's marker | The ledger would refuse old lines by itself. But the released command would not recognise them, and would pay the file again from a second machine or after a rollback |
+| Undated IDs, which level 4 keeps for good | One large file would use up the bank's whole allowance |
+| A normalised reference in the hash | Changes old IDs, and no normalisation undoes `02-Jan` or `1.23457E+11` |
+| **The same IDs, dated, behind an undated marker** | Chosen. bd276b04 already logged that marker |
+
+The cost: dated IDs that are not version 7 widen the stretch of the archive in which the sender may have forgotten IDs. A bank that imports by name
+therefore makes its own `pay --id` with a random ID slower, and in the end refused. Keeping a separate stretch for version 8 would cure that.
+
+On a ledger with a long history from before level 4, every new name needs a search of that history: by the client's estimate of 25 ms for an ID in an
+epoch, 164 s for a year of 80-minute epochs. That is repeated for the first line, and for each other sender. It is refused at once, with the deadline that it needs.
+`--new` used to skip it, and no safe way to skip it was found. Files with version 7 IDs and no name avoid it.
+
+## Two senders
+
+| Option | Verdict |
+|---|---|
+| The ledger gives the operator's transfer an ID in the debited bank's space | Atomic, but it changes who owns every ID, for every client, and does nothing for old entries |
+| Look under both senders' IDs | Needed, but two runs that start together both find nothing |
+| A lease, so that the operator can finish a bank's run | Nothing bounds how late a request can arrive |
+| The first sender owns the name | The operator's `2027-01` would block every bank's unrelated `2027-01` |
+| **Look under both, and the first claim on the file wins** | Chosen |
+
+A first sketch overlooked that a bank cannot see the operator's marker, which names no real account. After the window, the bank would have taken the name
+for new. Hence the operator's marker for each bank.
+
+## Altered lines
+
+The import must list what a name has paid, and derived IDs cannot be listed. A marker in each request would do it cheaply, but not for bd276b04's runs.
+Statements do it for any release, because an entry's ID can be derived again from its contents.
+
+Only paid lines that are missing from the file count. Otherwise a payroll with two equal salaries to one account could not be resumed. The rule still
+stops an honest edit: taking out a paid line and adding another with the same accounts and amount. One of our own tests did that, and now uses a second name.
+
+Running generated variants of a paid file showed a fault in the order of the checks. An altered line in a chain was reported as a mixed chain, and that
+message advises a new name, which would have paid the chain again. The check for resemblance now comes first.
+
+## A million lines
+
+One replica with TLS, an unoptimized build, 50,000 debit accounts, a machine with a load of about 16, and one run each. These show only that it works at that size.
+
+| Run | Time | Peak memory so far |
+|---|---|---|
+| `--dry-run` | 7.5 s | 418 MB |
+| Resumed with half paid, so reading 50,000 statements | 60 s | 723 MB |
+| Again by the operator, with all paid | 50 s | 938 MB |
+| With every reference rewritten, and refused | 116 s | 1,612 MB |
+| Under a new name | 24 s | |
+
+## What is left
+
+- Two different versions of a file that start at the same moment can each pay an altered line.
+- A bank cannot see a marker for a file that the operator ran with bd276b04. It notices that run only by an unaltered line: any line within the window or
+  in a small archive, and otherwise the first. The same holds for files that a release before level 3 ran.
+- A spreadsheet that cuts off a *debit* account of over 15 digits, so that it names another of the bank's accounts, is not noticed.
