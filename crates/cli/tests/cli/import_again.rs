@@ -145,7 +145,24 @@ async fn a_paid_line_that_a_spreadsheet_has_rewritten_stops_the_import() {
 
 #[tokio::test]
 async fn a_file_that_the_level_3_release_paid_pays_nothing_again() {
-    let cluster = with_short_window_and_banks().await;
+    let settings = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&settings, "max-level = 3").unwrap();
+    let config = format!("--config={}", settings.path().display());
+    let mut cluster = Cluster::certified(1);
+    fs::remove_dir_all(cluster.data(0)).unwrap();
+    let flags = ["--replicas=1", "--id-window=2s,1000", "--geometry=tiny"];
+    Ran::of(cluster.member("format", 0).args(flags)).assert_ok();
+    let archive = cluster.root().join("archive");
+    fs::create_dir(&archive).unwrap();
+    let archive = format!("--archive=file://{}", archive.display());
+    cluster.add_flags([archive, config, "--geometry=tiny".into()]);
+    let mut cluster = cluster.start_with_banks().await;
+    run_as(
+        &cluster,
+        "operator",
+        "account create 4 --bank 3 --currency GBP",
+    )
+    .assert_ok();
     let text = "\u{feff}to, from ,amount,reference,linked,kind,timeout_seconds\r\n\
                 2,1,5,000417,TRUE,,\r\n2,1,5,000417,,pay,\r\n\
                 2,1,7,\" Zoë, \"\"Z\"\"\r\nb \",,,\r\n2,1,9,,,Hold,3600\r\n";
@@ -177,6 +194,11 @@ async fn a_file_that_the_level_3_release_paid_pays_nothing_again() {
 
     for is_after_window in [false, true] {
         if is_after_window {
+            // The marker is from before the raise, so the ledger forgets it too.
+            fs::write(&settings, "").unwrap();
+            cluster.stop([0]);
+            cluster.start([0]).settle().await;
+            run_as(&cluster, "operator", "level raise 4").assert_ok();
             forget(&cluster).await;
         }
         for holder in ["bank-1", "operator"] {
@@ -189,4 +211,24 @@ async fn a_file_that_the_level_3_release_paid_pays_nothing_again() {
     }
     import(&cluster, "bank-1", "--name May-2027 --new", text).assert_fails(2, "leave out --new");
     assert_eq!(balance(&cluster, 2).await, 17);
+}
+
+#[tokio::test]
+async fn a_long_search_is_refused_at_once_and_a_new_name_needs_none() {
+    let cluster = with_short_window_and_banks().await;
+    let text = format!("{HEADER}{}", "1,2,1,Fee\n".repeat(500));
+    let run = |flags: &str| import(&cluster, "bank-1", flags, &text);
+    run("--name may").assert_ok();
+    forget(&cluster).await;
+
+    let refused = run("--name may --deadline 10s").assert_fails(6, "with --deadline ");
+    let advice = refused.stderr.split("with --deadline ").nth(1).unwrap();
+    let flags = format!("--name may --deadline {}", advice.lines().next().unwrap());
+    assert!(run(&flags).assert_ok().contains("500 accepted earlier"));
+    run("--name june --deadline 10s").assert_ok();
+
+    // A name that could not be kept must not run.
+    run_as(&cluster, "operator", "limits set --bank 1 --undated-ids 2").assert_ok();
+    run("--name july").assert_fails(1, "limit of undated IDs");
+    assert_eq!(balance(&cluster, 2).await, 1000);
 }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use mendlog_client::{Client, Sender, Transfer, Uuid};
+use mendlog_client::{Client, Outcome, Sender, Transfer, Uuid};
 
 use super::earlier::Comparison;
 use super::sheet::report;
@@ -74,11 +74,17 @@ pub async fn announce(client: &Client, file: &Comparison<'_>, uses: &Uses) -> Re
     }
     for part in &parts {
         let id = [part.claim.id];
-        let others = client.transfers_from(senders.other(part.bank), &id).await?;
+        let others = client
+            .transfers_in_use(Some(senders.other(part.bank)), &id)
+            .await?
+            .entries;
         let Some(theirs) = others.first() else {
             continue;
         };
-        let own = client.transfers_from(Sender::Own, &id).await?;
+        let own = client
+            .transfers_in_use(Some(Sender::Own), &id)
+            .await?
+            .entries;
         if own.first().is_none_or(|it| it.position > theirs.position) {
             return Err(begun_by_other(file, uses, part));
         }
@@ -89,7 +95,10 @@ pub async fn announce(client: &Client, file: &Comparison<'_>, uses: &Uses) -> Re
 /// Logs those of `entries` that the ledger does not remember.
 async fn log_once(client: &Client, entries: &[Transfer]) -> Result {
     let ids: Vec<Uuid> = entries.iter().map(|it| it.id).collect();
-    let found = client.transfers_from(Sender::Own, &ids).await?;
+    let found = client
+        .transfers_in_use(Some(Sender::Own), &ids)
+        .await?
+        .entries;
     let logged: BTreeSet<Uuid> = found
         .iter()
         .filter_map(|it| Some(it.transfer()?.id))
@@ -99,7 +108,13 @@ async fn log_once(client: &Client, entries: &[Transfer]) -> Result {
     if missing.is_empty() {
         return Ok(());
     }
-    let _refusals = client.submit(missing).await?;
+    let refusals = client.submit(missing).await?;
+    // This is the one refusal that leaves its ID unused, so a later run would not find the marker.
+    if refusals.outcomes.contains(&Outcome::TooManyUndatedIds) {
+        return Err(Error::new("you have reached your limit of undated IDs")
+            .help("the operator can raise it, with `mendlog limits set --bank BANK --undated-ids N`")
+            .help("a new file needs no marker if each line has a version 7 UUID as its id, and it has no --name"));
+    }
     Ok(())
 }
 

@@ -37,8 +37,14 @@ pub struct Comparison<'a> {
 }
 
 fn unchecked(cause: mendlog_client::Error) -> Error {
-    Error::from(cause)
-        .during("nothing was imported, because an earlier run of this file could not be ruled out")
+    let is_too_long = matches!(cause, mendlog_client::Error::SearchTooLong { .. });
+    let error = Error::from(cause)
+        .during("nothing was imported, because an earlier run of this file could not be ruled out");
+    match is_too_long {
+        true => error
+            .help("so if no line has ever been sent, give each such an id, and leave out --name"),
+        false => error,
+    }
 }
 
 impl Comparison<'_> {

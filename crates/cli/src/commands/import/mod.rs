@@ -217,6 +217,14 @@ async fn import<T: Item>(
         .iter()
         .filter(|refusal| refusal.result.outcome == Outcome::TooOld)
         .count();
+    if refused
+        .iter()
+        .any(|it| it.result.outcome == Outcome::TooManyUndatedIds)
+    {
+        eprintln!(
+            "note: the lines that need a date have not used their IDs: put only them in a new file, and give --created-at"
+        );
+    }
     let refused = refused.len();
     let has_accepted = accepted + accepted_earlier > 0;
     args.format.print_one_written(&summary, || {

@@ -8,7 +8,7 @@ use std::collections::{HashMap, HashSet};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use mendlog_client::{
-    Client, Entry, Found, Outcome, Owners, Period, Receipt, Search, Sender, Transfer, Uuid,
+    Client, Entry, Error, Found, Outcome, Owners, Period, Receipt, Sender, Transfer, Uuid,
 };
 
 use super::LINES_PER_REQUEST;
@@ -166,10 +166,7 @@ impl Uses {
         if self.kept_since > 0 {
             markers = self.search(sender, &[marker], Some(unkept)).await?;
         }
-        // The first releases logged no marker, and later ones none that a bank could see.
-        if sender == Sender::Operator {
-            self.find_unmarked(sender, lines, Period::default()).await?;
-        } else if self.kept_since > 0 {
+        if self.window_start > 0 {
             self.find_unmarked(sender, lines, unkept).await?;
         }
 
@@ -186,18 +183,31 @@ impl Uses {
         Ok(began)
     }
 
-    /// Searches for all of `lines`, or for the first if that would take too long. Lines run in
-    /// order, so any run of the file has logged the first.
+    /// Searches for a run that left no marker which the caller can see. Releases before level 3
+    /// logged none, and can have run only in the `unkept` period. The level 3 release logged none for
+    /// a bank, and the operator may have used it at any time.
+    ///
+    /// This makes the widest search that fits in the deadline. Lines run in order, so any run of the
+    /// file has logged the first.
     async fn find_unmarked(
         &mut self,
         sender: Sender,
         lines: &[&Transfer],
-        period: Period,
+        unkept: Period,
     ) -> Result {
-        if self.window_start == 0 {
-            return Ok(());
+        let widest = match sender {
+            Sender::Operator => Period::default(),
+            _ if self.kept_since == 0 => return Ok(()),
+            _ => unkept,
+        };
+        let first = &lines[..lines.len().min(1)];
+        for lines in [lines, first] {
+            match self.find_from(sender, lines, Some(widest)).await {
+                Err(Error::SearchTooLong { .. }) => {}
+                searched => return searched,
+            }
         }
-        self.find_from(sender, lines, Some(period)).await
+        self.find_from(sender, first, Some(unkept)).await
     }
 
     /// Finds the uses of the IDs that follow each of `lasts` among its identical lines. Lines run in
@@ -229,14 +239,17 @@ impl Uses {
         ids: &[Uuid],
         period: Option<Period>,
     ) -> Result<Found> {
-        let search = Search {
-            sender: Some(sender),
-            since: period.map(|it| it.since.unwrap_or(UNIX_EPOCH)),
-            until: None,
+        let sender = Some(sender);
+        let found = match period {
+            Some(period) => {
+                self.client
+                    .find_transfers_during(sender, period, ids)
+                    .await?
+            }
+            None => self.client.transfers_in_use(sender, ids).await?,
         };
-        let found = self.client.search_transfers(search, ids).await?;
         self.window_start = found.window_start;
-        self.kept_since = found.window_start;
+        self.kept_since = found.kept_since;
         Ok(found)
     }
 }
