@@ -72,6 +72,7 @@ pub(crate) use prune::{Conditions, Pruner, removable};
 use recompute::{Attempt, REPLAYING, Recompute};
 use recorded::Recorded;
 use removal::Removal;
+pub(crate) use start_check::Subject;
 use start_check::{Checked, StartCheck};
 use succession::Lineage;
 use target::{Outcome, Target};
@@ -234,15 +235,24 @@ impl Archiver {
         }
     }
 
-    /// The name of each bucket, with its answer about the log that the view started from.
-    pub fn verdicts(&self, start: Head) -> Vec<(String, Verdict)> {
+    /// Says which buckets are to be compared with the log even in a view that is cleared.
+    pub fn keep_asking(&mut self, names: &[String]) {
+        for (check, bucket) in self.start_checks.iter_mut().zip(&self.config.buckets) {
+            check.is_owed = names
+                .iter()
+                .any(|it| it == StoreName::of(bucket.name()).as_str());
+        }
+    }
+
+    /// The name of each bucket, with its answer about a log.
+    pub fn verdicts(&self, subject: Subject) -> Vec<(String, Verdict)> {
         let names = self
             .config
             .buckets
             .iter()
             .map(|it| StoreName::of(it.name()).to_string());
         names
-            .zip(self.start_checks.iter().map(|it| it.verdict(start)))
+            .zip(self.start_checks.iter().map(|it| it.verdict(subject)))
             .collect()
     }
 

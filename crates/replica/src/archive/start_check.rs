@@ -4,7 +4,9 @@
 //! This module only asks. [`Fencing`](crate::fencing::Fencing) decides what the answers mean. The
 //! question is repeated for as long as the cluster waits, so that no answer is stale when it serves.
 
-use mendlog_archive::{Archive, Identity, MetadataError, Object, Outage, OutageCause, Roster};
+use mendlog_archive::{
+    Archive, BucketId, Identity, MetadataError, Object, Outage, OutageCause, Roster,
+};
 use mendlog_base::{Head, Instant, Timestamp};
 use mendlog_store::{LogBlock, Store};
 
@@ -19,11 +21,22 @@ use crate::job::{Finished, Payload};
 use crate::message::Verdict;
 use crate::{Founding, Lane};
 
-/// The checks of one bucket against one starting log.
+/// The log that a bucket is compared with.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Subject {
+    /// The log from which a view that is not cleared has started.
+    Start(Head),
+    /// The growing log of a cluster that has started without the bucket's answer.
+    RunningLog,
+}
+
+/// The checks of one bucket.
 #[derive(Default)]
 pub(super) struct StartCheck {
-    /// The starting log that `verdict` is about.
-    start: Option<Head>,
+    /// Whether the bucket was waived, and has not answered since.
+    pub is_owed: bool,
+    /// The log that `verdict` is about.
+    subject: Option<Subject>,
     verdict: Verdict,
     is_running: bool,
     due_at: Instant,
@@ -33,7 +46,7 @@ pub(super) struct StartCheck {
 
 /// The result of one check.
 pub(super) struct Checked {
-    start: Head,
+    subject: Subject,
     /// The end of the committed log that the bucket was compared with.
     commit: Head,
     found: Result<Found, Outage>,
@@ -41,12 +54,15 @@ pub(super) struct Checked {
 
 enum Found {
     Verdict(Verdict),
+    /// The bucket goes beyond the committed log, and may only have newer entries of this cluster.
+    Beyond(Option<BucketId>),
     /// The incarnation with this number has replaced the cluster.
     Superseded(u64),
 }
 
 /// What a check's job needs.
 struct Request {
+    subject: Subject,
     founding: Founding,
     lineage: Lineage,
     commit: Head,
@@ -59,8 +75,8 @@ struct Request {
 
 impl StartCheck {
     /// The bucket's latest answer about the log `start`.
-    pub fn verdict(&self, start: Head) -> Verdict {
-        if self.start == Some(start) {
+    pub fn verdict(&self, subject: Subject) -> Verdict {
+        if self.subject == Some(subject) {
             self.verdict
         } else {
             Verdict::Asking
@@ -76,22 +92,27 @@ impl StartCheck {
         archive: &Archive,
         lineage: &Lineage,
     ) {
-        if self.start != replica.uncleared_start {
-            self.start = replica.uncleared_start;
+        let owed = self.is_owed.then_some(Subject::RunningLog);
+        let wanted = replica.uncleared_start.map(Subject::Start).or(owed);
+        if self.subject != wanted {
+            self.subject = wanted;
             self.verdict = Verdict::Asking;
             self.due_at = cx.now;
         }
         if let Some(checked) = self.finished.take() {
             self.judge(cx, replica, checked);
         }
-        let Some((start, founding)) = self.start.zip(cx.founding) else {
+        let Some((subject, founding)) = self.subject.zip(cx.founding) else {
             return;
         };
         let commit = replica.log.commit();
+        let has_log = match subject {
+            Subject::Start(start) => commit.blocks >= start.blocks && replica.can_judge_start,
+            Subject::RunningLog => replica.is_trusted && replica.primary.is_some(),
+        };
         let can_compare = replica.log.is_anchored()
-            && commit.blocks >= start.blocks
+            && has_log
             && replica.checkpoints.knows_tail()
-            && replica.can_judge_start
             && lineage.get().is_some();
         if self.is_running || !can_compare || !cx.due(self.due_at) {
             return;
@@ -100,6 +121,7 @@ impl StartCheck {
         let archived = replica.epochs().iter().take(marks.archived_epochs as usize);
         let from = archived.fold(cx.store.floor().blocks, |from, it| from.max(it.end.blocks));
         let request = Request {
+            subject,
             founding,
             lineage: lineage.clone(),
             commit,
@@ -112,7 +134,7 @@ impl StartCheck {
         cx.run(Lane::Archive, "check start", move |store| {
             let found = request.run(store, &archive);
             let checked = Checked {
-                start,
+                subject,
                 commit,
                 found,
             };
@@ -131,13 +153,16 @@ impl StartCheck {
     }
 
     fn judge(&mut self, cx: &Context, replica: ReplicaContext, checked: Checked) {
-        if self.start != Some(checked.start) {
+        if self.subject != Some(checked.subject) {
             return;
         }
+        // A backup of a running cluster may merely lag.
+        let may_lag = checked.subject == Subject::RunningLog && replica.primary != Some(cx.me);
+        let has_majority = replica.peers.detector.has_majority(cx);
         let has_log_grown = reach(cx, replica.log, replica.peers) > checked.commit.blocks;
         self.verdict = match checked.found {
-            // This replica has yet to hear that the cluster is serving, and the entries may be new.
-            Ok(Found::Verdict(Verdict::Contradicts(_))) if has_log_grown => Verdict::Asking,
+            Ok(Found::Beyond(_)) if has_log_grown || may_lag || !has_majority => Verdict::Asking,
+            Ok(Found::Beyond(id)) => Verdict::Contradicts(id),
             Ok(Found::Verdict(verdict)) => verdict,
             Err(outage) if outage.cause == OutageCause::Foreign => Verdict::Foreign,
             Ok(Found::Superseded(_)) | Err(_) => Verdict::Failing,
@@ -168,8 +193,16 @@ impl Request {
             return Ok(Found::Superseded(by));
         }
         let id = identity.map(|it| it.bucket);
-        if self.has_successor(archive)? || self.has_other_log(store, archive)? {
+        if matches!(self.subject, Subject::Start(_)) && self.has_successor(archive)? {
+            return Ok(Found::Beyond(id));
+        }
+        let foreign = self.foreign_objects(store, archive)?.into_iter();
+        let (within, beyond) = foreign.partition(|it| it.blocks.end <= self.commit.blocks);
+        if self.has_other_log(archive, within)? {
             return Ok(Found::Verdict(Verdict::Contradicts(id)));
+        }
+        if self.has_other_log(archive, beyond)? {
+            return Ok(Found::Beyond(id));
         }
         let Some(id) = id else {
             return Ok(Found::Verdict(Verdict::Unidentified));
@@ -212,16 +245,20 @@ impl Request {
         Ok(false)
     }
 
-    /// Whether the bucket has a block that is not in the committed log, and that the operator has
-    /// not given up. It fails if such a block is listed and cannot be read, since that is no agreement.
-    fn has_other_log(&self, store: &Store, archive: &Archive) -> Result<bool, Outage> {
+    /// The log objects whose keys name a block that is not in the committed log.
+    fn foreign_objects(&self, store: &Store, archive: &Archive) -> Result<Vec<Object>, Outage> {
         let is_foreign = |object: &Object| match self.own.get(store, object.blocks.end - 1) {
             Some(own) => own != object.root,
             None => object.blocks.end > self.commit.blocks,
         };
         let listed = archive.list_log(self.from)?.into_iter();
         let own_uploads = listed.filter(|it| it.shared_blocks.is_none());
-        let mut foreign: Vec<_> = own_uploads.map(|it| it.object).filter(is_foreign).collect();
+        Ok(own_uploads.map(|it| it.object).filter(is_foreign).collect())
+    }
+
+    /// Whether any of those objects is genuine, and has not been given up by the operator. It fails
+    /// if one cannot be read, since that is no agreement.
+    fn has_other_log(&self, archive: &Archive, mut foreign: Vec<Object>) -> Result<bool, Outage> {
         // A log that was given up may have thousands of objects. One that went on from these disks
         // begins near their end, so read the nearest objects and the furthest.
         foreign.sort_by_key(|object| object.blocks.start.abs_diff(self.commit.blocks));

@@ -18,7 +18,7 @@ pub(crate) use stores::Recorded;
 
 use crate::cluster::founder::{self, Founder};
 use crate::context::Context;
-use crate::message::Body;
+use crate::message::{Body, Verdict};
 use crate::permits::Permit;
 use crate::{Decision, Message, StopReason};
 use mendlog_datadir::Membership;
@@ -89,7 +89,7 @@ impl Fencing {
         if let Some(facts) = &facts {
             self.start.review(cx, facts);
         }
-        if facts.is_some() || !self.has_served() {
+        if facts.is_some() || self.start.has_news() {
             self.start.announce(cx, is_caught_up, facts);
         }
         assert!(
@@ -102,6 +102,21 @@ impl Fencing {
     /// replica's latest view shows.
     pub fn is_cleared(&self) -> bool {
         self.start.is_cleared()
+    }
+
+    /// The stores that were waived, and have not answered this replica since.
+    pub fn owed_answers(&self) -> &[String] {
+        self.start.owed()
+    }
+
+    /// Takes those stores' answers. A contradiction revokes the cluster's clearance.
+    pub fn on_late_answers(&mut self, answers: &[(String, Verdict)]) {
+        self.start.on_late_answers(answers);
+    }
+
+    /// Whether the latest view has lost its clearance, so that its primary must resign.
+    pub fn is_revoked(&self) -> bool {
+        self.start.is_revoked()
     }
 
     /// Like [`Self::is_cleared`], with the reason.

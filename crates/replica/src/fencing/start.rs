@@ -8,6 +8,9 @@
 //! - or else, at a cold start, its primary finds that every store has answered or been waived, and
 //!   that none has contradicted the log.
 //!
+//! A waived store is still asked. If it turns out to contradict the log, the clearance is *revoked*:
+//! every process forgets that it has served, so the next view is a cold start.
+//!
 //! Nothing that clears a view is kept on a disk, since an old disk would bring it back. Only the halt
 //! after a contradiction is.
 
@@ -43,11 +46,14 @@ pub(crate) struct StartFacts {
 pub(super) struct Start {
     election: Option<Election>,
     has_served: bool,
+    revocations: u32,
     /// See [`Clearance::halted_at`]. The halt applies to any log that is no longer.
     halted_at: Option<u64>,
     /// The log that the operator has accepted in spite of the halt.
     accepted: Option<Head>,
+    /// The stores that the operator has waived for this cold start.
     waived: Vec<String>,
+    owed: Vec<String>,
     awaited: Vec<Awaited>,
     wait: Option<Wait>,
     is_acceptance_due: bool,
@@ -64,6 +70,8 @@ struct Election {
     start: Head,
     voters: Vec<BootId>,
     is_cleared: bool,
+    /// Whether it was cleared and no longer is. Its log may have grown, so only a new view can serve.
+    is_revoked: bool,
     /// Since when this replica has been in views that are not cleared.
     since: Instant,
 }
@@ -126,6 +134,44 @@ impl Start {
         self.is_acceptance_due
     }
 
+    /// The stores that have been waived, and have not answered this replica since.
+    pub fn owed(&self) -> &[String] {
+        &self.owed
+    }
+
+    /// Whether the latest view has lost its clearance, so that its primary must resign.
+    pub fn is_revoked(&self) -> bool {
+        self.election.as_ref().is_some_and(|it| it.is_revoked)
+    }
+
+    /// In a cleared view, takes the answers of the stores that were waived.
+    pub fn on_late_answers(&mut self, answers: &[(String, Verdict)]) {
+        let mut late = answers.iter().filter(|it| self.owed.contains(&it.0));
+        if late.any(|it| matches!(it.1, Verdict::Contradicts(_))) {
+            return self.revoke(self.revocations.saturating_add(1));
+        }
+        let silent = answers
+            .iter()
+            .filter(|it| !matches!(it.1, Verdict::Agrees(_)));
+        self.owed
+            .retain(|name| silent.clone().any(|it| it.0 == *name));
+    }
+
+    fn revoke(&mut self, revocations: u32) {
+        self.revocations = revocations;
+        self.has_served = false;
+        if let Some(election) = self.election.as_mut().filter(|it| it.is_cleared) {
+            election.is_cleared = false;
+            election.is_revoked = true;
+            self.owed.clear();
+        }
+    }
+
+    /// Whether the peers have yet to be told of a change in a cleared view.
+    pub fn has_news(&self) -> bool {
+        !self.told.has_served || self.told.owed.len() != self.owed.len()
+    }
+
     /// Records that this replica has begun to install a view.
     pub fn on_view(&mut self, cx: &Context, view: View, start: Head, voters: Vec<BootId>) {
         let id = ElectionId {
@@ -144,6 +190,7 @@ impl Start {
             start,
             voters,
             is_cleared: false,
+            is_revoked: false,
             since,
         });
         self.wait = None;
@@ -159,7 +206,10 @@ impl Start {
         changes: u64,
         said: Clearance,
     ) {
-        if self.told.is_cleared && !said.is_cleared {
+        if said.revocations > self.revocations {
+            self.revoke(said.revocations);
+        }
+        if self.told.is_cleared && !said.is_cleared || said.revocations < self.told.revocations {
             cx.send(from, self.message());
         }
         let peer = &mut self.peers[from.index()];
@@ -200,6 +250,7 @@ impl Start {
                     voters: 0,
                 }),
                 has_served,
+                revocations: known.map_or(self.revocations, |it| it.said.revocations),
                 ..Clearance::default()
             },
             is_earlier: true,
@@ -225,11 +276,12 @@ impl Start {
 
     /// Clears the view if it can be, or else works out what it waits for.
     pub fn review(&mut self, cx: &mut Context, facts: &StartFacts) {
-        let Some(mut election) = self.election.take() else {
+        let Some(mut election) = self.election.take_if(|it| !it.is_revoked) else {
             return;
         };
         self.wait = None;
         self.is_acceptance_due = false;
+        self.adopt_findings(&election, facts);
         if self.is_running(cx, &election, facts) {
             election.is_cleared = true;
         } else if self.review_cold_start(cx, &election, facts) {
@@ -239,8 +291,15 @@ impl Start {
         if election.is_cleared {
             self.halted_at = None;
             self.accepted = None;
-            self.waived.clear();
             self.awaited.clear();
+            self.owed.append(&mut self.waived);
+            if !self.has_served {
+                let peers = self.peers.iter().flatten().filter(|it| it.is_in(&election));
+                self.owed
+                    .extend(peers.flat_map(|it| &it.said.owed).cloned());
+            }
+            self.owed.sort();
+            self.owed.dedup();
         }
         self.election = Some(election);
     }
@@ -257,10 +316,12 @@ impl Start {
             election: election.map(|it| it.id),
             is_cleared,
             has_served: self.has_served,
+            revocations: self.revocations,
             halted_at: self.halted_at,
             are_disks_accepted: election.is_some_and(|it| self.accepted == Some(it.start)),
             stores: facts.map(|it| it.answers).unwrap_or_default(),
             waived: self.waived.clone(),
+            owed: self.owed.clone(),
         };
         if account != self.told {
             self.told = account;
@@ -286,7 +347,8 @@ impl Start {
     /// Whether the view belongs to a cluster that is already running: a peer says that the view is
     /// cleared, or a witness set of its voters and members have served.
     fn is_running(&self, cx: &Context, election: &Election, facts: &StartFacts) -> bool {
-        let mut peers = self.peers.iter().flatten();
+        let peers = self.peers.iter().flatten();
+        let mut peers = peers.filter(|it| it.said.revocations == self.revocations);
         let takes_part =
             |peer: &&Peer| peer.is_in(election) || election.voters.contains(&peer.boot);
         let others = peers
@@ -306,7 +368,6 @@ impl Start {
         facts: &StartFacts,
     ) -> bool {
         let start = election.start;
-        self.adopt_findings(election, facts);
         let peers = self.peers.iter().flatten();
         let members = peers.filter(|it| it.is_in(election) && is_recent(cx, it.heard_at));
         let own = [&facts.answers[..]];

@@ -17,18 +17,23 @@ pub(crate) struct ElectionId {
 pub(crate) struct Clearance {
     /// The sender's view, once that is cleared or its log is known to extend the sender's own.
     pub election: Option<ElectionId>,
-    /// Whether that view is cleared to serve. If it is, the fields after `has_served` are empty.
+    /// Whether that view is cleared to serve.
     pub is_cleared: bool,
     /// Whether this process has ever been caught up in a cleared view.
     pub has_served: bool,
+    /// How often a waived store has turned out to contradict the log. Each time, every process
+    /// forgets that it has served.
+    pub revocations: u32,
     /// The length in blocks of the longest log that a store is known to have contradicted.
     pub halted_at: Option<u64>,
     /// Whether the operator has accepted the view's log in spite of that.
     pub are_disks_accepted: bool,
     /// The name of each store in the sender's settings, and its answer about the view's log.
     pub stores: Vec<(String, Verdict)>,
-    /// The names of the stores that the operator has waived.
+    /// The names of the stores that the operator has waived for this cold start.
     pub waived: Vec<String>,
+    /// The names of the stores that were waived at the last one, and have not answered since.
+    pub owed: Vec<String>,
 }
 
 /// What one store has told one replica about the log of a cold start.

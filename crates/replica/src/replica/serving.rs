@@ -5,6 +5,7 @@ use mendlog_base::{Head, Level, Timestamp};
 use mendlog_state::StateMachine;
 
 use super::{Replica, stalemate};
+use crate::archive::Subject;
 use crate::fencing::{Recorded, StartFacts};
 use crate::permits::{Facts, Permit, Permits};
 use crate::{Blocked, Decision, Role, Wait, WaitKind};
@@ -79,13 +80,22 @@ impl Replica {
 
     /// Lets [`Fencing`](crate::fencing::Fencing) clear the view, or work out what it waits for.
     pub(super) fn poll_fencing(&mut self) {
+        self.archiver.keep_asking(self.fencing.owed_answers());
+        if self.fencing.is_cleared() && !self.fencing.owed_answers().is_empty() {
+            self.fencing
+                .on_late_answers(&self.archiver.verdicts(Subject::RunningLog));
+        }
+        if self.fencing.is_revoked() && self.sequencer.is_some() {
+            self.node.resign(crate::Reason::ForkedLog);
+            self.cx.wake = self.cx.now;
+        }
         let facts = self.fencing.uncleared_start().map(|start| StartFacts {
             is_anchored: self.log.is_anchored(),
             head: self.log.head(),
             commit: self.log.commit(),
             answers: self
                 .start_to_check()
-                .map_or(Vec::new(), |it| self.archiver.verdicts(it)),
+                .map_or(Vec::new(), |it| self.archiver.verdicts(Subject::Start(it))),
             recorded: self.recorded_stores(start),
             has_other_wait: self.wait().is_some()
                 || self.start_to_lead().is_some() && self.earliest_time().is_none(),

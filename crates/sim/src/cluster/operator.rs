@@ -49,6 +49,17 @@ impl Cluster {
         self
     }
 
+    /// Asserts that the cluster waits for a store and answers no read. Then waives each such store.
+    #[track_caller]
+    pub fn waive_stores(&mut self) -> &mut Self {
+        self.run_until_waiting(WaitKind::Store);
+        self.assert_refuses_reads().end_wait(WaitKind::Store);
+        if self.find_wait(WaitKind::Store).is_some() {
+            self.end_wait(WaitKind::Store);
+        }
+        self
+    }
+
     /// From now on, the operator ends every wait of this kind within half a second.
     pub fn always_end_waits(&mut self, kind: WaitKind) -> &mut Self {
         self.operator.kinds.push(kind);

@@ -164,7 +164,7 @@ fn a_bucket_that_is_slow_for_everyone_is_not_sent_the_log_by_everyone() {
 }
 
 #[test]
-fn a_failing_bucket_delays_no_payment_and_no_start_and_then_catches_up() {
+fn a_failing_bucket_delays_no_payment_of_a_running_cluster_and_then_catches_up() {
     let usual = time_payments(&mut with_buckets(0));
     for cause in [
         OutageCause::Unreachable,
@@ -184,7 +184,11 @@ fn a_failing_bucket_delays_no_payment_and_no_start_and_then_catches_up() {
         assert!(time_payments(&mut cluster) < usual.mul_f64(1.1));
         run_until_health(&mut cluster, cause.label());
         assert!(cluster.archive_status(C).lag > seconds(3));
-        let restarted = cluster.reboot(ALL).world.now();
+        cluster.reboot(ALL);
+        if cause != OutageCause::Full {
+            cluster.waive_stores();
+        }
+        let restarted = cluster.world.now();
         assert!(cluster.assert_serves().world.now() < restarted + seconds(2));
         run_until_health(&mut cluster, cause.label());
         // A full bucket can still be listed, so the restarted replica can see that the archive was
@@ -270,7 +274,7 @@ fn nothing_is_written_to_another_ledgers_bucket() {
         let mut cluster = Cluster::formatted(Setup::of(6));
         cluster.world.buckets = vec![bucket.clone()];
 
-        cluster.start(ALL).assert_serves();
+        cluster.start(ALL).waive_stores().assert_serves();
 
         run_until_health(&mut cluster, "foreign");
         cluster.run_for(seconds(5));

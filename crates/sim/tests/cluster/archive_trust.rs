@@ -11,11 +11,13 @@ use mendlog_ledger::{Control, Operation};
 use mendlog_offline::restore::{
     ArchiveCheck, History, Plan, Replay, RestoreError, Sequential, Settings,
 };
-use mendlog_replica::{Event, Lane, Rejection, ReplayRoom, Role};
+use mendlog_replica::{Event, Lane, Rejection, ReplayRoom, Role, Unavailability, WaitKind};
 use mendlog_sim::{Cluster, Corruption, Paid, Setup, millis, seconds, transfer};
 use mendlog_store::{Address, BLOCK_SIZE, FileName, MemoryDisk, TableKind};
 
 use crate::fixtures::*;
+
+const WAITING: Rejection = Rejection::Unavailable(Unavailability::Waiting);
 use crate::pruning::{archived, pass_epochs, prune};
 
 fn one_bucket() -> Setup {
@@ -156,7 +158,12 @@ fn a_longer_log_that_a_copy_uploaded_is_reported_and_does_not_stop_the_upload() 
     cluster.reboot([C]).commit_blocks(25).run_for(seconds(5));
     assert!(has_whole_log(&cluster, 0));
     assert_eq!(cluster.bucket(0).keys("-forked").len(), 1);
-    cluster.reboot(ALL).run_for(seconds(5)).assert_serves();
+    cluster
+        .reboot(ALL)
+        .assert_waits(WaitKind::OldDisks)
+        .end_wait(WaitKind::OldDisks)
+        .run_for(seconds(5))
+        .assert_serves();
     assert_eq!(ALL.map(|it| health(&cluster, it)), ["forked"; 6]);
 }
 
@@ -169,7 +176,7 @@ fn a_cluster_that_starts_with_less_than_its_store_has_refuses_payments() {
 
     cluster.start(ALL).run_for(seconds(5));
 
-    assert_eq!(pay(&mut cluster), Err(Rejection::DataLoss));
+    assert_eq!(pay(&mut cluster), Err(WAITING));
     assert!(
         cluster
             .status(B)
@@ -179,14 +186,17 @@ fn a_cluster_that_starts_with_less_than_its_store_has_refuses_payments() {
     let primary = cluster.primary();
     assert_eq!(
         pay(cluster.reboot([primary]).run_for(seconds(5))),
-        Err(Rejection::DataLoss)
+        Err(WAITING)
     );
     assert_eq!(objects(&cluster, 0), before);
 
-    // The way out that the status names, if it was a copy that wrote to the store.
     for replica in ALL {
         cluster.reboot([replica]).run_until_caught_up(replica);
     }
+    // The way out that the status names, if it was a copy that wrote to the store.
+    cluster
+        .assert_waits(WaitKind::OldDisks)
+        .end_wait(WaitKind::OldDisks);
     cluster.assert_serves().run_for(seconds(5));
     assert!(has_whole_log(&cluster, 0));
 }
@@ -425,6 +435,7 @@ fn lost_manifests_are_recomputed_from_one_store_while_the_other_is_empty_or_down
         cluster
             .start(ALL)
             .run_for(seconds(15))
+            .waive_stores()
             .assert_serves()
             .assert_holds(paid);
     }
@@ -543,7 +554,10 @@ fn lost_manifests_are_not_recomputed_from_a_checkpoint_of_a_copy_of_the_cluster(
     let objects = copy.bucket(0).objects.with_objects(|it| it.clone());
     (real.bucket(0).objects).with_objects(|it| it.extend(objects));
 
-    real.start(ALL).run_for(seconds(30));
+    real.start(ALL)
+        .run_for(seconds(30))
+        .assert_waits(WaitKind::OldDisks)
+        .end_wait(WaitKind::OldDisks);
 
     real.assert_serves().assert_holds(paid);
     let is_replay = |it: &Event| matches!(it, Event::Recomputing(from) if *from < paid.position);
@@ -883,7 +897,7 @@ fn a_power_cut_does_not_make_the_cluster_forget_a_lost_archived_entry() {
         .run_for(seconds(5))
         .crash([D, E, F]);
     cluster.bucket(0).service().outage = Some(OutageCause::Refused);
-    cluster.start(ALL);
+    cluster.start(ALL).waive_stores();
 
     for _ in 0..6 {
         assert_eq!(pay(cluster.run_for(seconds(3))), Err(Rejection::DataLoss));
@@ -903,7 +917,7 @@ fn disks_that_remember_a_lost_archived_entry_can_be_recovered() {
 
     cluster.crash(ALL).wipe([D, E, F]).recover(ALL);
     cluster.bucket(0).service().outage = Some(OutageCause::Refused);
-    cluster.start(ALL).run_for(seconds(3));
+    cluster.start(ALL).waive_stores().run_for(seconds(3));
     assert_eq!(pay(&mut cluster), Err(Rejection::DataLoss));
     cluster.bucket(0).heal();
     add_objects(cluster.crash(ALL), 0, objects);
@@ -932,7 +946,7 @@ fn a_wrong_url_on_every_replica_is_mended_by_the_right_one() {
     let (mut cluster, paid) = pruned(1);
     let real = cluster.crash(ALL).bucket(0).remove("");
     assert_eq!(
-        pay(cluster.start(ALL).run_for(seconds(30))),
+        pay(cluster.start(ALL).waive_stores().run_for(seconds(30))),
         Err(Rejection::DataLoss)
     );
     assert!(cluster.status(B).trouble.contains("check that --archive"));
@@ -954,7 +968,7 @@ fn old_disks_are_noticed_however_the_starts_are_staggered() {
             cluster.start([replica]).run_for(millis(gap));
         }
 
-        assert_eq!(pay(cluster.run_for(seconds(5))), Err(Rejection::DataLoss));
+        assert_eq!(pay(cluster.run_for(seconds(5))), Err(WAITING));
     }
 }
 
@@ -978,20 +992,26 @@ fn old_disks_that_have_logged_something_still_refuse_payments_after_a_power_cut(
     let (mut cluster, later) = cluster_and_copys_objects(one_bucket(), 20);
     add_objects(cluster.crash(ALL), 0, later);
     cluster.bucket(0).service().outage = Some(OutageCause::Refused);
-    assert_eq!(pay(cluster.start(ALL).run_for(seconds(2))), Ok(()));
+    assert_eq!(
+        pay(cluster.start(ALL).waive_stores().run_for(seconds(2))),
+        Ok(())
+    );
     cluster.bucket(0).heal();
-    assert_eq!(pay(cluster.run_for(seconds(10))), Err(Rejection::DataLoss));
+    assert_eq!(pay(cluster.run_for(seconds(10))), Err(WAITING));
 
     cluster.bucket(0).service().outage = Some(OutageCause::Refused);
     cluster.reboot(ALL);
 
     for _ in 0..4 {
-        assert_eq!(pay(cluster.run_for(seconds(3))), Err(Rejection::DataLoss));
+        assert_eq!(pay(cluster.run_for(seconds(3))), Err(WAITING));
         cluster.bucket(0).heal();
     }
     for replica in ALL {
         cluster.reboot([replica]).run_until_caught_up(replica);
     }
+    cluster
+        .assert_waits(WaitKind::OldDisks)
+        .end_wait(WaitKind::OldDisks);
     assert_eq!(pay(cluster.run_for(seconds(5))), Ok(()));
     assert_eq!(pay(cluster.reboot(ALL).run_for(seconds(10))), Ok(()));
 }
@@ -1005,11 +1025,11 @@ fn old_disks_are_noticed_even_if_the_store_first_answers_after_several_checkpoin
     let (mut cluster, later) = cluster_and_copys_objects(setup, 20);
     add_objects(cluster.crash(ALL), 0, later);
     cluster.bucket(0).service().outage = Some(OutageCause::Refused);
-    pass_epochs(cluster.start(ALL), 2);
+    pass_epochs(cluster.start(ALL).waive_stores(), 2);
 
     cluster.bucket(0).heal();
 
-    assert_eq!(pay(cluster.run_for(seconds(10))), Err(Rejection::DataLoss));
+    assert_eq!(pay(cluster.run_for(seconds(10))), Err(WAITING));
 }
 
 #[test]
@@ -1023,17 +1043,15 @@ fn the_way_out_after_a_copys_upload_works_at_every_size() {
         add_objects(cluster.crash(0..size), 0, theirs);
         cluster.start(0..size).run_for(seconds(5));
         let trouble = cluster.status(A).trouble;
-        assert!(trouble.contains("has later entries"));
+        assert!(trouble.contains("entries that the disks lack"));
 
-        if trouble.contains("without --archive") {
-            cluster.world.omits_archive = true;
-            cluster.reboot([A]).commit_blocks(1);
-            cluster.world.omits_archive = false;
-        }
         for replica in 0..size {
             cluster.reboot([replica]).run_for(seconds(3));
         }
 
+        cluster
+            .assert_waits(WaitKind::OldDisks)
+            .end_wait(WaitKind::OldDisks);
         let token = cluster.run_for(seconds(5)).submit(A, transfer(1, 2, 7));
         assert!(cluster.response(token).is_ok(), "{size} replicas");
     }
@@ -1160,23 +1178,19 @@ fn an_index_that_cannot_be_recomputed_does_not_keep_the_scrub_from_finding_lost_
     }
 }
 
-/// Replica F is down while the others take the way out, so only it remembers the halt.
 #[test]
 fn a_replica_that_missed_the_way_out_takes_it_after_the_next_cold_start() {
     let (mut cluster, theirs) = cluster_and_copys_objects(one_bucket(), 20);
     add_objects(cluster.crash(ALL), 0, theirs);
     cluster.start(ALL).run_for(seconds(5)).crash([F]);
-    for replica in [A, B, C, D, E] {
-        cluster.reboot([replica]).run_until_caught_up(replica);
-    }
+    cluster
+        .assert_waits(WaitKind::OldDisks)
+        .end_wait(WaitKind::OldDisks);
     assert_eq!(pay(cluster.run_for(seconds(5))), Ok(()));
+
     cluster.crash([A, B, C, D, E]).start(ALL);
-    assert_eq!(pay(cluster.run_for(seconds(10))), Err(Rejection::DataLoss));
-    assert!(cluster.status(A).trouble.contains("replicas {5}"));
 
-    cluster.reboot([F]).run_until_caught_up(F);
-
-    assert_eq!(pay(cluster.run_for(seconds(5))), Ok(()));
+    assert_eq!(pay(cluster.run_for(seconds(10))), Ok(()));
     assert_eq!(pay(cluster.reboot(ALL).run_for(seconds(10))), Ok(()));
 }
 

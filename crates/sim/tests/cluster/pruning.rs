@@ -495,7 +495,7 @@ fn four_start_cold_without_the_archive_although_two_left_long_before_the_others_
     cut_off_from_archive(&mut cluster, ALL).crash([F]);
     pass_epochs(&mut cluster, 1).assert_converges().crash(ALL);
     for _ in 0..2 {
-        pass_epochs(cluster.start([A, B, C, D]), 1).crash(ALL);
+        pass_epochs(cluster.start([A, B, C, D]).waive_stores(), 1).crash(ALL);
     }
     cut_off_from_archive(&mut cluster, []).start([A, B, C, D]);
     prune(
@@ -505,7 +505,10 @@ fn four_start_cold_without_the_archive_although_two_left_long_before_the_others_
     );
 
     cut_off_from_archive(&mut cluster, ALL).crash(ALL);
-    cluster.start([C, D, E, F]).assert_served_by([C, D, E, F]);
+    cluster
+        .start([C, D, E, F])
+        .waive_stores()
+        .assert_served_by([C, D, E, F]);
     cut_off_from_archive(&mut cluster, []).assert_holds(paid);
 }
 
@@ -544,6 +547,7 @@ fn a_superblock_that_is_put_back_from_before_the_pruning_loses_nothing() {
         });
         cut_off_from_archive(&mut cluster, [A])
             .start([A])
+            .waive_stores()
             .assert_serves();
         assert_eq!(cluster.position_of(last.transfer.id), Some(last.position));
         // The replica may now report less as pruned, because the power cut may have brought back
@@ -622,6 +626,7 @@ fn a_cluster_that_has_pruned_is_recovered_from_the_loss_of_every_superblock() {
 
     cut_off_from_archive(&mut cluster, ALL)
         .start(ALL)
+        .waive_stores()
         .assert_serves()
         .assert_converges();
     cut_off_from_archive(&mut cluster, [])
@@ -791,6 +796,7 @@ fn a_random_run_heals_the_buckets_for_a_scrub_only_if_the_scrub_needs_them() {
         .crash(ALL)
         .damage_block(ALL, block, Corruption::Zero)
         .start(ALL)
+        .waive_stores()
         .assert_serves();
     scrub_despite_bucket_faults(&mut cluster, A);
     assert!(!is_cut_off(&cluster), "only the archive had the block");
@@ -898,7 +904,11 @@ fn tables_that_one_peer_still_has_are_repaired_without_the_archive() {
         }
     }
 
-    cluster.start(ALL).assert_serves().assert_repairs();
+    cluster
+        .start(ALL)
+        .waive_stores()
+        .assert_serves()
+        .assert_repairs();
     assert!(!cluster.has_event(|event| matches!(event, Event::AwaitingArchive(_))));
 }
 
@@ -914,7 +924,11 @@ fn a_wait_for_the_archive_ends_when_a_peer_returns_with_the_table() {
     cluster.start([A, B, C, D, E]).run_for(seconds(20));
     assert!(cluster.has_event(|event| matches!(event, Event::AwaitingArchive(_))));
 
-    cluster.start([F]).assert_serves().assert_repairs();
+    cluster
+        .start([F])
+        .waive_stores()
+        .assert_serves()
+        .assert_repairs();
 }
 
 #[test]
@@ -927,7 +941,11 @@ fn a_newest_snapshot_that_is_lost_everywhere_is_recomputed_without_the_archive()
     let newest = snapshots.max().unwrap();
 
     cluster.damage_block(ALL, (newest, 0), Corruption::Zero);
-    cluster.start(ALL).assert_serves().assert_repairs();
+    cluster
+        .start(ALL)
+        .waive_stores()
+        .assert_serves()
+        .assert_repairs();
     assert!(cluster.has_event(|event| matches!(event, Event::Recomputing(_))));
 }
 

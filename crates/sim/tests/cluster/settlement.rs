@@ -95,7 +95,7 @@ fn a_pruned_payment_is_returned_once_while_the_archive_is_out_of_reach() {
         [Outcome::Accepted]
     );
     cluster.commit_blocks(600);
-    cluster.reboot([A, B, C]);
+    cluster.reboot([A, B, C]).waive_stores();
     assert_eq!(
         *cluster.commit_all([back(41), back(40)]).outcomes,
         [Outcome::ReturnExceedsOriginal, Outcome::Accepted]

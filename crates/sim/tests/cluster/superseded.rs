@@ -94,13 +94,14 @@ fn a_cluster_that_was_replaced_while_it_was_down_acknowledges_nothing() {
 }
 
 #[test]
-fn a_store_that_hangs_delays_a_recovered_cluster_by_two_seconds_at_most() {
+fn a_store_that_hangs_delays_a_recovered_cluster_until_it_is_waived() {
     let mut cluster = with_bucket();
     cluster.crash(ALL).recover(ALL);
     cluster.bucket(0).service().hangs_for = replicas(ALL);
+    cluster.start(ALL).waive_stores();
     let began = cluster.world.now();
 
-    cluster.start(ALL).assert_serves();
+    cluster.assert_serves();
     assert!(cluster.world.now() - began < millis(2500));
 }
 
@@ -174,7 +175,7 @@ fn disks_that_missed_a_restore_are_not_revived_by_salvaging_them() {
         restore_elsewhere(&mut cluster);
         salvage_without_the_archive(&mut cluster, Target::End);
 
-        cluster.start(ALL).run_for(seconds(7));
+        cluster.start(ALL).waive_stores().run_for(seconds(7));
         assert!(
             is_superseded(&cluster, A),
             "a second restored cluster runs beside the first"
@@ -188,7 +189,11 @@ fn a_salvaged_cluster_that_the_archive_has_stopped_can_be_made_the_ledger_with_a
     restore_elsewhere(cluster.crash(ALL));
     let second = salvage_without_the_archive(&mut cluster, Target::End);
     cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
-    let paid = cluster.start(ALL).open(&second).commit(transfer(1, 2, 9));
+    let paid = cluster
+        .start(ALL)
+        .waive_stores()
+        .open(&second)
+        .commit(transfer(1, 2, 9));
     cluster.bucket(0).heal();
     cluster.run_until("it stops", |cluster| is_superseded(cluster, A));
 
@@ -246,7 +251,11 @@ fn two_restores_of_one_log_from_different_stores_notice_each_other() {
         let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
         (cluster.carry_out_restore(&plan, &sources, ALL, History::All)).unwrap();
         cluster.accept_restore(&plan, replicas(ALL), &[]);
-        cluster.start(ALL).open(&plan).assert_serves();
+        cluster
+            .start(ALL)
+            .waive_stores()
+            .open(&plan)
+            .assert_serves();
         cluster.run_for(seconds(7));
         cluster
     });
@@ -362,7 +371,11 @@ fn a_recovery_that_gives_up_entries_does_not_hide_that_its_disks_were_replaced()
         restore_elsewhere(&mut cluster);
         if is_store_down_at_first {
             cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
-            cluster.start(ALL).assert_serves().assert_converges();
+            cluster
+                .start(ALL)
+                .waive_stores()
+                .assert_serves()
+                .assert_converges();
             cluster.crash(ALL).bucket(0).heal();
             cluster.start(ALL).run_for(seconds(4));
         }
@@ -392,7 +405,11 @@ fn assert_stops_after_recoveries(mut cluster: Cluster, recoveries: u8) {
     restore_elsewhere(&mut cluster);
     cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
     for _ in 1..recoveries {
-        cluster.start(ALL).assert_serves().assert_converges();
+        cluster
+            .start(ALL)
+            .waive_stores()
+            .assert_serves()
+            .assert_converges();
         cluster.crash(ALL).recover(ALL);
     }
 
