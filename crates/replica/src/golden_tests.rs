@@ -18,7 +18,8 @@ use mendlog_datadir::superblock::{Critical, Gap, Hints, Loss, State, Superblock}
 use mendlog_ledger::{
     Account, AccountId, AccountRange, BankId, BankStatus, Caller, CertificateSerial, ClientId,
     Control, Currency, Horizon, IdWindow, KeySeed, Limit, Operation, Original, Outcome, Reason,
-    Reference, Request, RequestId, Restored, SetLimit, Subject, Transfer, TransferId, TransferKind,
+    RecordStore, Reference, Request, RequestId, Restored, SetLimit, StoreName, StoreRecord,
+    StoreState, Subject, Transfer, TransferId, TransferKind,
 };
 use mendlog_offline::restore::Target;
 use mendlog_state::{Checkpoint, Receipt, seal_control, seal_with_seed};
@@ -448,6 +449,26 @@ fn operations() -> Vec<(&'static str, Operation)> {
         ),
         ("archived", Control::Archived { epochs: 1 }),
         (
+            "record-store",
+            Control::RecordStore(RecordStore {
+                revision: 1,
+                index: 2,
+                record: Some(StoreRecord {
+                    id: 3,
+                    name: StoreName::of("s3://a"),
+                    state: StoreState::Dropping { proven_epochs: 4 },
+                    is_incomplete: true,
+                }),
+            }),
+        ),
+        (
+            "drop-store",
+            Control::DropStore {
+                name: StoreName::of("s3://a"),
+                cancel: true,
+            },
+        ),
+        (
             "accept-archive-loss",
             Control::AcceptArchiveLoss { epochs: 1 },
         ),
@@ -801,6 +822,13 @@ fn bodies() -> Vec<Body> {
             wants_reply: true,
         },
         Body::WindowCapacity { entries: 1 },
+        Body::BucketNews(
+            BucketId(1),
+            crate::message::BucketNews::Recheck {
+                epoch: 2,
+                is_finished: true,
+            },
+        ),
         Body::WindowDivision {
             entries: 4,
             division: crate::message::Division {

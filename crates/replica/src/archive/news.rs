@@ -1,20 +1,16 @@
 //! What replicas tell one another about a bucket, beyond their gossip.
 
-#![expect(dead_code, reason = "no message carries the news yet")]
-
 use mendlog_archive::BucketId;
 
 use super::Archiver;
 use crate::context::Context;
-
-#[derive(Clone, Copy)]
-pub(crate) enum BucketNews {
-    Incomplete,
-    Recheck { epoch: u32, is_finished: bool },
-}
+use crate::message::Body;
+pub(super) use crate::message::BucketNews;
 
 /// Tells the peers about the bucket with this ID.
-pub(super) fn tell(_: &mut Context, _: BucketId, _: BucketNews) {}
+pub(super) fn tell(cx: &mut Context, id: BucketId, news: BucketNews) {
+    cx.broadcast(cx.peers(), Body::BucketNews(id, news));
+}
 
 impl Archiver {
     /// Handles a peer's news of the bucket with this ID.

@@ -164,6 +164,15 @@ pub(crate) struct BucketGossip {
     pub marker_writes: u32,
 }
 
+/// Something that a replica tells its peers about a bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum BucketNews {
+    /// The bucket lacks history, or has not been found whole since it did.
+    Incomplete,
+    /// The sender is downloading the epoch with this number before it prunes it, or has finished.
+    Recheck { epoch: u32, is_finished: bool },
+}
+
 /// The end of the log in a bucket, counting only the blocks before the first missing one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LogEnd {

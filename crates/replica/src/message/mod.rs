@@ -17,6 +17,7 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use mendlog_archive::BucketId;
 use mendlog_base::{Hash, Head, ReplicaId, ReplicaSet, Timestamp, View};
 use mendlog_ledger::{BankId, Request};
 use mendlog_receipt::{Signature, TreeHash};
@@ -30,7 +31,8 @@ pub(crate) use clearance::{Clearance, ElectionId, Verdict};
 pub(crate) use finding::Fact;
 pub(crate) use finding::Finding;
 pub(crate) use gossip::{
-    Alarms, ArchiveGossip, BucketGossip, ClockSample, Gossip, LogEnd, Ping, WantedTimeouts,
+    Alarms, ArchiveGossip, BucketGossip, BucketNews, ClockSample, Gossip, LogEnd, Ping,
+    WantedTimeouts,
 };
 
 use crate::levels::LevelClaim;
@@ -149,6 +151,9 @@ pub(crate) enum Body {
     /// The most entries that the sender has memory for in the ID window.
     WindowCapacity { entries: u64 } = 17,
 
+    /// What the sender has found in the bucket with this ID.
+    BucketNews(BucketId, BucketNews) = 83,
+
     /// Where the sender runs, and where its disk has run.
     Environment(Box<EnvironmentClaim>) = 18,
     /// A block of the sender's committed log from before the receiver's commit point, which the
@@ -221,6 +226,7 @@ impl Body {
             | Self::Clock { .. }
             | Self::Archived { .. }
             | Self::WindowCapacity { .. } => WireVersion::SAFEGUARDS,
+            Self::BucketNews(..) => WireVersion::FINALITY,
             Self::WithLineage(_) | Self::Testimony(_) => WireVersion::FINALITY,
         }
     }
@@ -446,6 +452,7 @@ impl Message {
             Body::Archived { .. } => "archived",
             Body::KnownTime { .. } => "known-time",
             Body::Clock { .. } => "clock",
+            Body::BucketNews(..) => "bucket-news",
             Body::WindowCapacity { .. } => "window-capacity",
             Body::WindowDivision { .. } => "window-division",
         }

@@ -464,6 +464,7 @@ impl Replica {
                 self.notary.on_root(cx, from, *root, state_machine);
             }
             Body::Archived { epochs } => self.applier.checkpoints.archived_at_primary = epochs,
+            Body::BucketNews(id, news) => self.archiver.on_news(cx, id, news),
             Body::WindowCapacity { entries } => cx.window_capacities[from.index()] = Some(entries),
             Body::WindowDivision { entries, division } => {
                 if let Some(state_machine) = self.applier.checkpoints.state_machine() {
