@@ -3,6 +3,8 @@
 //! `mendlog archive accept-loss`: lets writes resume although archived entries are lost.
 //! `mendlog archive identify`: writes a store's identity object again, if every copy is lost.
 
+mod drop_store;
+
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -24,7 +26,7 @@ use crate::{data, signals};
 /// The most damaged ranges that are listed for one epoch.
 const MAX_LISTED: usize = 10;
 
-/// Check or repair the archive, or accept that some of it is lost
+/// Check or repair the archive, drop a store, or accept that some of it is lost
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -36,6 +38,7 @@ enum Action {
     Verify(Verify),
     Repair(Repair),
     AcceptLoss(AcceptLoss),
+    Drop(drop_store::Args),
     Identify(Identify),
 }
 
@@ -235,6 +238,7 @@ pub async fn run(args: Args) -> Result {
     match args.action {
         Action::Verify(args) => verify(args).await,
         Action::Repair(args) => repair(args).await,
+        Action::Drop(args) => drop_store::run(args).await,
         Action::AcceptLoss(args) => args.run().await,
         Action::Identify(args) => tokio::task::spawn_blocking(move || args.run()).await?,
     }

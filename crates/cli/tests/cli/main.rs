@@ -41,6 +41,7 @@ mod scheme;
 mod settings;
 mod simulate;
 mod soak;
+mod stores;
 mod tls;
 mod transfer_ids;
 mod tutorial;

@@ -1,0 +1,149 @@
+//! `mendlog archive drop`: has the cluster prove its other stores whole, and then give one up.
+
+use std::time::Duration;
+
+use mendlog_client::api::{GetStatusResponse, StoreRecord, StoreState};
+use mendlog_client::{Control, Replica};
+use mendlog_ledger::StoreName;
+use mendlog_server::ArchiveUrl;
+use serde_json::json;
+
+use crate::commands::status;
+use crate::connect::Cluster;
+use crate::error::{Error, Exit, Result};
+use crate::output::Format;
+
+const POLL_PERIOD: Duration = Duration::from_millis(500);
+
+/// Stop relying on one of the archive's stores, once the others are shown to be whole
+///
+/// The cluster downloads all the history from the stores that stay, and copies to them whatever they
+/// lack. That can take days. This command waits for it. If it is interrupted the cluster goes on,
+/// and running it again resumes the wait. When it succeeds, restart the replicas one at a time
+/// without the store. Delete nothing from the store before then.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  mendlog archive drop s3://old-ledger
+  mendlog archive drop s3://old-ledger --cancel")]
+pub struct Args {
+    /// The store's URL, as `mendlog status` shows it
+    #[arg(value_name = "URL")]
+    store: String,
+    /// Keep the store after all
+    #[arg(long)]
+    cancel: bool,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+/// Runs `mendlog archive drop`.
+pub async fn run(args: Args) -> Result {
+    let url = args.store.parse::<ArchiveUrl>();
+    let name = StoreName::of(&url.map_or(args.store, |it| it.to_string())).to_string();
+    let cancel = args.cancel;
+    let replicas = args.cluster.replicas()?;
+    let before = newest_status(&replicas).await.ok_or_else(|| {
+        Error::new("no replica answered")
+            .help("check --addresses with `mendlog status`")
+            .exit(Exit::NoAnswer)
+    })?;
+    check(&before.archive.recorded_stores, &name, cancel)?;
+
+    let control = Control::DropStore {
+        name: name.clone(),
+        cancel,
+    };
+    let receipts = args.cluster.client()?.apply_controls(vec![control]).await?;
+    let position = receipts.all_accepted()?;
+    if !cancel {
+        wait_for_proof(&replicas, &name, position).await?;
+    }
+    let result = json!({"store": name, "dropped": !cancel, "position": position});
+    args.format.print_one_written(&result, || match cancel {
+        true => format!("The store {name} stays in use."),
+        false => format!(
+            "Dropped {name}: the other stores have been read back whole. \
+             Restart the replicas one at a time without it."
+        ),
+    })
+}
+
+/// Explains a request that the ledger would refuse. What was typed is neither logged nor quoted
+/// unless it names a store, since it may hold a key.
+fn check(recorded: &[StoreRecord], name: &str, cancel: bool) -> Result {
+    let stays = |it: &StoreRecord| it.name != name && it.state == StoreState::InUse;
+    let error = if recorded.is_empty() {
+        Error::new("the ledger records no stores")
+            .help("it records them from level 4, and shows them only to the operator; see `mendlog status`")
+    } else if recorded.iter().all(|it| it.name != name) {
+        let names: Vec<&str> = recorded.iter().map(|it| it.name.as_str()).collect();
+        Error::new("the ledger has no such store").help(format!("it has {}", names.join(" and ")))
+    } else if !cancel && !recorded.iter().any(stays) {
+        Error::new(format!("{name} is the only store in use"))
+            .help("first add another to --archive, on every replica")
+    } else {
+        return Ok(());
+    };
+    Err(error.exit(Exit::Usage))
+}
+
+/// Waits until the drop that was logged at `position` has ended, and prints its progress.
+async fn wait_for_proof(replicas: &[Replica], name: &str, position: u64) -> Result {
+    let mut shown = String::new();
+    loop {
+        tokio::time::sleep(POLL_PERIOD).await;
+        let status = newest_status(replicas).await;
+        let line = match status
+            .filter(|it| it.applied_position >= position && !it.archive.recorded_stores.is_empty())
+        {
+            None => "waiting for a replica to answer".to_owned(),
+            Some(status) => {
+                let mut recorded = status.archive.recorded_stores.iter();
+                match recorded.find(|it| it.name == name && it.state != StoreState::Dropped) {
+                    None => return Ok(()),
+                    Some(it) if it.state == StoreState::Dropping => progress(&status, it),
+                    Some(_) => return Err(Error::new("the drop has been cancelled")),
+                }
+            }
+        };
+        if line != shown {
+            eprintln!("{line}");
+            shown = line;
+        }
+    }
+}
+
+/// How far the proof has got, and whatever may be holding it up.
+fn progress(status: &GetStatusResponse, record: &StoreRecord) -> String {
+    let total = status.archive.archived_epochs.max(record.proven_epochs);
+    let mut lines = vec![format!(
+        "read back {} of {total} epochs from the other stores",
+        record.proven_epochs
+    )];
+    let failing = status
+        .archive
+        .stores
+        .iter()
+        .filter(|it| !it.detail.is_empty());
+    lines.extend(failing.map(|it| format!("{} is {}: {}", it.url, it.health, it.detail)));
+    lines.extend(status.warnings.iter().cloned());
+    lines.extend(Some(status.trouble.clone()).filter(|it| !it.is_empty()));
+    lines.join("\n  ")
+}
+
+/// The status of the replica that has applied the most.
+async fn newest_status(replicas: &[Replica]) -> Option<GetStatusResponse> {
+    let statuses = status::ask(replicas)
+        .await
+        .into_iter()
+        .flat_map(|it| it.status);
+    statuses.max_by_key(|it| {
+        (
+            it.applied_position,
+            it.role == mendlog_client::api::Role::ROLE_PRIMARY,
+        )
+    })
+}
