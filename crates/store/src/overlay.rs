@@ -9,12 +9,8 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use mendlog_base::View;
 
-use crate::{
-    BLOCK_SIZE, Block, Disk, FileName, Flaw, Geometry, LedgerId, LogBlock, OVERFLOW_BLOCKS, Store,
-    overflow, overflowed_blocks,
-};
+use crate::{BLOCK_SIZE, Disk, FileName, Geometry, LedgerId, OVERFLOW_BLOCKS, Store, overflow};
 
 /// A wrapper around a disk. Wherever a starting replica would restore a block from a repair file,
 /// reads return that saved block.
@@ -42,43 +38,6 @@ impl RepairOverlay {
             area: None,
             disk,
         }))
-    }
-
-    /// A view in which blocks of the overflow area appear in the log, from index `first` on,
-    /// wherever the log has no intact block, or has one of an earlier view. That one was abandoned,
-    /// since a view adds blocks only after its starting log, and only once that is committed.
-    /// But a recovery may have kept it, so a view that `predates_recovery` replaces no intact block.
-    /// A damaged block of the area appears only where the log is blank.
-    pub fn with_overflow(
-        disk: Arc<dyn Disk>,
-        ledger: LedgerId,
-        geometry: Geometry,
-        first: u64,
-        predates_recovery: impl Fn(View) -> bool,
-    ) -> Arc<dyn Disk> {
-        let log = Store::new(disk.clone(), ledger, geometry, 0);
-        let view = |block: Block| LogBlock::parse(block).map(|it| it.stamp().view);
-        let is_lacking = |block: &Block| {
-            let mut logged = log.survey(block.address(), 1).into_iter().flatten();
-            if view(block.clone()).is_some_and(&predates_recovery) {
-                return logged.next().is_none();
-            }
-            logged.all(|it| view(it) < view(block.clone()))
-        };
-        let blocks = overflowed_blocks(&*disk)
-            .filter(|it| it.ledger() == ledger && it.address().index() >= first && is_lacking(it))
-            .map(|block| (block.address(), block.bytes().clone()));
-        let is_blank = |address| matches!(log.survey(address, 1)[..], [Err(Flaw::Absent)]);
-        let damaged = overflow::damaged_overflow_blocks(&*disk, ledger, 0)
-            .filter(|&(address, _)| address.index() >= first && is_blank(address));
-        let blocks = (blocks.chain(damaged))
-            .map(|(address, bytes)| (geometry.place(address), bytes))
-            .collect();
-        Arc::new(Self {
-            blocks,
-            area: None,
-            disk,
-        })
     }
 
     /// A view whose overflow area has been read once and for all, so that no failed read of it is
@@ -110,15 +69,6 @@ impl RepairOverlay {
             disk,
         };
         Ok((Arc::new(view), bad_sector))
-    }
-
-    /// A view in which the block at `place` reads as `saved`, a copy of what was once there.
-    pub fn with_block(disk: Arc<dyn Disk>, place: (FileName, u64), saved: Bytes) -> Arc<dyn Disk> {
-        Arc::new(Self {
-            blocks: BTreeMap::from([(place, saved)]),
-            area: None,
-            disk,
-        })
     }
 }
 

@@ -8,6 +8,9 @@ use crate::cluster::{BINARY, Cluster, Ran, eventually};
 use crate::load::{open_accounts, pay_all};
 use mendlog_client::{AccountId, Transfer};
 
+const OPERATOR: &str =
+    "--tls-ca certs/ca.pem --tls-cert certs/operator.pem --tls-key certs/operator.key";
+
 async fn pay(cluster: &Cluster, count: usize) {
     let payment = || Transfer::new(AccountId(1), AccountId(2), 1);
     pay_all(
@@ -32,21 +35,22 @@ fn incarnation(cluster: &Cluster, restore: &str) -> Value {
 }
 
 #[tokio::test]
-async fn a_restore_does_not_stop_an_idle_cluster_unless_it_is_told_to() {
+async fn a_restore_does_not_stop_an_idle_cluster() {
     let archive = tempfile::tempdir().unwrap();
     let flag = format!("--archive=file://{}", archive.path().display());
     let mut cluster = running(std::slice::from_ref(&flag)).await;
     pay(&cluster, 1).await;
     let restore = format!("restore {flag} --to-position 12 --data new");
     eventually(async || match cluster.run(&restore) {
-        ran if ran.stdout.contains("as you asked") => Ok(()),
+        ran if ran.stdout.contains("TOKEN") => Ok(()),
         ran => Err(format!("{ran:?}")),
     })
     .await;
 
     // Show that the replica answers, without racing it against the restore's wait.
     let mut asking = cluster.command();
-    asking.args(format!("{restore} --yes").split_whitespace());
+    let number = incarnation(&cluster, &restore);
+    asking.args(format!("{restore} --confirm {number} --gone 0").split_whitespace());
     asking
         .stdout(std::process::Stdio::piped())
         .stderr(std::process::Stdio::piped());
@@ -66,9 +70,11 @@ async fn a_restore_does_not_stop_an_idle_cluster_unless_it_is_told_to() {
     assert!(!cluster.root().join("new").exists());
     pay(&cluster, 1).await;
 
-    let number = incarnation(&cluster, &restore);
-    let forced = format!("{restore} --confirm {number} --stop-old-cluster");
-    cluster.run(&forced).assert_ok();
+    let number = incarnation(cluster.stop([0]), &restore);
+    cluster
+        .run(&format!("{restore} --confirm {number}"))
+        .assert_ok();
+    cluster.start([0]);
     cluster.wait_for_exit(0).await;
     Ran::of(&mut cluster.start_command(0)).assert_fails(2, "restored elsewhere");
 }
@@ -77,6 +83,11 @@ async fn a_restore_does_not_stop_an_idle_cluster_unless_it_is_told_to() {
 /// in the archive can show that it is running.
 async fn cut_off_from_its_archive(mut cluster: Cluster) -> Cluster {
     let flags = (cluster.flags)(0);
+    let operator = if cluster.root().join("certs").exists() {
+        OPERATOR
+    } else {
+        ""
+    };
     let archive = cluster.root().join("archive");
     let flag = format!("--archive=file://{}", archive.display());
     cluster.add_flags([flag.clone()]).start([0]).settle().await;
@@ -88,17 +99,29 @@ async fn cut_off_from_its_archive(mut cluster: Cluster) -> Cluster {
     })
     .await;
     cluster.stop([0]).flags = Box::new(move |_| flags.clone());
-    cluster.start([0]).settle().await;
+    cluster.start([0]);
+    eventually(async || {
+        match cluster.run(&format!(
+            "waive-store file://{} {operator}",
+            archive.display()
+        )) {
+            ran if ran.code == Some(0) => Ok(()),
+            ran => Err(format!("{ran:?}")),
+        }
+    })
+    .await;
+    cluster.settle().await;
     cluster
 }
 
-/// Runs `restore --yes` with no address of the cluster, unless `flags` gives one.
-fn restore_unasked(cluster: &Cluster, flags: &str) -> Ran {
+/// Plans and confirms a restore with no address of the cluster, unless `flags` gives one.
+fn confirm_restore(cluster: &Cluster, flags: &str) -> Ran {
+    let archive = cluster.root().join("archive");
+    let restore = format!("restore --archive=file://{} --data new", archive.display());
+    let number = incarnation(cluster, &restore);
     let mut command = cluster.command();
     command.env_remove("MENDLOG_ADDRESSES");
-    command.args(format!("restore --yes --data new {flags}").split_whitespace());
-    let archive = cluster.root().join("archive");
-    Ran::of(command.arg(format!("--archive=file://{}", archive.display())))
+    Ran::of(command.args(format!("{restore} --confirm {number} {flags}").split_whitespace()))
 }
 
 /// Starts the cluster's only replica again on an empty directory, as after the loss of its disk.
@@ -115,10 +138,10 @@ async fn a_restore_notices_a_running_cluster_that_cannot_write_to_the_store() {
     let cluster = cut_off_from_its_archive(Cluster::formatted(1)).await;
 
     let running = format!("is still running, at {}", cluster.address(0));
-    restore_unasked(&cluster, "").assert_fails(1, &running);
+    confirm_restore(&cluster, "").assert_fails(1, &running);
 
     cluster.signal(0, rustix::process::Signal::STOP);
-    restore_unasked(&cluster, "--deadline 2s").assert_fails(1, "unless what listens at");
+    confirm_restore(&cluster, "--deadline 2s").assert_fails(1, "unless what listens at");
     cluster.signal(0, rustix::process::Signal::CONT);
     assert!(!cluster.root().join("new").exists());
     pay(&cluster, 1).await;
@@ -128,12 +151,10 @@ async fn a_restore_notices_a_running_cluster_that_cannot_write_to_the_store() {
 async fn a_restore_notices_a_replica_with_tls_unless_it_says_that_it_is_empty() {
     let mut cluster = cut_off_from_its_archive(Cluster::certified(1)).await;
 
-    restore_unasked(&cluster, "").assert_fails(1, "unless what listens at");
+    confirm_restore(&cluster, "").assert_fails(1, "unless what listens at");
 
     restart_empty(&mut cluster).await;
-    let operator =
-        "--tls-ca certs/ca.pem --tls-cert certs/operator.pem --tls-key certs/operator.key";
-    restore_unasked(&cluster, operator).assert_ok();
+    confirm_restore(&cluster, OPERATOR).assert_ok();
 }
 
 #[tokio::test]
@@ -147,61 +168,12 @@ async fn a_restore_asks_the_configured_peers_of_a_release_that_records_no_addres
     }
 
     let peers = format!("--peers {}", cluster.peer_address(0));
-    restore_unasked(&cluster, &peers).assert_fails(1, "unless what listens at");
+    confirm_restore(&cluster, &peers).assert_fails(1, "unless what listens at");
 
     restart_empty(&mut cluster).await;
     let config = format!("listen = {:?}", cluster.address(0));
     std::fs::write(cluster.root().join("replica.toml"), config).unwrap();
-    restore_unasked(&cluster, &format!("{peers} --config replica.toml")).assert_ok();
-}
-
-#[tokio::test]
-async fn a_scripted_restore_reads_a_long_history_only_if_it_is_asked_to() {
-    let archive = tempfile::tempdir().unwrap();
-    let flag = format!("--archive=file://{}", archive.path().display());
-    let mut cluster = running(std::slice::from_ref(&flag)).await;
-    let restore = format!("restore {flag} --history-limit 0 --rehearsal --history recent");
-    eventually(async || {
-        pay(&cluster, 10_000).await;
-        let ran = cluster.run(&restore);
-        let has_history = ran.stdout.contains("has not been read");
-        has_history.then_some(()).ok_or(format!("{ran:?}"))
-    })
-    .await;
-    cluster.stop([0]);
-    let run = |flags: &str| cluster.run(&format!("{restore} --yes {flags}"));
-
-    run("").assert_fails(1, "to restore now, add --allow-unread-history");
-    let quick = run("--allow-unread-history").assert_ok();
-    assert!(quick.contains("has not been read"), "{quick}");
-    let slow = run("--read-history");
-    assert!(slow.stderr.contains("can take days"), "{slow:?}");
-    assert!(!slow.assert_ok().contains("warning"));
-    run("--allow-unread-history --to-time 2100-01-01T00:00:00Z").assert_fails(1, "has warnings");
-}
-
-#[tokio::test]
-async fn a_long_search_names_the_quick_one_which_a_person_must_confirm() {
-    let archive = tempfile::tempdir().unwrap();
-    let flag = format!("--archive=file://{}", archive.path().display());
-    let mut cluster = running(std::slice::from_ref(&flag)).await;
-    let restore = format!("restore {flag} --history-limit 0");
-    eventually(async || {
-        pay(&cluster, 10_000).await;
-        let ran = cluster.run(&restore);
-        let is_long = ran.stderr.contains("add --quick-search");
-        is_long.then_some(()).ok_or(format!("{ran:?}"))
-    })
-    .await;
-    cluster.stop([0]);
-    let run = |flags: &str| cluster.run(&format!("{restore} --quick-search {flags}"));
-
-    run("--yes --allow-unread-history").assert_fails(1, "has warnings");
-    run("--yes --read-history").assert_fails(1, "has warnings");
-    let plan: serde_json::Value = serde_json::from_str(&run("--json").assert_ok()).unwrap();
-    let confirmed = run(&format!("--confirm {}", plan["incarnation"]));
-    assert!(!confirmed.stderr.contains("Searching all"), "{confirmed:?}");
-    assert!(confirmed.assert_ok().contains("may keep the copy's log"));
+    confirm_restore(&cluster, &format!("{peers} --config replica.toml --gone 0")).assert_ok();
 }
 
 #[tokio::test]
@@ -227,7 +199,7 @@ async fn a_restore_that_was_cut_short_is_not_finished_unasked_or_after_more_paym
     pay(&cluster, 1).await;
     cluster.stop([0]);
     let again = cluster.run(&format!("{restore} --yes"));
-    again.assert_fails(1, "no longer fits");
+    again.assert_fails(1, "have changed since this plan");
 }
 
 #[tokio::test]
@@ -294,7 +266,7 @@ async fn a_store_that_has_lost_every_copy_of_its_identity_can_be_given_another()
     pay(&cluster, 20).await;
     let restore = format!("restore {flag} --to-position 20 --data new");
     eventually(async || match cluster.run(&restore) {
-        ran if ran.stdout.contains("as you asked") => Ok(()),
+        ran if ran.stdout.contains("TOKEN") => Ok(()),
         ran => Err(format!("{ran:?}")),
     })
     .await;
@@ -306,7 +278,7 @@ async fn a_store_that_has_lost_every_copy_of_its_identity_can_be_given_another()
     let identify = format!("archive identify {flag} --cluster old --replicas 1 --geometry tiny");
     cluster.run(&identify).assert_ok();
 
-    assert!(cluster.run(&restore).stdout.contains("as you asked"));
+    assert!(cluster.run(&restore).stdout.contains("TOKEN"));
 }
 
 #[tokio::test]
@@ -328,7 +300,7 @@ async fn a_store_is_not_given_an_identity_with_a_geometry_that_would_hide_its_lo
     }
     let restore = format!("restore {flag} --to-position {paid} --data new");
     eventually(async || match cluster.run(&restore) {
-        ran if ran.stdout.contains("as you asked") => Ok(()),
+        ran if ran.stdout.contains("TOKEN") => Ok(()),
         ran => Err(format!("{ran:?}")),
     })
     .await;
@@ -346,11 +318,11 @@ async fn a_store_is_not_given_an_identity_with_a_geometry_that_would_hide_its_lo
     }
 
     cluster.run(&format!("{identify} tiny")).assert_ok();
-    assert!(cluster.run(&restore).stdout.contains("as you asked"));
+    assert!(cluster.run(&restore).stdout.contains("TOKEN"));
 }
 
 #[tokio::test]
-async fn an_unattended_restore_does_not_take_a_cluster_that_it_cannot_reach_for_stopped() {
+async fn a_restore_does_not_take_a_cluster_that_it_cannot_reach_for_stopped() {
     let mut cluster = cut_off_from_its_archive(Cluster::formatted(1)).await;
     let records = cluster.root().join("archive/incarnations").read_dir();
     for path in records.unwrap().map(|it| it.unwrap().path()) {
@@ -358,19 +330,10 @@ async fn an_unattended_restore_does_not_take_a_cluster_that_it_cannot_reach_for_
             std::fs::remove_file(path).unwrap();
         }
     }
-    // A connection to a multicast address fails without being refused, and sends nothing.
-    let peers = "--peers 224.0.0.1:7500";
 
-    restore_unasked(&cluster, peers).assert_fails(1, "cannot be reached");
+    confirm_restore(&cluster, "").assert_fails(1, "add --gone 0");
 
     assert!(!cluster.root().join("new").exists());
     pay(&cluster, 1).await;
-    cluster.kill([0]);
-    let archive = cluster.root().join("archive");
-    let restore = format!(
-        "restore --archive=file://{} --data new {peers}",
-        archive.display()
-    );
-    let number = incarnation(&cluster, &restore);
-    (cluster.run(&format!("{restore} --confirm {number}"))).assert_ok();
+    confirm_restore(cluster.kill([0]), "--gone 0").assert_ok();
 }

@@ -4,37 +4,38 @@
 //! An old cluster that is running goes on acknowledging payments until it next reaches a store, and
 //! the new ledger would lack them.
 
+use std::ops::Range;
+
 use mendlog_archive::{Addresses, Archive, Roster};
-use mendlog_base::ReplicaSet;
+use mendlog_base::{Hash, ReplicaSet};
 use mendlog_checker::{Loss, LossKind};
 use mendlog_ledger::StoreName;
 use mendlog_vsr::Quorums;
 
 use super::pool::Pool;
 use super::source::Sources;
-use super::{Plan, RestoreError};
+use super::{Plan, RestoreError, unless_missing};
 
 impl Plan {
     /// Fails unless each of the ledger's stores was read, or is declared gone.
     pub fn expect_stores_declared(&self, sources: &Sources) -> Result<(), RestoreError> {
-        // A stored plan may be resumed with other flags.
-        if let Some(name) = self.report().stores.first()
-            && sources.without_unused_stores()?.buckets.is_empty()
-        {
-            return Err(RestoreError::UnreadStore(name.clone()));
-        }
         let is_declared = |name: &str| {
             sources
                 .gone
                 .iter()
                 .any(|it| StoreName::of(it) == StoreName::of(name))
         };
-        match self
-            .report()
+        // A stored plan may be resumed with fewer stores than it read, though perhaps by other URLs.
+        let report = self.report();
+        let given = sources.without_unused_stores()?.buckets;
+        let is_left_out = |name: &&String| {
+            given.len() < report.stores.len() && given.iter().all(|it| it.name() != *name)
+        };
+        let mut unread = report
             .unread_stores
             .iter()
-            .find(|it| !is_declared(it))
-        {
+            .chain(report.stores.iter().filter(is_left_out));
+        match unread.find(|it| !is_declared(it)) {
             Some(name) => Err(RestoreError::UnreadStore(name.clone())),
             None => Ok(()),
         }
@@ -61,21 +62,46 @@ impl Plan {
         let is_own = |it: &Loss| {
             it.incarnation == Some(self.founding.incarnation) || it.id == self.head().hash
         };
-        let is_listed = |it: &Loss| {
-            self.report()
-                .losses
-                .iter()
-                .any(|old| (old.id, old.incarnation) == (it.id, it.incarnation))
+        // A hole has no hash, so it is known by its place.
+        let key = |it: &Loss| {
+            (
+                it.id,
+                it.incarnation,
+                (it.kind == LossKind::Hole).then(|| it.blocks.clone()),
+            )
         };
-        // An interrupted run of this plan may have torn a block on a disk. A hole is no new entry.
-        let is_torn = |it: &Loss| {
-            matches!(it.kind, LossKind::Unreadable | LossKind::Hole) && it.incarnation.is_none()
-        };
-        let mut losses = now.losses.into_iter();
-        match losses.find(|it| !is_own(it) && !is_listed(it) && !is_torn(it)) {
-            Some(loss) => Err(RestoreError::StalePlan(Box::new(loss))),
-            None => Ok(()),
+        let is_listed = |it: &Loss| self.report().losses.iter().any(|old| key(old) == key(it));
+        for loss in now
+            .losses
+            .into_iter()
+            .filter(|it| !is_own(it) && !is_listed(it))
+        {
+            let is_harmless = match loss.kind {
+                // An interrupted run of this plan may have torn a block on a disk.
+                LossKind::Unreadable => loss.incarnation.is_none() && loss.id == Hash::ZERO,
+                LossKind::Hole => self.can_read(&pool.sources, &loss.blocks)?,
+                _ => false,
+            };
+            if !is_harmless {
+                return Err(RestoreError::StalePlan(Box::new(loss)));
+            }
         }
+        Ok(())
+    }
+
+    /// Whether these blocks of the kept log can be had, if only by splicing more than the checker does.
+    fn can_read(&self, sources: &Sources, blocks: &Range<u64>) -> Result<bool, RestoreError> {
+        let source = self.source(sources)?;
+        for run in self
+            .runs(blocks.start)
+            .iter()
+            .filter(|it| it.first < blocks.end)
+        {
+            if unless_missing(run.read(&source))?.is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(blocks.start >= self.chain.start().blocks)
     }
 }
 

@@ -90,6 +90,16 @@ impl Plan {
         self.report().steps.iter().map(|it| it.replica).collect()
     }
 
+    /// The members whose superblocks are the old cluster's. Any other may be on a new machine.
+    pub fn surviving_members(&self) -> ReplicaSet {
+        let steps = self
+            .report()
+            .steps
+            .iter()
+            .filter(|it| it.metadata.state.head.blocks > 0);
+        steps.map(|it| it.replica).collect()
+    }
+
     /// The members that get the whole of the kept log. No view forms without one of them.
     pub fn holders(&self) -> ReplicaSet {
         let holders = self.report().steps.iter().filter(|it| it.is_holder);
@@ -109,6 +119,10 @@ impl Plan {
 
     /// Writes the plan to these disks. If any is not as it was surveyed, none is written to.
     pub fn claim_members(&self, members: &[Member]) -> Result<(), RestoreError> {
+        // A killed replica may not have flushed its superblock.
+        for member in members {
+            superblock::flush(&*member.disk)?;
+        }
         self.expect_unchanged(members)?;
         for Member { disk, assignment } in members {
             match Marker::read(&**disk, self.marker_file())? {
@@ -128,8 +142,6 @@ impl Plan {
         if self.disks_needed() > 0 {
             return Err(RestoreError::TooFewDisks(self.disks_needed()));
         }
-        // A killed replica may not have flushed its superblock.
-        superblock::flush(&**disk)?;
         let now = Survey::take(disk.clone(), Some(assignment))?.evidence;
         let marker = Marker::read(&**disk, self.marker_file())?;
         let is_claimed = marker.is_some_and(|it| it.replica == replica);

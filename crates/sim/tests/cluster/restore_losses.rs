@@ -248,6 +248,36 @@ fn a_script_may_confirm_only_a_plan_from_a_majority_of_the_disks_and_the_rest_ar
     }
 }
 
+#[test]
+fn a_store_that_the_log_records_is_read_or_declared_gone() {
+    for is_emptied in [false, true] {
+        let mut cluster = Cluster::led_by(A, archived(6, seconds(0)));
+        let old = cluster
+            .run_for(seconds(10))
+            .assert_archived()
+            .destroy_all_disks();
+        let mut sources = cluster.restore_sources(&old);
+        let name = sources.buckets[1].name().to_owned();
+        match is_emptied {
+            true => _ = cluster.bucket(1).remove(""),
+            false => sources.buckets.truncate(1),
+        }
+
+        let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+        assert!(
+            plan.report().may_lose_entries() && plan.report().losses[0].source == name,
+            "{:?}",
+            plan.report()
+        );
+        assert!(matches!(
+            plan.expect_stores_declared(&sources),
+            Err(RestoreError::UnreadStore(_))
+        ));
+        sources.gone.push(name);
+        plan.expect_stores_declared(&sources).unwrap();
+    }
+}
+
 /// A disk whose log files can be opened only so many times.
 struct RunsOutOfDescriptors(Arc<dyn Disk>, std::sync::atomic::AtomicI64);
 

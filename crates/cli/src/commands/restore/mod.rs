@@ -136,7 +136,7 @@ pub fn run(args: Args) -> Result {
         None => Plan::new(&sources, &args.settings(), &progress).map_err(explain)?,
     };
     progress.clear();
-    let replicas = args.replica_numbers(&plan)?;
+
     let is_published = plan.is_published(&sources).map_err(explain)?;
     // The old cluster may have run since an earlier run made this plan.
     if !plan.is_rehearsal
@@ -145,6 +145,7 @@ pub fn run(args: Args) -> Result {
         plan.expect_current(&sources).map_err(explain)?;
     }
     planning.show(&plan)?;
+    let replicas = args.replica_numbers(&plan)?;
     let is_settled = is_published || plan.is_rehearsal;
     if !(is_resumed && is_settled || planning.confirms(&plan, args.yes, !args.data.is_empty())?) {
         return Ok(());

@@ -56,12 +56,21 @@ fn still_running(place: String) -> Error {
 }
 
 impl OldCluster {
-    /// The replicas that are shown to have stopped: every address that one has `recorded`
-    /// refuses connections or serves something else. Fails if one that `new` would replace
-    /// is running.
-    pub fn stopped(&self, new: Founding, mut recorded: Vec<Addresses>) -> Result<ReplicaSet> {
+    /// The replicas that are shown to have stopped: every address that one has `recorded` refuses
+    /// connections or serves something else. For the replicas that stay `in_place`, `--peers` is as
+    /// good as a record. Fails if a replica that `new` would replace is running.
+    pub fn stopped(
+        &self,
+        new: Founding,
+        mut recorded: Vec<Addresses>,
+        in_place: ReplicaSet,
+    ) -> Result<ReplicaSet> {
+        let (own, others): (Vec<_>, Vec<_>) = self
+            .configured()
+            .partition(|it| in_place.iter().any(|replica| replica.0 == it.replica));
+        recorded.extend(own);
         let recorded_count = recorded.len();
-        recorded.extend(self.configured());
+        recorded.extend(others);
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()?;
@@ -84,7 +93,7 @@ impl OldCluster {
         })
     }
 
-    /// The first `recorded` of `replicas` are from the archive, and the rest from `--peers`.
+    /// The first `recorded` of `replicas` are known to be the old cluster's.
     async fn ask_all<'a>(
         &'a self,
         new: Founding,
@@ -126,7 +135,7 @@ impl OldCluster {
             |it: &&Addresses| is_unreachable(&it.peer) && it.client.iter().all(is_unreachable);
         let number =
             |it: &Addresses| (it.replica < ReplicaId::LIMIT).then_some(ReplicaId(it.replica));
-        // `--peers` may be the new cluster's, so silence there shows nothing.
+        // The others may be the new cluster's, so silence there shows nothing.
         let recorded = replicas[..recorded].iter();
         let known: ReplicaSet = recorded.clone().filter_map(number).collect();
         Ok(known.minus(recorded.filter(is_unknown).filter_map(number).collect()))
@@ -177,12 +186,15 @@ mod tests {
     #[test]
     fn the_peers_of_a_larger_new_cluster_do_not_outvote_an_old_one_that_is_unreachable() {
         let command = OldCluster::augment_args(clap::Command::new("restore"));
-        let flags = ["restore", "--peers=127.0.0.1:1,127.0.0.1:2,127.0.0.1:3"];
+        let closed = std::net::TcpListener::bind("127.0.0.1:0")
+            .and_then(|it| it.local_addr())
+            .unwrap();
+        let flags = ["restore", &format!("--peers={closed},{closed},{closed}")];
         let old_cluster = OldCluster::from_arg_matches(&command.get_matches_from(flags)).unwrap();
-        // A connection to a multicast address fails without being refused, and sends nothing.
+        // An address with no port is neither accepted nor refused.
         let recorded = Addresses {
             replica: 0,
-            peer: "224.0.0.1:7500".into(),
+            peer: "unreachable".into(),
             client: None,
         };
         let new = Founding {
@@ -190,7 +202,9 @@ mod tests {
             incarnation: 1,
         };
 
-        let stopped = old_cluster.stopped(new, vec![recorded]).ok();
+        let stopped = old_cluster
+            .stopped(new, vec![recorded], ReplicaSet::NONE)
+            .ok();
 
         assert_eq!(stopped, Some(ReplicaSet::NONE));
     }

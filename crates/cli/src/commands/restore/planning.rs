@@ -215,9 +215,10 @@ impl Planning {
                 "stop every old replica; if this is a drill, use `mendlog restore --rehearsal`",
             ));
         }
-        let stopped = self
-            .old_cluster
-            .stopped(plan.founding, call.addresses().map_err(explain)?)?;
+        let addresses = call.addresses().map_err(explain)?;
+        let stopped =
+            self.old_cluster
+                .stopped(plan.founding, addresses, plan.surviving_members())?;
         let gone = self.gone.iter().filter_map(|it| replica_number(it));
         let stopped: ReplicaSet = gone.chain(stopped.iter()).collect();
         plan.expect_stopped(stopped).map_err(explain)?;
