@@ -154,7 +154,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.cluster }} has been restored, and refuses writes until it is opened."
-          runbook: docs/archive.md#restoring
+          runbook: docs/disaster-recovery.md#restore-onto-new-disks
 
       - alert: MendlogReceiptsUnsigned
         expr: mendlog_receipts_unsigned_seconds > 30
