@@ -119,10 +119,10 @@ pub fn run(args: Args) -> Result {
             first_certificate(&path).and_then(|old| CertIdentity::read(&old, &args.cluster).ok());
         let new = args.issue(&ca, holder, &path)?;
         let expires = humantime::format_rfc3339_seconds(new.expires).to_string();
-        let replaces = old.map_or("-".into(), |old| old.serial.to_string());
+        let replaces = old.map_or("-".into(), |old| format!("serial={}", old.serial));
         rows.push([
             path.display().to_string(),
-            new.serial.to_string(),
+            format!("serial={}", new.serial),
             expires,
             replaces,
         ]);
