@@ -3,7 +3,6 @@
 
 use mendlog_base::{Head, ReplicaId, ReplicaSet, View};
 
-use crate::ack_tracker::BackupCommit;
 use crate::common::{Common, RetryTimer};
 use crate::{BootId, Effect, LogState, Message, Progress};
 
@@ -20,7 +19,6 @@ pub(crate) struct Backup {
     /// What the last `PrepareOk` said. It is reset to `None` when a heartbeat arrives, so that the
     /// next poll answers even if nothing has changed.
     last_sent: Option<Progress>,
-    backup_commit: Box<BackupCommit>,
 }
 
 /// The way in which a backup catches up after a restart, so that its acks count again. Until it has
@@ -62,7 +60,6 @@ impl Backup {
             round: 0,
             path,
             last_sent: None,
-            backup_commit: Box::default(),
         }
     }
 
@@ -78,12 +75,6 @@ impl Backup {
         if commit.blocks > self.start.blocks {
             common.catch_up_timeouts = 0;
         }
-    }
-
-    /// Records an ack that another replica has broadcast.
-    pub fn on_ack(&mut self, common: &Common, from: ReplicaId, head: Head) {
-        self.backup_commit
-            .on_ack(common, common.quorums.owner(self.view), from, head);
     }
 
     /// Records a caught-up peer's answer to `Recovery`. `leading` is the end of the peer's log, if
@@ -134,9 +125,6 @@ impl Backup {
                     progress,
                 },
             );
-        }
-        if let Progress::CaughtUp { ack, .. } = progress {
-            self.backup_commit.poll(common, self.view, ack);
         }
     }
 

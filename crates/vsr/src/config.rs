@@ -55,12 +55,10 @@ pub struct Timing {
     /// The shortest time between two rounds of heartbeats that are sent to serve reads. Reads that
     /// arrive within this time share a round.
     pub read_gap: Duration,
-    /// The round trip above which a majority counts as distant. If a majority always takes this
-    /// long to answer a heartbeat, backups send acks to each other and find the commit point
-    /// themselves.
+    /// The round trip above which a majority counts as distant.
     pub far: Duration,
     /// How many multiples of `timeout` must pass without a round trip shorter than `far` before
-    /// backups start to count acks.
+    /// a majority counts as distant.
     pub far_after_timeouts: u32,
     /// A replica whose log is more than this many blocks behind the commit point does not campaign.
     pub max_lag_blocks: u64,
@@ -110,7 +108,7 @@ impl Timing {
         self.heartbeat * 2
     }
 
-    /// How long heartbeats must have been answered slowly before backups count acks.
+    /// How long heartbeats must have been answered slowly before a majority counts as distant.
     pub(crate) fn far_after(&self) -> Duration {
         self.timeout * self.far_after_timeouts
     }

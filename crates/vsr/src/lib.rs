@@ -31,17 +31,17 @@
 //! | 6, 7 | The two rounds of a view change | `candidate` |
 //! | 8 | Choosing the log | `choose` |
 //! | 9, 10, 11 | Installing a view, and catching up | `common`, `backup` |
-//! | 12 | Committing, and the read index | `primary`, `read_index` |
+//! | 12 | Committing, and the read index | `commit`, `primary`, `read_index` |
 //! | 13, 14 | Acking only what the superblock records | `log_state`, and the caller |
 //! | 15 | Replacing a primary that makes no progress | `primary`, `election_timer` |
 //! | 19 | Naming cold starts, to keep out a copy's entries | `lineage`, `choose` |
 
 #![warn(missing_docs)]
 
-mod ack_tracker;
 mod backup;
 mod candidate;
 mod choose;
+mod commit;
 mod common;
 mod config;
 mod election_timer;
@@ -52,6 +52,7 @@ mod message;
 mod node;
 mod primary;
 mod quorum;
+mod quorum_rtt;
 mod read_index;
 mod reason;
 mod voter;

@@ -257,8 +257,7 @@ pub enum Message {
         commit: Head,
     },
 
-    /// An ack that is broadcast to the backups, so that backups far from the primary can count acks
-    /// themselves. Only a replica that has caught up since its last restart sends it.
+    /// An ack from one backup to another. No supported release sends it, and it is ignored.
     Ack {
         /// The sender's view.
         view: View,

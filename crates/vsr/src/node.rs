@@ -189,14 +189,6 @@ impl Node {
         }
     }
 
-    /// On a primary, the highest head that a replica has acked in this view since it last started.
-    pub fn ack_of(&self, replica: ReplicaId) -> Option<Head> {
-        let Role::Primary(primary) = &self.role else {
-            return None;
-        };
-        primary.ack_of(replica)
-    }
-
     /// Notes that `view` has committed its starting log, if this replica has vouched for that log.
     /// Its own log is too short to record the commit point.
     pub fn commit_vouched_log(&mut self, view: View) {
@@ -206,28 +198,30 @@ impl Node {
         }
     }
 
-    /// On a primary, keeps the commit point from passing `limit`, and the backups from counting
-    /// acks. A view begins with no limit. Returns whether the limit has changed.
-    pub fn set_commit_limit(&mut self, limit: Option<Head>) -> bool {
-        let Role::Primary(primary) = &mut self.role else {
-            return false;
-        };
-        std::mem::replace(&mut primary.commit_limit, limit) != limit
+    /// On a primary, notes how many blocks a replica's superblock says are committed, as far as that
+    /// replica's current process has said. Returns whether the node must be polled again.
+    pub fn set_recorded(&mut self, replica: ReplicaId, blocks: u64) -> bool {
+        match &mut self.role {
+            Role::Primary(primary) => primary.commits.set_recorded(replica, blocks),
+            _ => false,
+        }
     }
 
-    /// On a primary, the head that would be committed but for the [limit](Self::set_commit_limit).
-    pub fn held_commit(&self) -> Option<Head> {
-        let Role::Primary(primary) = &self.role else {
-            return None;
-        };
-        primary.held_commit(&self.common)
+    /// On a primary, the highest head that a majority has acked in this view. The caller must have the
+    /// replicas record it as committed, until it is also [`recorded`](Self::recorded).
+    pub fn acked(&self) -> Option<Head> {
+        match &self.role {
+            Role::Primary(primary) => primary.commits.acked(),
+            _ => None,
+        }
     }
 
-    /// On a primary, whether the backups are so far away that they count acks themselves. Such
-    /// backups learn of a commit before the primary could tell them.
-    pub fn backups_count(&self) -> bool {
-        self.are_backups_far()
-            && matches!(&self.role, Role::Primary(primary) if primary.commit_limit.is_none())
+    /// On a primary, the highest head that a majority has recorded as committed in this view.
+    pub fn recorded(&self) -> Option<Head> {
+        match &self.role {
+            Role::Primary(primary) => primary.commits.committed(),
+            _ => None,
+        }
     }
 
     /// On a primary, whether a majority is slow to answer, as it is from another site.
@@ -391,9 +385,6 @@ impl Node {
                 Role::Primary(primary),
             ) if view == primary.view => {
                 primary.on_prepare_ok(common, from, received, progress);
-            }
-            (Message::Ack { view, head }, Role::Backup(backup)) if view == backup.view => {
-                backup.on_ack(common, from, head);
             }
             (Message::Resign { view }, _) if view == common.hard_state.view => {
                 self.election_timer.expire(common)

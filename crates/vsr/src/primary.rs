@@ -4,11 +4,9 @@
 //! commits, it resigns. So a primary that can send but not receive is replaced as quickly as a dead
 //! one.
 //!
-//! The primary is not always the first to learn of a commit. When the backups are far away, the
-//! primary and the backups broadcast their acks, and each backup commits by counting them (see
-//! `ack_tracker`). A backup can then answer a write that the primary does not yet know to be
-//! committed. A read index must cover such writes too, which is the purpose of
-//! `Primary::last_broadcast_ack` and `Primary::backup_may_be_ahead`.
+//! A backup that has recorded a commit point applies it if it restarts, perhaps before the primary
+//! has committed that far. A read index must cover such entries too, which is the purpose of
+//! `Primary::backup_may_be_ahead`.
 //!
 //! The numbered rules are in `docs/design/protocol.md`.
 
@@ -17,10 +15,11 @@ use std::time::Duration;
 
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
-use crate::ack_tracker::{AckTracker, QuorumRtt};
 use crate::candidate::Election;
+use crate::commit::CommitTracker;
 use crate::common::Common;
 use crate::config::{MAX_CATCH_UP_BACKOFFS, MAX_PENDING_READS, NO_PROGRESS_STEPS};
+use crate::quorum_rtt::QuorumRtt;
 use crate::{BootId, Effect, LogState, Message, Progress, ReadId, Reason};
 
 /// The state of the primary of one view.
@@ -29,20 +28,12 @@ pub(crate) struct Primary {
     /// The log that the view started from.
     pub start: Head,
     pub commit: Head,
-    /// If set, acks count only up to this head, for a commit and to establish the view (rule 17).
-    pub commit_limit: Option<Head>,
     /// The boot IDs of the replicas that took part in the view change. Each of these processes has
     /// caught up, and so counts in quorums, as soon as it installs the view (rule 10).
     counted: Vec<BootId>,
     peers: [Peer; ReplicaId::LIMIT as usize],
-    ack_tracker: AckTracker,
+    pub commits: CommitTracker,
     pub quorum_rtt: QuorumRtt,
-    /// The last ack that the primary broadcast to distant backups. A backup that counts acks itself
-    /// may have committed this far before the primary knows.
-    last_broadcast_ack: Head,
-    /// The most blocks that a majority has acked. Beyond the commit point, a backup may have
-    /// recorded them as committed (rule 17), and it shows them if it restarts.
-    acked_blocks: u64,
     /// The number of the last heartbeat. Backups echo the number, which shows that they were still
     /// in this view when that heartbeat arrived.
     round: u64,
@@ -53,7 +44,7 @@ pub(crate) struct Primary {
     /// When the view last committed something, or last had a good reason not to commit, such as
     /// being idle or halted.
     progressed_at: Instant,
-    /// Whether a majority has acked the starting log in this view.
+    /// Whether a majority has acked the starting log in this view, and recorded it as committed.
     pub established: bool,
 }
 
@@ -71,7 +62,7 @@ struct Peer {
     /// The latest heartbeat round that the backup has answered while it was not suspect.
     confirmed_round: u64,
     /// The most blocks that the backup has ever acked in this view. Unlike the backup's entry in
-    /// `ack_tracker`, this is kept when the backup restarts.
+    /// `commits`, this is kept when the backup restarts.
     acked: u64,
 }
 
@@ -82,8 +73,7 @@ struct WaitingRead {
     read: ReadId,
     /// The first round of heartbeats that began after the request arrived.
     round: u64,
-    /// How many blocks a backup may already have committed when the request arrived: those of
-    /// [`Primary::last_broadcast_ack`], or [`Primary::acked_blocks`].
+    /// How many blocks a backup may already have recorded as committed when the request arrived.
     blocks: u64,
 }
 
@@ -118,13 +108,10 @@ impl Primary {
             view,
             start,
             commit,
-            commit_limit: None,
             counted,
             peers: [peer; ReplicaId::LIMIT as usize],
-            ack_tracker: AckTracker::default(),
+            commits: CommitTracker::new(common.quorums, start),
             quorum_rtt: QuorumRtt::new(common),
-            last_broadcast_ack: Head::GENESIS,
-            acked_blocks: 0,
             round: 0,
             round_began: common.now,
             isolated: false,
@@ -155,7 +142,7 @@ impl Primary {
             Progress::Suspect { boot, round } => {
                 peer.counts = self.counted.contains(&boot);
                 peer.answered = peer.answered.max(round);
-                self.ack_tracker.forget(from);
+                self.commits.forget_ack(from);
             }
             Progress::CaughtUp { round, ack } => {
                 peer.counts = true;
@@ -163,7 +150,7 @@ impl Primary {
                 peer.confirmed_round = peer.confirmed_round.max(round);
                 if let Some(ack) = ack {
                     peer.acked = peer.acked.max(ack.blocks);
-                    self.ack_tracker.record(from, ack);
+                    self.commits.on_ack(from, ack);
                 }
             }
         }
@@ -180,7 +167,7 @@ impl Primary {
             asker,
             read,
             round: self.round + 1,
-            blocks: self.last_broadcast_ack.blocks.max(self.acked_blocks),
+            blocks: self.acked_blocks(),
         });
     }
 
@@ -196,7 +183,7 @@ impl Primary {
         // confirm a read.
         let caught_up = self
             .reachable(common)
-            .filter(|&(id, _)| self.ack_tracker.of(id).is_some())
+            .filter(|&(id, _)| self.commits.ack_of(id).is_some())
             .count()
             + 1;
         let is_idle = self.established && common.caught_up && head == self.commit;
@@ -243,7 +230,7 @@ impl Primary {
                 },
             );
         }
-        self.share_ack(common);
+        self.time_round(common);
         self.grant_reads(common, log_state);
         Ok(())
     }
@@ -259,7 +246,7 @@ impl Primary {
             "a view is established before its starting log is committed"
         );
         assert!(
-            common.caught_up || self.ack_tracker.of(common.me).is_none(),
+            common.caught_up || self.commits.ack_of(common.me).is_none(),
             "a suspect primary counts its own ack"
         );
         assert!(
@@ -301,36 +288,18 @@ impl Primary {
             .collect()
     }
 
-    /// The highest head that a replica has acked in this view, since it last started.
-    pub fn ack_of(&self, replica: ReplicaId) -> Option<Head> {
-        self.ack_tracker.of(replica)
-    }
-
-    /// What a majority has acked, if that is beyond the commit point's limit.
-    pub fn held_commit(&self, common: &Common) -> Option<Head> {
-        let allowed = self.commit_limit?;
-        let acked = self.ack_tracker.majority_ack(common)?;
-        (acked.blocks > allowed.blocks && acked.blocks >= self.start.blocks).then_some(acked)
-    }
-
-    /// Commits what a majority has acked (rule 12). A replica acks only once it has installed this
-    /// view and has caught up since its last restart.
+    /// Commits what a majority has acked and then recorded.
     fn count_acks(&mut self, common: &mut Common, log_state: &LogState) {
         if let Some(own) = log_state.held_in(self.view).filter(|_| common.caught_up) {
-            self.ack_tracker.record(common.me, own);
+            self.commits.on_ack(common.me, own);
         }
-        let Some(mut head) = self.ack_tracker.majority_ack(common) else {
-            return;
-        };
+        let was_recording = self.acked_blocks() > self.commit.blocks;
+        self.commits.advance();
         // Recording a commit is a step of its own, so on slow disks it gets its own time.
-        if self.acked_blocks <= self.commit.blocks && head.blocks > self.commit.blocks {
+        if !was_recording && self.acked_blocks() > self.commit.blocks {
             self.progressed_at = common.now;
         }
-        self.acked_blocks = self.acked_blocks.max(head.blocks);
-        if let Some(limit) = self.commit_limit {
-            head = head.min(limit);
-        }
-        if head.blocks >= self.start.blocks
+        if let Some(head) = self.commits.committed()
             && (!self.established || head.blocks > self.commit.blocks)
         {
             self.established = true;
@@ -342,10 +311,12 @@ impl Primary {
         }
     }
 
-    /// Updates the measured round trip, and broadcasts the primary's own ack if the backups are far
-    /// away. Receiving the primary's ack tells the backups to exchange acks and find the commit
-    /// point themselves.
-    fn share_ack(&mut self, common: &mut Common) {
+    fn acked_blocks(&self) -> u64 {
+        self.commits.acked().map_or(0, |head| head.blocks)
+    }
+
+    /// Updates the measured round trip to a majority.
+    fn time_round(&mut self, common: &Common) {
         let confirmations = |round| {
             self.peers
                 .iter()
@@ -355,30 +326,13 @@ impl Primary {
         self.quorum_rtt.observe(common, |round| {
             confirmations(round) + 1 >= common.quorums.majority()
         });
-        let is_new =
-            |own: &Head| own.blocks > self.last_broadcast_ack.blocks.max(self.commit.blocks);
-        if let Some(head) = self.ack_tracker.of(common.me).filter(is_new)
-            && self.established
-            && self.commit_limit.is_none()
-            && self.quorum_rtt.is_far(common)
-        {
-            self.last_broadcast_ack = head;
-            common.broadcast(
-                common.peers(),
-                Message::Ack {
-                    view: self.view,
-                    head,
-                },
-            );
-        }
     }
 
     /// Answers requests for a read index with the commit point (rule 12).
     ///
     /// If a quorum was still in this view after a request arrived, no later view had committed
     /// anything by then. So the commit point covers every acknowledged write, with one exception:
-    /// distant backups count acks themselves, and may have committed and answered more than the
-    /// primary knows. So may a backup that has recorded a commit point and restarted. A request
+    /// a backup that has recorded a commit point and restarted may have applied more. A request
     /// therefore also waits until the primary has committed as far as any backup could have, or has
     /// shown that no backup is ahead of it.
     fn grant_reads(&mut self, common: &mut Common, log_state: &LogState) {
@@ -428,7 +382,7 @@ impl Primary {
         caught_up >= common.quorums.witnesses() && answered >= common.quorums.majority()
     }
 
-    /// Whether a backup that counts acks itself may have committed more than the primary, by the
+    /// Whether a backup may have recorded a later commit point than the primary has, by the
     /// time that heartbeat `round` began.
     ///
     /// No backup can be ahead if every majority includes a backup that answered the round and had

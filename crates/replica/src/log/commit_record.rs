@@ -1,19 +1,10 @@
-//! Holds a commit back until the disks could tell it from a copy of the cluster (rule 17).
-//!
-//! A copy that runs at the cluster's own addresses is found out only by commit points: the real
-//! disks must say that they have committed something that the copy lacks. If the power failed before
-//! they did, a later view on one of the copy's disks would rightly outrank the payment.
-//!
-//! A copy can be made at any moment. So when a batch has its four acks, the primary asks the
-//! replicas to record that commit point in their superblocks, and commits once a majority has. That
-//! is one more round trip and one more flush for every batch.
+//! Carries out the second step of [the commit rule](mendlog_vsr::Node::acked): it has commit points
+//! recorded in the superblocks, and tells the primary's protocol which have been (rule 17).
 //!
 //! A point that is being recorded has its four acks, and so is truly committed. It is not applied
 //! until the primary says so, since a retry, a read or a feed would show it too. But a replica that
 //! restarts applies what its own superblock has recorded, and a new view applies what any one has.
 //! A replica shows nobody such a state until a read index covers it.
-
-use std::collections::VecDeque;
 
 use mendlog_base::{Head, Instant, ReplicaId, View};
 use mendlog_datadir::superblock::State;
@@ -27,14 +18,10 @@ use crate::message::Body;
 /// This replica's part in recording commit points, as the primary or as a backup.
 #[derive(Default)]
 pub(crate) struct CommitRecorder {
-    /// The view to which the next four fields belong.
+    /// The view to which the next two fields belong.
     view: Option<View>,
     /// The last commit point that the primary has asked to be recorded.
     asked: Head,
-    /// On the primary: the points that it has asked for, and that no majority has recorded yet.
-    awaited: VecDeque<Head>,
-    /// On the primary: the last point that a majority has recorded.
-    allowed: Head,
     /// When the primary next repeats its request.
     send_at: Instant,
     /// The furthest point that was asked for, and that this replica's log was seen to have.
@@ -133,7 +120,7 @@ impl CommitRecorder {
         }
     }
 
-    /// Sends whatever is due, and tells a primary how far it may commit. Returns whether the
+    /// Sends whatever is due, and tells a primary what has been recorded. Returns whether the
     /// protocol must be polled again.
     pub fn poll(&mut self, cx: &mut Context, node: &mut Node, log: &Log, durable: &State) -> bool {
         if !is_on(cx) {
@@ -143,9 +130,10 @@ impl CommitRecorder {
         match node.role_info() {
             RoleInfo::Primary { view, .. } => {
                 self.enter(view);
-                self.ask(cx, node, view, recorded(durable));
-                has_changed = node.set_commit_limit(Some(self.allowed));
-                self.confirmed = self.confirmed.max(self.allowed.blocks);
+                has_changed = self.pass_on_records(cx, node, recorded(durable));
+                self.ask(cx, node, view);
+                let confirmed = node.recorded().map_or(0, |head| head.blocks);
+                self.confirmed = self.confirmed.max(confirmed);
             }
             RoleInfo::Backup { view, primary, .. } => {
                 self.enter(view);
@@ -176,8 +164,6 @@ impl CommitRecorder {
     fn enter(&mut self, view: View) {
         if self.view.replace(view) != Some(view) {
             self.asked = Head::GENESIS;
-            self.awaited.clear();
-            self.allowed = Head::GENESIS;
             self.reported = None;
         }
     }
@@ -196,37 +182,27 @@ impl CommitRecorder {
         is_due
     }
 
-    /// On the primary, asks for what a majority has acked to be recorded, and finds how much has been.
-    fn ask(&mut self, cx: &mut Context, node: &Node, view: View, own: u64) {
-        if let Some(held) = node.held_commit()
-            && held.blocks > self.asked.blocks
-        {
-            self.asked = held;
-            self.awaited.push_back(held);
+    /// On the primary, asks for what a majority has acked to be recorded, until a majority has.
+    fn ask(&mut self, cx: &mut Context, node: &Node, view: View) {
+        let Some(commit) = node.acked() else { return };
+        if commit != self.asked {
+            self.asked = commit;
             self.send_at = cx.now;
         }
-        let recorded = self.recorded_by_majority(cx, node, own);
-        while let Some(point) = self.awaited.pop_front_if(|it| it.blocks <= recorded) {
-            self.allowed = point;
-        }
-        if !self.awaited.is_empty() && cx.due(self.send_at) {
+        if node.recorded() != Some(commit) && cx.due(self.send_at) {
             self.send_at = cx.now + cx.tuning.heartbeat;
-            let commit = self.asked;
             cx.broadcast(cx.peers(), Body::RecordCommit { view, commit });
         }
     }
 
-    /// How many blocks a majority of the view's replicas have recorded as committed.
-    fn recorded_by_majority(&self, cx: &Context, node: &Node, own: u64) -> u64 {
-        let mut recorded = [0; ReplicaId::LIMIT as usize];
-        for id in cx.peers().iter() {
-            if let Some(peer) = node.ack_of(id).and(self.peers[id.index()]) {
-                recorded[id.index()] = peer.recorded;
-            }
+    /// Tells the primary's protocol what each replica has recorded. Returns whether any of it is news.
+    fn pass_on_records(&self, cx: &Context, node: &mut Node, own: u64) -> bool {
+        let mut has_changed = node.set_recorded(cx.me, own);
+        for peer in cx.peers().iter() {
+            let blocks = self.peers[peer.index()].map_or(0, |it| it.recorded);
+            has_changed |= node.set_recorded(peer, blocks);
         }
-        recorded[cx.me.index()] = own;
-        recorded.sort_unstable();
-        recorded[recorded.len() - cx.quorums.majority()]
+        has_changed
     }
 }
 

@@ -1152,9 +1152,6 @@ impl Replica {
                 caught_up: self.node.backups_with(commit.blocks),
                 is_far: self.node.are_backups_far(),
             };
-            if self.node.backups_count() {
-                sequencer.tell_frontends(cx);
-            }
             self.relay_picker
                 .send(cx, &self.peers, backups_with, (view, commit), &batch);
             assert!(

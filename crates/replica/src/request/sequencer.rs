@@ -27,7 +27,7 @@ use super::late_posts::DoubtedTime;
 use super::rate_limits::RateLimits;
 use super::screening::{MIN_SCREENED_READS, Screening};
 use super::window::{Limits, ReplicationWindow};
-use super::{Answers, ByFrontend, Lookup, Origin, QueryScheduler, own_raise};
+use super::{Answers, Lookup, Origin, QueryScheduler, own_raise};
 use crate::apply::Applied;
 use crate::cluster::clock::{Clocks, Time};
 use crate::cluster::gossip::Peers;
@@ -38,7 +38,7 @@ use crate::config::{
 };
 use crate::context::Context;
 use crate::job::Finished;
-use crate::message::{Body, CallId};
+use crate::message::CallId;
 use crate::{Event, Founding, Lane, Overload, QueueStatus, Rejection, Unavailability};
 
 /// The writes at the primary of one view.
@@ -760,30 +760,6 @@ impl Sequencer {
         // Near the limit each entry adds little, so log one only when a transfer needs it.
         (date > allowed || until - allowed >= DATE_ALLOWANCE_MARGIN)
             .then_some(Control::AllowDates { until })
-    }
-
-    /// Tells the other frontends where their writes are in the batch that was sealed last.
-    pub fn tell_frontends(&self, cx: &mut Context) {
-        let (Some(inflight_batch), mut frontends) = (self.inflight.back(), ByFrontend::default())
-        else {
-            return;
-        };
-        for (nth, &origin) in (0..)
-            .zip(&inflight_batch.origins)
-            .filter(|(_, origin)| origin.replica != cx.me)
-        {
-            frontends.push(origin, (nth, origin.call));
-        }
-        for (replica, frontend, slots) in frontends.0 {
-            cx.send(
-                replica,
-                Body::BatchSlots {
-                    frontend,
-                    head: inflight_batch.head,
-                    slots,
-                },
-            );
-        }
     }
 
     /// Answers the requests in the batches that have been applied, and frees their room in the

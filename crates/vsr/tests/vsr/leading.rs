@@ -44,6 +44,16 @@ fn acks_for_another_view_commit_nothing() {
 }
 
 #[test]
+fn a_batch_commits_once_four_that_have_acked_in_the_view_have_recorded_it() {
+    let mut rig = Rig::primary();
+    rig.hold(OURS, head(6));
+    rig.only_acked_by([2, 3, 4], OURS, 6);
+
+    assert!(!rig.recorded_by([0, 1, 2, 3, 5]).has_committed(6));
+    assert!(rig.recorded_by([4]).has_committed(6));
+}
+
+#[test]
 fn a_view_is_established_once_its_starting_log_is_acked_and_its_primary_is_caught_up() {
     let established = |rig: &Rig| {
         matches!(

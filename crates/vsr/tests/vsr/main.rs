@@ -253,7 +253,26 @@ impl Rig {
         self.promised(OURS, &report).confirmations(OURS, &report)
     }
 
+    /// Has some peers ack, and every replica then record whatever a majority has acked.
     fn acked_by<const N: usize>(&mut self, peers: [u8; N], view: View, blocks: u64) -> &mut Self {
+        self.only_acked_by(peers, view, blocks).recorded_by(0..6)
+    }
+
+    fn recorded_by(&mut self, replicas: impl IntoIterator<Item = u8>) -> &mut Self {
+        let blocks = self.node.acked().map_or(0, |it| it.blocks);
+        for replica in replicas {
+            self.node.set_recorded(ReplicaId(replica), blocks);
+        }
+        self.poll();
+        self
+    }
+
+    fn only_acked_by<const N: usize>(
+        &mut self,
+        peers: [u8; N],
+        view: View,
+        blocks: u64,
+    ) -> &mut Self {
         let progress = Progress::CaughtUp {
             round: 0,
             ack: Some(head(blocks)),
