@@ -40,7 +40,7 @@ pub enum Reason {
     /// The candidate's log is so far behind the commit point that a more up-to-date replica should
     /// lead.
     TooFarBehind,
-    /// A voter has committed a log that differs from the chosen one.
+    /// A voter has committed a log that differs from the chosen one, or no log is sure to be right.
     ForkedLog,
 }
 
@@ -108,7 +108,7 @@ impl Reason {
             ),
             Self::ReportChanged => ("report_changed", "a replica changed its report"),
             Self::TooFarBehind => ("too_far_behind", "its log is too far behind the others'"),
-            Self::ForkedLog => ("forked_log", "a replica has committed a different log"),
+            Self::ForkedLog => ("forked_log", "the replicas' logs differ, or are in doubt"),
         }
     }
 }

@@ -110,11 +110,19 @@ impl Candidacy {
         self.accepted = None;
     }
 
-    /// The latest stalemate, unless one of the processes that took part in it has gone since.
+    /// The latest stalemate, unless one of the processes that took part in it has since gone, or
+    /// has installed a view.
     pub fn stalemate(&self, cx: &Context) -> Option<&Stalemate> {
         let is_as_reported = |witness: &Witness| {
             let boot = witness.report.boot;
             let heard = self.gossiping[witness.replica.index()];
+            let testimony = self.testimonies[witness.replica.index()].as_ref();
+            if let Some(now) = testimony.map(|it| it.0.report)
+                && now.boot == boot
+                && now.log_view > witness.report.log_view
+            {
+                return false;
+            }
             witness.part == Part::Departed
                 || boot == cx.boot
                 || heard.is_some_and(|it| it.boot == boot && is_recent(cx, it.last_heard_at))

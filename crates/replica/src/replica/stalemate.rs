@@ -1,7 +1,7 @@
 //! Tells the operator why no log can be chosen for a view, and what ends the wait.
 //! `docs/operations.md` quotes these messages.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use mendlog_base::{Head, ReplicaId, ReplicaSet};
 use mendlog_vsr::{Cause, Part, Report, Stalemate, TrustLevel, Witness};
@@ -91,9 +91,9 @@ fn list_logs(witnesses: &[Witness]) -> String {
         let mut log = match report.trust_level {
             TrustLevel::Empty if head.blocks == 0 => "empty".to_string(),
             _ => format!(
-                "view {log_view}, log {}, last entry at Unix time {}",
+                "view {log_view}, log {}, last entry at {}",
                 log_name(head),
-                Duration::from_nanos(head.time.0).as_secs()
+                humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_nanos(head.time.0))
             ),
         };
         if part == Part::Departed {

@@ -4,7 +4,7 @@ use mendlog_replica::{Call, Reply, Wait, WaitKind};
 
 use super::Cluster;
 use crate::check::{Guarantee, ensure};
-use crate::{DiskCondition, millis};
+use crate::{DiskCondition, millis, seconds};
 
 impl Cluster {
     /// A running replica that has a wait of this kind, and that wait.
@@ -80,6 +80,12 @@ impl Cluster {
             return;
         }
         self.operator.due = now + millis(500);
+        let unsound = self
+            .world
+            .those(|it| it.condition != DiskCondition::default());
+        if !unsound.is_empty() {
+            self.operator.unsound_at = Some(now);
+        }
         for replica in self.running().iter() {
             let wait = self.status(replica.0).wait;
             if let Some(wait) = wait.filter(|it| self.operator.kinds.contains(&it.decision.kind)) {
@@ -93,11 +99,11 @@ impl Cluster {
 
     /// Checks that a doubt about the log has a cause, so that the operator hides no needless wait.
     fn check_doubt(&self, wait: &Wait) {
-        let unsound = self
-            .world
-            .those(|it| it.condition != DiskCondition::default());
+        // A status can lag behind the view that has ended its wait.
+        let is_recent = |at| self.world.now() - at < seconds(5);
         ensure!(
-            !unsound.is_empty() || wait.doubt.contains("have lost their last blocks"),
+            self.operator.unsound_at.is_some_and(is_recent)
+                || wait.doubt.contains("have lost their last blocks"),
             Guarantee::Live,
             "no disk is old or empty, and yet {wait}"
         );
@@ -109,6 +115,8 @@ impl Cluster {
 pub(super) struct Operator {
     kinds: Vec<WaitKind>,
     due: std::time::Duration,
+    /// When some disk was last seen to be old or empty.
+    unsound_at: Option<std::time::Duration>,
 }
 
 impl Operator {

@@ -82,6 +82,7 @@ pub fn simulate_fork(seed: u64, replicas: u8, trace: Trace) -> Coverage {
         cluster.roll_back(victim, &disk);
     }
     if rng.one_in(3) {
+        cluster.always_end_waits(WaitKind::Store);
         for bucket in &cluster.world.buckets {
             bucket.service().outage = Some(OutageCause::Refused);
         }
