@@ -128,6 +128,18 @@ tests:
           - {labels: '{alertname="MendlogReplicaCutOff"}', value: 1}
           - {labels: '{alertname="MendlogReplicaNotReady"}', value: 1}
 
+  - name: A cold start that waits
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
+      - {series: 'mendlog_waiting{cluster="h",replica="0"}', values: 0 1x29}
+      - {series: 'mendlog_waiting{cluster="h",replica="1"}', values: 0x30}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="MendlogWaitsForOperator"}', value: 1}
+
   - name: An entry with no intact copy
     interval: 1m
     input_series:

@@ -11,6 +11,14 @@ groups:
           summary: "No replica of {{ $labels.cluster }} is ready. Their /readyz says why."
           runbook: docs/operations.md#when-writes-are-refused
 
+      - alert: MendlogWaitsForOperator
+        expr: max by (cluster) (mendlog_waiting) == 1
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.cluster }} has started, and serves nothing because something is in doubt. `mendlog status` names the command that ends the wait."
+          runbook: docs/operations.md#a-start-that-waits
+
       - alert: MendlogUnreachable
         expr: absent(up{job="mendlog"} == 1)
         for: 10s

@@ -31,8 +31,9 @@ use mendlog_vsr::{self as vsr, BootId, HardState, Progress, ReadId, Report, Trus
 
 use crate::levels::LevelClaim;
 use crate::message::{
-    Alarms, Announcement, ArchiveGossip, Blocks, Body, BucketGossip, CallId, Claim, ClockSample,
-    CommitHash, Fact, Finding, Gossip, LogEnd, Ping, RequestBlocks, TreeRoot, WantedTimeouts,
+    Alarms, Announcement, ArchiveGossip, Blocks, Body, BucketGossip, CallId, Claim, Clearance,
+    ClockSample, CommitHash, ElectionId, Fact, Finding, Gossip, LogEnd, Ping, RequestBlocks,
+    TreeRoot, Verdict, WantedTimeouts,
 };
 use crate::{Cluster, Founding, Message, Rejection, Role};
 
@@ -851,6 +852,26 @@ fn bodies() -> Vec<Body> {
         },
         Body::CommitRecorded { blocks: 1 },
         Body::ServingSince { view: VIEW },
+        Body::Clearance {
+            changes: 1,
+            account: Box::new(Clearance {
+                election: Some(ElectionId {
+                    view: VIEW,
+                    voters: 2,
+                }),
+                is_cleared: true,
+                has_served: false,
+                revocations: 3,
+                halted_at: Some(4),
+                are_disks_accepted: true,
+                stores: vec![
+                    ("a".into(), Verdict::Agrees(BucketId(5))),
+                    ("b".into(), Verdict::Contradicts(None)),
+                ],
+                waived: vec!["c".into()],
+                owed: vec!["d".into()],
+            }),
+        },
     ];
     bodies.extend(protocol_messages().into_iter().map(Body::Protocol));
     bodies

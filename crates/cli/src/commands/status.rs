@@ -226,6 +226,7 @@ fn describe(reports: &[Report]) -> String {
     [table]
         .into_iter()
         .chain(remarks)
+        .chain(rehearsal(reports))
         .chain(archive_lines(reports))
         .chain(disk_forecast(reports))
         .chain(versions(reports))
@@ -373,6 +374,19 @@ fn archive_lines(reports: &[Report]) -> Vec<String> {
         ));
     }
     lines
+}
+
+/// A line that says so, if the cluster was restored as a rehearsal.
+fn rehearsal(reports: &[Report]) -> Option<String> {
+    let mut statuses = reports.iter().flat_map(|report| &report.status);
+    let is_rehearsal = statuses.any(|it| {
+        it.founding
+            .parse()
+            .is_ok_and(mendlog_replica::Founding::is_rehearsal)
+    });
+    is_rehearsal.then(|| {
+        "This is a rehearsal: it writes to no store, and no restore will keep its entries".into()
+    })
 }
 
 /// A line that says when the first disk will be full, if any is filling.

@@ -7,6 +7,7 @@ mod attacks;
 mod bench;
 mod certificates;
 mod cluster;
+mod cold_start;
 mod console;
 mod curl;
 mod denials;

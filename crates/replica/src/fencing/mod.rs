@@ -151,13 +151,13 @@ impl Fencing {
     }
 
     /// That entry, if it is due. `time` must be no later than its timestamp. Below the level that
-    /// has `AcceptDisks`, accepting the loss of no epochs stands for it.
+    /// has `AcceptDisks`, an `Archived` entry for no epochs stands for it.
     pub fn acceptance(&self, level: Level, time: Timestamp) -> Option<Control> {
         let control = Control::AcceptDisks { before: time };
         self.is_acceptance_due()
             .then_some(match level >= control.level() {
                 true => control,
-                false => Control::AcceptArchiveLoss { epochs: 0 },
+                false => Control::Archived { epochs: 0 },
             })
     }
 }

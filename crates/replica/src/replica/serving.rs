@@ -87,6 +87,7 @@ impl Replica {
         }
         if self.fencing.is_revoked() && self.sequencer.is_some() {
             self.node.resign(crate::Reason::ForkedLog);
+            self.run_protocol_effects();
             self.cx.wake = self.cx.now;
         }
         let facts = self.fencing.uncleared_start().map(|start| StartFacts {

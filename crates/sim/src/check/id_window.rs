@@ -87,6 +87,7 @@ impl WindowModel {
                 self.policy = Some(new);
                 log.len() == 1 || new.seconds >= policy.seconds && new.entries >= policy.entries
             }
+            (Control::AcceptDisks { before }, Outcome::Accepted) => before <= entry.time,
             (Control::AllowDates { until }, Outcome::Accepted) => {
                 self.allowed = self.allowed.max(until);
                 until <= entry.time + seconds(24 * 3600)

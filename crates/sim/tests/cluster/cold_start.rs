@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_archive::{MemoryBucket, OutageCause};
-use mendlog_base::Position;
+use mendlog_base::{Level, Position};
 use mendlog_ledger::{AccountId, Caller, Control, Operation};
 use mendlog_offline::restore::{History, Plan, Sequential, Settings};
 use mendlog_replica::{Call, Decision, Rejection, Reply, StopReason, Unavailability, WaitKind};
@@ -284,6 +284,8 @@ fn the_halt_on_old_disks_outlasts_restarts_and_the_store_and_ends_by_a_logged_de
 fn accepting_the_disks_once_does_not_hide_that_they_are_old_again() {
     let accepted = || {
         let mut cluster = rolled_back();
+        // Let the time pass in which the store's later entries were written.
+        cluster.run_for(seconds(5));
         cluster
             .start(ALL)
             .end_wait(WaitKind::OldDisks)
@@ -782,4 +784,72 @@ fn old_disks_stay_halted_if_the_first_voters_reach_the_store_after_a_second_view
     cluster.start([primary]).run_for(seconds(60));
 
     assert_eq!(time_until_served(&mut cluster, &ALL, seconds(1)), None);
+}
+
+/// A running cluster with an archive, on the previous release.
+fn before_the_upgrade() -> Cluster {
+    let mut cluster = Cluster::formatted(Setup {
+        buckets: 1,
+        ..Setup::of(6)
+    });
+    cluster
+        .install(ALL, Level::SAFEGUARDS)
+        .start(ALL)
+        .assert_serves()
+        .assert_archived();
+    cluster
+}
+
+#[test]
+fn an_upgrade_and_a_roll_back_wait_for_no_store() {
+    let mut cluster = before_the_upgrade();
+    cluster.bucket(0).service().hangs_for = replicas(ALL);
+    for level in [Level::NEWEST, Level::SAFEGUARDS] {
+        for replica in ALL {
+            cluster
+                .stop([replica])
+                .install([replica], level)
+                .assert_serves();
+            cluster
+                .start([replica])
+                .assert_served_by([replica])
+                .assert_converges();
+        }
+    }
+}
+
+#[test]
+fn before_the_raise_an_empty_store_is_no_answer_and_accepting_old_disks_is_logged() {
+    let upgraded = || {
+        let mut cluster = before_the_upgrade();
+        cluster.crash(ALL).install([A, B, C, D, E], Level::NEWEST);
+        cluster
+    };
+    let five = [A, B, C, D, E];
+    let mut later = upgraded();
+    let objects = later
+        .start(five)
+        .assert_serves()
+        .assert_archived()
+        .bucket(0)
+        .remove("");
+    let mut cluster = upgraded();
+    cluster.bucket(0).remove("");
+    let end = cluster
+        .start(five)
+        .assert_waits(WaitKind::Store)
+        .status(A)
+        .commit;
+    cluster
+        .bucket(0)
+        .objects
+        .with_objects(|it| it.extend(objects));
+
+    cluster
+        .assert_waits(WaitKind::OldDisks)
+        .end_wait(WaitKind::OldDisks);
+
+    let status = cluster.run_for(seconds(1)).status(A);
+    assert_eq!((status.level, status.commit), (Level::SAFEGUARDS, end + 1));
+    cluster.assert_serves();
 }

@@ -175,7 +175,7 @@ fn disks_that_missed_a_restore_are_not_revived_by_salvaging_them() {
         restore_elsewhere(&mut cluster);
         salvage_without_the_archive(&mut cluster, Target::End);
 
-        cluster.start(ALL).waive_stores().run_for(seconds(7));
+        cluster.start(ALL).run_for(seconds(7));
         assert!(
             is_superseded(&cluster, A),
             "a second restored cluster runs beside the first"
@@ -325,8 +325,12 @@ fn disks_that_missed_a_restore_are_not_revived_by_recovering_them() {
         let mut cluster = with_bucket();
         cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
         for _ in 1..recoveries {
-            cluster.crash(ALL).recover(ALL);
-            cluster.start(ALL).assert_serves();
+            let plan = cluster.crash(ALL).recover(ALL);
+            cluster
+                .start(ALL)
+                .waive_stores()
+                .open(&plan)
+                .assert_serves();
         }
         cluster.crash(ALL).bucket(0).heal();
         restore_elsewhere(&mut cluster);
@@ -367,13 +371,14 @@ fn a_recovery_that_gives_up_entries_does_not_hide_that_its_disks_were_replaced()
     for is_store_down_at_first in [false, true] {
         let mut cluster = with_bucket();
         cluster.crash(ALL).wipe([C, D, E, F]);
-        recover_without_the_archive(&mut cluster);
+        let plan = recover_without_the_archive(&mut cluster);
         restore_elsewhere(&mut cluster);
         if is_store_down_at_first {
             cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
             cluster
                 .start(ALL)
                 .waive_stores()
+                .open(&plan)
                 .assert_serves()
                 .assert_converges();
             cluster.crash(ALL).bucket(0).heal();
@@ -401,16 +406,17 @@ fn a_recovery_that_reads_the_archive_refuses_disks_that_were_replaced() {
 /// Replaces the cluster, recovers its disks several times while the store is down, and asserts that
 /// they stop once it is back.
 fn assert_stops_after_recoveries(mut cluster: Cluster, recoveries: u8) {
-    recover_without_the_archive(cluster.crash(ALL).wipe([C, D, E, F]));
+    let mut plan = recover_without_the_archive(cluster.crash(ALL).wipe([C, D, E, F]));
     restore_elsewhere(&mut cluster);
     cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
     for _ in 1..recoveries {
         cluster
             .start(ALL)
             .waive_stores()
+            .open(&plan)
             .assert_serves()
             .assert_converges();
-        cluster.crash(ALL).recover(ALL);
+        plan = cluster.crash(ALL).recover(ALL);
     }
 
     cluster.bucket(0).heal();

@@ -1,0 +1,198 @@
+//! Tests of what a start of the whole cluster waits for, and of what a start with TLS requires.
+
+use std::fs;
+
+use mendlog_client::api::Wait;
+
+use crate::cluster::{Cluster, NAME, Ran, eventually};
+use crate::load::open_accounts;
+use crate::mistakes::contents;
+
+const PAY: &str = "pay --from 1 --to 2 --amount 7";
+
+/// A stopped cluster of three whose store, the directory `store`, has all of its log.
+async fn stopped() -> Cluster {
+    let mut cluster = Cluster::formatted(3);
+    let store = cluster.root().join("store");
+    cluster.add_flags([format!("--archive=file://{}", store.display())]);
+    cluster.start(0..3).settle().await;
+    open_accounts(&cluster.client()).await;
+    pay_and_stop(&mut cluster).await;
+    cluster
+}
+
+async fn pay_and_stop(cluster: &mut Cluster) {
+    cluster.run(PAY).assert_ok();
+    let primary = cluster.settle().await;
+    eventually(async || {
+        let status = cluster.replica(primary).status().await.unwrap();
+        let is_archived = status.archive.uploaded_position >= status.commit_position;
+        is_archived.then_some(()).ok_or(format!("{status:?}"))
+    })
+    .await;
+    cluster.kill(0..3);
+}
+
+/// Returns the wait once replica 0 reports one of this kind, and checks that nothing is served.
+async fn assert_waits(cluster: &Cluster, kind: &str) -> Wait {
+    let wait = eventually(async || {
+        let status = cluster
+            .replica(0)
+            .status()
+            .await
+            .map_err(|it| it.to_string())?;
+        let wait = status.wait.as_option().filter(|it| it.kind == kind);
+        wait.cloned().ok_or(format!("{status:?}"))
+    })
+    .await;
+    cluster.run("log --deadline 1s").assert_fails(5, "");
+    cluster.run("status --wait 0s").assert_fails(5, "not safe");
+    assert!(
+        cluster
+            .replica(0)
+            .status()
+            .await
+            .unwrap()
+            .trouble
+            .contains(&wait.command)
+    );
+    wait
+}
+
+fn run_named_command(cluster: &Cluster, wait: &Wait) {
+    let command = wait.command.strip_prefix("mendlog ").unwrap();
+    cluster.run(&command.replace('\'', "")).assert_ok();
+}
+
+#[tokio::test]
+async fn a_cold_start_waits_for_an_unmounted_store_until_it_is_back_or_waived() {
+    let mut cluster = stopped().await;
+    let [store, away] = ["store", "away"].map(|it| cluster.root().join(it));
+    fs::rename(&store, &away).unwrap();
+
+    let wait = assert_waits(cluster.start(0..3), "store").await;
+
+    assert!(wait.doubt.contains("is empty"), "{wait:?}");
+    cluster
+        .run("waive-store file:///other")
+        .assert_fails(1, &wait.command);
+    fs::remove_dir_all(&store).ok();
+    fs::rename(&away, &store).unwrap();
+    cluster.run(PAY).assert_ok();
+
+    cluster.kill(0..3);
+    fs::rename(&store, &away).unwrap();
+    let wait = assert_waits(cluster.start(0..3), "store").await;
+    run_named_command(&cluster, &wait);
+    cluster.run(PAY).assert_ok();
+}
+
+#[tokio::test]
+async fn old_disks_stay_halted_through_a_rolling_restart_until_they_are_accepted() {
+    let mut cluster = stopped().await;
+    let root = cluster.root().to_owned();
+    let snapshot = |replica: usize| root.join(format!("snapshot-{replica}"));
+    for replica in 0..3 {
+        let mut copy = std::process::Command::new("cp");
+        copy.arg("-a")
+            .args([cluster.data(replica), snapshot(replica)]);
+        assert!(copy.status().unwrap().success());
+    }
+    pay_and_stop(cluster.start(0..3)).await;
+    for replica in 0..3 {
+        fs::remove_dir_all(cluster.data(replica)).unwrap();
+        fs::rename(snapshot(replica), cluster.data(replica)).unwrap();
+    }
+    let wait = assert_waits(cluster.start(0..3), "old_disks").await;
+    for replica in 0..3 {
+        assert_waits(cluster.stop([replica]).start([replica]), "old_disks").await;
+    }
+
+    run_named_command(&cluster, &wait);
+
+    cluster.run(PAY).assert_ok();
+    let log = cluster.run("log").assert_ok();
+    assert!(log.contains("accepted the disks"), "{log}");
+    cluster.kill(0..3).start(0..3).run(PAY).assert_ok();
+}
+
+#[tokio::test]
+async fn a_start_with_tls_needs_an_archive_or_a_flag_and_a_founding_file_off_the_disk() {
+    let cluster = Cluster::certified(1);
+    let start = || cluster.start_command(0);
+    let with_file = |path| Ran::of(start().arg("--founding-file").arg(path));
+
+    Ran::of(start().env_remove("MENDLOG_ALLOW_NO_ARCHIVE")).assert_fails(2, "--allow-no-archive");
+    with_file(cluster.data(0).join("founding")).assert_fails(2, "inside --data");
+    with_file(cluster.root().join("absent/founding")).assert_fails(2, "cannot be created");
+    with_file(cluster.root().join("certs/ca.pem")).assert_fails(2, "does not name a founding");
+}
+
+/// A cluster with TLS whose replicas have all written their founding files, and are stopped.
+async fn founded_with_tls(replicas: usize) -> Cluster {
+    let mut cluster = Cluster::secure(replicas).await;
+    let founding = cluster.replica(0).status().await.unwrap().founding;
+    for replica in cluster.all() {
+        let file = cluster
+            .root()
+            .join(format!("certs/replica-{replica}.founding"));
+        let text =
+            eventually(async || fs::read_to_string(&file).map_err(|it| it.to_string())).await;
+        assert_eq!(text.trim(), founding);
+    }
+    cluster.kill(cluster.all());
+    cluster
+}
+
+#[tokio::test]
+async fn with_tls_foreign_disks_neither_serve_nor_recruit() {
+    let (trial, mut cluster) = tokio::join!(founded_with_tls(3), founded_with_tls(3));
+    for replica in 0..3 {
+        fs::remove_dir_all(cluster.data(replica)).unwrap();
+    }
+    for replica in 0..2 {
+        fs::rename(trial.data(replica), cluster.data(replica)).unwrap();
+        let before = contents(&cluster.data(replica));
+        Ran::of(&mut cluster.start_command(replica)).assert_fails(1, "founding file");
+        assert!(before == contents(&cluster.data(replica)));
+        fs::remove_file(
+            cluster
+                .root()
+                .join(format!("certs/replica-{replica}.founding")),
+        )
+        .unwrap();
+    }
+
+    // Two machines have lost their files as well, and run the other ledger.
+    cluster.start(0..2).settle().await;
+
+    Ran::of(&mut cluster.start_command(2)).assert_fails(1, "another cluster with the same name");
+}
+
+#[tokio::test]
+async fn with_tls_formatting_every_disk_founds_no_second_ledger() {
+    let mut cluster = founded_with_tls(1).await;
+    fs::remove_dir_all(cluster.data(0)).unwrap();
+    cluster
+        .run(&format!(
+            "format --data 0 --cluster {NAME} --replica 0 --replicas 1"
+        ))
+        .assert_ok();
+
+    cluster.start([0]);
+
+    eventually(async || {
+        let status = cluster
+            .replica(0)
+            .status()
+            .await
+            .map_err(|it| it.to_string())?;
+        assert_eq!(status.founding, "");
+        status
+            .trouble
+            .contains("founding file")
+            .then_some(())
+            .ok_or(status.trouble)
+    })
+    .await;
+}
