@@ -270,7 +270,7 @@ class Scenario:
 
 def moved_money(entry: dict[str, Any]) -> bool:
     kind = (entry.get("transfer") or {}).get("kind")
-    return entry["outcome"] == "accepted" and kind in ("immediate", "post", "return")
+    return entry.get("outcome") == "accepted" and kind in ("immediate", "post", "return")
 
 
 def run_vectors(runner: Runner) -> None:
