@@ -46,6 +46,7 @@ Wrong guesses, each caught by an existing test:
 | **`DropStore` is a request, and the primary logs its progress** | Chosen |
 
 At first a store that was missing from the settings stopped pruning until the drop had ended. With a dead store the disks would fill long before that, so pruning resumes once the drop has been asked for.
+At first the last store could never be dropped. That broke running a restored ledger without an archive, so it may now go if no replica has pruned anything.
 A new store is recorded only when no peer in reach lacks it. Otherwise the replicas that had yet to be restarted would warn, and `status --wait` would hold up the restart that adds it.
 
 ## Unreadable objects

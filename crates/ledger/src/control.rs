@@ -54,7 +54,7 @@ pub enum Control {
         before: Timestamp,
     },
     /// Asks the cluster to read its other stores back, and to drop this one if they are whole. It
-    /// is refused if the log records no such store, or no other store is in use.
+    /// is refused if the log records no such store.
     DropStore {
         /// The store.
         name: StoreName,

@@ -199,11 +199,9 @@ impl StoreSet {
         true
     }
 
-    /// Begins or cancels a drop. The last store in use cannot be dropped.
+    /// Begins or cancels a drop.
     pub(crate) fn drop_store(&mut self, name: StoreName, cancel: bool) -> bool {
-        let is_other = |it: &StoreRecord| it.name != name && it.state == StoreState::InUse;
-        let leaves_one = cancel || self.records.iter().any(is_other);
-        if !leaves_one || self.records.iter().all(|it| it.name != name) {
+        if self.records.iter().all(|it| it.name != name) {
             return false;
         }
         let mut has_changed = false;

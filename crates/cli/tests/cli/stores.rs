@@ -49,7 +49,7 @@ async fn dropping_a_store_first_mends_the_one_that_stays() {
     verify().assert_ok();
     cluster
         .run(&format!("archive drop {stays}"))
-        .assert_fails(2, "the only store");
+        .assert_fails(1, "the only store");
     cluster
         .run(&format!("archive drop {goes} --cancel"))
         .assert_ok();

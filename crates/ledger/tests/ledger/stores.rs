@@ -60,11 +60,10 @@ fn long_urls_get_distinct_names_that_can_be_typed_and_logged() {
 }
 
 #[test]
-fn neither_the_last_store_nor_an_unknown_one_can_be_dropped() {
+fn a_drop_must_name_a_recorded_store_and_does_not_itself_remove_it() {
     let mut set = two_stores();
     assert!(!set.apply(&drop_store("c", false)));
     assert!(set.apply(&drop_store("a", false)));
-    assert!(!set.apply(&drop_store("b", false)));
     assert!(!set.apply(&change(&set, 0, None)));
     assert_eq!(set.required().count(), 2);
 }

@@ -289,7 +289,7 @@ impl Archiver {
             .iter()
             .map(Target::verified_epochs)
             .min()
-            .filter(|_| self.recorded.absent().is_none())
+            .filter(|_| !self.recorded.forbids_pruning())
             .unwrap_or(0)
     }
 
@@ -481,8 +481,10 @@ impl Archiver {
             .map(|it| it.stats().level);
         let may_log =
             replica.is_trusted && replica.primary == Some(cx.me) && level >= Some(Level::FINALITY);
-        self.store_change = (self.connected.as_mut())
-            .and_then(|it| self.recorded.next_change(cx, replica, &mut it.targets))
+        let targets = self.connected.as_mut().map(|it| &mut it.targets[..]);
+        self.store_change = self
+            .recorded
+            .next_change(cx, replica, targets.unwrap_or_default())
             .filter(|_| may_log);
 
         let absent = self.recorded.absent().map(|name| {

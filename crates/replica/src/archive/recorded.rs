@@ -68,6 +68,16 @@ impl Recorded {
         absent.nth(self.unidentified).map(|it| it.name)
     }
 
+    /// Whether history must stay on the disk, because a store in use is absent, or none will be left.
+    pub fn forbids_pruning(&self) -> bool {
+        self.absent().is_some() || self.in_use() == 0 && !self.records().is_empty()
+    }
+
+    fn in_use(&self) -> usize {
+        let records = self.records().iter();
+        records.filter(|it| it.state == StoreState::InUse).count()
+    }
+
     /// The records that describe none of this replica's buckets.
     fn unpaired(&self) -> impl Iterator<Item = &StoreRecord> {
         let records = self.records().iter().enumerate();
@@ -171,9 +181,10 @@ impl Recorded {
             finished += usize::from(is_finished);
         }
         let (index, epoch) = dropping?;
-        let records = self.records().iter();
-        let staying = records.filter(|it| it.state == StoreState::InUse).count();
-        let state = if finished == staying {
+        let staying = self.in_use();
+        let state = if staying == 0 {
+            fate_of_last_store(cx, replica)?
+        } else if finished == staying {
             StoreState::Dropped
         } else {
             let proven_epochs = (proven == staying).then_some(epoch + 1)?;
@@ -201,6 +212,17 @@ impl Recorded {
     fn with_id(&self, id: BucketId) -> usize {
         self.records().iter().filter(|it| it.id == id.0).count()
     }
+}
+
+/// What becomes of a store that is being dropped while no other is in use. Only the disks can take
+/// its place, so every replica must say that it has pruned nothing.
+fn fate_of_last_store(cx: &Context, replica: ReplicaContext) -> Option<StoreState> {
+    let mut peers = replica.peers.gossip(cx);
+    let hears_all = peers.clone().count() == cx.peers().len();
+    if super::pruned_epochs(cx) > 0 || peers.any(|it| it.1.pruned_epochs > 0) {
+        return Some(StoreState::InUse);
+    }
+    hears_all.then_some(StoreState::Dropped)
 }
 
 /// How many of a peer's buckets may have this ID, counting those whose IDs it does not know.

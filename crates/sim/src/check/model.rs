@@ -592,9 +592,8 @@ impl Money {
     }
 
     fn drop_store(&mut self, name: StoreName, cancel: bool) -> Outcome {
-        let leaves_one = cancel || self.stores.iter().any(|it| it.0 != name && it.1);
         match self.stores.iter_mut().find(|it| it.0 == name) {
-            Some((_, is_in_use)) if leaves_one => *is_in_use = cancel,
+            Some((_, is_in_use)) => *is_in_use = cancel,
             _ => return Outcome::NotPermitted,
         }
         Outcome::Accepted

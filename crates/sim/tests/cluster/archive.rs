@@ -844,6 +844,11 @@ fn the_operator_can_accept_the_loss_of_archived_entries() {
                 cluster.archive_status(A).archived_epochs > archived
             });
         assert_eq!(read_entry(&mut cluster, x), Err(Rejection::DataLoss));
+        // A cold start waits for an emptied store until the log has its new ID.
+        cluster.run_until("the stores count as whole", |cluster| {
+            let buckets = cluster.archive_status(A).buckets;
+            buckets.iter().all(|it| it.health.label() == "healthy")
+        });
         cluster.reboot(ALL).assert_serves().scrub(C);
         assert_eq!(pay_once(cluster.run_for(seconds(20))), Ok(()));
     }

@@ -753,7 +753,8 @@ fn the_operator_can_recompute_an_archived_table_that_is_lost() {
 
 #[test]
 fn a_lost_archived_index_is_recomputed_without_the_operator() {
-    for (buckets, table) in [(1, "/segment-00000000-"), (2, "/epoch-00000000-")] {
+    // The payment is in the second segment, after the accounts and the record of the store.
+    for (buckets, table) in [(1, "/segment-00000001-"), (2, "/epoch-00000000-")] {
         let (mut cluster, paid) = pruned(buckets);
         cluster.forbid_last_resorts();
         cluster.reboot(ALL).assert_archived();

@@ -448,9 +448,10 @@ fn a_restore_stops_the_old_cluster_and_a_rehearsal_does_not() {
 }
 
 #[test]
-fn a_rehearsal_that_wrote_to_the_archive_is_not_taken_for_the_ledger() {
+fn a_running_rehearsal_writes_nothing_and_is_not_taken_for_the_ledger() {
     let mut cluster = with_bucket();
     cluster.assert_archived().destroy_all_disks();
+    let puts = cluster.bucket(0).service().puts.len();
     let rehearsal = cluster.restore(
         &Settings {
             is_rehearsal: true,
@@ -458,8 +459,10 @@ fn a_rehearsal_that_wrote_to_the_archive_is_not_taken_for_the_ledger() {
         },
         &[],
     );
-    assert_goes_on(&mut cluster, &rehearsal);
+    cluster.start(ALL).open(&rehearsal);
+    cluster.assert_serves().run_for(seconds(10));
 
+    assert_eq!(cluster.bucket(0).service().puts.len(), puts);
     assert_eq!(plan(&cluster, &Settings::default()).unwrap().parent, 0);
 }
 

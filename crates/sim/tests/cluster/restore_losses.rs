@@ -209,6 +209,9 @@ fn epochs_that_were_passed_over_are_damage_and_a_warning() {
 #[test]
 fn a_time_beyond_the_end_of_the_archive_is_a_warning_unless_disks_prove_the_end() {
     let mut cluster = with_bucket();
+    cluster.run_until("the store is recorded", |it| {
+        !it.archive_status(A).recorded.is_empty()
+    });
     let archived = pay(&mut cluster, 2);
     cluster.assert_archived().bucket(0).service().outage = Some(OutageCause::Full);
     let last = pay(cluster.run_for(seconds(1)), 2)[1];

@@ -244,7 +244,34 @@ fn leaving_a_store_out_of_the_settings_does_not_drop_it() {
             .warnings
             .is_empty()
     );
-    assert_eq!(drop_store(&mut cluster, "sim://0"), Outcome::NotPermitted);
+    assert_eq!(drop_store(&mut cluster, "sim://1"), Outcome::NotPermitted);
+}
+
+#[test]
+fn the_last_store_is_dropped_only_if_the_disks_have_all_the_history() {
+    let (mut cluster, _) = pruned(1);
+    drop_store(&mut cluster, "sim://0");
+    assert_eq!(
+        state(cluster.run_for(seconds(2)), "sim://0"),
+        Some(StoreState::InUse)
+    );
+
+    let mut cluster = Cluster::led_by(A, cluster.world.setup.clone());
+    drop_store(cluster.run_for(seconds(2)), "sim://0");
+    assert_eq!(
+        state(pass_epochs(&mut cluster, 5), "sim://0"),
+        Some(StoreState::Dropped)
+    );
+    assert!(ALL.iter().all(|&it| cluster.status(it).pruned_epochs == 0));
+    cluster.world.omits_archive = true;
+    assert!(
+        cluster
+            .reboot(ALL)
+            .assert_serves()
+            .status(C)
+            .warnings
+            .is_empty()
+    );
 }
 
 #[test]

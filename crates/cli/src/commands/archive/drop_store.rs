@@ -50,7 +50,7 @@ pub async fn run(args: Args) -> Result {
             .help("check --addresses with `mendlog status`")
             .exit(Exit::NoAnswer)
     })?;
-    check(&before.archive.recorded_stores, &name, cancel)?;
+    check(&before.archive.recorded_stores, &name)?;
 
     let control = Control::DropStore {
         name: name.clone(),
@@ -65,7 +65,7 @@ pub async fn run(args: Args) -> Result {
     args.format.print_one_written(&result, || match cancel {
         true => format!("The store {name} stays in use."),
         false => format!(
-            "Dropped {name}: the other stores have been read back whole. \
+            "Dropped {name}: the ledger is whole without it. \
              Restart the replicas one at a time without it."
         ),
     })
@@ -73,17 +73,13 @@ pub async fn run(args: Args) -> Result {
 
 /// Explains a request that the ledger would refuse. What was typed is neither logged nor quoted
 /// unless it names a store, since it may hold a key.
-fn check(recorded: &[StoreRecord], name: &str, cancel: bool) -> Result {
-    let stays = |it: &StoreRecord| it.name != name && it.state == StoreState::InUse;
+fn check(recorded: &[StoreRecord], name: &str) -> Result {
     let error = if recorded.is_empty() {
         Error::new("the ledger records no stores")
-            .help("it records them from level 4, and shows them only to the operator; see `mendlog status`")
+            .help("it records them from level 4, and a replica shows them only to the operator, if it has --archive")
     } else if recorded.iter().all(|it| it.name != name) {
         let names: Vec<&str> = recorded.iter().map(|it| it.name.as_str()).collect();
         Error::new("the ledger has no such store").help(format!("it has {}", names.join(" and ")))
-    } else if !cancel && !recorded.iter().any(stays) {
-        Error::new(format!("{name} is the only store in use"))
-            .help("first add another to --archive, on every replica")
     } else {
         return Ok(());
     };
@@ -105,7 +101,7 @@ async fn wait_for_proof(replicas: &[Replica], name: &str, position: u64) -> Resu
                 match recorded.find(|it| it.name == name && it.state != StoreState::Dropped) {
                     None => return Ok(()),
                     Some(it) if it.state == StoreState::Dropping => progress(&status, it),
-                    Some(_) => return Err(Error::new("the drop has been cancelled")),
+                    Some(_) => return Err(Error::new(format!("{name} stays in use")).help("unless the drop was cancelled, it is the only store of pruned history; first add another to --archive")),
                 }
             }
         };
