@@ -94,7 +94,8 @@ fn a_primary_logs_nothing_for_a_denied_bank_after_a_denial_that_it_has_not_appli
     let mut cluster = six();
     cluster.stall([A], Lane::Apply);
     let denial = cluster.request_all(set_access(false));
-    cluster.call(B, Call::Write(denial));
+    // A backup would send the open denial again once it had applied it, and so warn the primary.
+    cluster.call(A, Call::Write(denial));
     cluster.run_for(millis(50));
     let calls = try_both(&mut cluster, A);
     cluster.run_for(millis(50)).unstall([A], Lane::Apply);
