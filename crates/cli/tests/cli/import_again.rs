@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use mendlog_client::{AccountId, Transfer, Uuid};
 
-use crate::cluster::{Cluster, Ran};
+use crate::cluster::{Cluster, Ran, eventually};
 use crate::id_window::{forget, with_short_window_and_banks};
 use crate::load::pay_all;
 use crate::scheme::run_as;
@@ -231,4 +231,52 @@ async fn a_long_search_is_refused_at_once_and_a_new_name_needs_none() {
     run_as(&cluster, "operator", "limits set --bank 1 --undated-ids 2").assert_ok();
     run("--name july").assert_fails(1, "limit of undated IDs");
     assert_eq!(balance(&cluster, 2).await, 1000);
+}
+
+#[tokio::test]
+async fn without_the_archive_an_old_name_stops_and_a_new_name_is_paid() {
+    let mut cluster = with_short_window_and_banks().await;
+    cluster.stop([0]);
+    cluster.add_flags(["--keep=0s".into(), "--prune-with-one-store".into()]);
+    cluster.start([0]).settle().await;
+    let run = |cluster: &Cluster, flags: &str| {
+        let date = humantime::format_rfc3339(SystemTime::now());
+        let flags = format!("{flags} --created-at {date}");
+        import(cluster, "bank-1", &flags, "from,to,amount\n1,2,1000\n")
+    };
+    run(&cluster, "--name may").assert_ok();
+    let first_log = cluster.data(0).join("log-00000000");
+    assert!(first_log.exists());
+    forget(&cluster).await;
+    // Until the first run is pruned, the search finds it without the archive. Pruning waits for two
+    // more checkpoints, which need entries.
+    let client = cluster.client();
+    eventually(async || {
+        if !first_log.exists() {
+            return Ok(());
+        }
+        let filling = (0..10_000).map(|_| Transfer::new(AccountId(3), AccountId(4), 1));
+        pay_all(&client, filling.collect()).await;
+        Err("the first run is still on the disk".to_owned())
+    })
+    .await;
+    cluster.stop([0]);
+    let archive = cluster.root().join("archive");
+    fs::rename(&archive, cluster.root().join("unmounted")).unwrap();
+    fs::write(&archive, "not a directory").unwrap();
+    cluster.start([0]);
+    let waive = format!("waive-store file://{}", archive.display());
+    eventually(async || match run_as(&cluster, "operator", &waive) {
+        Ran { code: Some(0), .. } => Ok(()),
+        refused => Err(refused.stderr),
+    })
+    .await;
+    cluster.settle().await;
+
+    for flags in ["--name may --deadline 2s", "--name may --deadline 2s --new"] {
+        run(&cluster, flags).assert_fails(5, "could not be ruled out");
+    }
+    assert_eq!(balance(&cluster, 2).await, 1000);
+    run(&cluster, "--name june").assert_ok();
+    assert_eq!(balance(&cluster, 2).await, 2000);
 }
