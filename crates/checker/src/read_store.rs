@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use mendlog_archive::{
     Archive, Bucket, BucketError, ListedEpochMarker, MetadataError, Object, Outage, OutageCause,
-    Task,
+    Task, get_object,
 };
 use mendlog_base::{Hash, ReplicaId, ReplicaSet};
 use mendlog_state::Checkpoint;
@@ -162,18 +162,13 @@ impl Prefix {
         let mut found: Vec<Found> = indexes.clone().map(blank).collect();
         for _ in 0..READ_ATTEMPTS {
             let range = offset(indexes.start)..offset(indexes.end);
-            let bytes = match self.archive.bucket().get(&object.key, Some(range)) {
+            let bytes = match get_object(self.archive.bucket(), &object.key, Some(range)) {
                 Ok(bytes) => bytes,
                 Err(BucketError::NotFound) => continue,
-                // The archive's own read finds out whether the fault is this object's or the store's.
-                Err(BucketError::Unreadable(_)) => {
-                    let Err(outage) = self.archive.blocks_within(object, indexes.clone()) else {
-                        continue;
-                    };
-                    self.allow_damage(outage)?;
+                Err(error) => {
+                    self.allow_damage(error.into_outage())?;
                     break;
                 }
-                Err(other) => return Err(failure(self.archive.bucket(), other.into_outage())),
             };
             for (slot, chunk) in found.iter_mut().zip(bytes.chunks_exact(BLOCK_SIZE)) {
                 if let Found::Damaged(index, _) = *slot {

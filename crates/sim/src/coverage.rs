@@ -324,6 +324,10 @@ pub enum Mark {
     RecoveryRefusedForArchive,
     /// A recovery could not compare some disks' logs with the kept log.
     RecoveryLeftUnchecked,
+    /// The planner refused the wrong sources that an operator gave it.
+    SlipRefused,
+    /// A plan that was made from wrong sources gave up committed entries, and said so.
+    SlipLostEntries,
     /// A cluster was recovered for a second time.
     RecoveredAgain,
     /// A cluster was restored with proof that nothing acknowledged was lost.

@@ -64,7 +64,10 @@ pub fn simulate_disaster(seed: u64, replicas: u8, trace: Trace) -> Run {
     }
     let world = &cluster.world;
     let digest = world.digest();
-    let coverage = world.coverage.clone();
+    let mut coverage = world.coverage.clone();
+    if seed % 4 == 1 {
+        coverage.add(&super::simulate_slips(seed, replicas, trace));
+    }
     let entries = world.truth.commit_position().0;
     let shipped_timeouts = world.setup.has_shipped_timeouts();
     Run {

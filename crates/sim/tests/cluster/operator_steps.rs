@@ -20,7 +20,10 @@ use mendlog_offline::restore::{
     Destination, History, Plan, RestoreError, Sequential, Settings, Sources, Target,
 };
 use mendlog_replica::{Call, Reply};
-use mendlog_sim::{Cluster, Image, Rng, Setup, millis, replicas, seconds, transfer};
+use mendlog_sim::{
+    Cluster, Coverage, Image, Mark, Rng, Setup, Trace, millis, replicas, seconds, simulate_slips,
+    transfer,
+};
 use mendlog_store::{FileName, MemoryDisk};
 
 use crate::fixtures::*;
@@ -449,5 +452,16 @@ fn no_interrupted_or_abandoned_step_loses_an_entry_without_a_warning() {
     for seed in seeds("0..25") {
         let mut operator = Operator::after(seed, 0);
         (0..8).for_each(|_| operator.rough_step());
+    }
+}
+
+#[test]
+fn no_slip_of_the_operator_gives_up_a_payment_in_silence() {
+    let mut coverage = Coverage::default();
+    for seed in 0..40 {
+        coverage.add(&simulate_slips(seed, 6, Trace::Off));
+    }
+    for mark in [Mark::SlipRefused, Mark::SlipLostEntries] {
+        assert!(coverage.reached(mark) > 0, "never reached: {mark:?}");
     }
 }
