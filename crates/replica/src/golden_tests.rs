@@ -874,7 +874,59 @@ fn bodies() -> Vec<Body> {
         },
     ];
     bodies.extend(protocol_messages().into_iter().map(Body::Protocol));
+    bodies.extend(lineage_bodies());
     bodies
+}
+
+fn lineage_bodies() -> [Body; 2] {
+    use mendlog_vsr::{Cause, Doubt, Lineage, Part, Stalemate, StartName, Witness};
+    let mut lineage = Lineage::unknown_through(View(1));
+    lineage.begin(StartName {
+        view: View(3),
+        candidate: BootId(4),
+    });
+    lineage.enrol(ReplicaId(5), &lineage.clone());
+    let report = Report {
+        boot: BootId(1),
+        trust_level: TrustLevel::Suspect,
+        log_view: View(3),
+        head: head(2),
+        commit: head(1),
+    };
+    let stalemate = Stalemate {
+        view: VIEW,
+        doubt: Doubt {
+            cause: Cause::LostTail,
+            suspects: ReplicaSet::all(2),
+            acceptable: Some(head(3)),
+            is_bare_majority: false,
+        },
+        witnesses: vec![Witness {
+            replica: ReplicaId(2),
+            report,
+            lineage: lineage.clone(),
+            part: Part::Departed,
+            is_doubted: false,
+        }],
+        is_confirmed: true,
+    };
+    let testimony = crate::message::Testimony {
+        report,
+        lineage: lineage.clone(),
+        is_flushed: true,
+        following: View(6),
+        diverged: ReplicaSet::all(3),
+        stalemate: Some(stalemate),
+    };
+    let promise = mendlog_vsr::Message::DoViewChange {
+        asker: BootId(7),
+        view: VIEW,
+        report,
+    };
+    [
+        Body::WithLineage(Box::new((promise, lineage))),
+        Body::Testimony(Box::new(testimony)),
+    ]
 }
 
 /// A superblock in which every optional field is present.

@@ -279,7 +279,7 @@ async fn a_scrub_does_not_pass_a_replica_whose_rebuild_cannot_go_on() {
     cluster.stop(0..3);
     fs::remove_dir_all(cluster.data(2)).unwrap();
     (0..2).for_each(|replica| flip_bit(&locate(&cluster, replica, 1)));
-    cluster.start(0..3);
+    crate::foundings::accept_log(cluster.start(0..3)).await;
     eventually(async || {
         let status = cluster.replica(2).status().await;
         let status = status.map_err(|error| error.to_string())?;
