@@ -91,7 +91,8 @@ impl Replica {
             self.cx.wake = self.cx.now;
         }
         let facts = self.fencing.uncleared_start().map(|start| StartFacts {
-            is_anchored: self.log.is_anchored(),
+            is_anchored: self.log.is_anchored()
+                || self.active.is_some_and(|it| self.is_prefix_of(it)),
             head: self.log.head(),
             commit: self.log.commit(),
             answers: self

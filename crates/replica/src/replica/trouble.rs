@@ -78,7 +78,7 @@ impl Replica {
                 let parts = [Some(why.as_str()), keep_log, last_resort.or(runbook)];
                 parts.into_iter().flatten().collect::<Vec<_>>().join("; ")
             }
-            None => self.why_no_commits()?,
+            None => self.why_no_commits().or_else(|| self.why_not_cleared())?,
         };
         Some(format!("writes are refused: {why}"))
     }
@@ -297,6 +297,16 @@ impl Replica {
                 "only replicas {counting:?} can acknowledge, and it takes {needed}; wait for replicas {rebuilding:?} \
                  to rebuild, or start the others"
             )
+        })
+    }
+
+    /// Says that the view is not cleared to serve, once that has lasted too long to be routine.
+    fn why_not_cleared(&self) -> Option<String> {
+        let has_lasted = self.cx.now - self.active_since > crate::config::START_CHECK_PATIENCE;
+        (self.active.is_some() && has_lasted && !self.fencing.is_cleared()).then(|| {
+            "the primary has not yet cleared the cluster to serve; it must first replay its log, and hear from \
+             a majority; its status says if it waits for anything else"
+                .into()
         })
     }
 

@@ -76,7 +76,9 @@ fn rule_17_a_new_view_applies_its_starting_log_only_once_four_have_recorded_it()
     cluster.settle().crash(ALL).heal();
 
     cluster.lose(Messages::of("record-commit")).start(ALL);
-    cluster.run_until("a view starts", |it| it.leader().is_some());
+    cluster.run_until("a view starts", |it| {
+        ALL.iter().any(|&replica| it.is_caught_up(replica))
+    });
     cluster.run_for(millis(300));
     assert!(ALL.iter().all(|&it| cluster.status(it).applied <= before));
     assert_eq!(cluster.heal().balance(2), 100);
