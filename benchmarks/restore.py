@@ -87,8 +87,9 @@ def wipe(rate=150_000, seconds=8, disks=0, rounds=5, interrupt_after=0.0):
             old = [it.data.rename(it.data.with_name("old")) for it in cluster.replicas]
 
             salvage = ["--salvage", *random.sample(old, disks)] if disks else []
-            restore = ["restore", "--yes", *salvage, "--data", *(it.data for it in cluster.replicas)]
             began, was_interrupted = time.monotonic(), False
+            token = mendlog("restore", *salvage)[0]["token"]
+            restore = ["restore", "--confirm", token, *salvage, "--data", *(it.data for it in cluster.replicas)]
             if interrupt_after:
                 first = subprocess.Popen([MENDLOG, *restore], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
                 until(lambda: any(cluster.replicas[0].data.glob("recovery-*")))
@@ -109,7 +110,7 @@ def wipe(rate=150_000, seconds=8, disks=0, rounds=5, interrupt_after=0.0):
                 rate=round(achieved),
                 kept_position=plan["kept_position"],
                 checkpoint_position=plan["checkpoint_position"],
-                proven=plan["nothing_acknowledged_is_lost"],
+                proven=plan["old_disks_tolerated"] is not None,
                 probes=len(probe.paid),
                 probes_lost=len(lost),
                 lost_s=killed - lost[0][2] if lost else 0.0,

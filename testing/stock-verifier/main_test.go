@@ -211,14 +211,16 @@ func TestARealCluster(t *testing.T) {
 
 	// Fork the log, by restoring it to the first payment and then paying other amounts.
 	c.stop()
-	restore := []string{"restore", "--yes", "--to-position", kept}
+	restore := []string{"restore", "--json", "--to-position", kept}
 	for _, flag := range [][2]string{{"--salvage", "first"}, {"--data", "second"}} {
 		restore = append(restore, flag[0])
 		for replica := range c.addresses {
 			restore = append(restore, filepath.Join(home, flag[1], "replica-"+strconv.Itoa(replica)))
 		}
 	}
-	c.run(restore...)
+	var plan struct{ Token string }
+	must(t, json.NewDecoder(strings.NewReader(c.run(restore...))).Decode(&plan))
+	c.run(append(restore, "--confirm", plan.Token)...)
 	must(t, os.WriteFile(filepath.Join(home, "second", "replicas"), []byte("6\n"), 0o600))
 	c = startCluster(t, filepath.Join(home, "second"), 11000)
 	c.run("open")

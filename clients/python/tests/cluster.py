@@ -1,6 +1,7 @@
 """A cluster of real processes on loopback, from the binary that MENDLOG names."""
 
 import itertools
+import json
 import os
 import signal
 import subprocess
@@ -22,8 +23,8 @@ HOST = IPv4Address("127.64.0.0") + os.getpid()
 PORTS = itertools.count(10_000)
 
 
-def run(*arguments: object) -> None:
-    subprocess.run([os.environ["MENDLOG"], *map(str, arguments)], check=True, stdout=subprocess.DEVNULL)
+def run(*arguments: object) -> bytes:
+    return subprocess.check_output([os.environ["MENDLOG"], *map(str, arguments)])
 
 
 def free_addresses(count: int) -> list[str]:
@@ -52,7 +53,8 @@ class Cluster:
             names = ["--cluster", "test", "--replicas", replicas, "--hosts", HOST, "--banks", "1-3"]
             run("certs", "--dir", self.home / "certs", *names)
         if restore is not None:
-            run("restore", *restore, "--yes", "--data", *self.directories())
+            token = json.loads(run("restore", *restore, "--json"))["token"]
+            run("restore", *restore, "--confirm", token, "--data", *self.directories())
 
         self.processes = []
         for replica, address in enumerate(self.addresses):

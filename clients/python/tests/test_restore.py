@@ -26,10 +26,12 @@ class RestoreTest(unittest.TestCase):
                     list(client.read_log(after=lost))
 
                 told: list[int] = []
-                [restored] = client.read_log(after=fork, on_incarnation=told.append)
+                [restored, record] = client.read_log(after=fork, on_incarnation=told.append)
                 self.assertEqual(told, [restored.control.restored.incarnation])
+                self.assertRegex(record.control.gave_up.token, "^[0-9a-f]{32}$")
 
                 [receipt] = client.apply_controls([mendlog.open_ledger(told[0])])
                 self.assertTrue(receipt.accepted)
-                [opened] = client.read_log(after=lost, incarnation=told[0])
+                [repeated, opened] = client.read_log(after=lost, incarnation=told[0])
+                self.assertEqual(repeated, record)
                 self.assertEqual(opened.position, receipt.position)

@@ -23,6 +23,7 @@ def everything(when):
     pay_batches(c, 2, 5, acked)
     time.sleep(2)
     open(HOME + "/keys", "a").write(c.cli("receipt", "keys")[1])
+    first_payment = acked[0][0]["transfers"][0]["id"], "--position", acked[0][1]["firstPosition"]
     cmds = [
         ("cycle", "close", cycle + 1),
         ("pay", "--from", 1, "--to", 2, "--amount", 3),
@@ -34,7 +35,7 @@ def everything(when):
         ("log", "--bank", 2, "--since", at),
         ("statement", 1, "--before", 9),
         ("import", HOME + "/f.csv", "--name", "x"),
-        ("return", "--position", acked[0][1]["firstPosition"], "--amount", 1) if cycle == 1 else ("holds", "--bank", 1),
+        ("return", *first_payment, "--amount", 1) if cycle == 1 else ("holds", "--bank", 1),
         ("receipt", "get", "--position", 6, "--keys", HOME + "/keys"),
         ("receipt", "checkpoint", "--keys", HOME + "/keys", "--trusted", HOME + "/trusted"),
         (

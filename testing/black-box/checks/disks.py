@@ -173,7 +173,7 @@ for i in (0, 2, 4):
 code, text = c.cli("recover", "--data", *c.data, "--replica", "0,1,2,3,4,5")
 
 token = re.search(r"--confirm (\w+)", text)
-print("   ", [l for l in text.splitlines() if "PROVEN" in l])
+print("   ", [l for l in text.splitlines() if "witnesses" in l])
 code, text = c.cli("recover", "--data", *c.data, "--replica", "0,1,2,3,4,5", "--confirm", token[1])
 c.start(*ALL)
 check(

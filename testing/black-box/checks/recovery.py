@@ -5,7 +5,7 @@ from harness import *
 
 def recover(c, replicas, *more):
     disks = ["--data", *(c.data[i] for i in replicas), "--replica", ",".join(map(str, replicas))]
-    return c.cli("recover", *disks, "--no-archive", "--json", *more)
+    return c.cli("recover", *disks, "--json", *more)
 
 
 def plan_of(c, replicas):
@@ -14,8 +14,16 @@ def plan_of(c, replicas):
     return plans[0] if plans else set_up_failed(text)
 
 
-def apply(c, replicas, plan):
-    code, text = recover(c, replicas, "--confirm", plan["token"])
+def listed(plan, kind):
+    return [it for it in plan["given_up"] if it["kind"] == kind]
+
+
+def unread(plan):
+    return [int(it["source"].split()[1]) for it in listed(plan, "gone")]
+
+
+def apply(c, replicas, plan, *more):
+    code, text = recover(c, replicas, "--confirm", plan["token"], *more)
     if code:
         set_up_failed(text)
 
@@ -47,13 +55,16 @@ late = pay_batches(c, 3, 10)
 c.kill(0, 1, 2, 3)
 wipe(c, 0, 1, 2)
 plan = plan_of(c, [0, 1, 2, 3, 4, 5])
-is_whole = plan["kept"]["position"] == last_position(late) and plan["holders"] == [3] and not plan["left_out"]
-check("P126", "KEPT names the last position, and the one disk that has it", is_whole, plan)
+have_it = [it["name"] for it in plan["disks"] if it["last_position"] == last_position(late)]
+is_whole = plan["kept"]["position"] == last_position(late) and have_it == ["replica 3"] and unread(plan) == [0, 1, 2]
+check("P126", "KEPT names the last position, and the one disk that has it", is_whole and plan["holders"] == [3, 4, 5], plan)
 plan = plan_of(c, [0, 1, 2, 4, 5])
-check("P126", "LEFT OUT names that disk if it is not given", plan["left_out"] == [3], plan)
-is_short = plan["kept"]["position"] == last_position(early) and plan["verdict"] == "not_proven"
-check("P126", "KEPT is then shorter, and NOT PROVEN", is_short, plan)
-apply(c, [0, 1, 2, 4, 5], plan)
+check("P126", "NOT READ names that disk if it is not given", unread(plan) == [0, 1, 2, 3], plan)
+is_short = plan["kept"]["position"] == last_position(early) and plan["old_disks_tolerated"] is None
+check("P126", "KEPT is then shorter, and payments may be lost", is_short and plan["may_lose_entries"], plan)
+code, text = recover(c, [0, 1, 2, 4, 5], "--confirm", plan["token"])
+check("P126", "the replicas that were not read must be declared gone", code != 0 and "--gone 0,1,2,3" in text, text)
+apply(c, [0, 1, 2, 4, 5], plan, "--gone", "0,1,2,3")
 c.start(0, 1, 2, 4, 5)
 pay_batches(c, 1, 1)
 log = json.dumps(log_of(c)[1])
@@ -88,21 +99,16 @@ for later in (0, 2):
     pay_batches(c, later, 10, acked)
     c.kill(*others)
     plan = plan_of(c, ALL)
-    dropped = {
-        it["replica"]: (it["dropped"]["first_position"], it["dropped"]["last_position"])
-        for it in plan["disks"]
-        if it["dropped"]
-    }
+    dropped = [(it["source"], it["first_position"], it["last_position"]) for it in plan["given_up"]]
     check(
         "P126",
-        f"DROPPED names that disk and those positions, after {later} more requests",
-        dropped == {primary: (first, first + 4)},
+        f"GIVEN UP names that disk and those positions, after {later} more requests",
+        dropped == [(f"replica {primary}", first, first + 4)],
         dropped,
     )
     apply(c, ALL, plan)
-    check(
-        "P126", "the dropped bytes are saved", doomed in open(f"{c.data[primary]}/{plan['backup_file']}", "rb").read()
-    )
+    backup = f"{c.data[primary]}/recovery-{plan['incarnation']:x}"
+    check("P126", "the dropped bytes are saved", doomed in open(backup, "rb").read())
     c.start(*ALL)
     c.await_spare()
     log = json.dumps(log_of(c)[1])
@@ -117,10 +123,10 @@ places = [locate(c, i, last_position(acked) - 15) for i in ALL]
 damage = lambda i: flip(f"{c.data[i]}/{places[i]['file']}", places[i]["offset"] + 5)
 for i in range(5):
     damage(i)
-check("P126", "nothing is MISSING while one copy is intact", not (plan := plan_of(c, ALL))["missing_blocks"], plan)
+check("P126", "nothing is MISSING while one copy is intact", not listed(plan := plan_of(c, ALL), "hole"), plan)
 damage(5)
 plan = plan_of(c, ALL)
-is_listed = [it["last"] - it["first"] for it in plan["missing_blocks"]] == [0]
+is_listed = len(listed(plan, "hole")) == 1 and any("kept log: log block " in it for it in plan["warnings"])
 check(
     "P126",
     "one block is MISSING once none is, and it stays in the log",
@@ -150,8 +156,8 @@ def check_refusal(name, reason):
     check("P126", name, code != 0 and '"token"' not in text and reason in text, text)
 
 
-check_refusal("a forked disk is refused for its addresses", "other addresses")
+check_refusal("a forked disk is refused", "different logs")
 for note in glob.glob(f"{c.data[5]}/environment-*"):
     os.remove(note)
-check_refusal("and with no note of those, for its entries", "disagree about the committed entry")
+check_refusal("and so it is with no note of its addresses", "different logs")
 finish()

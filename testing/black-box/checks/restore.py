@@ -11,8 +11,9 @@ cmds = [
     ("pay", "--from", 1, "--to", 3, "--amount", 9, "--id", ids[0]),
     ("hold", "--from", 1, "--to", 3, "--amount", 9, "--id", ids[1], "--created-at", at),
     ("post", ids[1], "--id", ids[2], "--created-at", at),
-    ("return", "--position", 5, "--amount", 2, "--id", ids[3], "--created-at", at),
 ]
+paid_at = json.loads(c.cli(*cmds[0], "--json")[1])["position"]
+cmds.append(("return", "--position", paid_at, "--amount", 2, "--id", ids[3], "--created-at", at))
 print("   ", [c.cli(*x)[0] for x in cmds])
 c.cli("cycle", "close", 1)
 acked = pay_batches(c, 30, 10000)
