@@ -73,7 +73,13 @@ func (r *Replay) isTrueEnquiry(read Read) bool {
 	case GetLogPosition:
 		want = &api.GetLogPositionResponse{Position: r.position, PositionAtTime: r.positionAt(decode[api.GetLogPositionRequest](read.Request).Time)}
 	case GetLimits:
-		want = r.limitsOf(cmp.Or(read.Caller, decode[api.GetLimitsRequest](read.Request).GetBank()))
+		limits := r.limitsOf(cmp.Or(read.Caller, decode[api.GetLimitsRequest](read.Request).GetBank()))
+		// Until the raise, a replica of the previous release may answer, which lacks the last limit.
+		bank, got := limits.Banks[0], decode[api.GetLimitsResponse](read.Reply).Banks
+		if r.isUpgrade && r.model.level < finalityLevel && len(got) == 1 && len(got[0].Limits) < len(bank.Limits) {
+			bank.Limits = bank.Limits[:len(bank.Limits)-1]
+		}
+		want = limits
 	case GetPositions:
 		want = r.positions(cmp.Or(read.Caller, decode[api.GetPositionsRequest](read.Request).GetBank()))
 	case GetCycle:
@@ -162,7 +168,7 @@ func (r *Replay) inTimes(since, until *uint64) func(position uint64) bool {
 
 func (r *Replay) limitsOf(bank uint32) *api.GetLimitsResponse {
 	limits := r.model.limits
-	want := &api.BankLimits{Bank: &bank, OpenHolds: uint64(limits.openHolds[bank])}
+	want := &api.BankLimits{Bank: &bank, OpenHolds: uint64(limits.openHolds[bank]), UndatedIds: limits.undatedIDs[bank]}
 	for _, limit := range slices.Sorted(maps.Keys(builtInLimits)) {
 		_, isSet := limits.settings[LimitName{bank, limit}]
 		want.Limits = append(want.Limits, &api.LimitValue{Limit: limit, Value: limits.Value(bank, limit), IsSet: isSet})

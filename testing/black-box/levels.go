@@ -15,6 +15,8 @@ const receiptsLevel = 2
 
 const safeguardsLevel = 3
 
+const finalityLevel = 4
+
 // foundingLevel returns the level at which the ledger was founded. The first byte of its ID is one less.
 func (h *History) foundingLevel() uint32 {
 	for _, s := range h.statuses {

@@ -16,6 +16,7 @@ var builtInLimits = map[api.Limit]uint64{
 	api.Limit_LIMIT_NEW_CLIENTS_PER_HOUR: 100_000,
 	api.Limit_LIMIT_OWN_ACCOUNTS:         10_000,
 	api.Limit_LIMIT_RETURNED_PAYMENTS:    50_000,
+	api.Limit_LIMIT_UNDATED_IDS:          1_000_000,
 }
 
 // A LimitName identifies one limit of one bank.
@@ -30,10 +31,11 @@ type Limits struct {
 	openHolds        map[uint32]int64
 	ownAccounts      map[uint32]uint64
 	returnedPayments map[uint32]uint64 // a run is too short for any to become 30 days old
+	undatedIDs       map[uint32]uint64
 }
 
 func NewLimits() Limits {
-	return Limits{map[LimitName]uint64{}, map[uint32]int64{}, map[uint32]uint64{}, map[uint32]uint64{}}
+	return Limits{map[LimitName]uint64{}, map[uint32]int64{}, map[uint32]uint64{}, map[uint32]uint64{}, map[uint32]uint64{}}
 }
 
 func (l Limits) set(change *api.SetLimit) {
@@ -70,6 +72,11 @@ func (l Limits) reached(bank uint32, limit api.Limit) bool {
 
 func (l Limits) refusesReturn(sender uint32) bool {
 	return sender != operator && l.returnedPayments[sender] >= l.Value(sender, api.Limit_LIMIT_RETURNED_PAYMENTS)
+}
+
+// refusesUndated reports whether a sender is at its limit of undated IDs. The operator has the default.
+func (l Limits) refusesUndated(sender uint32) bool {
+	return l.undatedIDs[sender] >= l.Value(sender, api.Limit_LIMIT_UNDATED_IDS)
 }
 
 func (l Limits) refusesHold(sender uint32) bool {

@@ -118,6 +118,9 @@ type Model struct {
 	scheme   Scheme
 	undo     []func() // rolls back the chain in progress
 	total    uint64   // what the chain in progress has moved or held, if a bank sent it
+
+	kept        map[SentID]bool // the IDs that are owned for good
+	ownsNothing map[uint64]bool // the positions of transfers that were refused at the limit of undated IDs
 }
 
 func NewModel(entries uint64, level uint32) *Model {
@@ -126,6 +129,7 @@ func NewModel(entries uint64, level uint32) *Model {
 		accounts: map[uint64]*Account{}, index: NewIndex(entries),
 		holds: map[HoldName]*api.Entry{}, ownHolds: map[SentID]*api.Entry{}, limits: NewLimits(),
 		later: map[SentID][]uint64{}, window: NewWindow(), scheme: NewScheme(entries),
+		kept: map[SentID]bool{}, ownsNothing: map[uint64]bool{},
 	}
 }
 
@@ -138,6 +142,7 @@ func (m *Model) Run(items []Item) []api.Outcome {
 			outcomes[i] = duplicate
 		}
 	}
+	refusesUndated := m.window.boundsUndated && m.limits.refusesUndated(items[0].SenderBank)
 	chain, refused := 0, -1
 	for i, item := range items {
 		entry := item.Entry
@@ -145,12 +150,10 @@ func (m *Model) Run(items []Item) []api.Outcome {
 			outcomes[i] = m.open(entry)
 		} else if entry.GetControl() != nil {
 			outcomes[i] = m.control(entry)
-		} else if outcomes[i] == duplicate || !m.claim(item) {
-			outcomes[i] = duplicate
-		} else if m.window.IsTooOld(entry) {
-			outcomes[i] = tooOld
-		} else if refused < 0 {
-			outcomes[i] = m.transfer(entry)
+		} else if outcomes[i] != duplicate {
+			if outcomes[i] = m.claim(item, refusesUndated); outcomes[i] == accepted && refused < 0 {
+				outcomes[i] = m.transfer(entry)
+			}
 		}
 		if refused < 0 && outcomes[i] != accepted {
 			refused = i
@@ -171,22 +174,36 @@ func (m *Model) failChain(outcomes []api.Outcome, refused int) {
 		m.undo[i]()
 	}
 	for i := range outcomes {
-		if i != refused && outcomes[i] != duplicate && outcomes[i] != tooOld {
+		if i != refused && outcomes[i] != duplicate && outcomes[i] != tooOld && outcomes[i] != tooManyUndated {
 			outcomes[i] = api.Outcome_OUTCOME_CHAIN_FAILED
 		}
 	}
 }
 
-// claim makes a transfer the owner of its ID, unless the ID has an owner in the window.
-func (m *Model) claim(item Item) bool {
-	if !item.reusesID() {
-		return true
+// claim judges a transfer's ID and dates. It returns accepted if they let the transfer run, and records the entry if it
+// comes to own the ID.
+func (m *Model) claim(item Item, refusesUndated bool) api.Outcome {
+	if isExpiry(item.Entry) {
+		return accepted
 	}
-	if m.Owner(item.id) > m.window.horizon.Position {
-		return false
+	if item.reusesID() && (m.kept[item.id] || m.Owner(item.id) > m.window.horizon.Position) {
+		return duplicate
 	}
-	m.later[item.id] = append(m.later[item.id], item.Position)
-	return true
+	outcome := accepted
+	if m.window.IsTooOld(item.Entry, m.level) {
+		outcome = tooOld
+	} else if m.level >= finalityLevel && m.window.IsUndated(item.Entry) {
+		if refusesUndated {
+			m.ownsNothing[item.Position] = true
+			return tooManyUndated
+		}
+		m.kept[item.id] = true
+		m.limits.undatedIDs[item.SenderBank]++
+	}
+	if item.reusesID() {
+		m.later[item.id] = append(m.later[item.id], item.Position)
+	}
+	return outcome
 }
 
 func isExpiry(entry *api.Entry) bool {
@@ -345,6 +362,9 @@ func (m *Model) Owners(id SentID) []uint64 {
 	first := m.index.Find(id)
 	if first == 0 || first > m.position {
 		return nil
+	}
+	if m.ownsNothing[first] {
+		return slices.Clone(m.later[id])
 	}
 	return append([]uint64{first}, m.later[id]...)
 }

@@ -4,6 +4,8 @@
 package main
 
 import (
+	"encoding/binary"
+	"math"
 	"sort"
 	"time"
 
@@ -11,9 +13,10 @@ import (
 )
 
 const (
-	tooOld        = api.Outcome_OUTCOME_TOO_OLD
-	furthestAhead = uint64(time.Hour) // that a transfer may be dated
-	fastestClient = 5 * time.Second   // some of our transfers are dated by a clock that is this fast
+	tooOld         = api.Outcome_OUTCOME_TOO_OLD
+	tooManyUndated = api.Outcome_OUTCOME_TOO_MANY_UNDATED_IDS
+	furthestAhead  = uint64(time.Hour) // that a transfer may be dated
+	fastestClient  = 5 * time.Second   // some of our transfers are dated by a clock that is this fast
 )
 
 // A ClientKey is a client ID together with its sender.
@@ -46,6 +49,7 @@ type Window struct {
 	policy         *api.SetIdWindow
 	horizon        *api.MoveHorizon
 	archivedEpochs uint32
+	boundsUndated  bool                 // whether the limit of undated IDs applies
 	allowed        uint64               // the latest date that an AllowDates has allowed
 	allowedDates   map[uint64]uint64    // by position, the dates that needed it
 	requests       []pastRequest        // those in the window, in order
@@ -67,10 +71,11 @@ func isClusterControl(entry *api.Entry) bool {
 }
 
 // Follow applies a control that the cluster wrote, and reports whether it was allowed to.
-func (w *Window) Follow(entry *api.Entry) bool {
+func (w *Window) Follow(entry *api.Entry, level uint32) bool {
 	switch control := entry.GetControl(); {
 	case control.GetArchived() != nil:
 		w.archivedEpochs = max(w.archivedEpochs, control.GetArchived().Epochs)
+		w.boundsUndated = level >= finalityLevel
 		return entry.Outcome == accepted
 	case control.GetSetIdWindow() != nil:
 		old := w.policy
@@ -102,12 +107,15 @@ func (w *Window) move(to *api.MoveHorizon, entry *api.Entry) bool {
 }
 
 // Note adds a request that ran.
-func (w *Window) Note(entries []*api.Entry) {
+func (w *Window) Note(entries []*api.Entry, level uint32) {
 	first := entries[0]
 	request := pastRequest{first.Position, first.RequestNumber, ClientKey{first.SenderBank, idOf(first.ClientId)}, first.Time}
 	for _, entry := range entries {
 		if entry.Outcome != duplicate && entry.Outcome != tooOld {
 			request.latest = max(request.latest, entry.GetTransfer().GetCreatedAt())
+			if date, ok := dateInID(entry); ok && level >= finalityLevel && !w.IsUndated(entry) {
+				request.latest = max(request.latest, date)
+			}
 			if date := entry.GetTransfer().GetCreatedAt(); date > entry.Time+furthestAhead {
 				w.allowedDates[entry.Position] = date
 			}
@@ -142,8 +150,28 @@ func (w *Window) MovePast(position uint64) (stamp, bool) {
 	return stamp{}, false
 }
 
-// IsTooOld reports whether a transfer must be refused for its date.
-func (w *Window) IsTooOld(entry *api.Entry) bool {
+// IsTooOld reports whether a transfer must be refused for its date, or from level 4 for the date in its ID.
+func (w *Window) IsTooOld(entry *api.Entry, level uint32) bool {
+	if date, ok := dateInID(entry); ok && level >= finalityLevel && w.horizon.Position > 0 && date <= w.horizon.Time {
+		return true
+	}
 	date := entry.GetTransfer().GetCreatedAt()
-	return date != 0 && (date <= w.horizon.Time || date > max(w.allowed, entry.Time+furthestAhead))
+	return date != 0 && (date <= w.horizon.Time || date > w.latestDate(entry))
+}
+
+// IsUndated reports whether no date would refuse a repeat of a transfer, so that its ID must be kept for good.
+func (w *Window) IsUndated(entry *api.Entry) bool {
+	if date, ok := dateInID(entry); ok {
+		return date > w.latestDate(entry)
+	}
+	return entry.GetTransfer().GetCreatedAt() == 0
+}
+
+func (w *Window) latestDate(entry *api.Entry) uint64 { return max(w.allowed, entry.Time+furthestAhead) }
+
+// dateInID returns the date in a transfer's ID, if that is a version 7 UUID.
+func dateInID(entry *api.Entry) (uint64, bool) {
+	id := idOf(entry.GetTransfer().GetId())
+	milliseconds := min(binary.BigEndian.Uint64(id[:])>>16, math.MaxUint64/uint64(time.Millisecond))
+	return milliseconds * uint64(time.Millisecond), id[6]>>4 == 7 && id[8]>>6 == 2
 }

@@ -143,6 +143,61 @@ func (BankStatus) EnumDescriptor() ([]byte, []int) {
 	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{1}
 }
 
+// How far a store is from being dropped.
+type StoreState int32
+
+const (
+	StoreState_STORE_STATE_UNSPECIFIED StoreState = 0
+	StoreState_STORE_STATE_IN_USE      StoreState = 1
+	// The operator has sent DropStore, and the stores in use are being read back.
+	StoreState_STORE_STATE_DROPPING StoreState = 2
+	// The stores in use were found whole, so this one may be taken out of the replicas' settings.
+	StoreState_STORE_STATE_DROPPED StoreState = 3
+)
+
+// Enum value maps for StoreState.
+var (
+	StoreState_name = map[int32]string{
+		0: "STORE_STATE_UNSPECIFIED",
+		1: "STORE_STATE_IN_USE",
+		2: "STORE_STATE_DROPPING",
+		3: "STORE_STATE_DROPPED",
+	}
+	StoreState_value = map[string]int32{
+		"STORE_STATE_UNSPECIFIED": 0,
+		"STORE_STATE_IN_USE":      1,
+		"STORE_STATE_DROPPING":    2,
+		"STORE_STATE_DROPPED":     3,
+	}
+)
+
+func (x StoreState) Enum() *StoreState {
+	p := new(StoreState)
+	*p = x
+	return p
+}
+
+func (x StoreState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StoreState) Descriptor() protoreflect.EnumDescriptor {
+	return file_mendlog_v1_ledger_proto_enumTypes[2].Descriptor()
+}
+
+func (StoreState) Type() protoreflect.EnumType {
+	return &file_mendlog_v1_ledger_proto_enumTypes[2]
+}
+
+func (x StoreState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StoreState.Descriptor instead.
+func (StoreState) EnumDescriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{2}
+}
+
 // Limits apply to banks. The operator has none.
 type Limit int32
 
@@ -166,6 +221,9 @@ const (
 	// How many of the last 30 days' payments a bank may have returned. A payment counts toward the sender of
 	// its first return. Built in: 50,000.
 	Limit_LIMIT_RETURNED_PAYMENTS Limit = 7
+	// How many undated transfer IDs a bank may own. The default applies to the operator too. It needs level 4,
+	// and applies from the first Archived entry at that level. Built in: 1,000,000.
+	Limit_LIMIT_UNDATED_IDS Limit = 8
 )
 
 // Enum value maps for Limit.
@@ -179,6 +237,7 @@ var (
 		5: "LIMIT_NEW_CLIENTS_PER_HOUR",
 		6: "LIMIT_OWN_ACCOUNTS",
 		7: "LIMIT_RETURNED_PAYMENTS",
+		8: "LIMIT_UNDATED_IDS",
 	}
 	Limit_value = map[string]int32{
 		"LIMIT_UNSPECIFIED":          0,
@@ -189,6 +248,7 @@ var (
 		"LIMIT_NEW_CLIENTS_PER_HOUR": 5,
 		"LIMIT_OWN_ACCOUNTS":         6,
 		"LIMIT_RETURNED_PAYMENTS":    7,
+		"LIMIT_UNDATED_IDS":          8,
 	}
 )
 
@@ -203,11 +263,11 @@ func (x Limit) String() string {
 }
 
 func (Limit) Descriptor() protoreflect.EnumDescriptor {
-	return file_mendlog_v1_ledger_proto_enumTypes[2].Descriptor()
+	return file_mendlog_v1_ledger_proto_enumTypes[3].Descriptor()
 }
 
 func (Limit) Type() protoreflect.EnumType {
-	return &file_mendlog_v1_ledger_proto_enumTypes[2]
+	return &file_mendlog_v1_ledger_proto_enumTypes[3]
 }
 
 func (x Limit) Number() protoreflect.EnumNumber {
@@ -216,11 +276,11 @@ func (x Limit) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Limit.Descriptor instead.
 func (Limit) EnumDescriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{2}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{3}
 }
 
-// Where several refusals apply, the lowest number is given, but OUTCOME_TOO_OLD comes before all except
-// OUTCOME_DUPLICATE_ID, and 16 to 22 come before OUTCOME_INSUFFICIENT_FUNDS.
+// Where several refusals apply, the lowest number is given, but the first three are OUTCOME_DUPLICATE_ID,
+// OUTCOME_TOO_OLD and OUTCOME_TOO_MANY_UNDATED_IDS, and 16 to 22 come before OUTCOME_INSUFFICIENT_FUNDS.
 type Outcome int32
 
 const (
@@ -252,7 +312,8 @@ const (
 	Outcome_OUTCOME_TOO_MANY_HOLDS Outcome = 11
 	// `created_at` is before the ID window, or over an hour ahead of the cluster's clock, so the ledger
 	// cannot tell whether this transfer was sent before. It moved nothing now, but may have then: ask
-	// GetTransfers with `since`, from a little before its date. See also AllowDates.
+	// GetTransfers with `since`, from a little before its date. See also AllowDates. From level 4, a version 7
+	// ID whose own date is before the window gets this too, once any history has left the window.
 	Outcome_OUTCOME_TOO_OLD Outcome = 12
 	// A hold has the ID and both accounts of an open hold that another sender placed. This can happen
 	// only between the operator and the debit account's bank.
@@ -262,7 +323,8 @@ const (
 	Outcome_OUTCOME_ACCOUNT_FROZEN Outcome = 17
 	Outcome_OUTCOME_BANK_SUSPENDED Outcome = 18
 	// Another bank's account is closed or frozen, or that bank is suspended. The caller is not told which.
-	// A bank that reads another sender's entry is also shown this in place of 16, 17, 18, 23 and 24.
+	// A bank that reads another sender's entry is also shown this in place of any refusal that depends on that
+	// sender's funds, standing or limits: 8, 9, 11, 16, 17, 18, 23, 24 and 28.
 	Outcome_OUTCOME_COUNTERPARTY_UNAVAILABLE Outcome = 19
 	// `original.time` is more than 30 days before the return's own time.
 	Outcome_OUTCOME_RETURN_TOO_LATE Outcome = 20
@@ -283,6 +345,9 @@ const (
 	Outcome_OUTCOME_ACCOUNT_NOT_EMPTY Outcome = 26
 	// See BANK_STATUS_RELEASING.
 	Outcome_OUTCOME_RELEASE_IN_PROGRESS Outcome = 27
+	// The transfer is undated, and its sender had reached LIMIT_UNDATED_IDS when the request began. This is the
+	// one refusal that is not final: the entry does not own its ID. Send it again with that ID and `created_at`.
+	Outcome_OUTCOME_TOO_MANY_UNDATED_IDS Outcome = 28
 )
 
 // Enum value maps for Outcome.
@@ -314,6 +379,7 @@ var (
 		25: "OUTCOME_TOO_MANY_ACCOUNTS",
 		26: "OUTCOME_ACCOUNT_NOT_EMPTY",
 		27: "OUTCOME_RELEASE_IN_PROGRESS",
+		28: "OUTCOME_TOO_MANY_UNDATED_IDS",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_UNSPECIFIED":              0,
@@ -342,6 +408,7 @@ var (
 		"OUTCOME_TOO_MANY_ACCOUNTS":        25,
 		"OUTCOME_ACCOUNT_NOT_EMPTY":        26,
 		"OUTCOME_RELEASE_IN_PROGRESS":      27,
+		"OUTCOME_TOO_MANY_UNDATED_IDS":     28,
 	}
 )
 
@@ -356,11 +423,11 @@ func (x Outcome) String() string {
 }
 
 func (Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_mendlog_v1_ledger_proto_enumTypes[3].Descriptor()
+	return file_mendlog_v1_ledger_proto_enumTypes[4].Descriptor()
 }
 
 func (Outcome) Type() protoreflect.EnumType {
-	return &file_mendlog_v1_ledger_proto_enumTypes[3]
+	return &file_mendlog_v1_ledger_proto_enumTypes[4]
 }
 
 func (x Outcome) Number() protoreflect.EnumNumber {
@@ -369,7 +436,7 @@ func (x Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome.Descriptor instead.
 func (Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 type HoldState int32
@@ -411,11 +478,11 @@ func (x HoldState) String() string {
 }
 
 func (HoldState) Descriptor() protoreflect.EnumDescriptor {
-	return file_mendlog_v1_ledger_proto_enumTypes[4].Descriptor()
+	return file_mendlog_v1_ledger_proto_enumTypes[5].Descriptor()
 }
 
 func (HoldState) Type() protoreflect.EnumType {
-	return &file_mendlog_v1_ledger_proto_enumTypes[4]
+	return &file_mendlog_v1_ledger_proto_enumTypes[5]
 }
 
 func (x HoldState) Number() protoreflect.EnumNumber {
@@ -424,7 +491,7 @@ func (x HoldState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HoldState.Descriptor instead.
 func (HoldState) EnumDescriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 type Role int32
@@ -468,11 +535,11 @@ func (x Role) String() string {
 }
 
 func (Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_mendlog_v1_ledger_proto_enumTypes[5].Descriptor()
+	return file_mendlog_v1_ledger_proto_enumTypes[6].Descriptor()
 }
 
 func (Role) Type() protoreflect.EnumType {
-	return &file_mendlog_v1_ledger_proto_enumTypes[5]
+	return &file_mendlog_v1_ledger_proto_enumTypes[6]
 }
 
 func (x Role) Number() protoreflect.EnumNumber {
@@ -481,7 +548,7 @@ func (x Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Role.Descriptor instead.
 func (Role) EnumDescriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 type Account struct {
@@ -649,6 +716,10 @@ type Transfer struct {
 	// operator. The sender's first entry to use one owns it, whether accepted or refused, until that
 	// entry leaves the ID window (see MoveHorizon). A hold also owns its ID in every request that begins
 	// while it is open. UUIDs are accepted in either case and returned in lower case.
+	//
+	// From level 4, an ID is forgotten only if a date will refuse it. A version 7 UUID has a date in it, and
+	// is the best choice. Any other ID without `created_at` is *undated*, and is owned for good: see
+	// LIMIT_UNDATED_IDS. So is a version 7 UUID whose date is further ahead than `created_at` may be.
 	Id   string       `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Kind TransferKind `protobuf:"varint,2,opt,name=kind,proto3,enum=mendlog.v1.TransferKind" json:"kind,omitempty"`
 	// The paying and the paid account. They must differ, and neither may be 0. An entry that closes a
@@ -885,6 +956,7 @@ type Control struct {
 	//	*Control_Archived
 	//	*Control_AcceptArchiveLoss
 	//	*Control_Restored
+	//	*Control_GaveUp
 	//	*Control_Open
 	//	*Control_FreezeAccount
 	//	*Control_CloseAccount
@@ -895,6 +967,10 @@ type Control struct {
 	//	*Control_RaiseLevel
 	//	*Control_SetAccountRange
 	//	*Control_AllowDates
+	//	*Control_RecordStore
+	//	*Control_DropStore
+	//	*Control_AcceptDisks
+	//	*Control_SetAccess
 	Kind          isControl_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -991,6 +1067,15 @@ func (x *Control) GetRestored() *Restored {
 	return nil
 }
 
+func (x *Control) GetGaveUp() *GaveUp {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_GaveUp); ok {
+			return x.GaveUp
+		}
+	}
+	return nil
+}
+
 func (x *Control) GetOpen() *Open {
 	if x != nil {
 		if x, ok := x.Kind.(*Control_Open); ok {
@@ -1081,6 +1166,42 @@ func (x *Control) GetAllowDates() *AllowDates {
 	return nil
 }
 
+func (x *Control) GetRecordStore() *RecordStore {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_RecordStore); ok {
+			return x.RecordStore
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetDropStore() *DropStore {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_DropStore); ok {
+			return x.DropStore
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetAcceptDisks() *AcceptDisks {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_AcceptDisks); ok {
+			return x.AcceptDisks
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetSetAccess() *SetAccess {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_SetAccess); ok {
+			return x.SetAccess
+		}
+	}
+	return nil
+}
+
 type isControl_Kind interface {
 	isControl_Kind()
 }
@@ -1110,6 +1231,11 @@ type Control_AcceptArchiveLoss struct {
 type Control_Restored struct {
 	// Only `mendlog restore` logs this, and a client cannot send it.
 	Restored *Restored `protobuf:"bytes,8,opt,name=restored,proto3,oneof"`
+}
+
+type Control_GaveUp struct {
+	// Only a recovery, a restore or a replica logs this, and a client cannot send it.
+	GaveUp *GaveUp `protobuf:"bytes,50,opt,name=gave_up,json=gaveUp,proto3,oneof"`
 }
 
 type Control_Open struct {
@@ -1153,6 +1279,23 @@ type Control_AllowDates struct {
 	AllowDates *AllowDates `protobuf:"bytes,18,opt,name=allow_dates,json=allowDates,proto3,oneof"`
 }
 
+type Control_RecordStore struct {
+	// Only the cluster logs this, and a client cannot send it.
+	RecordStore *RecordStore `protobuf:"bytes,30,opt,name=record_store,json=recordStore,proto3,oneof"`
+}
+
+type Control_DropStore struct {
+	DropStore *DropStore `protobuf:"bytes,31,opt,name=drop_store,json=dropStore,proto3,oneof"`
+}
+
+type Control_AcceptDisks struct {
+	AcceptDisks *AcceptDisks `protobuf:"bytes,35,opt,name=accept_disks,json=acceptDisks,proto3,oneof"`
+}
+
+type Control_SetAccess struct {
+	SetAccess *SetAccess `protobuf:"bytes,40,opt,name=set_access,json=setAccess,proto3,oneof"`
+}
+
 func (*Control_SetLimit) isControl_Kind() {}
 
 func (*Control_SetIdWindow) isControl_Kind() {}
@@ -1164,6 +1307,8 @@ func (*Control_Archived) isControl_Kind() {}
 func (*Control_AcceptArchiveLoss) isControl_Kind() {}
 
 func (*Control_Restored) isControl_Kind() {}
+
+func (*Control_GaveUp) isControl_Kind() {}
 
 func (*Control_Open) isControl_Kind() {}
 
@@ -1184,6 +1329,14 @@ func (*Control_RaiseLevel) isControl_Kind() {}
 func (*Control_SetAccountRange) isControl_Kind() {}
 
 func (*Control_AllowDates) isControl_Kind() {}
+
+func (*Control_RecordStore) isControl_Kind() {}
+
+func (*Control_DropStore) isControl_Kind() {}
+
+func (*Control_AcceptDisks) isControl_Kind() {}
+
+func (*Control_SetAccess) isControl_Kind() {}
 
 // Sets both flags, so with neither it unfreezes the account. A frozen side takes no immediate transfer, hold,
 // post or return. Voids and expiries go on. Like the next two, it gets OUTCOME_ACCOUNT_NOT_FOUND or
@@ -1784,19 +1937,96 @@ func (x *Restored) GetParentHash() string {
 	return ""
 }
 
-// Opens a restored ledger to writes and expiries.
+// From level 4, records a loss that the operator has accepted. It changes nothing. One or more follow each
+// `Restored`, and come before an `Open` that was confirmed with a token.
+type GaveUp struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Hex. The token that the operator confirmed, which is a hash of the whole list of losses.
+	Token string `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// Hex. The hash of the last block of a log that a store holds and this log lacks, or zeros for none.
+	LastBlockHash string `protobuf:"bytes,2,opt,name=last_block_hash,json=lastBlockHash,proto3" json:"last_block_hash,omitempty"`
+	// The positions that were given up, as that other log numbers them. Both are 0 if they are not known.
+	FirstPosition uint64 `protobuf:"varint,3,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
+	LastPosition  uint64 `protobuf:"varint,4,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GaveUp) Reset() {
+	*x = GaveUp{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GaveUp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GaveUp) ProtoMessage() {}
+
+func (x *GaveUp) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GaveUp.ProtoReflect.Descriptor instead.
+func (*GaveUp) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GaveUp) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *GaveUp) GetLastBlockHash() string {
+	if x != nil {
+		return x.LastBlockHash
+	}
+	return ""
+}
+
+func (x *GaveUp) GetFirstPosition() uint64 {
+	if x != nil {
+		return x.FirstPosition
+	}
+	return 0
+}
+
+func (x *GaveUp) GetLastPosition() uint64 {
+	if x != nil {
+		return x.LastPosition
+	}
+	return 0
+}
+
+// Opens a restored ledger to writes and expiries. The replica first compares its stores with the log, and the
+// call ends with UNAVAILABLE while that goes on. It ends with FAILED_PRECONDITION if a store does not answer, or
+// holds entries that the log lacks and that nobody has given up. The message lists them, and gives a token.
 type Open struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The restored ledger's incarnation, as in GetStatusResponse. With any other value, the outcome
 	// is OUTCOME_NOT_PERMITTED.
-	Incarnation   uint64 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The token from such a message, to give up what it lists. It is empty in the log.
+	Confirm       string `protobuf:"bytes,2,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +2038,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +2051,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Open) GetIncarnation() uint64 {
@@ -1829,6 +2059,13 @@ func (x *Open) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *Open) GetConfirm() string {
+	if x != nil {
+		return x.Confirm
+	}
+	return ""
 }
 
 // Sets the minimum size of the ID window, the part of the log in which transfer IDs stay in use: at
@@ -1844,7 +2081,7 @@ type SetIdWindow struct {
 
 func (x *SetIdWindow) Reset() {
 	*x = SetIdWindow{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +2093,7 @@ func (x *SetIdWindow) String() string {
 func (*SetIdWindow) ProtoMessage() {}
 
 func (x *SetIdWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +2106,7 @@ func (x *SetIdWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetIdWindow.ProtoReflect.Descriptor instead.
 func (*SetIdWindow) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetIdWindow) GetSeconds() uint32 {
@@ -1889,8 +2126,8 @@ func (x *SetIdWindow) GetEntries() uint64 {
 // If accepted, moves the start of the ID window forward. A cluster with no archive never logs it.
 type MoveHorizon struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The entries up to here no longer own their transfer IDs. A client's unused request numbers lapse if
-	// they are below one that it used in those entries.
+	// The entries up to here no longer own their dated transfer IDs. A client's unused request numbers lapse
+	// if they are below one that it used in those entries.
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// From now on, a transfer that is dated at or before this gets OUTCOME_TOO_OLD.
 	Time uint64 `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
@@ -1902,7 +2139,7 @@ type MoveHorizon struct {
 
 func (x *MoveHorizon) Reset() {
 	*x = MoveHorizon{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2151,7 @@ func (x *MoveHorizon) String() string {
 func (*MoveHorizon) ProtoMessage() {}
 
 func (x *MoveHorizon) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2164,7 @@ func (x *MoveHorizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveHorizon.ProtoReflect.Descriptor instead.
 func (*MoveHorizon) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MoveHorizon) GetPosition() uint64 {
@@ -1963,7 +2200,7 @@ type AllowDates struct {
 
 func (x *AllowDates) Reset() {
 	*x = AllowDates{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2212,7 @@ func (x *AllowDates) String() string {
 func (*AllowDates) ProtoMessage() {}
 
 func (x *AllowDates) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2225,7 @@ func (x *AllowDates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowDates.ProtoReflect.Descriptor instead.
 func (*AllowDates) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AllowDates) GetUntil() uint64 {
@@ -1996,6 +2233,319 @@ func (x *AllowDates) GetUntil() uint64 {
 		return x.Until
 	}
 	return 0
+}
+
+// From level 4. Asks the cluster to read its other stores back, and to drop this one if they are whole. It gets
+// OUTCOME_NOT_PERMITTED if the log records no such store, or no other store is in use.
+type DropStore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The store's name, as in the status.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Keeps the store after all, instead.
+	Cancel        bool `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropStore) Reset() {
+	*x = DropStore{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropStore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropStore) ProtoMessage() {}
+
+func (x *DropStore) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropStore.ProtoReflect.Descriptor instead.
+func (*DropStore) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *DropStore) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DropStore) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
+// From level 4. Records that the operator has gone on from disks that lacked entries which the archive
+// held. The cluster logs this when a Wait of the kind "old_disks" is ended. A client cannot send it.
+type AcceptDisks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Other logs' entries from before this time, in nanoseconds since 1970, are given up.
+	Before        uint64 `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptDisks) Reset() {
+	*x = AcceptDisks{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptDisks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptDisks) ProtoMessage() {}
+
+func (x *AcceptDisks) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptDisks.ProtoReflect.Descriptor instead.
+func (*AcceptDisks) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *AcceptDisks) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+// From level 4, logged when the set of the archive's stores changes.
+type RecordStore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many changes the set has had. With any other number the entry gets OUTCOME_NOT_PERMITTED.
+	Revision uint32 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The record's place in the set, from 0.
+	Index uint32 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The new record. Without one, the record of a dropped store is removed.
+	Record        *StoreRecord `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordStore) Reset() {
+	*x = RecordStore{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordStore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordStore) ProtoMessage() {}
+
+func (x *RecordStore) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordStore.ProtoReflect.Descriptor instead.
+func (*RecordStore) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RecordStore) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *RecordStore) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *RecordStore) GetRecord() *StoreRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+// What the log says about one of the archive's stores.
+type StoreRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The random ID in the store's identity object.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Its URL, without credentials. One of over 100 bytes is cut short, and ends in `~` and a hash.
+	Name  string     `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	State StoreState `protobuf:"varint,3,opt,name=state,proto3,enum=mendlog.v1.StoreState" json:"state,omitempty"`
+	// While it is being dropped, how many epochs have been read back from the stores in use.
+	ProvenEpochs uint32 `protobuf:"varint,4,opt,name=proven_epochs,json=provenEpochs,proto3" json:"proven_epochs,omitempty"`
+	// It has been found to lack history, and has not been found whole since.
+	Incomplete    bool `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreRecord) Reset() {
+	*x = StoreRecord{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreRecord) ProtoMessage() {}
+
+func (x *StoreRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreRecord.ProtoReflect.Descriptor instead.
+func (*StoreRecord) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *StoreRecord) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *StoreRecord) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *StoreRecord) GetState() StoreState {
+	if x != nil {
+		return x.State
+	}
+	return StoreState_STORE_STATE_UNSPECIFIED
+}
+
+func (x *StoreRecord) GetProvenEpochs() uint32 {
+	if x != nil {
+		return x.ProvenEpochs
+	}
+	return 0
+}
+
+func (x *StoreRecord) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
+}
+
+// From level 4. Denies a bank or a certificate access to every replica, or allows it again. Once a denial has been
+// answered, no read or write that it covers and that is sent later runs. Give either `bank` or `certificate_serial`.
+type SetAccess struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A bank, with all its certificates.
+	Bank uint32 `protobuf:"varint,1,opt,name=bank,proto3" json:"bank,omitempty"`
+	// One certificate of any holder, by its serial number in hex.
+	CertificateSerial string `protobuf:"bytes,2,opt,name=certificate_serial,json=certificateSerial,proto3" json:"certificate_serial,omitempty"`
+	// Ends the denial. A replica whose `--deny-list` names the bank or the certificate logs it again.
+	Allowed       bool `protobuf:"varint,3,opt,name=allowed,proto3" json:"allowed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAccess) Reset() {
+	*x = SetAccess{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAccess) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAccess) ProtoMessage() {}
+
+func (x *SetAccess) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAccess.ProtoReflect.Descriptor instead.
+func (*SetAccess) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *SetAccess) GetBank() uint32 {
+	if x != nil {
+		return x.Bank
+	}
+	return 0
+}
+
+func (x *SetAccess) GetCertificateSerial() string {
+	if x != nil {
+		return x.CertificateSerial
+	}
+	return ""
+}
+
+func (x *SetAccess) GetAllowed() bool {
+	if x != nil {
+		return x.Allowed
+	}
+	return false
 }
 
 type SetLimit struct {
@@ -2013,7 +2563,7 @@ type SetLimit struct {
 
 func (x *SetLimit) Reset() {
 	*x = SetLimit{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2575,7 @@ func (x *SetLimit) String() string {
 func (*SetLimit) ProtoMessage() {}
 
 func (x *SetLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2588,7 @@ func (x *SetLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimit.ProtoReflect.Descriptor instead.
 func (*SetLimit) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetLimit) GetBank() uint32 {
@@ -2079,7 +2629,7 @@ type CreateAccountsRequest struct {
 
 func (x *CreateAccountsRequest) Reset() {
 	*x = CreateAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2641,7 @@ func (x *CreateAccountsRequest) String() string {
 func (*CreateAccountsRequest) ProtoMessage() {}
 
 func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2654,7 @@ func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAccountsRequest.ProtoReflect.Descriptor instead.
 func (*CreateAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CreateAccountsRequest) GetClientId() string {
@@ -2140,7 +2690,7 @@ type CreateTransfersRequest struct {
 
 func (x *CreateTransfersRequest) Reset() {
 	*x = CreateTransfersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2702,7 @@ func (x *CreateTransfersRequest) String() string {
 func (*CreateTransfersRequest) ProtoMessage() {}
 
 func (x *CreateTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2715,7 @@ func (x *CreateTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTransfersRequest.ProtoReflect.Descriptor instead.
 func (*CreateTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CreateTransfersRequest) GetClientId() string {
@@ -2201,7 +2751,7 @@ type ApplyControlsRequest struct {
 
 func (x *ApplyControlsRequest) Reset() {
 	*x = ApplyControlsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2213,7 +2763,7 @@ func (x *ApplyControlsRequest) String() string {
 func (*ApplyControlsRequest) ProtoMessage() {}
 
 func (x *ApplyControlsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2226,7 +2776,7 @@ func (x *ApplyControlsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyControlsRequest.ProtoReflect.Descriptor instead.
 func (*ApplyControlsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ApplyControlsRequest) GetClientId() string {
@@ -2264,7 +2814,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2826,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2839,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WriteResponse) GetClientId() string {
@@ -2350,7 +2900,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2912,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2925,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -2494,7 +3044,7 @@ type GetAccountsRequest struct {
 
 func (x *GetAccountsRequest) Reset() {
 	*x = GetAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2506,7 +3056,7 @@ func (x *GetAccountsRequest) String() string {
 func (*GetAccountsRequest) ProtoMessage() {}
 
 func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2519,7 +3069,7 @@ func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetAccountsRequest) GetIds() []uint64 {
@@ -2541,7 +3091,7 @@ type GetAccountsResponse struct {
 
 func (x *GetAccountsResponse) Reset() {
 	*x = GetAccountsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +3103,7 @@ func (x *GetAccountsResponse) String() string {
 func (*GetAccountsResponse) ProtoMessage() {}
 
 func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +3116,7 @@ func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetAccountsResponse) GetPosition() uint64 {
@@ -2595,15 +3145,18 @@ type GetTransfersRequest struct {
 	// instead of the ID window. Nanoseconds since 1970. Older history is read from the archive, an epoch at
 	// a time, so keep the range short. An ID may have had several owners in turn, and all are given. A
 	// transfer whose date needed an AllowDates counts as logged at every time from its own to that date.
-	Since         *uint64 `protobuf:"varint,4,opt,name=since,proto3,oneof" json:"since,omitempty"`
-	Until         *uint64 `protobuf:"varint,5,opt,name=until,proto3,oneof" json:"until,omitempty"`
+	Since *uint64 `protobuf:"varint,4,opt,name=since,proto3,oneof" json:"since,omitempty"`
+	Until *uint64 `protobuf:"varint,5,opt,name=until,proto3,oneof" json:"until,omitempty"`
+	// Also finds undated IDs from before the ID window, whose entries may have to be read from the archive,
+	// and sets `forgotten` in the answer. It cannot be combined with `since` or `until`.
+	IncludeKept   bool `protobuf:"varint,6,opt,name=include_kept,json=includeKept,proto3" json:"include_kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetTransfersRequest) Reset() {
 	*x = GetTransfersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +3168,7 @@ func (x *GetTransfersRequest) String() string {
 func (*GetTransfersRequest) ProtoMessage() {}
 
 func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +3181,7 @@ func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersRequest.ProtoReflect.Descriptor instead.
 func (*GetTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetTransfersRequest) GetIds() []string {
@@ -2666,6 +3219,13 @@ func (x *GetTransfersRequest) GetUntil() uint64 {
 	return 0
 }
 
+func (x *GetTransfersRequest) GetIncludeKept() bool {
+	if x != nil {
+		return x.IncludeKept
+	}
+	return false
+}
+
 type GetTransfersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The log position as of which the transfers were read.
@@ -2682,14 +3242,16 @@ type GetTransfersResponse struct {
 	// the order asked. They are not known to be unused.
 	NotInWindow []string `protobuf:"bytes,3,rep,name=not_in_window,json=notInWindow,proto3" json:"not_in_window,omitempty"`
 	// Everything that was logged after this time is in the ID window. 0 while the whole log is.
-	WindowStart   uint64 `protobuf:"varint,4,opt,name=window_start,json=windowStart,proto3" json:"window_start,omitempty"`
+	WindowStart uint64 `protobuf:"varint,4,opt,name=window_start,json=windowStart,proto3" json:"window_start,omitempty"`
+	// With `include_kept`: where else the IDs may have been used.
+	Forgotten     *ForgottenIds `protobuf:"bytes,5,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetTransfersResponse) Reset() {
 	*x = GetTransfersResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +3263,7 @@ func (x *GetTransfersResponse) String() string {
 func (*GetTransfersResponse) ProtoMessage() {}
 
 func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +3276,7 @@ func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersResponse.ProtoReflect.Descriptor instead.
 func (*GetTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetTransfersResponse) GetPosition() uint64 {
@@ -2745,6 +3307,88 @@ func (x *GetTransfersResponse) GetWindowStart() uint64 {
 	return 0
 }
 
+func (x *GetTransfersResponse) GetForgotten() *ForgottenIds {
+	if x != nil {
+		return x.Forgotten
+	}
+	return nil
+}
+
+// The history that may hold forgotten IDs with no date in them: the caller's with `own_only`, and otherwise
+// anyone's. Outside it, such an ID that `include_kept` does not find was never used. A version 7 ID may
+// have been used at any time from an hour before its own date.
+type ForgottenIds struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The range of time to search, both ends included.
+	Since uint64 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	Until uint64 `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	// How many epochs of the archive that search reads, for each ID. If 0, there is nothing to search.
+	Epochs uint32 `protobuf:"varint,3,opt,name=epochs,proto3" json:"epochs,omitempty"`
+	// Undated IDs that were logged after this time are kept for good. It is when the ledger was raised to
+	// level 4, or 0 if it was founded there. Below level 4 it is unset.
+	KeptSince     *uint64 `protobuf:"varint,4,opt,name=kept_since,json=keptSince,proto3,oneof" json:"kept_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgottenIds) Reset() {
+	*x = ForgottenIds{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgottenIds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgottenIds) ProtoMessage() {}
+
+func (x *ForgottenIds) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgottenIds.ProtoReflect.Descriptor instead.
+func (*ForgottenIds) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ForgottenIds) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *ForgottenIds) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *ForgottenIds) GetEpochs() uint32 {
+	if x != nil {
+		return x.Epochs
+	}
+	return 0
+}
+
+func (x *ForgottenIds) GetKeptSince() uint64 {
+	if x != nil && x.KeptSince != nil {
+		return *x.KeptSince
+	}
+	return 0
+}
+
 // An accepted hold, and what has become of it.
 type Hold struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2766,7 +3410,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +3422,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +3435,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Hold) GetPosition() uint64 {
@@ -2868,7 +3512,7 @@ type GetHoldsRequest struct {
 
 func (x *GetHoldsRequest) Reset() {
 	*x = GetHoldsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2880,7 +3524,7 @@ func (x *GetHoldsRequest) String() string {
 func (*GetHoldsRequest) ProtoMessage() {}
 
 func (x *GetHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2893,7 +3537,7 @@ func (x *GetHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldsRequest.ProtoReflect.Descriptor instead.
 func (*GetHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetHoldsRequest) GetPositions() []uint64 {
@@ -2916,7 +3560,7 @@ type GetHoldsResponse struct {
 
 func (x *GetHoldsResponse) Reset() {
 	*x = GetHoldsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2928,7 +3572,7 @@ func (x *GetHoldsResponse) String() string {
 func (*GetHoldsResponse) ProtoMessage() {}
 
 func (x *GetHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2941,7 +3585,7 @@ func (x *GetHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldsResponse.ProtoReflect.Descriptor instead.
 func (*GetHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetHoldsResponse) GetPosition() uint64 {
@@ -2975,7 +3619,7 @@ type ListOpenHoldsRequest struct {
 
 func (x *ListOpenHoldsRequest) Reset() {
 	*x = ListOpenHoldsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2987,7 +3631,7 @@ func (x *ListOpenHoldsRequest) String() string {
 func (*ListOpenHoldsRequest) ProtoMessage() {}
 
 func (x *ListOpenHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3000,7 +3644,7 @@ func (x *ListOpenHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListOpenHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListOpenHoldsRequest) GetBank() uint32 {
@@ -3043,7 +3687,7 @@ type ListOpenHoldsResponse struct {
 
 func (x *ListOpenHoldsResponse) Reset() {
 	*x = ListOpenHoldsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3055,7 +3699,7 @@ func (x *ListOpenHoldsResponse) String() string {
 func (*ListOpenHoldsResponse) ProtoMessage() {}
 
 func (x *ListOpenHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3068,7 +3712,7 @@ func (x *ListOpenHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListOpenHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListOpenHoldsResponse) GetPosition() uint64 {
@@ -3100,7 +3744,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3112,7 +3756,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3125,7 +3769,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListAccountsRequest) GetBank() uint32 {
@@ -3161,7 +3805,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3173,7 +3817,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3186,7 +3830,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListAccountsResponse) GetPosition() uint64 {
@@ -3213,7 +3857,7 @@ type GetLogPositionRequest struct {
 
 func (x *GetLogPositionRequest) Reset() {
 	*x = GetLogPositionRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3225,7 +3869,7 @@ func (x *GetLogPositionRequest) String() string {
 func (*GetLogPositionRequest) ProtoMessage() {}
 
 func (x *GetLogPositionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3238,7 +3882,7 @@ func (x *GetLogPositionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogPositionRequest.ProtoReflect.Descriptor instead.
 func (*GetLogPositionRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetLogPositionRequest) GetTime() uint64 {
@@ -3261,7 +3905,7 @@ type GetLogPositionResponse struct {
 
 func (x *GetLogPositionResponse) Reset() {
 	*x = GetLogPositionResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3273,7 +3917,7 @@ func (x *GetLogPositionResponse) String() string {
 func (*GetLogPositionResponse) ProtoMessage() {}
 
 func (x *GetLogPositionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3286,7 +3930,7 @@ func (x *GetLogPositionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogPositionResponse.ProtoReflect.Descriptor instead.
 func (*GetLogPositionResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetLogPositionResponse) GetPosition() uint64 {
@@ -3320,7 +3964,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3332,7 +3976,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3345,7 +3989,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetStatementRequest) GetAccount() uint64 {
@@ -3399,7 +4043,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3411,7 +4055,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3424,7 +4068,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetStatementResponse) GetPosition() uint64 {
@@ -3466,7 +4110,7 @@ type GetLimitsRequest struct {
 
 func (x *GetLimitsRequest) Reset() {
 	*x = GetLimitsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3478,7 +4122,7 @@ func (x *GetLimitsRequest) String() string {
 func (*GetLimitsRequest) ProtoMessage() {}
 
 func (x *GetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3491,7 +4135,7 @@ func (x *GetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*GetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetLimitsRequest) GetBank() uint32 {
@@ -3512,7 +4156,7 @@ type GetLimitsResponse struct {
 
 func (x *GetLimitsResponse) Reset() {
 	*x = GetLimitsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3524,7 +4168,7 @@ func (x *GetLimitsResponse) String() string {
 func (*GetLimitsResponse) ProtoMessage() {}
 
 func (x *GetLimitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3537,7 +4181,7 @@ func (x *GetLimitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLimitsResponse.ProtoReflect.Descriptor instead.
 func (*GetLimitsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetLimitsResponse) GetPosition() uint64 {
@@ -3561,14 +4205,16 @@ type BankLimits struct {
 	// The value of each kind of limit.
 	Limits []*LimitValue `protobuf:"bytes,2,rep,name=limits,proto3" json:"limits,omitempty"`
 	// The open holds that the bank has sent. For the defaults, those of all banks.
-	OpenHolds     uint64 `protobuf:"varint,3,opt,name=open_holds,json=openHolds,proto3" json:"open_holds,omitempty"`
+	OpenHolds uint64 `protobuf:"varint,3,opt,name=open_holds,json=openHolds,proto3" json:"open_holds,omitempty"`
+	// The undated transfer IDs that the bank owns. For the defaults, those of the operator.
+	UndatedIds    uint64 `protobuf:"varint,4,opt,name=undated_ids,json=undatedIds,proto3" json:"undated_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BankLimits) Reset() {
 	*x = BankLimits{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3580,7 +4226,7 @@ func (x *BankLimits) String() string {
 func (*BankLimits) ProtoMessage() {}
 
 func (x *BankLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3593,7 +4239,7 @@ func (x *BankLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankLimits.ProtoReflect.Descriptor instead.
 func (*BankLimits) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *BankLimits) GetBank() uint32 {
@@ -3617,6 +4263,13 @@ func (x *BankLimits) GetOpenHolds() uint64 {
 	return 0
 }
 
+func (x *BankLimits) GetUndatedIds() uint64 {
+	if x != nil {
+		return x.UndatedIds
+	}
+	return 0
+}
+
 type LimitValue struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Limit Limit                  `protobuf:"varint,1,opt,name=limit,proto3,enum=mendlog.v1.Limit" json:"limit,omitempty"`
@@ -3630,7 +4283,7 @@ type LimitValue struct {
 
 func (x *LimitValue) Reset() {
 	*x = LimitValue{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3642,7 +4295,7 @@ func (x *LimitValue) String() string {
 func (*LimitValue) ProtoMessage() {}
 
 func (x *LimitValue) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3655,7 +4308,7 @@ func (x *LimitValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitValue.ProtoReflect.Descriptor instead.
 func (*LimitValue) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *LimitValue) GetLimit() Limit {
@@ -3698,7 +4351,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3710,7 +4363,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3723,7 +4376,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Totals) GetBank() uint32 {
@@ -3786,7 +4439,7 @@ type GetPositionsRequest struct {
 
 func (x *GetPositionsRequest) Reset() {
 	*x = GetPositionsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3798,7 +4451,7 @@ func (x *GetPositionsRequest) String() string {
 func (*GetPositionsRequest) ProtoMessage() {}
 
 func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3811,7 +4464,7 @@ func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetPositionsRequest) GetBank() uint32 {
@@ -3836,7 +4489,7 @@ type GetPositionsResponse struct {
 
 func (x *GetPositionsResponse) Reset() {
 	*x = GetPositionsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3848,7 +4501,7 @@ func (x *GetPositionsResponse) String() string {
 func (*GetPositionsResponse) ProtoMessage() {}
 
 func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3861,7 +4514,7 @@ func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsResponse.ProtoReflect.Descriptor instead.
 func (*GetPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetPositionsResponse) GetPosition() uint64 {
@@ -3909,7 +4562,7 @@ type BankState struct {
 
 func (x *BankState) Reset() {
 	*x = BankState{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3921,7 +4574,7 @@ func (x *BankState) String() string {
 func (*BankState) ProtoMessage() {}
 
 func (x *BankState) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3934,7 +4587,7 @@ func (x *BankState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankState.ProtoReflect.Descriptor instead.
 func (*BankState) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *BankState) GetBank() uint32 {
@@ -3992,7 +4645,7 @@ type BankPosition struct {
 
 func (x *BankPosition) Reset() {
 	*x = BankPosition{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4004,7 +4657,7 @@ func (x *BankPosition) String() string {
 func (*BankPosition) ProtoMessage() {}
 
 func (x *BankPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4017,7 +4670,7 @@ func (x *BankPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankPosition.ProtoReflect.Descriptor instead.
 func (*BankPosition) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *BankPosition) GetTotals() *Totals {
@@ -4053,7 +4706,7 @@ type GetCycleRequest struct {
 
 func (x *GetCycleRequest) Reset() {
 	*x = GetCycleRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4065,7 +4718,7 @@ func (x *GetCycleRequest) String() string {
 func (*GetCycleRequest) ProtoMessage() {}
 
 func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4078,7 +4731,7 @@ func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleRequest.ProtoReflect.Descriptor instead.
 func (*GetCycleRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetCycleRequest) GetCycle() uint64 {
@@ -4114,7 +4767,7 @@ type GetCycleResponse struct {
 
 func (x *GetCycleResponse) Reset() {
 	*x = GetCycleResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4126,7 +4779,7 @@ func (x *GetCycleResponse) String() string {
 func (*GetCycleResponse) ProtoMessage() {}
 
 func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4139,7 +4792,7 @@ func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleResponse.ProtoReflect.Descriptor instead.
 func (*GetCycleResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetCycleResponse) GetPosition() uint64 {
@@ -4202,7 +4855,7 @@ type GetReturnableRequest struct {
 
 func (x *GetReturnableRequest) Reset() {
 	*x = GetReturnableRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4214,7 +4867,7 @@ func (x *GetReturnableRequest) String() string {
 func (*GetReturnableRequest) ProtoMessage() {}
 
 func (x *GetReturnableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4227,7 +4880,7 @@ func (x *GetReturnableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReturnableRequest.ProtoReflect.Descriptor instead.
 func (*GetReturnableRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetReturnableRequest) GetPaymentPosition() uint64 {
@@ -4253,7 +4906,7 @@ type GetReturnableResponse struct {
 
 func (x *GetReturnableResponse) Reset() {
 	*x = GetReturnableResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4265,7 +4918,7 @@ func (x *GetReturnableResponse) String() string {
 func (*GetReturnableResponse) ProtoMessage() {}
 
 func (x *GetReturnableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4278,7 +4931,7 @@ func (x *GetReturnableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReturnableResponse.ProtoReflect.Descriptor instead.
 func (*GetReturnableResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GetReturnableResponse) GetPosition() uint64 {
@@ -4344,7 +4997,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4356,7 +5009,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4369,7 +5022,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ReadLogRequest) GetAfterPosition() uint64 {
@@ -4444,7 +5097,7 @@ type ReadLogResponse struct {
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4456,7 +5109,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4469,7 +5122,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ReadLogResponse) GetEntries() []*Entry {
@@ -4514,7 +5167,7 @@ type GetReceiptRequest struct {
 
 func (x *GetReceiptRequest) Reset() {
 	*x = GetReceiptRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4526,7 +5179,7 @@ func (x *GetReceiptRequest) String() string {
 func (*GetReceiptRequest) ProtoMessage() {}
 
 func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4539,7 +5192,7 @@ func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GetReceiptRequest) GetPosition() uint64 {
@@ -4582,7 +5235,7 @@ type GetReceiptResponse struct {
 
 func (x *GetReceiptResponse) Reset() {
 	*x = GetReceiptResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4594,7 +5247,7 @@ func (x *GetReceiptResponse) String() string {
 func (*GetReceiptResponse) ProtoMessage() {}
 
 func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4607,7 +5260,7 @@ func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptResponse.ProtoReflect.Descriptor instead.
 func (*GetReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GetReceiptResponse) GetReceipt() string {
@@ -4635,7 +5288,7 @@ type GetConsistencyRequest struct {
 
 func (x *GetConsistencyRequest) Reset() {
 	*x = GetConsistencyRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4647,7 +5300,7 @@ func (x *GetConsistencyRequest) String() string {
 func (*GetConsistencyRequest) ProtoMessage() {}
 
 func (x *GetConsistencyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4660,7 +5313,7 @@ func (x *GetConsistencyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyRequest.ProtoReflect.Descriptor instead.
 func (*GetConsistencyRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GetConsistencyRequest) GetOldSize() uint64 {
@@ -4681,7 +5334,7 @@ type GetConsistencyResponse struct {
 
 func (x *GetConsistencyResponse) Reset() {
 	*x = GetConsistencyResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4693,7 +5346,7 @@ func (x *GetConsistencyResponse) String() string {
 func (*GetConsistencyResponse) ProtoMessage() {}
 
 func (x *GetConsistencyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4706,7 +5359,7 @@ func (x *GetConsistencyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyResponse.ProtoReflect.Descriptor instead.
 func (*GetConsistencyResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GetConsistencyResponse) GetProof() string {
@@ -4724,7 +5377,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4736,7 +5389,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4749,7 +5402,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 type GetStatusResponse struct {
@@ -4832,13 +5485,17 @@ type GetStatusResponse struct {
 	FirstReceiptPosition uint64 `protobuf:"varint,52,opt,name=first_receipt_position,json=firstReceiptPosition,proto3" json:"first_receipt_position,omitempty"`
 	// The last entry that this replica knows a majority of the replicas to have signed.
 	SignedPosition uint64 `protobuf:"varint,53,opt,name=signed_position,json=signedPosition,proto3" json:"signed_position,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set while this replica serves nothing because something is in doubt. Only the operator sees it.
+	Wait *Wait `protobuf:"bytes,80,opt,name=wait,proto3" json:"wait,omitempty"`
+	// What this replica refuses, by the log or by its `--deny-list`, such as `bank-17`. Only the operator is told.
+	Denied        []string `protobuf:"bytes,90,rep,name=denied,proto3" json:"denied,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4850,7 +5507,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4863,7 +5520,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *GetStatusResponse) GetCluster() string {
@@ -5153,6 +5810,20 @@ func (x *GetStatusResponse) GetSignedPosition() uint64 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetWait() *Wait {
+	if x != nil {
+		return x.Wait
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetDenied() []string {
+	if x != nil {
+		return x.Denied
+	}
+	return nil
+}
+
 type ArchiveStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How long the oldest committed entry that some store lacks has been waiting. 0 if none is.
@@ -5168,7 +5839,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5180,7 +5851,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5193,7 +5864,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ArchiveStatus) GetLagMilliseconds() uint64 {
@@ -5230,7 +5901,7 @@ type StoreStatus struct {
 	// The store's URL, without any credentials. Empty unless the caller is the operator.
 	Url string `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
 	// "healthy", "unknown" until it has answered, or why calls fail: "unreachable", "refused", "full",
-	// "unreliable", "foreign", "unshared" or "forked".
+	// "unreliable", "foreign", "unshared", "forked" or "duplicate".
 	Health string `protobuf:"bytes,2,opt,name=health,proto3" json:"health,omitempty"`
 	// What the store or the network said, if calls fail. Empty unless the caller is the operator.
 	Detail           string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
@@ -5242,7 +5913,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5254,7 +5925,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5267,7 +5938,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *StoreStatus) GetUrl() string {
@@ -5317,7 +5988,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5329,7 +6000,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5342,7 +6013,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *CatchUp) GetProgress() float64 {
@@ -5376,7 +6047,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5388,7 +6059,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5401,7 +6072,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *PeerStatus) GetReplica() uint32 {
@@ -5468,7 +6139,7 @@ type GetStateHashRequest struct {
 
 func (x *GetStateHashRequest) Reset() {
 	*x = GetStateHashRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5480,7 +6151,7 @@ func (x *GetStateHashRequest) String() string {
 func (*GetStateHashRequest) ProtoMessage() {}
 
 func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5493,7 +6164,7 @@ func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashRequest.ProtoReflect.Descriptor instead.
 func (*GetStateHashRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{73}
 }
 
 type GetStateHashResponse struct {
@@ -5510,7 +6181,7 @@ type GetStateHashResponse struct {
 
 func (x *GetStateHashResponse) Reset() {
 	*x = GetStateHashResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5522,7 +6193,7 @@ func (x *GetStateHashResponse) String() string {
 func (*GetStateHashResponse) ProtoMessage() {}
 
 func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5535,7 +6206,7 @@ func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashResponse.ProtoReflect.Descriptor instead.
 func (*GetStateHashResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{67}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *GetStateHashResponse) GetPosition() uint64 {
@@ -5552,6 +6223,178 @@ func (x *GetStateHashResponse) GetHash() string {
 	return ""
 }
 
+// A doubt that keeps a cluster from serving after a start. No restart or timer ends it. It ends when the
+// doubt is settled, or when the operator decides to go on.
+type Wait struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The kind of wait, such as "store" or "old_disks".
+	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// What the operator's decision must name, such as a store or a position.
+	Subject string `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	// What is in doubt, and how to settle it.
+	Doubt string `protobuf:"bytes,3,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// The command that ends the wait without settling the doubt.
+	Command       string `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Wait) Reset() {
+	*x = Wait{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[75]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Wait) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Wait) ProtoMessage() {}
+
+func (x *Wait) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[75]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Wait.ProtoReflect.Descriptor instead.
+func (*Wait) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{75}
+}
+
+func (x *Wait) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Wait) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Wait) GetDoubt() string {
+	if x != nil {
+		return x.Doubt
+	}
+	return ""
+}
+
+func (x *Wait) GetCommand() string {
+	if x != nil {
+		return x.Command
+	}
+	return ""
+}
+
+type EndWaitRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in the Wait.
+	Kind          string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Subject       string `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndWaitRequest) Reset() {
+	*x = EndWaitRequest{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[76]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndWaitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndWaitRequest) ProtoMessage() {}
+
+func (x *EndWaitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[76]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndWaitRequest.ProtoReflect.Descriptor instead.
+func (*EndWaitRequest) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{76}
+}
+
+func (x *EndWaitRequest) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *EndWaitRequest) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+type EndWaitResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False if this replica has no such wait. Nothing has changed then.
+	Accepted      bool `protobuf:"varint,1,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndWaitResponse) Reset() {
+	*x = EndWaitResponse{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[77]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndWaitResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndWaitResponse) ProtoMessage() {}
+
+func (x *EndWaitResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[77]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndWaitResponse.ProtoReflect.Descriptor instead.
+func (*EndWaitResponse) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{77}
+}
+
+func (x *EndWaitResponse) GetAccepted() bool {
+	if x != nil {
+		return x.Accepted
+	}
+	return false
+}
+
 type ScrubRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -5560,7 +6403,7 @@ type ScrubRequest struct {
 
 func (x *ScrubRequest) Reset() {
 	*x = ScrubRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5572,7 +6415,7 @@ func (x *ScrubRequest) String() string {
 func (*ScrubRequest) ProtoMessage() {}
 
 func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5585,7 +6428,7 @@ func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubRequest.ProtoReflect.Descriptor instead.
 func (*ScrubRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{68}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{78}
 }
 
 type ScrubResponse struct {
@@ -5600,7 +6443,7 @@ type ScrubResponse struct {
 
 func (x *ScrubResponse) Reset() {
 	*x = ScrubResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5612,7 +6455,7 @@ func (x *ScrubResponse) String() string {
 func (*ScrubResponse) ProtoMessage() {}
 
 func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5625,7 +6468,7 @@ func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubResponse.ProtoReflect.Descriptor instead.
 func (*ScrubResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{69}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ScrubResponse) GetCheckedBlocks() uint64 {
@@ -5687,14 +6530,16 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x04R\x04time\x12\x16\n" +
 	"\x06amount\x18\x04 \x01(\x04R\x06amount\x12\x12\n" +
-	"\x04seal\x18\x05 \x01(\x06R\x04seal\"\x84\b\n" +
+	"\x04seal\x18\x05 \x01(\x06R\x04seal\"\x9f\n" +
+	"\n" +
 	"\aControl\x123\n" +
 	"\tset_limit\x18\x01 \x01(\v2\x14.mendlog.v1.SetLimitH\x00R\bsetLimit\x12=\n" +
 	"\rset_id_window\x18\x04 \x01(\v2\x17.mendlog.v1.SetIdWindowH\x00R\vsetIdWindow\x12<\n" +
 	"\fmove_horizon\x18\x05 \x01(\v2\x17.mendlog.v1.MoveHorizonH\x00R\vmoveHorizon\x122\n" +
 	"\barchived\x18\x06 \x01(\v2\x14.mendlog.v1.ArchivedH\x00R\barchived\x12O\n" +
 	"\x13accept_archive_loss\x18\a \x01(\v2\x1d.mendlog.v1.AcceptArchiveLossH\x00R\x11acceptArchiveLoss\x122\n" +
-	"\brestored\x18\b \x01(\v2\x14.mendlog.v1.RestoredH\x00R\brestored\x12&\n" +
+	"\brestored\x18\b \x01(\v2\x14.mendlog.v1.RestoredH\x00R\brestored\x12-\n" +
+	"\agave_up\x182 \x01(\v2\x12.mendlog.v1.GaveUpH\x00R\x06gaveUp\x12&\n" +
 	"\x04open\x18\t \x01(\v2\x10.mendlog.v1.OpenH\x00R\x04open\x12B\n" +
 	"\x0efreeze_account\x18\n" +
 	" \x01(\v2\x19.mendlog.v1.FreezeAccountH\x00R\rfreezeAccount\x12?\n" +
@@ -5708,7 +6553,13 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"raiseLevel\x12I\n" +
 	"\x11set_account_range\x18\x11 \x01(\v2\x1b.mendlog.v1.SetAccountRangeH\x00R\x0fsetAccountRange\x129\n" +
 	"\vallow_dates\x18\x12 \x01(\v2\x16.mendlog.v1.AllowDatesH\x00R\n" +
-	"allowDatesB\x06\n" +
+	"allowDates\x12<\n" +
+	"\frecord_store\x18\x1e \x01(\v2\x17.mendlog.v1.RecordStoreH\x00R\vrecordStore\x126\n" +
+	"\n" +
+	"drop_store\x18\x1f \x01(\v2\x15.mendlog.v1.DropStoreH\x00R\tdropStore\x12<\n" +
+	"\faccept_disks\x18# \x01(\v2\x17.mendlog.v1.AcceptDisksH\x00R\vacceptDisks\x126\n" +
+	"\n" +
+	"set_access\x18( \x01(\v2\x15.mendlog.v1.SetAccessH\x00R\tsetAccessB\x06\n" +
 	"\x04kind\"[\n" +
 	"\rFreezeAccount\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x16\n" +
@@ -5745,9 +6596,15 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12-\n" +
 	"\x12parent_incarnation\x18\x02 \x01(\x04R\x11parentIncarnation\x12\x1f\n" +
 	"\vparent_hash\x18\x03 \x01(\tR\n" +
-	"parentHash\"(\n" +
+	"parentHash\"\x92\x01\n" +
+	"\x06GaveUp\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12&\n" +
+	"\x0flast_block_hash\x18\x02 \x01(\tR\rlastBlockHash\x12%\n" +
+	"\x0efirst_position\x18\x03 \x01(\x04R\rfirstPosition\x12#\n" +
+	"\rlast_position\x18\x04 \x01(\x04R\flastPosition\"B\n" +
 	"\x04Open\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"A\n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
+	"\aconfirm\x18\x02 \x01(\tR\aconfirm\"A\n" +
 	"\vSetIdWindow\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\rR\aseconds\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\"U\n" +
@@ -5757,7 +6614,28 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x06epochs\x18\x03 \x01(\rR\x06epochs\"\"\n" +
 	"\n" +
 	"AllowDates\x12\x14\n" +
-	"\x05until\x18\x01 \x01(\x04R\x05until\"z\n" +
+	"\x05until\x18\x01 \x01(\x04R\x05until\"7\n" +
+	"\tDropStore\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"%\n" +
+	"\vAcceptDisks\x12\x16\n" +
+	"\x06before\x18\x01 \x01(\x04R\x06before\"p\n" +
+	"\vRecordStore\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\rR\brevision\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12/\n" +
+	"\x06record\x18\x03 \x01(\v2\x17.mendlog.v1.StoreRecordR\x06record\"\xa4\x01\n" +
+	"\vStoreRecord\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12,\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x16.mendlog.v1.StoreStateR\x05state\x12#\n" +
+	"\rproven_epochs\x18\x04 \x01(\rR\fprovenEpochs\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x05 \x01(\bR\n" +
+	"incomplete\"h\n" +
+	"\tSetAccess\x12\x12\n" +
+	"\x04bank\x18\x01 \x01(\rR\x04bank\x12-\n" +
+	"\x12certificate_serial\x18\x02 \x01(\tR\x11certificateSerial\x12\x18\n" +
+	"\aallowed\x18\x03 \x01(\bR\aallowed\"z\n" +
 	"\bSetLimit\x12\x17\n" +
 	"\x04bank\x18\x01 \x01(\rH\x00R\x04bank\x88\x01\x01\x12'\n" +
 	"\x05limit\x18\x02 \x01(\x0e2\x11.mendlog.v1.LimitR\x05limit\x12\x19\n" +
@@ -5798,22 +6676,31 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\"g\n" +
 	"\x13GetAccountsResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x124\n" +
-	"\baccounts\x18\x02 \x03(\v2\x18.mendlog.v1.AccountStateR\baccounts\"\xc2\x01\n" +
+	"\baccounts\x18\x02 \x03(\v2\x18.mendlog.v1.AccountStateR\baccounts\"\xe5\x01\n" +
 	"\x13GetTransfersRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x19\n" +
 	"\bown_only\x18\x02 \x01(\bR\aownOnly\x12$\n" +
 	"\vsender_bank\x18\x03 \x01(\rH\x00R\n" +
 	"senderBank\x88\x01\x01\x12\x19\n" +
 	"\x05since\x18\x04 \x01(\x04H\x01R\x05since\x88\x01\x01\x12\x19\n" +
-	"\x05until\x18\x05 \x01(\x04H\x02R\x05until\x88\x01\x01B\x0e\n" +
+	"\x05until\x18\x05 \x01(\x04H\x02R\x05until\x88\x01\x01\x12!\n" +
+	"\finclude_kept\x18\x06 \x01(\bR\vincludeKeptB\x0e\n" +
 	"\f_sender_bankB\b\n" +
 	"\x06_sinceB\b\n" +
-	"\x06_until\"\xa6\x01\n" +
+	"\x06_until\"\xde\x01\n" +
 	"\x14GetTransfersResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12+\n" +
 	"\aentries\x18\x02 \x03(\v2\x11.mendlog.v1.EntryR\aentries\x12\"\n" +
 	"\rnot_in_window\x18\x03 \x03(\tR\vnotInWindow\x12!\n" +
-	"\fwindow_start\x18\x04 \x01(\x04R\vwindowStart\"\xb0\x02\n" +
+	"\fwindow_start\x18\x04 \x01(\x04R\vwindowStart\x126\n" +
+	"\tforgotten\x18\x05 \x01(\v2\x18.mendlog.v1.ForgottenIdsR\tforgotten\"\x85\x01\n" +
+	"\fForgottenIds\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x04R\x05until\x12\x16\n" +
+	"\x06epochs\x18\x03 \x01(\rR\x06epochs\x12\"\n" +
+	"\n" +
+	"kept_since\x18\x04 \x01(\x04H\x00R\tkeptSince\x88\x01\x01B\r\n" +
+	"\v_kept_since\"\xb0\x02\n" +
 	"\x04Hold\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1f\n" +
@@ -5870,13 +6757,15 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x05_bank\"]\n" +
 	"\x11GetLimitsResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12,\n" +
-	"\x05banks\x18\x02 \x03(\v2\x16.mendlog.v1.BankLimitsR\x05banks\"}\n" +
+	"\x05banks\x18\x02 \x03(\v2\x16.mendlog.v1.BankLimitsR\x05banks\"\x9e\x01\n" +
 	"\n" +
 	"BankLimits\x12\x17\n" +
 	"\x04bank\x18\x01 \x01(\rH\x00R\x04bank\x88\x01\x01\x12.\n" +
 	"\x06limits\x18\x02 \x03(\v2\x16.mendlog.v1.LimitValueR\x06limits\x12\x1d\n" +
 	"\n" +
-	"open_holds\x18\x03 \x01(\x04R\topenHoldsB\a\n" +
+	"open_holds\x18\x03 \x01(\x04R\topenHolds\x12\x1f\n" +
+	"\vundated_ids\x18\x04 \x01(\x04R\n" +
+	"undatedIdsB\a\n" +
 	"\x05_bank\"b\n" +
 	"\n" +
 	"LimitValue\x12'\n" +
@@ -5962,7 +6851,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\bold_size\x18\x01 \x01(\x04R\aoldSize\".\n" +
 	"\x16GetConsistencyResponse\x12\x14\n" +
 	"\x05proof\x18\x01 \x01(\tR\x05proof\"\x12\n" +
-	"\x10GetStatusRequest\"\xb5\f\n" +
+	"\x10GetStatusRequest\"\xf3\f\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x12\n" +
@@ -6007,7 +6896,9 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"receiptKey\x12*\n" +
 	"\x11receipt_key_error\x183 \x01(\tR\x0freceiptKeyError\x124\n" +
 	"\x16first_receipt_position\x184 \x01(\x04R\x14firstReceiptPosition\x12'\n" +
-	"\x0fsigned_position\x185 \x01(\x04R\x0esignedPositionB\x14\n" +
+	"\x0fsigned_position\x185 \x01(\x04R\x0esignedPosition\x12$\n" +
+	"\x04wait\x18P \x01(\v2\x10.mendlog.v1.WaitR\x04wait\x12\x16\n" +
+	"\x06denied\x18Z \x03(\tR\x06deniedB\x14\n" +
 	"\x12_disk_seconds_left\"\xc1\x01\n" +
 	"\rArchiveStatus\x12)\n" +
 	"\x10lag_milliseconds\x18\x01 \x01(\x04R\x0flagMilliseconds\x12+\n" +
@@ -6037,7 +6928,17 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x13GetStateHashRequest\"F\n" +
 	"\x14GetStateHashResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\tR\x04hash\"\x0e\n" +
+	"\x04hash\x18\x02 \x01(\tR\x04hash\"d\n" +
+	"\x04Wait\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12\x14\n" +
+	"\x05doubt\x18\x03 \x01(\tR\x05doubt\x12\x18\n" +
+	"\acommand\x18\x04 \x01(\tR\acommand\">\n" +
+	"\x0eEndWaitRequest\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\"-\n" +
+	"\x0fEndWaitResponse\x12\x1a\n" +
+	"\baccepted\x18\x01 \x01(\bR\baccepted\"\x0e\n" +
 	"\fScrubRequest\"\x86\x01\n" +
 	"\rScrubResponse\x12%\n" +
 	"\x0echecked_blocks\x18\x01 \x01(\x04R\rcheckedBlocks\x12%\n" +
@@ -6055,7 +6956,13 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x17BANK_STATUS_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12BANK_STATUS_ACTIVE\x10\x01\x12\x19\n" +
 	"\x15BANK_STATUS_SUSPENDED\x10\x02\x12\x19\n" +
-	"\x15BANK_STATUS_RELEASING\x10\x03*\xdf\x01\n" +
+	"\x15BANK_STATUS_RELEASING\x10\x03*t\n" +
+	"\n" +
+	"StoreState\x12\x1b\n" +
+	"\x17STORE_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12STORE_STATE_IN_USE\x10\x01\x12\x18\n" +
+	"\x14STORE_STATE_DROPPING\x10\x02\x12\x17\n" +
+	"\x13STORE_STATE_DROPPED\x10\x03*\xf6\x01\n" +
 	"\x05Limit\x12\x15\n" +
 	"\x11LIMIT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10LIMIT_OPEN_HOLDS\x10\x01\x12\x18\n" +
@@ -6064,7 +6971,8 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x1aLIMIT_TRANSFERS_PER_SECOND\x10\x04\x12\x1e\n" +
 	"\x1aLIMIT_NEW_CLIENTS_PER_HOUR\x10\x05\x12\x16\n" +
 	"\x12LIMIT_OWN_ACCOUNTS\x10\x06\x12\x1b\n" +
-	"\x17LIMIT_RETURNED_PAYMENTS\x10\a*\xfb\x05\n" +
+	"\x17LIMIT_RETURNED_PAYMENTS\x10\a\x12\x15\n" +
+	"\x11LIMIT_UNDATED_IDS\x10\b*\x9d\x06\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10OUTCOME_ACCEPTED\x10\x01\x12\x18\n" +
@@ -6092,7 +7000,8 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x18OUTCOME_TOO_MANY_RETURNS\x10\x18\x12\x1d\n" +
 	"\x19OUTCOME_TOO_MANY_ACCOUNTS\x10\x19\x12\x1d\n" +
 	"\x19OUTCOME_ACCOUNT_NOT_EMPTY\x10\x1a\x12\x1f\n" +
-	"\x1bOUTCOME_RELEASE_IN_PROGRESS\x10\x1b*\x82\x01\n" +
+	"\x1bOUTCOME_RELEASE_IN_PROGRESS\x10\x1b\x12 \n" +
+	"\x1cOUTCOME_TOO_MANY_UNDATED_IDS\x10\x1c*\x82\x01\n" +
 	"\tHoldState\x12\x1a\n" +
 	"\x16HOLD_STATE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fHOLD_STATE_OPEN\x10\x01\x12\x15\n" +
@@ -6124,11 +7033,12 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\aReadLog\x12\x1a.mendlog.v1.ReadLogRequest\x1a\x1b.mendlog.v1.ReadLogResponse0\x01\x12K\n" +
 	"\n" +
 	"GetReceipt\x12\x1d.mendlog.v1.GetReceiptRequest\x1a\x1e.mendlog.v1.GetReceiptResponse\x12W\n" +
-	"\x0eGetConsistency\x12!.mendlog.v1.GetConsistencyRequest\x1a\".mendlog.v1.GetConsistencyResponse2\xeb\x01\n" +
+	"\x0eGetConsistency\x12!.mendlog.v1.GetConsistencyRequest\x1a\".mendlog.v1.GetConsistencyResponse2\xaf\x02\n" +
 	"\x0eReplicaService\x12H\n" +
 	"\tGetStatus\x12\x1c.mendlog.v1.GetStatusRequest\x1a\x1d.mendlog.v1.GetStatusResponse\x12Q\n" +
 	"\fGetStateHash\x12\x1f.mendlog.v1.GetStateHashRequest\x1a .mendlog.v1.GetStateHashResponse\x12<\n" +
-	"\x05Scrub\x12\x18.mendlog.v1.ScrubRequest\x1a\x19.mendlog.v1.ScrubResponseB'\n" +
+	"\x05Scrub\x12\x18.mendlog.v1.ScrubRequest\x1a\x19.mendlog.v1.ScrubResponse\x12B\n" +
+	"\aEndWait\x12\x1a.mendlog.v1.EndWaitRequest\x1a\x1b.mendlog.v1.EndWaitResponseB'\n" +
 	"\rio.mendlog.v1P\x01Z\x14mendlog/v1;mendlogv1b\x06proto3"
 
 var (
@@ -6143,189 +7053,211 @@ func file_mendlog_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_mendlog_v1_ledger_proto_rawDescData
 }
 
-var file_mendlog_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_mendlog_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
 var file_mendlog_v1_ledger_proto_goTypes = []any{
 	(TransferKind)(0),              // 0: mendlog.v1.TransferKind
 	(BankStatus)(0),                // 1: mendlog.v1.BankStatus
-	(Limit)(0),                     // 2: mendlog.v1.Limit
-	(Outcome)(0),                   // 3: mendlog.v1.Outcome
-	(HoldState)(0),                 // 4: mendlog.v1.HoldState
-	(Role)(0),                      // 5: mendlog.v1.Role
-	(*Account)(nil),                // 6: mendlog.v1.Account
-	(*AccountState)(nil),           // 7: mendlog.v1.AccountState
-	(*Transfer)(nil),               // 8: mendlog.v1.Transfer
-	(*Original)(nil),               // 9: mendlog.v1.Original
-	(*Control)(nil),                // 10: mendlog.v1.Control
-	(*FreezeAccount)(nil),          // 11: mendlog.v1.FreezeAccount
-	(*CloseAccount)(nil),           // 12: mendlog.v1.CloseAccount
-	(*SetOverdraftLimit)(nil),      // 13: mendlog.v1.SetOverdraftLimit
-	(*SetBankStatus)(nil),          // 14: mendlog.v1.SetBankStatus
-	(*SetNetDebitCap)(nil),         // 15: mendlog.v1.SetNetDebitCap
-	(*SetAccountRange)(nil),        // 16: mendlog.v1.SetAccountRange
-	(*CloseCycle)(nil),             // 17: mendlog.v1.CloseCycle
-	(*RaiseLevel)(nil),             // 18: mendlog.v1.RaiseLevel
-	(*Archived)(nil),               // 19: mendlog.v1.Archived
-	(*AcceptArchiveLoss)(nil),      // 20: mendlog.v1.AcceptArchiveLoss
-	(*Restored)(nil),               // 21: mendlog.v1.Restored
-	(*Open)(nil),                   // 22: mendlog.v1.Open
-	(*SetIdWindow)(nil),            // 23: mendlog.v1.SetIdWindow
-	(*MoveHorizon)(nil),            // 24: mendlog.v1.MoveHorizon
-	(*AllowDates)(nil),             // 25: mendlog.v1.AllowDates
-	(*SetLimit)(nil),               // 26: mendlog.v1.SetLimit
-	(*CreateAccountsRequest)(nil),  // 27: mendlog.v1.CreateAccountsRequest
-	(*CreateTransfersRequest)(nil), // 28: mendlog.v1.CreateTransfersRequest
-	(*ApplyControlsRequest)(nil),   // 29: mendlog.v1.ApplyControlsRequest
-	(*WriteResponse)(nil),          // 30: mendlog.v1.WriteResponse
-	(*Entry)(nil),                  // 31: mendlog.v1.Entry
-	(*GetAccountsRequest)(nil),     // 32: mendlog.v1.GetAccountsRequest
-	(*GetAccountsResponse)(nil),    // 33: mendlog.v1.GetAccountsResponse
-	(*GetTransfersRequest)(nil),    // 34: mendlog.v1.GetTransfersRequest
-	(*GetTransfersResponse)(nil),   // 35: mendlog.v1.GetTransfersResponse
-	(*Hold)(nil),                   // 36: mendlog.v1.Hold
-	(*GetHoldsRequest)(nil),        // 37: mendlog.v1.GetHoldsRequest
-	(*GetHoldsResponse)(nil),       // 38: mendlog.v1.GetHoldsResponse
-	(*ListOpenHoldsRequest)(nil),   // 39: mendlog.v1.ListOpenHoldsRequest
-	(*ListOpenHoldsResponse)(nil),  // 40: mendlog.v1.ListOpenHoldsResponse
-	(*ListAccountsRequest)(nil),    // 41: mendlog.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),   // 42: mendlog.v1.ListAccountsResponse
-	(*GetLogPositionRequest)(nil),  // 43: mendlog.v1.GetLogPositionRequest
-	(*GetLogPositionResponse)(nil), // 44: mendlog.v1.GetLogPositionResponse
-	(*GetStatementRequest)(nil),    // 45: mendlog.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),   // 46: mendlog.v1.GetStatementResponse
-	(*GetLimitsRequest)(nil),       // 47: mendlog.v1.GetLimitsRequest
-	(*GetLimitsResponse)(nil),      // 48: mendlog.v1.GetLimitsResponse
-	(*BankLimits)(nil),             // 49: mendlog.v1.BankLimits
-	(*LimitValue)(nil),             // 50: mendlog.v1.LimitValue
-	(*Totals)(nil),                 // 51: mendlog.v1.Totals
-	(*GetPositionsRequest)(nil),    // 52: mendlog.v1.GetPositionsRequest
-	(*GetPositionsResponse)(nil),   // 53: mendlog.v1.GetPositionsResponse
-	(*BankState)(nil),              // 54: mendlog.v1.BankState
-	(*BankPosition)(nil),           // 55: mendlog.v1.BankPosition
-	(*GetCycleRequest)(nil),        // 56: mendlog.v1.GetCycleRequest
-	(*GetCycleResponse)(nil),       // 57: mendlog.v1.GetCycleResponse
-	(*GetReturnableRequest)(nil),   // 58: mendlog.v1.GetReturnableRequest
-	(*GetReturnableResponse)(nil),  // 59: mendlog.v1.GetReturnableResponse
-	(*ReadLogRequest)(nil),         // 60: mendlog.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),        // 61: mendlog.v1.ReadLogResponse
-	(*GetReceiptRequest)(nil),      // 62: mendlog.v1.GetReceiptRequest
-	(*GetReceiptResponse)(nil),     // 63: mendlog.v1.GetReceiptResponse
-	(*GetConsistencyRequest)(nil),  // 64: mendlog.v1.GetConsistencyRequest
-	(*GetConsistencyResponse)(nil), // 65: mendlog.v1.GetConsistencyResponse
-	(*GetStatusRequest)(nil),       // 66: mendlog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 67: mendlog.v1.GetStatusResponse
-	(*ArchiveStatus)(nil),          // 68: mendlog.v1.ArchiveStatus
-	(*StoreStatus)(nil),            // 69: mendlog.v1.StoreStatus
-	(*CatchUp)(nil),                // 70: mendlog.v1.CatchUp
-	(*PeerStatus)(nil),             // 71: mendlog.v1.PeerStatus
-	(*GetStateHashRequest)(nil),    // 72: mendlog.v1.GetStateHashRequest
-	(*GetStateHashResponse)(nil),   // 73: mendlog.v1.GetStateHashResponse
-	(*ScrubRequest)(nil),           // 74: mendlog.v1.ScrubRequest
-	(*ScrubResponse)(nil),          // 75: mendlog.v1.ScrubResponse
+	(StoreState)(0),                // 2: mendlog.v1.StoreState
+	(Limit)(0),                     // 3: mendlog.v1.Limit
+	(Outcome)(0),                   // 4: mendlog.v1.Outcome
+	(HoldState)(0),                 // 5: mendlog.v1.HoldState
+	(Role)(0),                      // 6: mendlog.v1.Role
+	(*Account)(nil),                // 7: mendlog.v1.Account
+	(*AccountState)(nil),           // 8: mendlog.v1.AccountState
+	(*Transfer)(nil),               // 9: mendlog.v1.Transfer
+	(*Original)(nil),               // 10: mendlog.v1.Original
+	(*Control)(nil),                // 11: mendlog.v1.Control
+	(*FreezeAccount)(nil),          // 12: mendlog.v1.FreezeAccount
+	(*CloseAccount)(nil),           // 13: mendlog.v1.CloseAccount
+	(*SetOverdraftLimit)(nil),      // 14: mendlog.v1.SetOverdraftLimit
+	(*SetBankStatus)(nil),          // 15: mendlog.v1.SetBankStatus
+	(*SetNetDebitCap)(nil),         // 16: mendlog.v1.SetNetDebitCap
+	(*SetAccountRange)(nil),        // 17: mendlog.v1.SetAccountRange
+	(*CloseCycle)(nil),             // 18: mendlog.v1.CloseCycle
+	(*RaiseLevel)(nil),             // 19: mendlog.v1.RaiseLevel
+	(*Archived)(nil),               // 20: mendlog.v1.Archived
+	(*AcceptArchiveLoss)(nil),      // 21: mendlog.v1.AcceptArchiveLoss
+	(*Restored)(nil),               // 22: mendlog.v1.Restored
+	(*GaveUp)(nil),                 // 23: mendlog.v1.GaveUp
+	(*Open)(nil),                   // 24: mendlog.v1.Open
+	(*SetIdWindow)(nil),            // 25: mendlog.v1.SetIdWindow
+	(*MoveHorizon)(nil),            // 26: mendlog.v1.MoveHorizon
+	(*AllowDates)(nil),             // 27: mendlog.v1.AllowDates
+	(*DropStore)(nil),              // 28: mendlog.v1.DropStore
+	(*AcceptDisks)(nil),            // 29: mendlog.v1.AcceptDisks
+	(*RecordStore)(nil),            // 30: mendlog.v1.RecordStore
+	(*StoreRecord)(nil),            // 31: mendlog.v1.StoreRecord
+	(*SetAccess)(nil),              // 32: mendlog.v1.SetAccess
+	(*SetLimit)(nil),               // 33: mendlog.v1.SetLimit
+	(*CreateAccountsRequest)(nil),  // 34: mendlog.v1.CreateAccountsRequest
+	(*CreateTransfersRequest)(nil), // 35: mendlog.v1.CreateTransfersRequest
+	(*ApplyControlsRequest)(nil),   // 36: mendlog.v1.ApplyControlsRequest
+	(*WriteResponse)(nil),          // 37: mendlog.v1.WriteResponse
+	(*Entry)(nil),                  // 38: mendlog.v1.Entry
+	(*GetAccountsRequest)(nil),     // 39: mendlog.v1.GetAccountsRequest
+	(*GetAccountsResponse)(nil),    // 40: mendlog.v1.GetAccountsResponse
+	(*GetTransfersRequest)(nil),    // 41: mendlog.v1.GetTransfersRequest
+	(*GetTransfersResponse)(nil),   // 42: mendlog.v1.GetTransfersResponse
+	(*ForgottenIds)(nil),           // 43: mendlog.v1.ForgottenIds
+	(*Hold)(nil),                   // 44: mendlog.v1.Hold
+	(*GetHoldsRequest)(nil),        // 45: mendlog.v1.GetHoldsRequest
+	(*GetHoldsResponse)(nil),       // 46: mendlog.v1.GetHoldsResponse
+	(*ListOpenHoldsRequest)(nil),   // 47: mendlog.v1.ListOpenHoldsRequest
+	(*ListOpenHoldsResponse)(nil),  // 48: mendlog.v1.ListOpenHoldsResponse
+	(*ListAccountsRequest)(nil),    // 49: mendlog.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),   // 50: mendlog.v1.ListAccountsResponse
+	(*GetLogPositionRequest)(nil),  // 51: mendlog.v1.GetLogPositionRequest
+	(*GetLogPositionResponse)(nil), // 52: mendlog.v1.GetLogPositionResponse
+	(*GetStatementRequest)(nil),    // 53: mendlog.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),   // 54: mendlog.v1.GetStatementResponse
+	(*GetLimitsRequest)(nil),       // 55: mendlog.v1.GetLimitsRequest
+	(*GetLimitsResponse)(nil),      // 56: mendlog.v1.GetLimitsResponse
+	(*BankLimits)(nil),             // 57: mendlog.v1.BankLimits
+	(*LimitValue)(nil),             // 58: mendlog.v1.LimitValue
+	(*Totals)(nil),                 // 59: mendlog.v1.Totals
+	(*GetPositionsRequest)(nil),    // 60: mendlog.v1.GetPositionsRequest
+	(*GetPositionsResponse)(nil),   // 61: mendlog.v1.GetPositionsResponse
+	(*BankState)(nil),              // 62: mendlog.v1.BankState
+	(*BankPosition)(nil),           // 63: mendlog.v1.BankPosition
+	(*GetCycleRequest)(nil),        // 64: mendlog.v1.GetCycleRequest
+	(*GetCycleResponse)(nil),       // 65: mendlog.v1.GetCycleResponse
+	(*GetReturnableRequest)(nil),   // 66: mendlog.v1.GetReturnableRequest
+	(*GetReturnableResponse)(nil),  // 67: mendlog.v1.GetReturnableResponse
+	(*ReadLogRequest)(nil),         // 68: mendlog.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),        // 69: mendlog.v1.ReadLogResponse
+	(*GetReceiptRequest)(nil),      // 70: mendlog.v1.GetReceiptRequest
+	(*GetReceiptResponse)(nil),     // 71: mendlog.v1.GetReceiptResponse
+	(*GetConsistencyRequest)(nil),  // 72: mendlog.v1.GetConsistencyRequest
+	(*GetConsistencyResponse)(nil), // 73: mendlog.v1.GetConsistencyResponse
+	(*GetStatusRequest)(nil),       // 74: mendlog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),      // 75: mendlog.v1.GetStatusResponse
+	(*ArchiveStatus)(nil),          // 76: mendlog.v1.ArchiveStatus
+	(*StoreStatus)(nil),            // 77: mendlog.v1.StoreStatus
+	(*CatchUp)(nil),                // 78: mendlog.v1.CatchUp
+	(*PeerStatus)(nil),             // 79: mendlog.v1.PeerStatus
+	(*GetStateHashRequest)(nil),    // 80: mendlog.v1.GetStateHashRequest
+	(*GetStateHashResponse)(nil),   // 81: mendlog.v1.GetStateHashResponse
+	(*Wait)(nil),                   // 82: mendlog.v1.Wait
+	(*EndWaitRequest)(nil),         // 83: mendlog.v1.EndWaitRequest
+	(*EndWaitResponse)(nil),        // 84: mendlog.v1.EndWaitResponse
+	(*ScrubRequest)(nil),           // 85: mendlog.v1.ScrubRequest
+	(*ScrubResponse)(nil),          // 86: mendlog.v1.ScrubResponse
 }
 var file_mendlog_v1_ledger_proto_depIdxs = []int32{
-	6,  // 0: mendlog.v1.AccountState.account:type_name -> mendlog.v1.Account
+	7,  // 0: mendlog.v1.AccountState.account:type_name -> mendlog.v1.Account
 	0,  // 1: mendlog.v1.Transfer.kind:type_name -> mendlog.v1.TransferKind
-	9,  // 2: mendlog.v1.Transfer.original:type_name -> mendlog.v1.Original
-	26, // 3: mendlog.v1.Control.set_limit:type_name -> mendlog.v1.SetLimit
-	23, // 4: mendlog.v1.Control.set_id_window:type_name -> mendlog.v1.SetIdWindow
-	24, // 5: mendlog.v1.Control.move_horizon:type_name -> mendlog.v1.MoveHorizon
-	19, // 6: mendlog.v1.Control.archived:type_name -> mendlog.v1.Archived
-	20, // 7: mendlog.v1.Control.accept_archive_loss:type_name -> mendlog.v1.AcceptArchiveLoss
-	21, // 8: mendlog.v1.Control.restored:type_name -> mendlog.v1.Restored
-	22, // 9: mendlog.v1.Control.open:type_name -> mendlog.v1.Open
-	11, // 10: mendlog.v1.Control.freeze_account:type_name -> mendlog.v1.FreezeAccount
-	12, // 11: mendlog.v1.Control.close_account:type_name -> mendlog.v1.CloseAccount
-	13, // 12: mendlog.v1.Control.set_overdraft_limit:type_name -> mendlog.v1.SetOverdraftLimit
-	14, // 13: mendlog.v1.Control.set_bank_status:type_name -> mendlog.v1.SetBankStatus
-	15, // 14: mendlog.v1.Control.set_net_debit_cap:type_name -> mendlog.v1.SetNetDebitCap
-	17, // 15: mendlog.v1.Control.close_cycle:type_name -> mendlog.v1.CloseCycle
-	18, // 16: mendlog.v1.Control.raise_level:type_name -> mendlog.v1.RaiseLevel
-	16, // 17: mendlog.v1.Control.set_account_range:type_name -> mendlog.v1.SetAccountRange
-	25, // 18: mendlog.v1.Control.allow_dates:type_name -> mendlog.v1.AllowDates
-	1,  // 19: mendlog.v1.SetBankStatus.status:type_name -> mendlog.v1.BankStatus
-	2,  // 20: mendlog.v1.SetLimit.limit:type_name -> mendlog.v1.Limit
-	6,  // 21: mendlog.v1.CreateAccountsRequest.accounts:type_name -> mendlog.v1.Account
-	8,  // 22: mendlog.v1.CreateTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
-	10, // 23: mendlog.v1.ApplyControlsRequest.controls:type_name -> mendlog.v1.Control
-	3,  // 24: mendlog.v1.WriteResponse.outcomes:type_name -> mendlog.v1.Outcome
-	3,  // 25: mendlog.v1.Entry.outcome:type_name -> mendlog.v1.Outcome
-	6,  // 26: mendlog.v1.Entry.account:type_name -> mendlog.v1.Account
-	8,  // 27: mendlog.v1.Entry.transfer:type_name -> mendlog.v1.Transfer
-	10, // 28: mendlog.v1.Entry.control:type_name -> mendlog.v1.Control
-	7,  // 29: mendlog.v1.GetAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
-	31, // 30: mendlog.v1.GetTransfersResponse.entries:type_name -> mendlog.v1.Entry
-	4,  // 31: mendlog.v1.Hold.state:type_name -> mendlog.v1.HoldState
-	31, // 32: mendlog.v1.Hold.closed_by:type_name -> mendlog.v1.Entry
-	36, // 33: mendlog.v1.GetHoldsResponse.holds:type_name -> mendlog.v1.Hold
-	36, // 34: mendlog.v1.ListOpenHoldsResponse.holds:type_name -> mendlog.v1.Hold
-	7,  // 35: mendlog.v1.ListAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
-	7,  // 36: mendlog.v1.GetStatementResponse.account:type_name -> mendlog.v1.AccountState
-	31, // 37: mendlog.v1.GetStatementResponse.entries:type_name -> mendlog.v1.Entry
-	49, // 38: mendlog.v1.GetLimitsResponse.banks:type_name -> mendlog.v1.BankLimits
-	50, // 39: mendlog.v1.BankLimits.limits:type_name -> mendlog.v1.LimitValue
-	2,  // 40: mendlog.v1.LimitValue.limit:type_name -> mendlog.v1.Limit
-	54, // 41: mendlog.v1.GetPositionsResponse.banks:type_name -> mendlog.v1.BankState
-	1,  // 42: mendlog.v1.BankState.status:type_name -> mendlog.v1.BankStatus
-	55, // 43: mendlog.v1.BankState.positions:type_name -> mendlog.v1.BankPosition
-	51, // 44: mendlog.v1.BankPosition.totals:type_name -> mendlog.v1.Totals
-	51, // 45: mendlog.v1.GetCycleResponse.totals:type_name -> mendlog.v1.Totals
-	9,  // 46: mendlog.v1.GetReturnableResponse.original:type_name -> mendlog.v1.Original
-	31, // 47: mendlog.v1.ReadLogResponse.entries:type_name -> mendlog.v1.Entry
-	31, // 48: mendlog.v1.GetReceiptResponse.entry:type_name -> mendlog.v1.Entry
-	5,  // 49: mendlog.v1.GetStatusResponse.role:type_name -> mendlog.v1.Role
-	70, // 50: mendlog.v1.GetStatusResponse.catch_up:type_name -> mendlog.v1.CatchUp
-	71, // 51: mendlog.v1.GetStatusResponse.peers:type_name -> mendlog.v1.PeerStatus
-	68, // 52: mendlog.v1.GetStatusResponse.archive:type_name -> mendlog.v1.ArchiveStatus
-	69, // 53: mendlog.v1.ArchiveStatus.stores:type_name -> mendlog.v1.StoreStatus
-	5,  // 54: mendlog.v1.PeerStatus.role:type_name -> mendlog.v1.Role
-	27, // 55: mendlog.v1.LedgerService.CreateAccounts:input_type -> mendlog.v1.CreateAccountsRequest
-	28, // 56: mendlog.v1.LedgerService.CreateTransfers:input_type -> mendlog.v1.CreateTransfersRequest
-	28, // 57: mendlog.v1.LedgerService.StreamTransfers:input_type -> mendlog.v1.CreateTransfersRequest
-	29, // 58: mendlog.v1.LedgerService.ApplyControls:input_type -> mendlog.v1.ApplyControlsRequest
-	32, // 59: mendlog.v1.LedgerService.GetAccounts:input_type -> mendlog.v1.GetAccountsRequest
-	34, // 60: mendlog.v1.LedgerService.GetTransfers:input_type -> mendlog.v1.GetTransfersRequest
-	37, // 61: mendlog.v1.LedgerService.GetHolds:input_type -> mendlog.v1.GetHoldsRequest
-	39, // 62: mendlog.v1.LedgerService.ListOpenHolds:input_type -> mendlog.v1.ListOpenHoldsRequest
-	41, // 63: mendlog.v1.LedgerService.ListAccounts:input_type -> mendlog.v1.ListAccountsRequest
-	43, // 64: mendlog.v1.LedgerService.GetLogPosition:input_type -> mendlog.v1.GetLogPositionRequest
-	45, // 65: mendlog.v1.LedgerService.GetStatement:input_type -> mendlog.v1.GetStatementRequest
-	47, // 66: mendlog.v1.LedgerService.GetLimits:input_type -> mendlog.v1.GetLimitsRequest
-	52, // 67: mendlog.v1.LedgerService.GetPositions:input_type -> mendlog.v1.GetPositionsRequest
-	56, // 68: mendlog.v1.LedgerService.GetCycle:input_type -> mendlog.v1.GetCycleRequest
-	58, // 69: mendlog.v1.LedgerService.GetReturnable:input_type -> mendlog.v1.GetReturnableRequest
-	60, // 70: mendlog.v1.LedgerService.ReadLog:input_type -> mendlog.v1.ReadLogRequest
-	62, // 71: mendlog.v1.LedgerService.GetReceipt:input_type -> mendlog.v1.GetReceiptRequest
-	64, // 72: mendlog.v1.LedgerService.GetConsistency:input_type -> mendlog.v1.GetConsistencyRequest
-	66, // 73: mendlog.v1.ReplicaService.GetStatus:input_type -> mendlog.v1.GetStatusRequest
-	72, // 74: mendlog.v1.ReplicaService.GetStateHash:input_type -> mendlog.v1.GetStateHashRequest
-	74, // 75: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
-	30, // 76: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
-	30, // 77: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
-	30, // 78: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
-	30, // 79: mendlog.v1.LedgerService.ApplyControls:output_type -> mendlog.v1.WriteResponse
-	33, // 80: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
-	35, // 81: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
-	38, // 82: mendlog.v1.LedgerService.GetHolds:output_type -> mendlog.v1.GetHoldsResponse
-	40, // 83: mendlog.v1.LedgerService.ListOpenHolds:output_type -> mendlog.v1.ListOpenHoldsResponse
-	42, // 84: mendlog.v1.LedgerService.ListAccounts:output_type -> mendlog.v1.ListAccountsResponse
-	44, // 85: mendlog.v1.LedgerService.GetLogPosition:output_type -> mendlog.v1.GetLogPositionResponse
-	46, // 86: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
-	48, // 87: mendlog.v1.LedgerService.GetLimits:output_type -> mendlog.v1.GetLimitsResponse
-	53, // 88: mendlog.v1.LedgerService.GetPositions:output_type -> mendlog.v1.GetPositionsResponse
-	57, // 89: mendlog.v1.LedgerService.GetCycle:output_type -> mendlog.v1.GetCycleResponse
-	59, // 90: mendlog.v1.LedgerService.GetReturnable:output_type -> mendlog.v1.GetReturnableResponse
-	61, // 91: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
-	63, // 92: mendlog.v1.LedgerService.GetReceipt:output_type -> mendlog.v1.GetReceiptResponse
-	65, // 93: mendlog.v1.LedgerService.GetConsistency:output_type -> mendlog.v1.GetConsistencyResponse
-	67, // 94: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
-	73, // 95: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
-	75, // 96: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
-	76, // [76:97] is the sub-list for method output_type
-	55, // [55:76] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	10, // 2: mendlog.v1.Transfer.original:type_name -> mendlog.v1.Original
+	33, // 3: mendlog.v1.Control.set_limit:type_name -> mendlog.v1.SetLimit
+	25, // 4: mendlog.v1.Control.set_id_window:type_name -> mendlog.v1.SetIdWindow
+	26, // 5: mendlog.v1.Control.move_horizon:type_name -> mendlog.v1.MoveHorizon
+	20, // 6: mendlog.v1.Control.archived:type_name -> mendlog.v1.Archived
+	21, // 7: mendlog.v1.Control.accept_archive_loss:type_name -> mendlog.v1.AcceptArchiveLoss
+	22, // 8: mendlog.v1.Control.restored:type_name -> mendlog.v1.Restored
+	23, // 9: mendlog.v1.Control.gave_up:type_name -> mendlog.v1.GaveUp
+	24, // 10: mendlog.v1.Control.open:type_name -> mendlog.v1.Open
+	12, // 11: mendlog.v1.Control.freeze_account:type_name -> mendlog.v1.FreezeAccount
+	13, // 12: mendlog.v1.Control.close_account:type_name -> mendlog.v1.CloseAccount
+	14, // 13: mendlog.v1.Control.set_overdraft_limit:type_name -> mendlog.v1.SetOverdraftLimit
+	15, // 14: mendlog.v1.Control.set_bank_status:type_name -> mendlog.v1.SetBankStatus
+	16, // 15: mendlog.v1.Control.set_net_debit_cap:type_name -> mendlog.v1.SetNetDebitCap
+	18, // 16: mendlog.v1.Control.close_cycle:type_name -> mendlog.v1.CloseCycle
+	19, // 17: mendlog.v1.Control.raise_level:type_name -> mendlog.v1.RaiseLevel
+	17, // 18: mendlog.v1.Control.set_account_range:type_name -> mendlog.v1.SetAccountRange
+	27, // 19: mendlog.v1.Control.allow_dates:type_name -> mendlog.v1.AllowDates
+	30, // 20: mendlog.v1.Control.record_store:type_name -> mendlog.v1.RecordStore
+	28, // 21: mendlog.v1.Control.drop_store:type_name -> mendlog.v1.DropStore
+	29, // 22: mendlog.v1.Control.accept_disks:type_name -> mendlog.v1.AcceptDisks
+	32, // 23: mendlog.v1.Control.set_access:type_name -> mendlog.v1.SetAccess
+	1,  // 24: mendlog.v1.SetBankStatus.status:type_name -> mendlog.v1.BankStatus
+	31, // 25: mendlog.v1.RecordStore.record:type_name -> mendlog.v1.StoreRecord
+	2,  // 26: mendlog.v1.StoreRecord.state:type_name -> mendlog.v1.StoreState
+	3,  // 27: mendlog.v1.SetLimit.limit:type_name -> mendlog.v1.Limit
+	7,  // 28: mendlog.v1.CreateAccountsRequest.accounts:type_name -> mendlog.v1.Account
+	9,  // 29: mendlog.v1.CreateTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
+	11, // 30: mendlog.v1.ApplyControlsRequest.controls:type_name -> mendlog.v1.Control
+	4,  // 31: mendlog.v1.WriteResponse.outcomes:type_name -> mendlog.v1.Outcome
+	4,  // 32: mendlog.v1.Entry.outcome:type_name -> mendlog.v1.Outcome
+	7,  // 33: mendlog.v1.Entry.account:type_name -> mendlog.v1.Account
+	9,  // 34: mendlog.v1.Entry.transfer:type_name -> mendlog.v1.Transfer
+	11, // 35: mendlog.v1.Entry.control:type_name -> mendlog.v1.Control
+	8,  // 36: mendlog.v1.GetAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
+	38, // 37: mendlog.v1.GetTransfersResponse.entries:type_name -> mendlog.v1.Entry
+	43, // 38: mendlog.v1.GetTransfersResponse.forgotten:type_name -> mendlog.v1.ForgottenIds
+	5,  // 39: mendlog.v1.Hold.state:type_name -> mendlog.v1.HoldState
+	38, // 40: mendlog.v1.Hold.closed_by:type_name -> mendlog.v1.Entry
+	44, // 41: mendlog.v1.GetHoldsResponse.holds:type_name -> mendlog.v1.Hold
+	44, // 42: mendlog.v1.ListOpenHoldsResponse.holds:type_name -> mendlog.v1.Hold
+	8,  // 43: mendlog.v1.ListAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
+	8,  // 44: mendlog.v1.GetStatementResponse.account:type_name -> mendlog.v1.AccountState
+	38, // 45: mendlog.v1.GetStatementResponse.entries:type_name -> mendlog.v1.Entry
+	57, // 46: mendlog.v1.GetLimitsResponse.banks:type_name -> mendlog.v1.BankLimits
+	58, // 47: mendlog.v1.BankLimits.limits:type_name -> mendlog.v1.LimitValue
+	3,  // 48: mendlog.v1.LimitValue.limit:type_name -> mendlog.v1.Limit
+	62, // 49: mendlog.v1.GetPositionsResponse.banks:type_name -> mendlog.v1.BankState
+	1,  // 50: mendlog.v1.BankState.status:type_name -> mendlog.v1.BankStatus
+	63, // 51: mendlog.v1.BankState.positions:type_name -> mendlog.v1.BankPosition
+	59, // 52: mendlog.v1.BankPosition.totals:type_name -> mendlog.v1.Totals
+	59, // 53: mendlog.v1.GetCycleResponse.totals:type_name -> mendlog.v1.Totals
+	10, // 54: mendlog.v1.GetReturnableResponse.original:type_name -> mendlog.v1.Original
+	38, // 55: mendlog.v1.ReadLogResponse.entries:type_name -> mendlog.v1.Entry
+	38, // 56: mendlog.v1.GetReceiptResponse.entry:type_name -> mendlog.v1.Entry
+	6,  // 57: mendlog.v1.GetStatusResponse.role:type_name -> mendlog.v1.Role
+	78, // 58: mendlog.v1.GetStatusResponse.catch_up:type_name -> mendlog.v1.CatchUp
+	79, // 59: mendlog.v1.GetStatusResponse.peers:type_name -> mendlog.v1.PeerStatus
+	76, // 60: mendlog.v1.GetStatusResponse.archive:type_name -> mendlog.v1.ArchiveStatus
+	82, // 61: mendlog.v1.GetStatusResponse.wait:type_name -> mendlog.v1.Wait
+	77, // 62: mendlog.v1.ArchiveStatus.stores:type_name -> mendlog.v1.StoreStatus
+	6,  // 63: mendlog.v1.PeerStatus.role:type_name -> mendlog.v1.Role
+	34, // 64: mendlog.v1.LedgerService.CreateAccounts:input_type -> mendlog.v1.CreateAccountsRequest
+	35, // 65: mendlog.v1.LedgerService.CreateTransfers:input_type -> mendlog.v1.CreateTransfersRequest
+	35, // 66: mendlog.v1.LedgerService.StreamTransfers:input_type -> mendlog.v1.CreateTransfersRequest
+	36, // 67: mendlog.v1.LedgerService.ApplyControls:input_type -> mendlog.v1.ApplyControlsRequest
+	39, // 68: mendlog.v1.LedgerService.GetAccounts:input_type -> mendlog.v1.GetAccountsRequest
+	41, // 69: mendlog.v1.LedgerService.GetTransfers:input_type -> mendlog.v1.GetTransfersRequest
+	45, // 70: mendlog.v1.LedgerService.GetHolds:input_type -> mendlog.v1.GetHoldsRequest
+	47, // 71: mendlog.v1.LedgerService.ListOpenHolds:input_type -> mendlog.v1.ListOpenHoldsRequest
+	49, // 72: mendlog.v1.LedgerService.ListAccounts:input_type -> mendlog.v1.ListAccountsRequest
+	51, // 73: mendlog.v1.LedgerService.GetLogPosition:input_type -> mendlog.v1.GetLogPositionRequest
+	53, // 74: mendlog.v1.LedgerService.GetStatement:input_type -> mendlog.v1.GetStatementRequest
+	55, // 75: mendlog.v1.LedgerService.GetLimits:input_type -> mendlog.v1.GetLimitsRequest
+	60, // 76: mendlog.v1.LedgerService.GetPositions:input_type -> mendlog.v1.GetPositionsRequest
+	64, // 77: mendlog.v1.LedgerService.GetCycle:input_type -> mendlog.v1.GetCycleRequest
+	66, // 78: mendlog.v1.LedgerService.GetReturnable:input_type -> mendlog.v1.GetReturnableRequest
+	68, // 79: mendlog.v1.LedgerService.ReadLog:input_type -> mendlog.v1.ReadLogRequest
+	70, // 80: mendlog.v1.LedgerService.GetReceipt:input_type -> mendlog.v1.GetReceiptRequest
+	72, // 81: mendlog.v1.LedgerService.GetConsistency:input_type -> mendlog.v1.GetConsistencyRequest
+	74, // 82: mendlog.v1.ReplicaService.GetStatus:input_type -> mendlog.v1.GetStatusRequest
+	80, // 83: mendlog.v1.ReplicaService.GetStateHash:input_type -> mendlog.v1.GetStateHashRequest
+	85, // 84: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
+	83, // 85: mendlog.v1.ReplicaService.EndWait:input_type -> mendlog.v1.EndWaitRequest
+	37, // 86: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
+	37, // 87: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
+	37, // 88: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
+	37, // 89: mendlog.v1.LedgerService.ApplyControls:output_type -> mendlog.v1.WriteResponse
+	40, // 90: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
+	42, // 91: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
+	46, // 92: mendlog.v1.LedgerService.GetHolds:output_type -> mendlog.v1.GetHoldsResponse
+	48, // 93: mendlog.v1.LedgerService.ListOpenHolds:output_type -> mendlog.v1.ListOpenHoldsResponse
+	50, // 94: mendlog.v1.LedgerService.ListAccounts:output_type -> mendlog.v1.ListAccountsResponse
+	52, // 95: mendlog.v1.LedgerService.GetLogPosition:output_type -> mendlog.v1.GetLogPositionResponse
+	54, // 96: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
+	56, // 97: mendlog.v1.LedgerService.GetLimits:output_type -> mendlog.v1.GetLimitsResponse
+	61, // 98: mendlog.v1.LedgerService.GetPositions:output_type -> mendlog.v1.GetPositionsResponse
+	65, // 99: mendlog.v1.LedgerService.GetCycle:output_type -> mendlog.v1.GetCycleResponse
+	67, // 100: mendlog.v1.LedgerService.GetReturnable:output_type -> mendlog.v1.GetReturnableResponse
+	69, // 101: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
+	71, // 102: mendlog.v1.LedgerService.GetReceipt:output_type -> mendlog.v1.GetReceiptResponse
+	73, // 103: mendlog.v1.LedgerService.GetConsistency:output_type -> mendlog.v1.GetConsistencyResponse
+	75, // 104: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
+	81, // 105: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
+	86, // 106: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
+	84, // 107: mendlog.v1.ReplicaService.EndWait:output_type -> mendlog.v1.EndWaitResponse
+	86, // [86:108] is the sub-list for method output_type
+	64, // [64:86] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_mendlog_v1_ledger_proto_init() }
@@ -6340,6 +7272,7 @@ func file_mendlog_v1_ledger_proto_init() {
 		(*Control_Archived)(nil),
 		(*Control_AcceptArchiveLoss)(nil),
 		(*Control_Restored)(nil),
+		(*Control_GaveUp)(nil),
 		(*Control_Open)(nil),
 		(*Control_FreezeAccount)(nil),
 		(*Control_CloseAccount)(nil),
@@ -6350,34 +7283,39 @@ func file_mendlog_v1_ledger_proto_init() {
 		(*Control_RaiseLevel)(nil),
 		(*Control_SetAccountRange)(nil),
 		(*Control_AllowDates)(nil),
+		(*Control_RecordStore)(nil),
+		(*Control_DropStore)(nil),
+		(*Control_AcceptDisks)(nil),
+		(*Control_SetAccess)(nil),
 	}
 	file_mendlog_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[20].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[25].OneofWrappers = []any{
+	file_mendlog_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[31].OneofWrappers = []any{
 		(*Entry_Account)(nil),
 		(*Entry_Transfer)(nil),
 		(*Entry_Control)(nil),
 	}
-	file_mendlog_v1_ledger_proto_msgTypes[28].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[33].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[35].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[39].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[41].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[43].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[34].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[36].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[40].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[42].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[46].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[49].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[48].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[50].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[54].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[53].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[56].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[57].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[61].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[64].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[63].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[68].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[71].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mendlog_v1_ledger_proto_rawDesc), len(file_mendlog_v1_ledger_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   70,
+			NumEnums:      7,
+			NumMessages:   80,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

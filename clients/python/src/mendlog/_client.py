@@ -12,6 +12,7 @@ from mendlog._errors import (
     Invalid,
     NotVerified,
     OutcomeUnknown,
+    Precondition,
     Refused,
     TooOld,
     Write,
@@ -96,6 +97,8 @@ class Client:
             raise IdConflict(transfer.id)
         if receipt.outcome == api.OUTCOME_TOO_OLD:
             raise TooOld(transfer.id)
+        if receipt.outcome == api.OUTCOME_TOO_MANY_UNDATED_IDS:
+            raise Precondition("the limit of undated IDs is reached: send this again with the same ID and a date")
         if not receipt.accepted:
             raise Refused(receipt.position, receipt.outcome)
         return receipt.position
@@ -381,7 +384,9 @@ class Client:
         for since in (None, max(0, earliest - MAX_DATE_LEAD), 0):
             attempts = Attempts(self._route, ITEMS_PER_ENTRY * len(missing))
             attempts.due = due
-            request = api.GetTransfersRequest(ids=sorted(missing), own_only=True, since=since)
+            request = api.GetTransfersRequest(
+                ids=sorted(missing), own_only=True, since=since, include_kept=since is None
+            )
             found = attempts.call("GetTransfers", request, api.GetTransfersResponse)
             for entry in found.entries:
                 # Of several owners in turn, one that moved money must not be hidden by a later refusal.

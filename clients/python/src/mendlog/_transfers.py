@@ -1,14 +1,15 @@
 """Constructors of the five kinds of transfer, and the test of whether a logged transfer moved money.
 
-Each transfer gets a random ID and today's date, unless it is given an ID. If a payment must survive a crash of your own
-process, give it an ID and a `created_at` that you have stored: sent again with the same ID and contents, it runs
-once and gets its first outcome. With no date, it is paid again once its ID has left the ledger's ID window.
+Each transfer gets a version 7 ID and today's date, unless it is given an ID. If a payment must survive a crash of your
+own process, give it an ID that you have stored: sent again with the same ID and contents, it runs once and gets its
+first outcome. Make that ID with `new_transfer_id`, or else store a `created_at` with it and give the same one each time.
 That goes for a post, a void or a return too, which has an ID of its own.
 """
 
+import secrets
 import time
 from datetime import datetime, timedelta, timezone
-from uuid import UUID, uuid4
+from uuid import UUID
 
 from mendlog._errors import Error, Invalid
 from mendlog.v1 import ledger_pb2 as api
@@ -25,6 +26,12 @@ def nanoseconds(moment: Time) -> int:
         return moment
     since_1970 = moment.astimezone(timezone.utc) - datetime.fromtimestamp(0, timezone.utc)
     return since_1970 // timedelta(microseconds=1) * 1000
+
+
+def new_transfer_id() -> UUID:
+    """A version 7 UUID, which has the current time in it. The ledger never pays one twice, however late it is resent."""
+    milliseconds = time.time_ns() // 10**6
+    return UUID(int=milliseconds << 80 | 7 << 76 | secrets.randbits(12) << 64 | 2 << 62 | secrets.randbits(62))
 
 
 def transfer(
@@ -46,7 +53,7 @@ def transfer(
         # A new ledger would accept such a date, and would refuse it only once history had left its ID window.
         raise Invalid("created_at must be a datetime, or nanoseconds since 1970")
     return api.Transfer(
-        id=str(uuid4() if id is None else id),
+        id=str(new_transfer_id() if id is None else id),
         debit_account=debit,
         credit_account=credit,
         amount=amount,

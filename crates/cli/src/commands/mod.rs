@@ -21,6 +21,7 @@ mod level;
 mod limits;
 mod log;
 mod lookup;
+mod new_id;
 mod open;
 mod pay;
 mod position_at;
@@ -50,6 +51,7 @@ pub enum Command {
     Void(void::Args),
     Return(return_payment::Args),
     Lookup(lookup::Args),
+    NewId(new_id::Args),
     Receipt(receipt::Args),
     Holds(holds::Args),
     Statement(statement::Args),
@@ -92,6 +94,7 @@ impl Command {
             Self::Post(args) => block_on(post::run(args)),
             Self::Void(args) => block_on(void::run(args)),
             Self::Return(args) => block_on(return_payment::run(args)),
+            Self::NewId(args) => new_id::run(args),
             Self::Lookup(args) => block_on(lookup::run(args)),
             Self::Receipt(args) => block_on(receipt::run(args)),
             Self::Holds(args) => block_on(holds::run(args)),

@@ -17,5 +17,9 @@ pub struct Args {}
 
 /// Runs `mendlog new-id`.
 pub fn run(_: Args) -> Result {
-    Ok(writeln!(std::io::stdout(), "{}", mendlog_client::new_transfer_id())?)
+    Ok(writeln!(
+        std::io::stdout(),
+        "{}",
+        mendlog_client::new_transfer_id()
+    )?)
 }

@@ -77,6 +77,7 @@ async fn commands_that_are_run_again_after_the_window_pay_nothing_twice() {
     }
     let client = cluster.client();
     let minted = Transfer::new(AccountId(1), AccountId(2), 1000);
+    let minted_id = minted.id;
     client.pay(minted.clone()).await.unwrap();
     assert_eq!(balance(&cluster, 2), 1411);
     forget(&cluster).await;
@@ -101,9 +102,19 @@ async fn commands_that_are_run_again_after_the_window_pay_nothing_twice() {
     );
     assert_eq!(balance(&cluster, 2), 1411);
 
+    // `minted` now has a refusal in the window, which must not hide its payment.
+    for id in [undated, dated, minted_id] {
+        assert_eq!(
+            json_of(&cluster, &format!("lookup {id}"))["outcome"],
+            "accepted"
+        );
+        cluster
+            .run(&format!("lookup {id} --until 2020-01-01"))
+            .assert_fails(6, "does not show");
+    }
     cluster
-        .run(&format!("lookup {undated}"))
-        .assert_fails(4, "not in the ID window");
+        .run(&format!("lookup {}", Uuid::new_v4()))
+        .assert_fails(4, "there is no transfer");
     let found = json_of(&cluster, &format!("lookup {undated} --since {date}"));
     assert_eq!(found["outcome"], "accepted");
     let too_early = Search {
@@ -128,6 +139,101 @@ async fn commands_that_are_run_again_after_the_window_pay_nothing_twice() {
         .assert_fails(6, "ID window");
     cluster.run(&format!("post {hold}")).assert_ok();
     assert_eq!(balance(&cluster, 2), 26_411);
+}
+
+fn pay_dated_now(cluster: &Cluster, id: impl std::fmt::Display, flags: &str) -> Ran {
+    let now = humantime::format_rfc3339(SystemTime::now());
+    cluster.run(&format!(
+        "pay --from 1 --to 2 --amount 1 --id {id} --created-at {now} {flags}"
+    ))
+}
+
+#[tokio::test]
+async fn no_kind_of_id_is_paid_again_under_a_new_date() {
+    let cluster = with_short_window().await;
+    let client = cluster.client();
+    let made = json_of(&cluster, "pay --from 1 --to 2 --amount 1");
+    let made: Uuid = made["id"].as_str().unwrap().parse().unwrap();
+    let printed: Uuid = cluster.run("new-id").assert_ok().trim().parse().unwrap();
+    let [dated, undated] = [(); 2].map(|()| Uuid::new_v4());
+    pay_dated_now(&cluster, printed, "").assert_ok();
+    pay_dated_now(&cluster, dated, "").assert_ok();
+    cluster
+        .run(&format!("pay --from 1 --to 2 --amount 1 --id {undated}"))
+        .assert_ok();
+    forget(&cluster).await;
+
+    // The ledger itself stops these, with no search of the archive.
+    let again =
+        |id| Transfer::new(AccountId(1), AccountId(2), 1).with_id_and_date(id, SystemTime::now());
+    for id in [made, printed] {
+        assert!(matches!(client.pay(again(id)).await, Err(Error::TooOld(_))));
+    }
+    for transfer in [again(undated), again(undated).with_id(undated)] {
+        let receipts = client.submit(vec![transfer]).await.unwrap();
+        assert!(
+            receipts
+                .iter()
+                .all(|it| it.earlier && it.outcome == Outcome::Accepted)
+        );
+    }
+    for id in [made, printed, dated, undated] {
+        assert!(
+            pay_dated_now(&cluster, id, "")
+                .assert_ok()
+                .starts_with("already paid")
+        );
+    }
+    assert_eq!(balance(&cluster, 2), 4);
+}
+
+#[tokio::test]
+async fn random_ids_need_a_search_only_if_some_were_dated_and_a_long_one_is_refused_at_once() {
+    let cluster = with_short_window().await;
+    let client = cluster.client().with_deadline(Duration::from_secs(10));
+    let new = |_| Transfer::new(AccountId(1), AccountId(2), 1).with_id(Uuid::new_v4());
+    forget(&cluster).await;
+    client
+        .resubmit_by_id(&Vec::from_iter((0..500).map(new)))
+        .await
+        .unwrap();
+    pay_dated_now(&cluster, Uuid::new_v4(), "").assert_ok();
+    forget(&cluster).await;
+
+    let transfers = Vec::from_iter((0..500).map(new));
+    let refused = client.resubmit_by_id(&transfers).await;
+    let Err(Error::SearchTooLong { needs }) = refused else {
+        panic!("{refused:?}");
+    };
+    let ids = Vec::from_iter(transfers.iter().map(|it| it.id.to_string())).join(" ");
+    cluster
+        .run(&format!("lookup {ids} --deadline 10s"))
+        .assert_fails(6, "run this again with --deadline");
+    assert_eq!(balance(&cluster, 2), 501);
+    client
+        .with_deadline(needs)
+        .resubmit_by_id(&transfers)
+        .await
+        .unwrap();
+    assert_eq!(balance(&cluster, 2), 1001);
+}
+
+#[tokio::test]
+async fn the_advice_at_the_limit_of_undated_ids_works() {
+    let cluster = with_short_window().await;
+    cluster
+        .run("limits set --default --undated-ids 2")
+        .assert_ok();
+    forget(&cluster).await;
+    let pay = |id: Uuid| cluster.run(&format!("pay --from 1 --to 2 --amount 1 --id {id}"));
+    pay(Uuid::new_v4()).assert_ok();
+    pay(Uuid::new_v4()).assert_ok();
+
+    let id = Uuid::new_v4();
+    pay(id).assert_fails(2, "run this again with --created-at");
+    pay_dated_now(&cluster, id, "").assert_ok();
+    pay(mendlog_client::new_transfer_id()).assert_ok();
+    assert_eq!(balance(&cluster, 2), 4);
 }
 
 /// Like [`with_short_window`], but with TLS. Banks 1, 2 and 3 own accounts 1, 2 and 3.
@@ -351,8 +457,11 @@ async fn a_refusal_in_the_window_does_not_hide_a_payment_before_it() {
     let undated =
         |amount| Transfer::new(AccountId(1), AccountId(2), amount).with_id(Uuid::new_v4());
     let [paid, other, old, recent] = [60_000_000, 30_000_000, 7, 9].map(undated);
-    pay_all(&client, vec![paid.clone(), other.clone(), old.clone()]).await;
-    let imported = Transfer::new(AccountId(3), AccountId(2), 60_000_000);
+    // Only a random ID that was first sent with a date is forgotten.
+    let dated = |it: &Transfer| it.clone().with_id_and_date(it.id, SystemTime::now());
+    pay_all(&client, [&paid, &other, &old].map(dated).into()).await;
+    let imported =
+        dated(&Transfer::new(AccountId(3), AccountId(2), 60_000_000).with_id(Uuid::new_v4()));
     client.pay(imported.clone()).await.unwrap();
     forget(&cluster).await;
 

@@ -106,8 +106,7 @@ async fn each_kind_of_failure_has_its_own_exit_code() {
         .run(&format!(
             "lookup {id} --since 2027-01-02 --until 2027-01-02"
         ))
-        .assert_fails(4, "from 2027-01-02T00:00:00Z to 2027-01-02T00:00:00Z")
-        .assert_fails(4, "does not show that it never ran");
+        .assert_fails(4, "there is no transfer");
     cluster
         .run(&format!("void {id}"))
         .assert_fails(4, "there is no hold");

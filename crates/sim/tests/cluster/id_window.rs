@@ -209,7 +209,9 @@ fn the_end_of_a_hold_that_was_open_for_many_archived_epochs_is_found_by_asking_a
 fn no_outcome_waits_for_the_archive_and_nothing_is_forgotten_while_it_is_out() {
     let mut cluster = Cluster::led_by(A, with_window());
     let old = cluster.request(transfer(1, 2, 1));
-    let forgotten = cluster.commit(transfer(1, 2, 10)).transfer;
+    let forgotten = dated_now(&cluster, transfer(1, 2, 10));
+    let forgotten = cluster.commit(forgotten).transfer;
+    let kept = cluster.commit(transfer(1, 3, 1)).transfer;
     cluster.write(&old);
     forget(&mut cluster);
     cut_off_from_archive(&mut cluster, [A, B, C]);
@@ -218,7 +220,9 @@ fn no_outcome_waits_for_the_archive_and_nothing_is_forgotten_while_it_is_out() {
     cluster.reboot([A, B, C]).assert_converges();
 
     let began = cluster.world.now();
-    assert_eq!(outcome(&mut cluster, forgotten), Outcome::Accepted);
+    let with_new_date = dated_now(&cluster, forgotten);
+    assert_eq!(outcome(&mut cluster, with_new_date), Outcome::Accepted);
+    assert_eq!(outcome(&mut cluster, kept), Outcome::DuplicateId);
     assert_eq!(outcome(&mut cluster, recent), Outcome::DuplicateId);
     assert!(cluster.world.now() - began < millis(100));
     cluster.assert_refused(replicas([A, B, C]), &Call::Write(old));

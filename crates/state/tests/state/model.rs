@@ -188,6 +188,7 @@ impl Model {
             self.log.iter().filter(move |entry| {
                 transfer_of(entry).is_some_and(|it| it.id == id)
                     && !has_outcome(entry, Outcome::DuplicateId)
+                    && !has_outcome(entry, Outcome::TooManyUndatedIds)
             })
         };
         let owners = |id| {

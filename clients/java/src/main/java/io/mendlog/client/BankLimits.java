@@ -9,8 +9,10 @@ import java.util.OptionalInt;
  * @param bank the bank's number; empty for the defaults
  * @param limits the value of each limit
  * @param openHolds the open holds that the bank has sent; for the defaults, those of all banks
+ * @param undatedIds the undated IDs that the bank has used; for the defaults, the operator's
  */
-public record BankLimits(OptionalInt bank, Map<Limit, Value> limits, long openHolds) {
+public record BankLimits(
+    OptionalInt bank, Map<Limit, Value> limits, long openHolds, long undatedIds) {
   /** Copies the map. */
   public BankLimits {
     limits = Map.copyOf(limits);

@@ -396,7 +396,7 @@ final class Batcher {
       GetTransfersRequest.Builder times) {
     Set<String> ids = Idempotency.duplicateIds(batch.request.transfers(), receipts);
     ids.removeAll(owners.keySet());
-    var request = times.addAllIds(ids).setOwnOnly(true).build();
+    var request = times.addAllIds(ids).setOwnOnly(true).setIncludeKept(!times.hasSince()).build();
     var call =
         new Call<>(
             route,

@@ -16,6 +16,8 @@ public enum Limit {
   OWN_ACCOUNTS,
   /** How many of the last 30 days' payments a bank may have returned. */
   RETURNED_PAYMENTS,
+  /** How many undated transfer IDs a bank may use. They are kept for good. */
+  UNDATED_IDS,
   /** A limit that is newer than this client. */
   UNRECOGNIZED
 }

@@ -65,6 +65,11 @@ public enum Outcome {
   ACCOUNT_NOT_EMPTY,
   /** The bank's holds are still being released. */
   RELEASE_IN_PROGRESS,
+  /**
+   * The sender has reached {@link Limit#UNDATED_IDS}. This is not final: send the transfer again
+   * with the same ID and a date.
+   */
+  TOO_MANY_UNDATED_IDS,
   /** An outcome that is newer than this client. */
   UNRECOGNIZED
 }

@@ -17,13 +17,17 @@ public record Receipt(long position, Outcome outcome, boolean earlier) {
   /**
    * Returns this receipt if the item was accepted.
    *
-   * @throws MendlogException {@code IdConflict}, {@code TooOld} or {@code Refused} if it was not
+   * @throws MendlogException {@code IdConflict}, {@code TooOld}, {@code Precondition} or {@code
+   *     Refused} if it was not
    */
   public Receipt orThrow() {
     return switch (outcome) {
       case ACCEPTED -> this;
       case DUPLICATE_ID -> throw new MendlogException.IdConflict(this);
       case TOO_OLD -> throw new MendlogException.TooOld(this);
+      case TOO_MANY_UNDATED_IDS ->
+          throw new MendlogException.Precondition(
+              "the limit of undated IDs is reached: send this again with the same ID and a date");
       default -> throw new MendlogException.Refused(this);
     };
   }

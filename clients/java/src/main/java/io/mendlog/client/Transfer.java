@@ -11,7 +11,7 @@ import java.util.UUID;
  * A payment, a hold, the closing of a hold, or a return. Make one with {@link #of}, {@link #hold},
  * {@link #post}, {@link #voidHold} or {@link Returnable#payBack}.
  *
- * <p>Each is made with a random ID and the present date. If a payment must survive a crash of
+ * <p>Each is made with a {@linkplain #newId new ID} and the present date. If a payment must survive a crash of
  * <em>your</em> process, store its ID and date before you send it, and afterwards send the same
  * transfer again {@link #withId(UUID, Instant) with those}. It runs once, and you get its original
  * outcome. A post, a void or a return has an ID of its own.
@@ -61,6 +61,17 @@ public record Transfer(
     UNRECOGNIZED
   }
 
+  /**
+   * Makes a version 7 UUID, which has the present time in it. The ledger never pays such an ID
+   * twice, however late it is sent again.
+   */
+  public static UUID newId() {
+    UUID random = UUID.randomUUID();
+    long high =
+        (System.currentTimeMillis() << 16) | 0x7000 | (random.getMostSignificantBits() & 0xfff);
+    return new UUID(high, random.getLeastSignificantBits());
+  }
+
   /** A transfer that moves {@code amount} at once. */
   public static Transfer of(long debitAccount, long creditAccount, long amount) {
     return create(Kind.IMMEDIATE, debitAccount, creditAccount, amount, null, null, null);
@@ -104,8 +115,9 @@ public record Transfer(
   }
 
   /**
-   * Sets an ID of your own, and removes the date. If it is sent again after its ID has left the
-   * ledger's ID window, it is <b>paid again</b>, so prefer {@link #withId(UUID, Instant)}.
+   * Sets an ID of your own, and removes the date. Unless it is a version 7 UUID, the ledger keeps
+   * it for good, within {@link Limit#UNDATED_IDS}. Below level 4 it is <b>paid again</b> if it is
+   * sent after the ID window, so prefer {@link #withId(UUID, Instant)}.
    */
   public Transfer withUndatedId(UUID id) {
     return copy(id, Optional.empty(), linked, reference, reason);
@@ -152,7 +164,7 @@ public record Transfer(
       Duration timeout,
       Returnable.Original original) {
     return new Transfer(
-        UUID.randomUUID(),
+        newId(),
         kind,
         debit,
         credit,

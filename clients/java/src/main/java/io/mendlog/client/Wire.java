@@ -337,7 +337,11 @@ final class Wire {
           new BankLimits.Value(limit.getValue(), limit.getIsSet()));
     }
     limits.remove(Limit.UNRECOGNIZED);
-    return new BankLimits(optional(wire.hasBank(), wire.getBank()), limits, wire.getOpenHolds());
+    return new BankLimits(
+        optional(wire.hasBank(), wire.getBank()),
+        limits,
+        wire.getOpenHolds(),
+        wire.getUndatedIds());
   }
 
   static Totals decode(io.mendlog.v1.Totals wire) {

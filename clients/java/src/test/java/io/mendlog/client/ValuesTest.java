@@ -36,6 +36,15 @@ class ValuesTest {
   }
 
   @Test
+  void aNewTransferHasAVersion7IdWithThePresentTime() {
+    long before = System.currentTimeMillis();
+    var id = Transfer.of(1, 2, 5).id();
+    long date = id.getMostSignificantBits() >>> 16;
+    assertEquals(List.of(7, 2), List.of(id.version(), id.variant()));
+    assertTrue(before <= date && date <= System.currentTimeMillis());
+  }
+
+  @Test
   void onlyAnAcceptedTransferPostOrReturnIsAPayment() {
     Transfer hold = Transfer.hold(1, 2, 5, Duration.ofMinutes(1));
     var original = new Returnable.Original(hold.id(), 1, Instant.EPOCH, 5, 0);
