@@ -52,3 +52,12 @@ The cost is that the first start, on a new machine or after the upgrade, trusts 
 
 Fourteen predicates were combined differently for writes, reads, retries and receipts. Receipts and retries had been left out of the checks for old disks, which nobody had chosen.
 `Permits::decide` now combines them once, and receipts share the permit of reads. A closed ledger is still refused by the sequencer, because that depends on the unapplied log.
+
+## What the tests found
+
+- **A waiver must not be final.** The first version never asked a waived store again. Two older tests showed that this was a step back: before, a store that answered late halted old disks.
+  Now the store is asked until it agrees, and a contradiction revokes the clearance. Stopping the process that finds it would have been simpler, but it would have rejoined its running peers and forgotten.
+- **A full disk that vouches for a view is never anchored.** It was not counted among the four reports, so a cold start beside two full disks answered no read.
+- **Below level 4 the decision was first logged as `AcceptArchiveLoss`,** which only a client may send. That would have tripped an assertion. It is now an `Archived` entry for no epochs.
+- **B73's own scenario still waits.** If every `Clearance` message is lost until fewer than three served processes are left, nothing tells that from a cold start.
+- **A plain copy of a cluster waits for the real store,** even if it is given one of its own, because its log records the real one. Three review scripts make such a copy, and need a waiver in their set-up.

@@ -1,7 +1,9 @@
 //! Tests of what a start of the whole cluster waits for, and of what a start with TLS requires.
 
 use std::fs;
+use std::time::Duration;
 
+use mendlog_client::AccountId;
 use mendlog_client::api::Wait;
 
 use crate::cluster::{Cluster, NAME, Ran, eventually};
@@ -9,6 +11,18 @@ use crate::load::open_accounts;
 use crate::mistakes::contents;
 
 const PAY: &str = "pay --from 1 --to 2 --amount 7";
+
+impl Cluster {
+    /// Asserts that the cluster waits for `count` stores in turn, and waives each.
+    pub async fn waive_stores(&mut self, count: usize) -> &mut Self {
+        for _ in 0..count {
+            let wait = assert_waits(self, "store").await;
+            let ended = self.replica(0).end_wait(&wait.kind, &wait.subject).await;
+            assert!(ended.unwrap());
+        }
+        self
+    }
+}
 
 /// A stopped cluster of three whose store, the directory `store`, has all of its log.
 async fn stopped() -> Cluster {
@@ -45,8 +59,9 @@ async fn assert_waits(cluster: &Cluster, kind: &str) -> Wait {
         wait.cloned().ok_or(format!("{status:?}"))
     })
     .await;
-    cluster.run("log --deadline 1s").assert_fails(5, "");
-    cluster.run("status --wait 0s").assert_fails(5, "not safe");
+    let client = cluster.client();
+    let read = tokio::time::timeout(Duration::from_secs(1), client.account(AccountId(1))).await;
+    assert!(!matches!(read, Ok(Ok(_))), "{read:?}");
     assert!(
         cluster
             .replica(0)
@@ -72,6 +87,7 @@ async fn a_cold_start_waits_for_an_unmounted_store_until_it_is_back_or_waived() 
 
     let wait = assert_waits(cluster.start(0..3), "store").await;
 
+    cluster.run("status --wait 0s").assert_fails(5, "not safe");
     assert!(wait.doubt.contains("is empty"), "{wait:?}");
     cluster
         .run("waive-store file:///other")
@@ -146,11 +162,11 @@ async fn founded_with_tls(replicas: usize) -> Cluster {
 
 #[tokio::test]
 async fn with_tls_foreign_disks_neither_serve_nor_recruit() {
-    let (trial, mut cluster) = tokio::join!(founded_with_tls(3), founded_with_tls(3));
-    for replica in 0..3 {
+    let (trial, mut cluster) = tokio::join!(founded_with_tls(4), founded_with_tls(4));
+    for replica in 0..4 {
         fs::remove_dir_all(cluster.data(replica)).unwrap();
     }
-    for replica in 0..2 {
+    for replica in 0..3 {
         fs::rename(trial.data(replica), cluster.data(replica)).unwrap();
         let before = contents(&cluster.data(replica));
         Ran::of(&mut cluster.start_command(replica)).assert_fails(1, "founding file");
@@ -163,10 +179,10 @@ async fn with_tls_foreign_disks_neither_serve_nor_recruit() {
         .unwrap();
     }
 
-    // Two machines have lost their files as well, and run the other ledger.
-    cluster.start(0..2).settle().await;
+    // Three machines have lost their files as well, and run the other ledger.
+    cluster.start(0..3).settle().await;
 
-    Ran::of(&mut cluster.start_command(2)).assert_fails(1, "another cluster with the same name");
+    Ran::of(&mut cluster.start_command(3)).assert_fails(1, "another cluster with the same name");
 }
 
 #[tokio::test]
