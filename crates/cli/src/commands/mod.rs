@@ -1,5 +1,6 @@
 //! The subcommands, one per module. Each command's help text is the doc comment on its `Args`.
 
+mod access;
 mod account;
 mod archive;
 mod bank;
@@ -62,6 +63,7 @@ pub enum Command {
     Cycle(cycle::Args),
     Limits(limits::Args),
     Certs(certs::Args),
+    Access(access::Args),
     Format(format::Args),
     Start(start::Args),
     Status(status::Args),
@@ -105,6 +107,7 @@ impl Command {
             Self::Bank(args) => block_on(bank::run(args)),
             Self::Cycle(args) => block_on(cycle::run(args)),
             Self::Limits(args) => block_on(limits::run(args)),
+            Self::Access(args) => block_on(access::run(args)),
             Self::Certs(args) => certs::run(args),
             Self::Format(args) => format::run(args),
             Self::Start(args) => block_on(start::run(args)),
