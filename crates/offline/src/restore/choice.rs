@@ -18,6 +18,9 @@ use super::tail::Tail;
 use super::walk::{Prefixes, Walk, Walked};
 use super::{Branch, RestoreError, Settings};
 
+/// A log's controls, newest first, each with the first position in its block.
+pub(super) type Controls = Vec<(Position, Control)>;
+
 /// A log that has been chosen, read and checked.
 pub(super) struct Chosen {
     /// The end of the log that was asked for.
@@ -32,8 +35,8 @@ pub(super) struct Chosen {
     pub base: Option<Checkpoint>,
     /// The log from `base` to `tip`, or to some point beyond the target.
     pub chain: Chain,
-    /// The controls in `chain`, newest first, each with the first position in its block.
-    pub controls: Vec<(Position, Control)>,
+    /// The controls in `chain`.
+    pub controls: Controls,
     /// The claims that the log includes.
     pub claims: Vec<Claim>,
     /// Which of the sources' committed logs it includes.
@@ -85,6 +88,31 @@ impl Chooser<'_> {
             rebuilt: Vec::new(),
         };
         self.read(named, tail)
+    }
+
+    /// The last checkpoint and the later controls of each log that the operator has passed over by
+    /// naming a branch. Its last entries may be in a store that the chosen log does not record.
+    pub fn rivals(
+        &self,
+        chosen: &Chosen,
+    ) -> Result<Vec<(Option<Checkpoint>, Controls)>, RestoreError> {
+        let is_rival = |it: &&Claim| {
+            self.settings.branch.is_some() && chosen.prefixes.includes(it.head) != Some(true)
+        };
+        let is_base = |it| Ok(self.pool.source.manifest(it)?.is_some());
+        let mut heads: Vec<Head> = self
+            .claims
+            .iter()
+            .filter(is_rival)
+            .map(|it| it.head)
+            .collect();
+        heads.sort_by_key(|it| it.hash);
+        heads.dedup();
+        let read = |head| {
+            let mut controls = Vec::new();
+            Ok((self.walk_back(head, &mut controls, is_base)?.base, controls))
+        };
+        heads.into_iter().map(read).collect()
     }
 
     /// The claims of the incarnation that the operator has named, or else all.
@@ -249,7 +277,7 @@ impl Chooser<'_> {
     fn walk_back(
         &self,
         end: Head,
-        controls: &mut Vec<(Position, Control)>,
+        controls: &mut Controls,
         is_base: impl Fn(Checkpoint) -> Result<bool, RestoreError>,
     ) -> Result<Walked, RestoreError> {
         let walk = Walk {
@@ -273,7 +301,7 @@ impl Chooser<'_> {
     fn walk_to_a_disk(
         &self,
         mut end: Head,
-        controls: &mut Vec<(Position, Control)>,
+        controls: &mut Controls,
     ) -> Result<(Head, Walked), RestoreError> {
         let is_base = |it| Ok(self.pool.source.manifest(it)?.is_some());
         let mut walked = self.walk_back(end, controls, is_base)?;
@@ -305,7 +333,7 @@ impl Chooser<'_> {
     fn walk_to_a_base(
         &self,
         mut end: Head,
-        controls: &mut Vec<(Position, Control)>,
+        controls: &mut Controls,
     ) -> Result<(Head, Walked), RestoreError> {
         let pool = self.pool;
         let target = self.settings.target;

@@ -9,7 +9,7 @@ use mendlog_store::Batch;
 use mendlog_vsr::Quorums;
 
 use super::chain::Chain;
-use super::choice::{Chooser, Chosen};
+use super::choice::{Chooser, Chosen, Controls};
 use super::contents::Contents;
 use super::pool::{Pool, PooledDisk};
 use super::source::{Source, Sources};
@@ -41,14 +41,14 @@ impl Plan {
         } else {
             &on_disks
         };
-        let chosen = Chooser {
+        let chooser = Chooser {
             pool,
             settings,
             walk,
             bases,
             claims: pool.claims()?,
-        }
-        .choose()?;
+        };
+        let chosen = chooser.choose()?;
 
         let target = settings.target;
         let end = chosen.chain.end();
@@ -58,7 +58,7 @@ impl Plan {
         let mut chain = chosen.chain.clone();
         let partial = chain.cut(&pool.source, target)?;
         let kept = partial.as_ref().map_or(chain.end(), Batch::head);
-        let (level, stores) = state_at(pool, &chosen, kept)?;
+        let (level, stores) = state_at(pool, chosen.base, &chosen.controls, kept)?;
 
         // The chosen log's incarnation may never have reached the archive.
         let owners = archived
@@ -80,7 +80,7 @@ impl Plan {
         };
         let needed = Quorums::of(pool.cluster.replicas).witnesses();
         let mut plan = Self {
-            level,
+            level: RestoreError::expect_level(level)?,
             cluster: settings.cluster(&pool.cluster),
             founding: pool.founding(chosen.incarnation),
             parent,
@@ -101,7 +101,13 @@ impl Plan {
             new_batches: partial.into_iter().collect(),
             report: None,
         };
-        let unread_stores = pool.unread_stores(sources, &stores)?;
+        let mut unread_stores = pool.unread_stores(sources, &stores)?;
+        for (base, controls) in chooser.rivals(&chosen)? {
+            let (_, stores) = state_at(pool, base, &controls, kept)?;
+            unread_stores.extend(pool.unread_stores(sources, &stores)?);
+        }
+        unread_stores.sort();
+        unread_stores.dedup();
         let report = plan.list_losses(pool, settings, &chosen, unread_stores, host)?;
         plan.add_entry(pool, walk, &chosen, report)?;
         pool.source.expect_all_opened()?;
@@ -292,11 +298,14 @@ fn describe(disk: &PooledDisk, witnesses: ReplicaSet) -> DiskReport {
     }
 }
 
-/// The ledger's level at `kept`, and its stores as far as the chosen log was read. Fails if this
-/// build does not implement that level.
-fn state_at(pool: &Pool, chosen: &Chosen, kept: Head) -> Result<(Level, StoreSet), RestoreError> {
-    let manifest = chosen
-        .base
+/// A log's level at `kept`, and its stores at the end of `controls`.
+fn state_at(
+    pool: &Pool,
+    base: Option<Checkpoint>,
+    controls: &Controls,
+    kept: Head,
+) -> Result<(Level, StoreSet), RestoreError> {
+    let manifest = base
         .map(|it| pool.source.manifest(it))
         .transpose()?
         .flatten();
@@ -304,20 +313,20 @@ fn state_at(pool: &Pool, chosen: &Chosen, kept: Head) -> Result<(Level, StoreSet
         .as_ref()
         .map_or(pool.ledger.founding_level(), |it| it.level);
     let mut stores = manifest.map_or_else(StoreSet::default, |it| (*it.stores).clone());
-    for &(position, control) in chosen.controls.iter().rev() {
+    for &(position, control) in controls.iter().rev() {
         // A new incarnation may have written to the old one's stores before it could record them.
-        if !matches!(control, Control::Restored(_)) || records_stores_after(chosen, position) {
+        if !matches!(control, Control::Restored(_)) || records_stores_after(controls, position) {
             stores.apply(&control);
         }
         if position <= kept.position {
             level = level.max(Operation::Control(control).raises_level().unwrap_or(level));
         }
     }
-    Ok((RestoreError::expect_level(level)?, stores))
+    Ok((level, stores))
 }
 
-fn records_stores_after(chosen: &Chosen, position: Position) -> bool {
-    let mut later = chosen.controls.iter().filter(|it| it.0 > position);
+fn records_stores_after(controls: &Controls, position: Position) -> bool {
+    let mut later = controls.iter().filter(|it| it.0 > position);
     later.any(|it| matches!(it.1, Control::RecordStore { .. }))
 }
 

@@ -359,7 +359,7 @@ fn a_pruned_entry_has_a_receipt_and_a_new_one_needs_no_archive() {
 #[test]
 fn after_a_restore_only_checkpoints_from_before_the_fork_are_extended() {
     let mut cluster = Cluster::led_by(A, archived(6, seconds(3600)));
-    let kept = pay_in_requests(&mut cluster, [70; 4]);
+    let kept = pay_in_requests(cluster.run_for(seconds(3)), [70; 4]);
     let before_fork = receipt(&mut cluster, A, kept).signed.checkpoint;
     let dropped = pay_in_requests(&mut cluster, [70]);
     let after_fork = receipt(&mut cluster, A, dropped).signed.checkpoint;
@@ -370,7 +370,7 @@ fn after_a_restore_only_checkpoints_from_before_the_fork_are_extended() {
         ..Settings::default()
     };
     let plan = cluster.restore(&settings, &[]);
-    cluster.start(ALL).open(&plan);
+    cluster.start(ALL).open(&plan).run_for(seconds(3));
     assert!(!extends(&mut cluster, after_fork));
 
     // Extend the restored log with new entries until its tree is exactly as large as a tree that

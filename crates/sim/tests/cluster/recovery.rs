@@ -14,7 +14,7 @@ use mendlog_offline::restore::{
     Applied, Assignment, Caution, Loss, LossKind, Plan, RestoreError, SuperblockStatus, Survey,
     SurveyError,
 };
-use mendlog_replica::{Call, Event, OpenError};
+use mendlog_replica::{Call, Event, OpenError, WaitKind};
 use mendlog_sim::{
     Cluster, Corruption, Coverage, CrashKind, Files, Mark, Messages, Outage, Paid, Setup, Trace,
     millis, replicas, seconds, simulate_disaster, transfer,
@@ -1770,6 +1770,7 @@ fn with_a_copy_that_wrote_to_the_real_stores(is_recovered: bool, own_blocks: usi
         copy.bucket(nth).service().is_harmed = true;
         copy.bucket(nth).divert_to(ALL, real);
     }
+    copy.always_end_waits(WaitKind::OldDisks);
     copy.start(ALL).run_for(seconds(3));
     copy.commit_blocks(own_blocks as _).run_for(seconds(10));
     copy.crash(ALL);

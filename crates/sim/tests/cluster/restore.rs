@@ -120,6 +120,7 @@ fn a_restored_cluster_reads_its_ancestors_history_through_any_number_of_restores
     let mut paid = Vec::new();
     for _ in 0..3 {
         paid.extend(pay(&mut cluster, 30));
+        paid.extend(pay(cluster.assert_archived().run_for(seconds(3)), 20));
         cluster.assert_archived().destroy_all_disks();
         let uploaded = cluster.bucket(0).keys("/log/").len();
 
@@ -273,6 +274,9 @@ fn disks_alone_can_be_restored_from() {
 #[test]
 fn a_restore_to_a_position_keeps_whole_requests_even_inside_a_batch() {
     let mut cluster = with_bucket();
+    cluster.run_until("the store is recorded", |it| {
+        !it.archive_status(A).recorded.is_empty()
+    });
     let start = cluster.world.truth.commit_position();
     // Send six requests of 60 entries at the same moment, so that some share a batch and span
     // blocks.
@@ -335,6 +339,17 @@ fn a_restore_to_an_earlier_epoch_takes_nothing_from_the_abandoned_history() {
 }
 
 /// A restored primary also waits for its first probe of the archive, but not if the probe fails.
+/// A closed ledger adds nothing to the plan's log but the record of its stores.
+#[track_caller]
+fn assert_took_no_write(cluster: &mut Cluster, plan: &Plan) {
+    for entry in &cluster.read_log()[plan.head().position.0 as usize..] {
+        assert!(matches!(
+            entry.result,
+            Some((Operation::Control(Control::RecordStore { .. }), _))
+        ));
+    }
+}
+
 #[test]
 fn a_restored_primary_takes_no_write_before_it_has_applied_its_log_although_the_bucket_is_down() {
     let mut cluster = with_bucket();
@@ -347,8 +362,8 @@ fn a_restored_primary_takes_no_write_before_it_has_applied_its_log_although_the_
     let request = Call::Write(cluster.request(transfer(1, 2, 1)));
     cluster.start(ALL).stall(ALL, Lane::Resolve);
     cluster.assert_refused(replicas(ALL), &request);
-    cluster.unstall(ALL, Lane::Resolve).run_for(seconds(3));
-    assert_eq!(cluster.read_log().len() as u64, plan.head().position.0);
+    cluster.unstall(ALL, Lane::Resolve).waive_stores();
+    assert_took_no_write(cluster.run_for(seconds(3)), &plan);
 }
 
 #[test]
@@ -371,7 +386,7 @@ fn a_restored_ledger_takes_no_write_and_expires_no_hold_until_it_is_opened() {
         cluster.ask(primary, request),
         Err(Rejection::Unavailable(Unavailability::Closed))
     );
-    assert_eq!(cluster.read_log().len() as u64, plan.head().position.0);
+    assert_took_no_write(&mut cluster, &plan);
 
     // A late retry of an `Open` from before the restore must not open the ledger.
     let late = cluster.commit_all([Operation::Control(Control::Open { incarnation: 0 })]);

@@ -171,7 +171,7 @@ fn a_published_plan_does_not_claim_to_lose_nothing_once_the_old_disks_have_gone_
         .unwrap();
 
     cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
-    let last = pay(cluster.start(ALL), 1)[0];
+    let last = pay(cluster.start(ALL).waive_stores(), 1)[0];
     cluster.stop(ALL).bucket(0).heal();
     let sources = cluster.restore_sources(&images(&cluster));
     let stored = Plan::published(&sources, &plan.report().token.to_string());
@@ -465,7 +465,7 @@ fn a_plan_fills_no_more_disks_after_its_cluster_ran_cut_off_from_the_archive() {
     cluster.assert_archived().destroy_all_disks();
     let plan = cluster.restore(&Settings::default(), &[]);
     cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
-    pay(cluster.start(ALL).open(&plan), 1);
+    pay(cluster.start(ALL).waive_stores().open(&plan), 1);
     cluster.crash(ALL).wipe([A]).bucket(0).heal();
 
     let sources = cluster.restore_sources([]);
@@ -507,7 +507,8 @@ fn a_disk_that_is_filled_after_a_majority_cannot_make_a_cut_off_cluster_lose_a_p
     }
     cluster.accept_restore(&plan, replicas([A, B, C, D]), &[]);
     cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
-    cluster.start(ALL).open(&plan).assert_converges();
+    cluster.start(ALL).waive_stores();
+    cluster.open(&plan).assert_converges();
     let paid = pay(cluster.crash([C, D]), 1)[0];
     cluster.crash(ALL).wipe([E, F]).bucket(0).heal();
 
@@ -547,7 +548,12 @@ fn a_cluster_of_any_size_starts_on_disks_filled_one_by_one_with_a_crash_at_each_
             }
         }
         cluster.accept_restore(&plan, replicas(0..=size / 2), &[]);
-        cluster.start(0..size).open(&plan).assert_holds(paid);
+        cluster.start(0..size);
+        // The late disks count as empty, which leaves these sizes a bare majority.
+        if [3, 5].contains(&size) {
+            cluster.accept_log();
+        }
+        cluster.open(&plan).assert_holds(paid);
         cluster.assert_converges();
     }
 }
@@ -1371,8 +1377,9 @@ fn a_recovered_copy_in_one_store_does_not_hide_the_real_payments_in_the_other() 
     for payments in [2, 40] {
         let [real, mut copy] = parted_between_two_stores(5);
         pay(&mut copy, payments);
-        copy.run_for(seconds(5)).crash(ALL).recover(ALL);
-        copy.start(ALL).assert_serves().run_for(seconds(10));
+        let plan = copy.run_for(seconds(5)).crash(ALL).recover(ALL);
+        copy.start(ALL).waive_stores().open(&plan);
+        copy.assert_serves().run_for(seconds(10));
 
         let sources = first_store_of(&copy, &real);
 
@@ -1391,7 +1398,7 @@ fn a_restore_that_never_saw_a_store_has_not_given_up_the_payments_in_it() {
     let plan = Plan::new(&first, &Settings::default(), &Sequential).unwrap();
     (other.carry_out_restore(&plan, &first, ALL, History::Recent)).unwrap();
     other.accept_restore(&plan, replicas(ALL), &[]);
-    pay(other.start(ALL).open(&plan), 1);
+    pay(other.start(ALL).waive_stores().open(&plan), 1);
     other.run_for(seconds(10)).destroy_all_disks();
 
     let sources = first_store_of(&other, &real);
@@ -1468,7 +1475,7 @@ fn restored_without_the_second_store() -> [Cluster; 2] {
     let plan = Plan::new(&first, &Settings::default(), &Sequential).unwrap();
     (other.carry_out_restore(&plan, &first, ALL, History::Recent)).unwrap();
     other.accept_restore(&plan, replicas(ALL), &[]);
-    pay(other.start(ALL).open(&plan), 1);
+    pay(other.start(ALL).waive_stores().open(&plan), 1);
     other.run_for(seconds(10));
     [real, other]
 }

@@ -298,7 +298,15 @@ fn rule_17_one_change_of_addresses_is_survived_if_the_last_holders_note_is_rolle
 
         roll_back_note(&mut cluster, E, &before);
         if is_recovered {
-            cluster.recover(ALL);
+            // Five disks lack what E calls committed, so a recovery has the operator name the log.
+            let sources = cluster.recovery_sources(ALL).unwrap();
+            let head = cluster
+                .world
+                .truth
+                .committed()
+                .last()
+                .map(|it| it.head().hash);
+            cluster.recover_from(&sources, head);
         }
         cluster.start(ALL).assert_converges().assert_holds(x);
     }
