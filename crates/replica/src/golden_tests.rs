@@ -548,6 +548,15 @@ fn operations() -> Vec<(&'static str, Operation)> {
             },
         ),
         (
+            "gave-up",
+            Control::GaveUp(mendlog_ledger::GaveUp {
+                token: Hash([1; 16]),
+                loss: Hash([2; 16]),
+                first: Position(3),
+                last: Position(400),
+            }),
+        ),
+        (
             "allow-dates",
             Control::AllowDates {
                 until: Timestamp(1),
