@@ -529,6 +529,12 @@ impl Tuning {
         self.timeout
     }
 
+    /// How long after a start the archive's scrub begins. Its first pass downloads a whole epoch, so
+    /// the delay grows with a scrub period of over a day, which an operator sets to download less.
+    pub(crate) fn first_archive_scrub_delay(&self) -> Duration {
+        self.first_scrub_delay().max(self.scrub_period / (24 * 60))
+    }
+
     /// How long a replica pauses after scrubbing the fraction `share` (0 to 1) of the archive. With
     /// this pause, the replicas together cover the archive about once per scrub period, provided
     /// that the scrubbing itself is quick.

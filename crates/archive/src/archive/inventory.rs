@@ -28,7 +28,11 @@ impl Archive {
         let mut listed: Vec<Vec<Range<u64>>> = vec![Vec::new(); wanted.len()];
         let mut calls = 0;
         for ancestor in self.ancestry()? {
-            let mut pages = Pages::new(self.bucket(), ancestor.prefix.name() + "/");
+            let prefix = match wanted[..] {
+                [(only, _)] => ancestor.prefix.directory(self.geometry, only),
+                _ => ancestor.prefix.name() + "/",
+            };
+            let mut pages = Pages::new(self.bucket(), prefix);
             for (&(first, _), listed) in wanted.iter().zip(&mut listed) {
                 let limit = match first {
                     Address::Log(_) => ancestor.shared_blocks,

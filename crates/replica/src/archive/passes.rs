@@ -127,7 +127,7 @@ impl Passes {
             slots: Default::default(),
             numbered: 0,
             scrubbed: None,
-            scrub_at: cx.now + cx.tuning.first_scrub_delay(),
+            scrub_at: cx.now + cx.tuning.first_archive_scrub_delay(),
             is_scrub_requested: false,
             scrub_pacer: Pacer::default(),
             to_inspect: None,

@@ -661,7 +661,13 @@ fn read_is_answered(cluster: &mut Cluster, paid: Paid) -> bool {
 
 /// Flips a bit at `offset` in every log block that a store has.
 fn damage_log_blocks(cluster: &Cluster, nth: usize, offset: usize) {
-    let mut objects = cluster.bucket(nth).remove("/log/");
+    damage_blocks(cluster, nth, "/log/", offset);
+}
+
+/// Flips a bit at `offset` in every block of the objects whose keys contain `pattern`.
+fn damage_blocks(cluster: &Cluster, nth: usize, pattern: &str, offset: usize) {
+    let mut objects = cluster.bucket(nth).remove(pattern);
+    assert!(!objects.is_empty());
     for (_, object) in &mut objects {
         let mut bytes = object.to_vec();
         (bytes.chunks_mut(BLOCK_SIZE)).for_each(|block| block[offset] ^= 1);
@@ -753,16 +759,15 @@ fn the_operator_can_recompute_an_archived_table_that_is_lost() {
 
 #[test]
 fn a_lost_archived_index_is_recomputed_without_the_operator() {
-    // The payment is in the second segment, after the accounts and the record of the store.
     for (buckets, table) in [(1, "/segment-00000001-"), (2, "/epoch-00000000-")] {
         let (mut cluster, paid) = pruned(buckets);
         cluster.forbid_last_resorts();
         cluster.reboot(ALL).assert_archived();
         for nth in 0..buckets.into() {
-            assert!(cluster.bucket(nth).corrupt(table) > 0);
+            damage_blocks(&cluster, nth, table, IN_HEADER);
         }
 
-        assert!(!read_is_answered(&mut cluster, paid));
+        assert!(!read_is_answered(&mut cluster, paid), "{table}");
 
         for _ in 0..15 {
             assert_eq!(pay(cluster.run_for(seconds(2))), Ok(()));
