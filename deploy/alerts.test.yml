@@ -290,6 +290,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="MendlogBankAtLimit",bank="7"}', value: 1}
 
+  - name: A bank that has used half of its undated IDs
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
+      - {series: 'mendlog_undated_ids_used_ratio{cluster="h",replica="0"}', values: 0.4+0.01x30}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples: []
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="MendlogUndatedIdsHalfUsed"}', value: 1}
+
   - name: A hostile bank and a stranger, beside a bank that is only unlucky
     interval: 1m
     input_series:

@@ -237,6 +237,15 @@ groups:
           summary: "{{ if eq $labels.bank `all` }}Some bank{{ else }}Bank {{ $labels.bank }}{{ end }} keeps being refused at its {{ $labels.reason }}."
           runbook: docs/limits.md#reading-and-changing-them
 
+      # Undated IDs are kept for good, so this stays until the limit is raised. `mendlog status` names the bank.
+      - alert: MendlogUndatedIdsHalfUsed
+        expr: max by (cluster) (mendlog_undated_ids_used_ratio) >= 0.5
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A bank has used {{ $value | humanizePercentage }} of its limit of undated transfer IDs."
+          runbook: docs/limits.md#undated-ids
+
       - alert: MendlogBankMisbehaving
         expr: >
           sum by (cluster, bank, reason) (rate(mendlog_refusals_total{bank!~"none|operator",

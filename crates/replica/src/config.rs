@@ -593,8 +593,13 @@ impl Tuning {
     /// By default it is what the memory has room for, by the budget in `docs/sizing.md`. It is at
     /// least 10 billion, which is that figure for the planned 24 GiB. It is also well above the
     /// policy, since a window that cannot outgrow its minimum never moves.
-    pub(crate) fn window_capacity(&self, policy: IdWindow, accounts_and_holds: u64) -> u64 {
-        let other_bytes = (512 << 20) + 128 * accounts_and_holds;
+    pub(crate) fn window_capacity(
+        &self,
+        policy: IdWindow,
+        accounts_and_holds: u64,
+        kept_id_bytes: u64,
+    ) -> u64 {
+        let other_bytes = (512 << 20) + 128 * accounts_and_holds + kept_id_bytes;
         let affordable = self.memory_bytes.saturating_sub(other_bytes) / 2;
         let least = (policy.entries / 2).saturating_mul(5).max(10_000_000_000);
         let default = affordable.max(least);

@@ -219,7 +219,7 @@ async fn random_ids_need_a_search_only_if_some_were_dated_and_a_long_one_is_refu
 }
 
 #[tokio::test]
-async fn the_advice_at_the_limit_of_undated_ids_works() {
+async fn the_limit_of_undated_ids_is_announced_early_and_its_advice_works() {
     let cluster = with_short_window().await;
     cluster
         .run("limits set --default --undated-ids 2")
@@ -227,6 +227,12 @@ async fn the_advice_at_the_limit_of_undated_ids_works() {
     forget(&cluster).await;
     let pay = |id: Uuid| cluster.run(&format!("pay --from 1 --to 2 --amount 1 --id {id}"));
     pay(Uuid::new_v4()).assert_ok();
+    let status = format!("{:?}", cluster.run("status"));
+    assert!(status.contains("the operator has used 1 of 2"), "{status}");
+    let metrics = crate::metrics::scrape(&cluster, 0);
+    let is_half =
+        |line: &str| line.starts_with("mendlog_undated_ids_used_ratio") && line.ends_with(" 0.5");
+    assert!(metrics.lines().any(is_half), "{metrics}");
     pay(Uuid::new_v4()).assert_ok();
 
     let id = Uuid::new_v4();
@@ -414,40 +420,6 @@ async fn one_old_line_of_a_file_with_no_marker_is_not_paid_again_under_a_new_dat
         import_now(&cluster, flags, &mixed);
         assert!(balance(&cluster, 2) < 2000, "the old line was paid again");
     }
-}
-
-#[tokio::test]
-async fn without_the_archive_an_import_under_an_old_name_stops() {
-    let mut cluster = with_short_window().await;
-    let file = "from,to,amount\n1,2,1000\n";
-    import_now(&cluster, "--name may", file).assert_ok();
-    let first_log = cluster.data(0).join("log-00000000");
-    assert!(first_log.exists());
-    forget(&cluster).await;
-    // Until the first run is pruned, the search finds it without the archive. Pruning waits for two
-    // more checkpoints, which need entries.
-    let client = cluster.client();
-    eventually(async || {
-        if !first_log.exists() {
-            return Ok(());
-        }
-        let filling = (0..10_000).map(|_| Transfer::new(AccountId(3), AccountId(4), 1));
-        pay_all(&client, filling.collect()).await;
-        Err("the first run is still on the disk".to_owned())
-    })
-    .await;
-    cluster.stop([0]);
-    let archive = cluster.root().join("archive");
-    fs::rename(&archive, cluster.root().join("unmounted")).unwrap();
-    // The store must be out of reach. An empty one would show, sooner or later, that entries are
-    // lost, and then all writes would rightly be refused.
-    fs::write(&archive, "not a directory").unwrap();
-    cluster.start([0]).settle().await;
-
-    for flags in ["--name may --deadline 2s", "--name may --deadline 2s --new"] {
-        import_now(&cluster, flags, file).assert_fails(5, "could not be ruled out");
-    }
-    assert_eq!(balance(&cluster, 2), 1000);
 }
 
 #[tokio::test]

@@ -45,6 +45,7 @@ impl Replica {
             id_window: ledger.window,
             accounts: ledger.accounts,
             open_holds: ledger.open_holds,
+            undated_ids: self.undated_ids(),
             holds_by_bank: checkpoints
                 .state_machine()
                 .map(|state_machine| state_machine.hold_counts())
@@ -481,6 +482,13 @@ impl Replica {
             self.cx
                 .broadcast(self.cx.peers(), Body::KnownTime { earliest });
         }
+    }
+
+    /// Each sender's count of undated IDs. With no archive no limit applies, so none is reported.
+    pub(super) fn undated_ids(&self) -> std::sync::Arc<[mendlog_ledger::UndatedIds]> {
+        let state_machine = self.applier.checkpoints.state_machine();
+        let state_machine = state_machine.filter(|_| self.archiver.is_configured());
+        state_machine.map(|it| it.undated_ids()).unwrap_or_default()
     }
 
     /// Tells the peers how large an ID window this replica has memory for, if it knows.

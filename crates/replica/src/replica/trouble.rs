@@ -8,7 +8,7 @@ use mendlog_vsr::{Stalemate, TrustLevel};
 use super::{Replica, stalemate};
 use crate::cluster::acks::AckFailure;
 use crate::message::Alarms;
-use crate::request::WindowRoom;
+use crate::request::{WindowRoom, undated_ids_notice};
 use crate::{Blocked, Role};
 
 const BRING_BACK: &str = "start a replica that has it, or put the bytes back from a backup";
@@ -97,7 +97,8 @@ impl Replica {
         let state_machine = self.applier.checkpoints.state_machine();
         let room = state_machine.and_then(|it| WindowRoom::of(it, &self.cx));
         let id_window = room.and_then(|room| room.warning());
-        clocks.into_iter().chain(id_window).collect()
+        let undated = undated_ids_notice(&self.undated_ids());
+        clocks.into_iter().chain(id_window).chain(undated).collect()
     }
 
     /// The doubt that keeps a view from forming, once an ordinary view change would have ended.

@@ -28,6 +28,7 @@ mod screening;
 mod searches;
 mod sequencer;
 mod tail;
+mod undated_ids;
 mod window;
 mod window_room;
 
@@ -43,6 +44,7 @@ pub(crate) use frontend::{CallSource, Frontend};
 pub(crate) use queries::{Capacity, NO_ARCHIVE, QueryScheduler};
 pub(crate) use sequencer::{PrimaryState, Sequencer, unlogged_recovery};
 pub(crate) use tail::TailReader;
+pub(crate) use undated_ids::undated_ids_notice;
 pub(crate) use window_room::WindowRoom;
 
 use crate::Rejection;

@@ -967,7 +967,12 @@ impl Sequencer {
             let dates = request
                 .operations()
                 .filter_map(|it| it.as_transfer()?.created_at);
-            let date = dates.max();
+            // An ID that only seemed to be dated far ahead would use up its sender's undated IDs.
+            let in_ids = request
+                .operations()
+                .filter_map(|it| it.as_transfer()?.id.date())
+                .filter(|&date| stats.level >= Level::FINALITY && Some(date) <= allowable);
+            let date = dates.chain(in_ids).max();
             let is_early = date > Some(latest_date);
             let is_refused = request.has_holds()
                 || doubted.covers_a_deadline(&request, primary.state_machine)

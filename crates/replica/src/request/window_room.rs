@@ -54,7 +54,8 @@ impl<'a> WindowRoom<'a> {
     /// The most entries that this replica has memory for.
     pub fn own_capacity(state_machine: &StateMachine, tuning: &Tuning) -> u64 {
         let stats = state_machine.stats();
-        tuning.window_capacity(stats.window.policy, stats.accounts + stats.open_holds)
+        let records = stats.accounts + stats.open_holds;
+        tuning.window_capacity(stats.window.policy, records, state_machine.kept_id_bytes())
     }
 
     /// Brings the reservations up to date. Backups do so too, so that they outlast a failover.
@@ -190,7 +191,7 @@ mod tests {
             memory_bytes: gib << 30,
             ..Tuning::default()
         };
-        tuning.window_capacity(WindowState::default().policy, 40_000_000)
+        tuning.window_capacity(WindowState::default().policy, 40_000_000, 0)
     }
 
     #[test]

@@ -158,6 +158,7 @@ pub fn scrape(monitor: &Monitor, status: &Status, banks: BankLabels) -> String {
     connections(&mut page, monitor);
     callers(&mut page, monitor, banks);
     holds_by_bank(&mut page, status, banks);
+    undated_ids(&mut page, status, banks);
     monitor.metrics.calls.register(&mut page.0);
     monitor.metrics.feeds.register(&mut page.0);
 
@@ -823,6 +824,34 @@ fn callers(page: &mut Page, monitor: &Monitor, banks: BankLabels) {
         "refusals",
         "Calls and connections turned away, by caller and by rule",
         refusals,
+    );
+}
+
+/// Adds each sender's undated transfer IDs, and how near the fullest is to its limit.
+fn undated_ids(page: &mut Page, status: &Status, banks: BankLabels) {
+    let family = Family::<Labels<1>, Gauge>::default();
+    family
+        .get_or_create(&[("bank", "operator".to_owned())])
+        .set(0);
+    let mut fullest = 0f64;
+    for ids in status.undated_ids.iter() {
+        let sender = match ids.sender {
+            mendlog_ledger::Caller::Bank(bank) => bank.0.to_string(),
+            mendlog_ledger::Caller::Operator => "operator".to_owned(),
+        };
+        let labels = [("bank", banks.of(&sender))];
+        family.get_or_create(&labels).inc_by(ids.count as i64);
+        fullest = fullest.max(ids.count as f64 / ids.limit.max(1) as f64);
+    }
+    page.0.register(
+        "bank_undated_ids",
+        "Undated transfer IDs that a sender has used, which are kept for good; counted only with an archive",
+        family,
+    );
+    page.gauge(
+        "undated_ids_used_ratio",
+        "The largest share of its limit of undated transfer IDs that any sender has used",
+        fullest,
     );
 }
 

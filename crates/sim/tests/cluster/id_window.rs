@@ -217,7 +217,7 @@ fn no_outcome_waits_for_the_archive_and_nothing_is_forgotten_while_it_is_out() {
     cut_off_from_archive(&mut cluster, [A, B, C]);
     let recent = cluster.commit(transfer(1, 2, 100)).transfer;
     pay_for(&mut cluster, seconds(10));
-    cluster.reboot([A, B, C]).assert_converges();
+    cluster.reboot([A, B, C]).waive_stores().assert_converges();
 
     let began = cluster.world.now();
     let with_new_date = dated_now(&cluster, forgotten);
@@ -595,6 +595,7 @@ fn a_ledger_restored_with_all_its_history_can_drop_its_archive_later() {
     cluster.stop([A, B, C]).world.omits_archive = true;
     cluster
         .start([A, B, C])
+        .waive_stores()
         .assert_serves()
         .run_for(seconds(10));
     for replica in [A, B, C] {

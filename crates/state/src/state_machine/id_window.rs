@@ -57,6 +57,14 @@ impl StateMachine {
         counts
     }
 
+    /// Returns the bytes of memory used by the IDs that are kept from before the ID window. It does
+    /// not block.
+    pub fn kept_id_bytes(&self) -> u64 {
+        let catalog = self.catalog();
+        let (_, runs) = catalog.kept_ids.at_most(catalog.horizon_epochs);
+        runs.iter().map(|run| run.memory() as u64).sum()
+    }
+
     /// Returns the furthest point to which an entry at `position` and `time` may advance the start
     /// of the ID window, or `None` if the start may not advance yet. This does no I/O.
     pub fn next_horizon(&self, position: Position, time: Timestamp) -> Option<Horizon> {
