@@ -116,7 +116,7 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [A190](A190.md) | A second recovery stops for good if a407ea2a ran the first one's cluster | fixed |
 | [A191](A191.md) | `recover` gives up archived payments for a recovered copy that wrote to the real store | fixed |
 | [A192](A192.md) | One disk that has run lets `recover` give its plan to snapshots of the others | fixed |
-| [A193](A193.md) | After `recover`, a damaged raise still stops the replicas that went back a release | **open, partly fixed** |
+| [A193](A193.md) | After `recover`, a damaged raise still stops the replicas that went back a release | fixed |
 | [A194](A194.md) | `recover` keeps a copy's log if it is the longer of two in the real store | fixed |
 | [A195](A195.md) | `recover` gives up payments that the archive has only in a checkpoint | fixed |
 | [A196](A196.md) | `recover` leaves a store unread, and does not say so | fixed |

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use mendlog_base::Level;
 use mendlog_ledger::{AccountId, Caller, Control, Operation};
-use mendlog_offline::restore::RestoreError;
+use mendlog_offline::restore::{Plan, RestoreError};
 use mendlog_replica::{Call, Lane, Rejection, Role, WaitKind};
 use mendlog_sim::{Cluster, Image, Messages, Paid, Setup, millis, replicas, seconds, transfer};
 use mendlog_state::Query;
@@ -449,6 +449,16 @@ fn rule_17_one_holder_keeps_a_recorded_payment_until_a_fourth_real_disk_starts()
     }]);
 }
 
+/// Plans a recovery. If that suspects a disk, the operator names the log that it proposes.
+fn plan_beside_a_copy(cluster: &Cluster, disks: &[u8]) -> Plan {
+    let sources = cluster.recovery_sources(disks.iter().copied()).unwrap();
+    match Cluster::plan_in_place(&sources, None) {
+        Err(RestoreError::TwoLogs(logs)) => Cluster::plan_in_place(&sources, Some(logs[0].hash)),
+        plan => plan,
+    }
+    .unwrap()
+}
+
 /// A to D ack two payments, and a copy is made between them. The power fails once the second has
 /// its acks or, if `is_answered`, its answer. A, E and F then start with the copy's disk in B.
 fn start_one_holder_beside_a_copy(candidate: u8, is_answered: bool) -> (Cluster, Paid) {
@@ -472,7 +482,7 @@ fn start_one_holder_beside_a_copy(candidate: u8, is_answered: bool) -> (Cluster,
     }
 
     cluster.crash(ALL).heal().roll_back(B, &copy.disk_image(B));
-    let plan = cluster.plan_recovery([B, C, E, F]).unwrap();
+    let plan = plan_beside_a_copy(&cluster, &[B, C, E, F]);
     assert!(plan.kept.position >= x.position);
     cluster.nominate(candidate).start([A, B, E, F]);
     (cluster, x)
@@ -623,7 +633,7 @@ fn rule_17_a_copys_tail_is_not_kept_although_few_have_the_later_view() {
 fn a_recovery_does_not_keep_a_copys_tail_although_few_have_the_later_view() {
     let cluster = with_a_copys_tail();
     for disks in [&[A, B, C, E][..], &[A, B, E, F], &[A, B, C]] {
-        let plan = cluster.plan_recovery(disks.iter().copied()).unwrap();
+        let plan = plan_beside_a_copy(&cluster, disks);
         assert_eq!(plan.kept, plan.report().committed, "{disks:?}");
     }
 }
@@ -817,8 +827,7 @@ fn recovered_from_a_damaged_raise_and_a_lost_superblock() -> Cluster {
 }
 
 #[test]
-#[should_panic(expected = "the older release refuses F's disk")]
-fn known_bug_a193_a_replica_that_went_back_and_lost_its_superblock_starts_after_a_recovery() {
+fn a_replica_that_went_back_and_lost_its_superblock_starts_after_a_recovery() {
     let mut cluster = recovered_from_a_damaged_raise_and_a_lost_superblock();
     cluster.start(ALL).assert_served_by([E]).run_for(seconds(1));
     assert!(
