@@ -299,3 +299,23 @@ fn a_damaged_identity_is_rewritten_only_by_the_ledger_that_the_other_keys_name()
     );
     assert_eq!(identity(LEDGER).claim(&*bucket), Ok(identity(LEDGER)));
 }
+
+#[test]
+fn a_listing_of_stock_finds_one_missing_object_on_any_page() {
+    let bucket = claimed_bucket();
+    let archive = open(&bucket, 0, None);
+    for block in log(&[], 2400, b"a").chunks(1).skip(1) {
+        archive.put_blocks(block).unwrap();
+    }
+    let parts = (1..600).map(|part| (Address::Log(part * 4), 4));
+    let wanted: Vec<_> = parts.chain([(Address::Log(1), 3)]).collect();
+    let stock = archive.list_stock(&wanted).unwrap();
+    assert_eq!((stock.is_complete, stock.calls), (true, 3));
+
+    for nth in [0, 999, 1000, 1001, 2398] {
+        let key = keys(&bucket).remove(nth);
+        let bytes = bucket.with_objects(|all| all.remove(&key)).unwrap();
+        assert!(!archive.list_stock(&wanted).unwrap().is_complete, "{key}");
+        bucket.put(&key, bytes, PutMode::Create).unwrap();
+    }
+}
