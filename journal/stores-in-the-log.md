@@ -65,5 +65,15 @@ True, and now it needs `--prune-with-one-store`. Refusing to start was simpler, 
 Each byte was downloaded eight times: once after its upload, by two readers, and by all six replicas before pruning. Now one replica makes the last download and the others list the objects.
 A message carries that news, not a statement in the store, because a statement has no trustworthy age.
 
+| The review's script, one run each, debug build | Bytes downloaded for each byte stored |
+|---|--:|
+| With surveys, before this change | 8.3 |
+| One download before pruning | 5.7, and 6.1 in a second run |
+| And both changes below | 3.6 |
+
+The guess that sharing alone would give 3.6 was wrong. Counting by time showed about 2.0 from the scrub: each replica downloaded an epoch a minute after it started, whatever `--scrub-period` said.
+That delay now grows with a period of over a day. The default is unchanged, so this gains only an operator who has slowed the scrub, as the script does.
+Listings made another 0.6, since the check of the log's first object asked for a thousand keys. It now lists one directory.
+
 The aim was three. Getting there means giving up the read after each upload, which protects a restore of the last 80 minutes, or the second reader, on whom
 forgetting IDs relies. Both would check less, so both stay.
