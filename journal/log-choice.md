@@ -31,8 +31,23 @@ before round two, which is one more flush in every cold start. Here a roll is fi
 
 `testing/log-choice` calls the real function, and lets it learn about a log only by examining it. It is random, not exhaustive.
 
+With 100,000 histories at each size, no start within the bounds lost an entry, took a copy's, or waited with nothing wrong. The histories are hostile, so these are not likelihoods.
+
+| Replicas | Within the bounds: served | waited | Beyond them: lost an entry | took a copy's | served rightly | waited |
+|---|--:|--:|--:|--:|--:|--:|
+| 6 | 2,714,889 | 638,086 | 22,012 | 15,363 | 435,822 | 568,328 |
+| 6, with no rolls | 2,759,891 | 593,249 | 25,520 | 18,033 | 449,528 | 548,282 |
+| 5 | 2,472,604 | 678,533 | 29,998 | 25,955 | 613,683 | 571,183 |
+| 3 | 2,382,373 | 876,939 | 65,904 | 30,898 | 551,418 | 479,890 |
+
+It finds a loss if forked peers are not heard, and a copy's entry if starts have no names.
+
 It found one bug in my first version, with three replicas only (26 of 4.9 million starts). An unsure replica that only a copy's view covered was not counted, but the
 exception for a bare majority then let the other two go on without it.
+
+It also showed one loss in 3.3 million starts of three that I judged to be the model's fault, and I changed the model. A replica had caught up from an old disk without recording any commit point.
+A second old disk, and damage to the entry's last copy, then hid an acknowledged entry. A real replica writes the heartbeat's commit point in the superblock that has its new head, so the model now does too.
+The exception for a bare majority beside a damaged block depends on that.
 
 ## Decisions that the review left open
 

@@ -21,6 +21,8 @@ struct Term {
     lineage: Lineage,
     start: Log,
     log: Log,
+    /// The commit point in the primary's heartbeats, in blocks.
+    announced: u64,
     /// How many blocks each replica has acked in this view.
     acked: Vec<Option<u64>>,
     /// How many blocks each replica has recorded as committed in this view.
@@ -71,6 +73,8 @@ impl Cluster {
         let promises = voters.clone().map(|it| it.promised);
         let highest = promises.chain(self.view.as_ref().map(|it| it.number)).max();
         let number = View(highest.expect("the candidate votes").0 + 1 + failures);
+        let commits = voters.clone().map(|it| election.blocks.length(it.commit));
+        let announced = commits.max().expect("the candidate votes");
         for voter in voters {
             self.replicas[voter.id.index()].promised = number;
         }
@@ -85,6 +89,7 @@ impl Cluster {
             lineage,
             start: Blocks::named(head),
             log: Blocks::named(head),
+            announced,
             acked: vec![None; self.replicas.len()],
             recorded: vec![None; self.replicas.len()],
         });
@@ -138,7 +143,10 @@ impl Cluster {
         }
         replica.log_view = view.number;
         replica.lineage.install(&view.lineage);
-        if replica.log == view.log {
+        if replica.log == view.log && replica.trust_level != TrustLevel::CaughtUp {
+            // The superblock that has this head also has the commit point of the last heartbeat.
+            let length = view.announced.max(blocks.length(replica.commit));
+            replica.commit = blocks.prefix(replica.log, length);
             replica.trust_level = TrustLevel::CaughtUp;
             replica.origin = Origin::Right;
         }
@@ -162,10 +170,11 @@ impl Cluster {
         if replica.trust_level == TrustLevel::CaughtUp && replica.log_view == view.number {
             view.recorded[id.index()] = Some(blocks.length(replica.commit));
         }
-        if let Some(length) = reached_by_majority(self.quorums, &view.recorded)
-            && length > blocks.length(self.acknowledged)
-        {
-            self.acknowledged = blocks.prefix(view.log, length);
+        if let Some(length) = reached_by_majority(self.quorums, &view.recorded) {
+            view.announced = view.announced.max(length);
+            if length > blocks.length(self.acknowledged) {
+                self.acknowledged = blocks.prefix(view.log, length);
+            }
         }
     }
 

@@ -38,6 +38,7 @@ pub fn simulate_disaster(seed: u64, replicas: u8, trace: Trace) -> Run {
         setup.buckets = 1;
     }
     let mut cluster = Cluster::formatted(setup);
+    cluster.always_end_waits(mendlog_replica::WaitKind::Log);
     cluster.start(cluster.all()).assert_serves();
     let mut entries_under_faults = 0;
     let mut slowest_recovery = Duration::ZERO;

@@ -640,6 +640,14 @@ fn rule_17_a_change_of_addresses_is_remembered_across_an_earlier_release() {
     cluster.assert_converges().assert_holds(x);
 }
 
+/// Ends the wait of three replicas beside an empty disk. No disk's addresses may be in doubt.
+#[track_caller]
+fn accept_empty_disk(cluster: &mut Cluster) -> &mut Cluster {
+    let trouble = cluster.run_for(seconds(10)).status(A).trouble;
+    assert!(trouble.contains("have lost their state"), "{trouble}");
+    cluster.accept_log()
+}
+
 #[test]
 fn rule_17_a_replica_rebuilt_at_new_addresses_knows_the_old_ones_as_soon_as_it_counts() {
     // The others repeat their environments once a second, so try several moments.
@@ -651,7 +659,7 @@ fn rule_17_a_replica_rebuilt_at_new_addresses_knows_the_old_ones_as_soon_as_it_c
         cluster.write_uncommitted(A, [], transfer(1, 2, 7));
         cluster.crash([A]).heal();
 
-        cluster.start([A, B]).accept_log().assert_serves();
+        accept_empty_disk(cluster.start([A, B])).assert_serves();
     }
 }
 
@@ -672,9 +680,7 @@ fn rule_17_a_rebuilt_replica_that_was_not_yet_told_the_old_addresses_holds_up_no
         cluster.write_uncommitted(A, [], transfer(1, 2, 7));
         cluster.crash([A]).heal();
 
-        let leader = cluster
-            .start([A, B])
-            .accept_log()
+        let leader = accept_empty_disk(cluster.start([A, B]))
             .run_for(seconds(30))
             .leader();
         assert!(
