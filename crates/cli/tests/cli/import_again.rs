@@ -2,8 +2,8 @@
 //! has saved it, or another release paid it.
 
 use std::fs;
-use std::io::Write;
-use std::process::Stdio;
+use std::io::{Read, Write};
+use std::process::{Child, Stdio};
 use std::time::{Duration, SystemTime};
 
 use mendlog_client::{AccountId, Transfer, Uuid};
@@ -279,4 +279,118 @@ async fn without_the_archive_an_old_name_stops_and_a_new_name_is_paid() {
     assert_eq!(balance(&cluster, 2).await, 1000);
     run(&cluster, "--name june").assert_ok();
     assert_eq!(balance(&cluster, 2).await, 2000);
+}
+
+/// Starts an import, and returns once it has begun. It cannot reach its `last` line until its
+/// messages are read, because the refusals above that line fill the pipe.
+fn stalled_import(cluster: &Cluster, holder: &str, name: &str, last: &str) -> Child {
+    let text = format!("{HEADER}{}{last}", "1,99,1,Gas\n".repeat(6000));
+    stalled(cluster, holder, &format!("--name {name}"), &text)
+}
+
+/// Starts an import whose messages nobody reads, and returns after the first of them.
+fn stalled(cluster: &Cluster, holder: &str, flags: &str, text: &str) -> Child {
+    fs::write(cluster.root().join("stalled.csv"), text).unwrap();
+    let line = format!(
+        "import stalled.csv {flags} --tls-ca certs/ca.pem --tls-cert certs/{holder}.pem --tls-key certs/{holder}.key"
+    );
+    let mut command = cluster.command();
+    command.args(line.split_whitespace());
+    command.stdout(Stdio::null()).stderr(Stdio::piped());
+    let mut run = command.spawn().unwrap();
+    run.stderr.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    run
+}
+
+#[tokio::test]
+async fn a_second_version_of_a_file_does_not_run_beside_the_first() {
+    let cluster = Cluster::secure(1).await;
+    let orders = [
+        ["bank-1", "bank-1"],
+        ["bank-1", "operator"],
+        ["operator", "bank-1"],
+    ];
+    for (round, [first, second]) in (1..).zip(orders) {
+        let running = stalled_import(&cluster, first, &round.to_string(), "1,2,1000,000417\n");
+        let saved = format!("{HEADER}1,2,1000,417\n");
+        let run_saved = || import(&cluster, second, &format!("--name {round}"), &saved);
+        let beside = run_saved();
+        assert_eq!(running.wait_with_output().unwrap().status.code(), Some(7));
+        assert_eq!(balance(&cluster, 2).await, round * 1000);
+        beside.assert_fails(2, "another version of this file has begun");
+        run_saved().assert_fails(2, "line 2: it resembles");
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_is_edited_after_a_crash_runs_once_the_first_is_finished_or_taken_over() {
+    let cluster = Cluster::secure(1).await;
+    let edited = |flags: &str| import(&cluster, "bank-1", flags, &format!("{HEADER}1,2,1,Fee\n"));
+    for name in ["may", "june"] {
+        let mut crashed = stalled_import(&cluster, "bank-1", name, "1,2,1000,Rent\n");
+        crashed.kill().unwrap();
+        crashed.wait().unwrap();
+        edited(&format!("--name {name}")).assert_fails(2, "--take-over");
+    }
+    edited("--name may --take-over").assert_ok();
+    run_as(&cluster, "bank-1", "import stalled.csv --name june").assert_fails(7, "were refused");
+    edited("--name june").assert_ok();
+    assert_eq!(balance(&cluster, 2).await, 1002);
+}
+
+#[tokio::test]
+async fn a_debit_account_that_a_spreadsheet_has_cut_off_stops_the_import() {
+    let cluster = Cluster::secure(1).await;
+    for (first, paid, saved) in [
+        ("bank-1", "4001234567890123", "4001234567890120"),
+        ("operator", "400123456789012789", "400123456789013000"),
+        ("bank-1", "9007199254740993", "9007199254740992"),
+        ("bank-1", "14001234567890123456", "14001234567890100000"),
+    ] {
+        let accounts =
+            format!("id,bank,currency,overdraft_limit\n{paid},1,GBP,9\n{saved},1,GBP,9\n");
+        import(&cluster, "operator", "", &accounts).assert_ok();
+        let run = |holder, debit| {
+            let text = format!("{HEADER}{debit},2,1,Rent\n");
+            import(&cluster, holder, &format!("--name {paid}"), &text)
+        };
+        run(first, paid).assert_ok();
+        run("bank-1", saved).assert_fails(2, "line 2: it resembles");
+    }
+    assert_eq!(balance(&cluster, 2).await, 4);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the line was paid twice")]
+async fn known_bug_g10_two_senders_who_start_different_files_together_pay_a_shared_id_once() {
+    let cluster = Cluster::secure(1).await;
+    let header = "id,from,to,amount\n";
+    let line = |id, rest| format!("{},{rest}\n", Uuid::from_u128(id));
+    let shared = line(10_000, "1,2,1000");
+    let refused: String = (1..=6000).map(|id| line(id, "1,99,1")).collect();
+    let running = stalled(
+        &cluster,
+        "operator",
+        "",
+        &format!("{header}{refused}{shared}"),
+    );
+    let other = format!("{header}{shared}{}", line(10_001, "1,3,1"));
+    import(&cluster, "bank-1", "", &other);
+    running.wait_with_output().unwrap();
+    assert!(balance(&cluster, 2).await < 2000, "the line was paid twice");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the line was paid twice")]
+async fn known_bug_g11_an_altered_file_is_noticed_although_its_first_run_left_no_marker() {
+    let cluster = Cluster::secure(1).await;
+    // This is all that a bank can see of the operator's "May-2027" with the level 3 release.
+    let id = "fe64c3b4-8c45-8058-84d6-339c1badaf42".parse().unwrap();
+    let paid = Transfer::new(AccountId(1), AccountId(2), 5)
+        .with_reference("000417")
+        .with_id_and_date(id, SystemTime::now());
+    pay_all(&cluster.client(), vec![paid]).await;
+    let saved = "from;to;amount;reference\n1;2;5;417\n";
+    import(&cluster, "bank-1", "--name May-2027", saved);
+    assert!(balance(&cluster, 2).await < 10, "the line was paid twice");
 }

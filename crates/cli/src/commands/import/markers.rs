@@ -47,6 +47,17 @@ pub fn claim(line: &Transfer) -> Transfer {
     }
 }
 
+/// Says that its sender is about to run this `version` of a file. See [`turns`](super::turns).
+pub fn turn(subject: &str, slot: u64, version: Uuid) -> Transfer {
+    let id = marker(&format!("turn {slot},{subject}")).id;
+    refused_void(version, "marker of mendlog import").with_id(id)
+}
+
+/// Says that the turn which was logged at `position` will send no more lines.
+pub fn end_of_turn(subject: &str, position: u64) -> Transfer {
+    marker(&format!("end of turn {position},{subject}"))
+}
+
 fn refused_void(hold: Uuid, reference: &str) -> Transfer {
     Transfer::new(NO_DEBIT, NO_CREDIT, 1)
         .with_id(hold)

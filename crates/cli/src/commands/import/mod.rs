@@ -12,6 +12,7 @@ mod records;
 mod resemblance;
 mod senders;
 mod sheet;
+mod turns;
 mod uses;
 
 use std::io::Read;
@@ -25,6 +26,7 @@ use serde::Serialize;
 use self::earlier::Comparison;
 use self::senders::Senders;
 use self::sheet::{Lines, Sheet};
+use self::turns::Turns;
 use self::uses::Uses;
 use super::account::why_not_opened;
 use crate::connect::Cluster;
@@ -67,6 +69,10 @@ pub struct Args {
     /// Stop if the name or any line was used before the ID window, instead of finishing that run
     #[arg(long)]
     new: bool,
+    /// Go on although another version of this file has not finished. First make sure that its run
+    /// has stopped for good
+    #[arg(long, requires = "name")]
+    take_over: bool,
     /// Only check the file's form
     #[arg(long)]
     dry_run: bool,
@@ -107,7 +113,7 @@ pub async fn run(args: Args) -> Result {
         Sheet::Accounts(lines) => {
             let client = args.cluster.client()?;
             let write = async |range: Range<usize>| Item::write(&client, &lines.items[range]).await;
-            import(&args, &lines, write).await
+            import(&args, &lines, write, async { Ok(()) }).await
         }
         Sheet::Transfers(mut lines, derived) => {
             let has_own_date: Vec<bool> = lines
@@ -140,11 +146,16 @@ pub async fn run(args: Args) -> Result {
                 true => Senders::read(&client, &lines.items).await?,
                 false => Senders::default(),
             };
+            let mut turns = Turns::read(&client, &file, &senders).await?;
+            if args.take_over {
+                turns.take_over().await?;
+            }
             let mut uses = Uses::new(&client, senders);
             file.check(&client, &mut uses).await?;
             announce::announce(&client, &file, &uses).await?;
+            turns.take(&uses).await?;
             let write = async |range| write_transfers(&client, &file, &uses, range).await;
-            import(&args, &lines, write).await
+            import(&args, &lines, write, turns.end()).await
         }
     }
 }
@@ -189,17 +200,23 @@ async fn write_transfers(
 }
 
 /// Runs the lines through `write`, which takes a range of their indexes, and reports the results.
+/// `finish` runs once every line has one.
 async fn import<T: Item>(
     args: &Args,
     lines: &Lines<T>,
     write: impl AsyncFn(Range<usize>) -> Written,
+    finish: impl Future<Output = Result>,
 ) -> Result {
     let mut summary = Summary {
         lines: lines.items.len(),
         ..Summary::default()
     };
+    let run = async {
+        send(write, lines, &mut summary, args.format).await?;
+        finish.await
+    };
     let ended = tokio::select! {
-        ended = send(write, lines, &mut summary, args.format) => ended,
+        ended = run => ended,
         _ = tokio::signal::ctrl_c() => Err(Error::new("interrupted").exit(Exit::NoAnswer)),
     };
 

@@ -40,10 +40,15 @@ enum Likeness<'a> {
     },
 }
 
-/// The likenesses of `transfer`, if it had this `credit` and `amount`. A post or a void has none,
-/// because a hold closes only once.
-fn likenesses(transfer: &Transfer, credit: u64, amount: u64) -> impl Iterator<Item = Likeness<'_>> {
-    let debit = transfer.debit;
+/// The likenesses of `transfer`, if it had these accounts and this amount. A post or a void has
+/// none, because a hold closes only once.
+fn likenesses(
+    transfer: &Transfer,
+    debit: u64,
+    credit: u64,
+    amount: u64,
+) -> impl Iterator<Item = Likeness<'_>> {
+    let debit = AccountId(debit);
     let reference = transfer.reference.as_str();
     let can_repeat = matches!(
         transfer.kind,
@@ -62,10 +67,24 @@ fn likenesses(transfer: &Transfer, credit: u64, amount: u64) -> impl Iterator<It
     by_amount.into_iter().chain(by_reference)
 }
 
+/// The place value of the last digit of `number` that a spreadsheet keeps.
+fn last_kept_unit(number: u64) -> u64 {
+    let digits = number.checked_ilog10().unwrap_or(0) + 1;
+    10_u64.pow(digits.saturating_sub(SPREADSHEET_DIGITS))
+}
+
+/// The other numbers that a spreadsheet may have saved as `saved`.
+fn originals(saved: u64) -> impl Iterator<Item = u64> {
+    let unit = last_kept_unit(saved);
+    let may_be_altered = saved.is_multiple_of(unit) || saved as f64 as u64 == saved;
+    let reach = if may_be_altered { unit - 1 } else { 0 };
+    let near = saved.saturating_sub(reach)..=saved.saturating_add(reach);
+    near.filter(move |&it| it != saved && as_saved(it).contains(&saved))
+}
+
 /// A number, and what spreadsheets make of it if it is long: some cut it off, and some round it.
 fn as_saved(number: u64) -> Vec<u64> {
-    let digits = number.checked_ilog10().unwrap_or(0) + 1;
-    let unit = 10_u64.pow(digits.saturating_sub(SPREADSHEET_DIGITS));
+    let unit = last_kept_unit(number);
     let rounded = number.saturating_add(unit / 2) / unit * unit;
     let mut forms = vec![number, number / unit * unit, rounded, number as f64 as u64];
     forms.dedup();
@@ -80,7 +99,7 @@ impl<'a> NewLines<'a> {
         let mut numbers = HashMap::<_, Vec<u64>>::new();
         for (line, &number) in lines.items.iter().zip(&lines.numbers) {
             if uses.of(line.id).is_none() {
-                for likeness in likenesses(line, line.credit.0, line.amount) {
+                for likeness in likenesses(line, line.debit.0, line.credit.0, line.amount) {
                     numbers.entry(likeness).or_default().push(number);
                 }
             }
@@ -91,10 +110,12 @@ impl<'a> NewLines<'a> {
     /// The groups of lines that resemble `paid`.
     fn like(&self, paid: &'a Transfer) -> Vec<(&Likeness<'a>, &Vec<u64>)> {
         let mut groups = Vec::new();
-        for credit in as_saved(paid.credit.0) {
-            for amount in as_saved(paid.amount) {
-                let all = likenesses(paid, credit, amount);
-                groups.extend(all.filter_map(|it| self.0.get_key_value(&it)));
+        for debit in as_saved(paid.debit.0) {
+            for credit in as_saved(paid.credit.0) {
+                for amount in as_saved(paid.amount) {
+                    let all = likenesses(paid, debit, credit, amount);
+                    groups.extend(all.filter_map(|it| self.0.get_key_value(&it)));
+                }
             }
         }
         groups
@@ -116,7 +137,19 @@ pub async fn altered_lines(
         may_be_derived && !in_file.contains(&paid.id) && !new_lines.like(paid).is_empty()
     };
     let unsent = lines.items.iter().filter(|it| uses.of(it.id).is_none());
-    let accounts: BTreeSet<AccountId> = unsent.map(|it| it.debit).collect();
+    let mut accounts: BTreeSet<AccountId> = unsent.map(|it| it.debit).collect();
+    let saved = accounts.clone().into_iter();
+    let mut unsaved = saved
+        .flat_map(|it| originals(it.0))
+        .map(AccountId)
+        .peekable();
+    while unsaved.peek().is_some() {
+        let ids: Vec<AccountId> = unsaved.by_ref().take(LINES_PER_REQUEST).collect();
+        for state in client.accounts(&ids).await? {
+            accounts.insert(state.account.id);
+            uses.senders_mut().add(state.account.id, state.account.bank);
+        }
+    }
     let suspects: Vec<Transfer> = stream::iter(accounts)
         .map(|account| transfers_of(client, account, period, &is_suspect))
         .buffered(STATEMENTS_AT_ONCE)

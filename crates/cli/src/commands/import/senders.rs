@@ -33,6 +33,18 @@ impl Senders {
         Ok(Self { is_bank, banks })
     }
 
+    /// The bank of `account`, if the caller can debit it and the cluster has TLS.
+    pub fn bank_of(&self, account: AccountId) -> Option<u32> {
+        self.banks.get(&account).copied()
+    }
+
+    /// Notes the bank of an account that an earlier version of the file may have debited.
+    pub fn add(&mut self, account: AccountId, bank: u32) {
+        if !self.banks.is_empty() {
+            self.banks.insert(account, bank);
+        }
+    }
+
     /// Whether the caller is a bank, and not the operator.
     pub fn is_bank(&self) -> bool {
         self.is_bank

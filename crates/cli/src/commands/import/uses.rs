@@ -61,6 +61,11 @@ impl Uses {
         &self.senders
     }
 
+    /// Whose IDs are searched, to add to them.
+    pub fn senders_mut(&mut self) -> &mut Senders {
+        &mut self.senders
+    }
+
     /// What became of `id`. Of several entries, the first that was accepted counts.
     pub fn of(&self, id: Uuid) -> Option<Use> {
         let entries = self.entries.get(&id)?.iter();
