@@ -5,6 +5,7 @@ before gRPC connects to a replica, the client makes one handshake of its own, wh
 """
 
 import os
+import re
 import socket
 import ssl
 from concurrent.futures import wait
@@ -31,6 +32,27 @@ class Tls:
     key: str | os.PathLike[str]
 
 
+def _read(file: str | os.PathLike[str], label: str) -> bytes:
+    """A PEM file's contents, without the byte order mark that gRPC cannot read.
+
+    OpenSSL's errors name neither the file nor the cause, and it would prompt for a passphrase, so this checks first.
+    """
+    text = Path(file).read_bytes().decode("utf-8-sig", errors="replace")
+    if "\0" in text:
+        cause = "it is UTF-16, or in a binary form such as DER; save it as PEM, in UTF-8"
+    elif label == "PRIVATE KEY" and re.search("BEGIN ENCRYPTED|Proc-Type: 4,ENCRYPTED", text):
+        cause = "it is encrypted with a passphrase; make a copy without one, with `openssl pkey -in FILE -out COPY`"
+    elif f"{label}-----" not in text:
+        cause = f"it holds no {label.lower()} in PEM form"
+    elif "-----END" not in text:
+        cause = "it has no END line, so it may have been cut short"
+    elif "\n-----END" not in text:
+        cause = "its lines must end with LF or CRLF, and must not be indented"
+    else:
+        return text.encode()
+    raise Invalid(f"cannot use {file}: {cause}")
+
+
 class Credentials:
     """The contents of a `Tls`'s files, which are read once."""
 
@@ -39,7 +61,7 @@ class Credentials:
         self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self._context.set_alpn_protocols(["h2"])
         try:
-            pems = [Path(file).read_bytes() for file in (tls.ca, tls.key, tls.cert)]
+            pems = [_read(tls.ca, "CERTIFICATE"), _read(tls.key, "PRIVATE KEY"), _read(tls.cert, "CERTIFICATE")]
             self._context.load_verify_locations(tls.ca)
             self._context.load_cert_chain(tls.cert, tls.key)
         except OSError as error:

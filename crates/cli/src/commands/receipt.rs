@@ -481,6 +481,7 @@ fn not_verified(error: VerifyError) -> Error {
 
 fn read_keys(path: &Path) -> Result<ReceiptKeys> {
     let text = mendlog_text::read(path).context(format!("cannot read {}", path.display()))?;
+    let text = mendlog_text::lines(&text).collect::<Vec<_>>().join("\n");
     let keys = text.parse().context(format!("--keys {}", path.display()));
     keys.map_err(|error| error.exit(Exit::Usage))
 }

@@ -16,6 +16,7 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -78,11 +79,23 @@ public final class Tls {
     } catch (IOException error) {
       throw new MendlogException.Invalid("cannot read " + file + ": " + error);
     }
-    String marker = "-----BEGIN " + label + "-----";
+    // The PEM parsers fail on a byte order mark, and on spaces around a line.
+    String text = new String(pem, StandardCharsets.UTF_8).replace("\uFEFF", "");
+    List<String> lines = text.strip().lines().map(String::strip).toList();
+    String failure = "cannot use " + file + ": ";
     Validation.require(
-        new String(pem, StandardCharsets.US_ASCII).contains(marker),
-        "cannot use " + file + ": it has no line " + marker);
-    return pem;
+        !text.contains("\0"),
+        failure + "it is UTF-16, or in a binary form such as DER; save it as PEM, in UTF-8");
+    String marker = "-----BEGIN " + label + "-----";
+    String advice =
+        label.equals("PRIVATE KEY") && text.contains(label) && !text.contains(marker)
+            ? "; convert it to unencrypted PKCS #8, with `openssl pkey -in FILE -out COPY`"
+            : "";
+    Validation.require(lines.contains(marker), failure + "it has no line " + marker + advice);
+    Validation.require(
+        text.contains("-----END " + label + "-----"),
+        failure + "it has no END line, so it may have been cut short");
+    return (String.join("\n", lines) + "\n").getBytes(StandardCharsets.UTF_8);
   }
 
   private static Certificate parse(Path file, byte[] pem) {
