@@ -63,9 +63,25 @@ One replica with TLS, an unoptimized build, 50,000 debit accounts, a machine wit
 | With every reference rewritten, and refused | 116 s | 1,612 MB |
 | Under a new name | 24 s | |
 
+## Two versions at once
+
+A review found that this needs no exact coincidence. The second version only has to start before the first reaches the altered line, which is many seconds in a large file.
+
+| Option | Verdict |
+|---|---|
+| A claim for each line's accounts and amount | Doubles every import's entries |
+| Numbered turns, read until the first gap | The ledger forgets turn 1 while turn 2 is open, which then goes unseen |
+| No end marker: a turn names its last line | A last line that gets `TOO_OLD` leaves no trace, so the turn would never end |
+| `--take-over` as a switch | It could be left in a settings file. It takes a position instead |
+| **A turn in one of 500 slots, and its end** | Chosen. It adds two refused voids and up to seven look-ups for each bank |
+
+The cost: a file that is edited after an interrupted run is refused until the old version is finished or taken over. A dead run and a slow one look the same.
+
+## A debit account that was cut off
+
+The check read only the new account's statement. It now asks which accounts exist that a spreadsheet would save as that number, and reads theirs too.
+That is 14 candidates for 16 digits, and 150,000, or 75 calls, for 20. Refusing every long account that ends in 0 would have been simpler, but would bar a tenth of them.
+
 ## What is left
 
-- Two different versions of a file that start at the same moment can each pay an altered line.
-- A bank cannot see a marker for a file that the operator ran with bd276b04. It notices that run only by an unaltered line: any line within the window or
-  in a small archive, and otherwise the first. The same holds for files that a release before level 3 ran.
-- A spreadsheet that cuts off a *debit* account of over 15 digits, so that it names another of the bank's accounts, is not noticed.
+[G10](bugs/G10.md) and [G11](bugs/G11.md). [The review](results/2027-01-08-imports-files-and-clocks.md) lists what else was tried.

@@ -332,7 +332,9 @@ async fn a_file_that_is_edited_after_a_crash_runs_once_the_first_is_finished_or_
         crashed.wait().unwrap();
         edited(&format!("--name {name}")).assert_fails(2, "--take-over");
     }
-    edited("--name may --take-over").assert_ok();
+    let refused = edited("--name may --take-over 1").assert_fails(2, "give --take-over");
+    let advice = refused.stderr.split("and give ").nth(1).unwrap().trim();
+    edited(&format!("--name may {advice}")).assert_ok();
     run_as(&cluster, "bank-1", "import stalled.csv --name june").assert_fails(7, "were refused");
     edited("--name june").assert_ok();
     assert_eq!(balance(&cluster, 2).await, 1002);

@@ -64,3 +64,14 @@ fn an_idle_cluster_that_restarts_every_twenty_hours_never_waits() {
         cluster.assert_serves();
     }
 }
+
+#[test]
+#[should_panic(expected = "the hold expired early")]
+fn known_bug_g12_fast_clocks_that_join_a_cold_start_late_expire_no_hold() {
+    let mut cluster = Cluster::led_by(A, Setup::of(6));
+    cluster.commit(hold(1, 2, 100, 30 * 3600));
+    cluster.stop(ALL).jump_clock([C, D, E, F], 2 * DAY);
+    cluster.start([A, B, C, D]).run_for(seconds(5));
+    cluster.start([E, F]).run_for(seconds(10));
+    assert_eq!(cluster.status(A).open_holds, 1, "the hold expired early");
+}

@@ -70,9 +70,9 @@ pub struct Args {
     #[arg(long)]
     new: bool,
     /// Go on although another version of this file has not finished. First make sure that its run
-    /// has stopped for good
-    #[arg(long, requires = "name")]
-    take_over: bool,
+    /// has stopped for good, and then give the position that the refusal names
+    #[arg(long, value_name = "POSITION", requires = "name")]
+    take_over: Option<u64>,
     /// Only check the file's form
     #[arg(long)]
     dry_run: bool,
@@ -147,8 +147,8 @@ pub async fn run(args: Args) -> Result {
                 false => Senders::default(),
             };
             let mut turns = Turns::read(&client, &file, &senders).await?;
-            if args.take_over {
-                turns.take_over().await?;
+            if let Some(position) = args.take_over {
+                turns.take_over(position).await?;
             }
             let mut uses = Uses::new(&client, senders);
             file.check(&client, &mut uses).await?;

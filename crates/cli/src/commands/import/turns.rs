@@ -85,11 +85,14 @@ impl<'a> Turns<'a> {
         Ok(Self(queues))
     }
 
-    /// Ends the turns of other versions, on the user's word that their runs have stopped.
-    pub async fn take_over(&mut self) -> Result {
+    /// Ends the turns of other versions up to `position`, on the user's word that their runs have
+    /// stopped.
+    pub async fn take_over(&mut self, position: u64) -> Result {
         for queue in &mut self.0 {
             let own = queue.version;
-            queue.end(|version| version != own).await?;
+            queue
+                .end(|it| it.version != own && it.position <= position)
+                .await?;
         }
         Ok(())
     }
@@ -97,18 +100,27 @@ impl<'a> Turns<'a> {
     /// Takes a turn wherever a line is still to run. Fails if another version is ahead.
     pub async fn take(&mut self, uses: &Uses) -> Result {
         for queue in &mut self.0 {
-            if queue.lines.iter().any(|it| uses.of(it.id).is_none()) {
-                queue.take().await?;
+            if queue.lines.iter().any(|it| uses.of(it.id).is_none()) && !queue.take().await? {
+                return Err(self.another_is_ahead());
             }
         }
         Ok(())
+    }
+
+    fn another_is_ahead(&self) -> Error {
+        let open = self.0.iter().flat_map(|queue| &queue.open);
+        let last = open.map(|it| it.position).max().unwrap_or_default();
+        Error::new("nothing was imported, because another version of this file has begun under this --name, and has not finished")
+            .help("wait for it to finish, or run that version again, and then run this one")
+            .help(format!("or make sure that it has stopped for good, and give --take-over {last}"))
+            .exit(Exit::Usage)
     }
 
     /// Ends this version's turns. Call it once every line has an outcome.
     pub async fn end(&mut self) -> Result {
         for queue in &mut self.0 {
             let own = queue.version;
-            queue.end(|version| version == own).await?;
+            queue.end(|it| it.version == own).await?;
         }
         Ok(())
     }
@@ -165,7 +177,8 @@ impl Queue<'_> {
         Ok(())
     }
 
-    async fn take(&mut self) -> Result {
+    /// Logs a turn unless one is open. Returns whether this version is first.
+    async fn take(&mut self) -> Result<bool> {
         if self.open.is_empty() {
             let slot = self.free_slot.ok_or_else(|| {
                 Error::new(format!("nothing was imported, because {SLOTS} versions of this file have run within the ID window"))
@@ -176,20 +189,16 @@ impl Queue<'_> {
             self.log(vec![turn]).await?;
             self.read_turns().await?;
         }
-        match self.open.first() {
-            Some(first) if first.version == self.version => Ok(()),
-            Some(_) => Err(Error::new("nothing was imported, because another version of this file has begun under this --name, and has not finished")
-                .help("wait for it to finish, or run that version again, and then run this one")
-                .help("or make sure that it has stopped for good, and give --take-over")
-                .exit(Exit::Usage)),
-            None => Err(Error::new("nothing was imported, because the ledger did not keep the import's turn")
+        let first = self.open.first().ok_or_else(|| {
+            Error::new("nothing was imported, because the ledger did not keep the import's turn")
                 .help("check this machine's clock, and run the same command again")
-                .exit(Exit::NoAnswer)),
-        }
+                .exit(Exit::NoAnswer)
+        })?;
+        Ok(first.version == self.version)
     }
 
-    async fn end(&mut self, is_over: impl Fn(Uuid) -> bool) -> Result {
-        let over: Vec<Turn> = self.open.extract_if(.., |it| is_over(it.version)).collect();
+    async fn end(&mut self, is_over: impl Fn(&Turn) -> bool) -> Result {
+        let over: Vec<Turn> = self.open.extract_if(.., |it| is_over(it)).collect();
         if over.is_empty() {
             return Ok(());
         }
