@@ -18,7 +18,7 @@ as a later date does in every client.
 
 **Test.** `one_old_line_of_a_file_with_no_marker_is_not_paid_again_under_a_new_date`, `a_file_that_has_left_the_window_is_not_paid_again_under_a_new_date`,
 `one_old_line_among_many_new_ones_is_not_paid_again_under_a_new_date`, `a_file_that_left_no_marker_is_not_paid_again_under_a_new_date`,
-`without_the_archive_an_import_stops_unless_its_file_is_said_to_be_new`, `a_refusal_in_the_window_does_not_hide_a_payment_before_it`,
+`without_the_archive_an_old_name_stops_and_a_new_name_is_paid`, `a_refusal_in_the_window_does_not_hide_a_payment_before_it`,
 `an_import_that_is_corrected_after_the_window_is_not_paid_again_under_a_new_date`
 
 **Cost.** One more entry in the log for each named import. Once the window has moved, a dated file costs a look-up for each line in each archived epoch: 10,000 lines took

@@ -362,3 +362,9 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [F11](F11.md) | A store that is emptied slowly counts as verified without its old history | **open, partly fixed** |
 | [F12](F12.md) | One bank's flood of holds raises an honest bank's p99 above 50 ms | **open, untouched** |
 | [F25](F25.md) | The process tests starve each other when the machine's host is busy | fixed |
+
+| Bug | Found by reviewing imports and clocks | Status |
+|---|---|---|
+| [G10](G10.md) | A bank and the operator who run different files at once can both pay a shared ID | **open, untouched** |
+| [G11](G11.md) | An altered file is paid again if its first run left no visible marker | **open, untouched** |
+| [G12](G12.md) | Fast clocks that join a cold start late expire holds without a wait | **open, untouched** |
