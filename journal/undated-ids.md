@@ -39,6 +39,8 @@ Its undated IDs were free on the slow replica only. That needs epochs of very fe
 | **Keep it for good, as undated** | A sender of such IDs uses up its limit |
 
 A look-alike with a past date, about one in 10,000, is refused once something has been forgotten. Nothing can tell it from an old payment. Proper UUIDs of other versions never look alike.
+Our own black-box checker met this: it made IDs of 128 random bits, and two of its payments were refused for the dates 1993 and 2001. Its model of a pair of accounts knows no such
+refusal, so those payments now have version 4 IDs. Its other traffic still draws look-alikes, which its full model predicts.
 
 Skipping runs by each bank's range of version 7 dates stays possible. The ranges must leave out marked pairs, or one ID from the year 9000 would widen them, and a run with marked version 7 pairs must then always be probed.
 

@@ -33,7 +33,7 @@ func (b *Writer) usePair(pair int) {
 		}
 		side := rand.Uint64N(2)
 		request := b.request(&api.Transfer{
-			Id: newID(), DebitAccount: first + side, CreditAccount: first + 1 - side, Amount: 1 + rand.Uint64N(pairLimit),
+			Id: newRandomUUID(), DebitAccount: first + side, CreditAccount: first + 1 - side, Amount: 1 + rand.Uint64N(pairLimit),
 		})
 		call := callOf(request)
 		call.Pair = pair

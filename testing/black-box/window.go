@@ -85,6 +85,8 @@ func (w *Window) Follow(entry *api.Entry, level uint32) bool {
 	case control.GetAllowDates() != nil:
 		w.allowed = max(w.allowed, control.GetAllowDates().Until)
 		return entry.Outcome == accepted && control.GetAllowDates().Until <= entry.Time+24*furthestAhead
+	case control.GetRecordStore() != nil, control.GetAcceptDisks() != nil:
+		return entry.Outcome == accepted && level >= finalityLevel
 	case control.GetMoveHorizon() != nil:
 		return entry.Outcome != accepted || w.move(control.GetMoveHorizon(), entry)
 	}
