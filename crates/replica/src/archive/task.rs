@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use mendlog_archive::{Archive, BucketId, EpochMarker, Outage, Reader, Stock};
+use mendlog_archive::{Archive, BucketId, EpochMarker, Miss, Outage, OutageCause, Reader, Stock};
 use mendlog_base::ReplicaId;
 use mendlog_datadir::walk::last_block;
 use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex};
@@ -172,6 +172,19 @@ pub(super) struct Tools {
     pub id: BucketId,
 }
 
+impl Tools {
+    /// Whether every bucket is answering, and either lacks the block or cannot read it.
+    fn has_no_readable_copy(&self, block: BlockRef) -> bool {
+        let archives = self.reader.archives().iter();
+        archives
+            .flat_map(|it| it.read(&[block]))
+            .all(|result| match result {
+                Err(Miss::Unavailable(outage)) => outage.cause == OutageCause::Unreadable,
+                other => other.is_err(),
+            })
+    }
+}
+
 impl Task {
     /// How many blocks this step is charged for under the rate limit. A step that checks a range is
     /// charged for the whole range, and any other step for one block.
@@ -241,6 +254,14 @@ impl Task {
         match self.perform(goal, tools, progress) {
             Err(Failure::Damage(damage)) if damage.flaw != Flaw::Unreachable => {
                 Err(self.classify(damage, tools))
+            }
+            // A checkpoint's own table is no history, and the buckets need not have the same
+            // checkpoints. Waiting for it would leave the bucket incomplete for ever.
+            Err(Failure::Damage(Damage { block, .. }))
+                if self.is_for_base() && tools.has_no_readable_copy(block) =>
+            {
+                let flaw = Flaw::Unreadable;
+                Err(Damage { block, flaw }.into())
             }
             // The bucket lacks the block only if it is not itself the one that is out of reach.
             Err(Failure::Damage(damage)) if matches!(goal, Goal::Scrub | Goal::Mend) => {

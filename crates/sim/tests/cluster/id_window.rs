@@ -592,10 +592,17 @@ fn a_ledger_restored_with_all_its_history_can_drop_its_archive_later() {
     cluster.start([A, B, C]).open(&plan);
     pay_for(&mut cluster, seconds(4));
 
+    for name in ["sim://0", "sim://1"].map(mendlog_ledger::StoreName::of) {
+        let control = mendlog_ledger::Control::DropStore {
+            name,
+            cancel: false,
+        };
+        cluster.commit_all([Operation::Control(control)]);
+    }
+    cluster.run_for(seconds(1));
     cluster.stop([A, B, C]).world.omits_archive = true;
     cluster
         .start([A, B, C])
-        .waive_stores()
         .assert_serves()
         .run_for(seconds(10));
     for replica in [A, B, C] {

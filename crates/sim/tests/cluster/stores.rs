@@ -128,6 +128,18 @@ fn a_read_goes_around_an_unreadable_object_and_has_it_rewritten() {
 }
 
 #[test]
+fn an_unreadable_old_checkpoint_does_not_leave_its_store_incomplete() {
+    let (mut cluster, _) = pruned(1);
+    let bucket = cluster.bucket(0);
+    bucket.make_unreadable(&bucket.keys("/tables/snapshot/")[0]);
+
+    cluster.scrub(C);
+
+    until(&mut cluster, |it| has_named(it, "/tables/snapshot/"));
+    cluster.run_for(seconds(10)).assert_archived();
+}
+
+#[test]
 fn an_unreadable_identity_is_rewritten() {
     let (mut cluster, _) = pruned(2);
 
