@@ -304,7 +304,8 @@ impl Clients {
             (_, Err(_)) => {}
         }
         match (task, response) {
-            (ClientTask::Write(_), Err(Rejection::NumberUsed)) | (ClientTask::Once(_), _) => {}
+            (ClientTask::Write(_), Err(Rejection::NumberUsed | Rejection::LevelTooLow(_)))
+            | (ClientTask::Once(_), _) => {}
             (task @ ClientTask::Write(_), Ok(_)) if self.rng.one_in(20) => {
                 world.coverage.inject(Fault::LostReply);
                 self.plan(later, task);

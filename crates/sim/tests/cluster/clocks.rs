@@ -424,10 +424,8 @@ fn a_new_primary_remembers_the_time_that_silent_peers_had_confirmed() {
     let mut cluster = six();
     cluster.stop(ALL).jump_clock(ALL, DAY);
     cluster.jump_clock([C, D], -3600).nominate(A).start(ALL);
-    cluster
-        .assert_waits(WaitKind::Time)
-        .end_wait(WaitKind::Time);
-    cluster.run_until_leading(A).run_for(seconds(2));
+    cluster.run_until_leading(A).assert_waits(WaitKind::Time);
+    cluster.end_wait(WaitKind::Time).run_for(seconds(2));
     cluster.stop([E, F]).run_for(seconds(10));
     cluster.nominate(B).reboot([A]).run_until_leading(B).heal();
 
