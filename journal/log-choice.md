@@ -66,3 +66,8 @@ The exception for a bare majority beside a damaged block depends on that.
 - **A31.** The one-line fix would also have stopped three replicas when one has a damaged uncommitted block. That replica still has its commit point, which exposes an old disk, so only an empty or unsure one causes the wait.
 - **A182.** Renaming the whole log would need twice the space, and copying it would take hours. Asking the peers for the fork point needs the archive if they have pruned. Comparing at the moment of
   overwriting needs neither, and costs one read for each write within the unknown range.
+
+## Checks
+
+The audit's `scenario all` passed twice. 390 seeds of `simulate_wrong_disks` passed. A cluster under load was rolled from the released binary, back and forward again,
+started cold in mixed fours, and raised: every payment was kept, and the slowest during the rolling restarts took 0.15 s (debug build, busy machine). The cost of a cold start's two extra flushes was not measured.
