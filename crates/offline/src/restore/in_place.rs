@@ -73,7 +73,10 @@ pub(super) fn steps(surveys: &[Survey], chosen: &Chosen) -> Result<Vec<Step>, Re
         return Err(RestoreError::OtherLog(forked));
     }
     if !steps.iter().any(|it| it.is_holder) {
-        return Err(RestoreError::OutOfReach);
+        return Err(match chosen.tip.blocks {
+            0 => RestoreError::NoLedger,
+            _ => RestoreError::OutOfReach,
+        });
     }
     steps.sort_by_key(|it| it.replica);
     Ok(steps)
