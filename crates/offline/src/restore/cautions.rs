@@ -2,6 +2,7 @@
 
 use mendlog_base::Head;
 use mendlog_store::FileName;
+use mendlog_vsr::Quorums;
 
 use super::choice::Chosen;
 use super::pool::Pool;
@@ -72,6 +73,22 @@ pub(super) fn find(
         add(
             is_same && !plan.is_in_place(),
             Caution::UnusedRestore(plan.founding.incarnation),
+        );
+    }
+    // A recovery uploads no block, so its cluster can take payments and leave none in a store.
+    for plan in pool.plans.iter().filter(|it| it.is_in_place()) {
+        let generation = plan.founding.generation();
+        let is_its_disk = |it: &Survey| {
+            let step = plan.step(it.replica());
+            it.evidence.latest_generation() >= generation
+                || settings.is_in_place
+                    && step.is_some_and(|step| step.fingerprint == it.evidence.fingerprint())
+        };
+        let is_read =
+            pool.replicas(is_its_disk).len() >= Quorums::of(plan.cluster.replicas).witnesses();
+        add(
+            generation > chosen.newest_generation && !is_read,
+            Caution::UnreadRecovery(plan.founding.incarnation),
         );
     }
 

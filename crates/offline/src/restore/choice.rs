@@ -66,7 +66,7 @@ impl Chooser<'_> {
     /// The log that the operator has named, or else the only one that the sources allow.
     pub fn choose(&self) -> Result<Chosen, RestoreError> {
         let claim = self.furthest_claim()?;
-        let tail = Tail::after(self.pool, self.walk, &claim)?;
+        let tail = Tail::after(self.pool, self.walk, &claim, &self.claims)?;
         let proposed = self.read(&claim, tail)?;
         if self
             .settings

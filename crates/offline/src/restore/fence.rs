@@ -6,12 +6,13 @@
 
 use std::ops::Range;
 
-use mendlog_archive::{Addresses, Archive, Roster};
+use mendlog_archive::{Addresses, Archive, MetadataError, Roster};
 use mendlog_base::{Hash, ReplicaSet};
 use mendlog_checker::{Loss, LossKind};
 use mendlog_ledger::StoreName;
 use mendlog_vsr::Quorums;
 
+use super::contents::Contents;
 use super::pool::Pool;
 use super::source::Sources;
 use super::{Plan, RestoreError, unless_missing};
@@ -84,6 +85,32 @@ impl Plan {
             };
             if !is_harmless {
                 return Err(RestoreError::StalePlan(Box::new(loss)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs [`expect_current`](Self::expect_current) if a published plan is given a store that it has
+    /// not marked. Below level 4, a `superseded` object is the only record that a loss was accepted.
+    pub(super) fn expect_further_stores_covered(
+        &self,
+        sources: &Sources,
+    ) -> Result<(), RestoreError> {
+        let sources = &sources.without_unused_stores()?;
+        if self.is_rehearsal || !self.is_published(sources)? {
+            return Ok(());
+        }
+        for earlier in Contents::read(&sources.buckets)?.foundings() {
+            if earlier.is_rehearsal() || earlier.generation() >= self.founding.generation() {
+                continue;
+            }
+            for archive in self.archives(sources, earlier.incarnation) {
+                if MetadataError::allow_lost(archive.superseded_by())?
+                    .flatten()
+                    .is_none()
+                {
+                    return self.expect_current(sources);
+                }
             }
         }
         Ok(())

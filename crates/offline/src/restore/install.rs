@@ -103,6 +103,7 @@ impl Plan {
         if !unclaimed.is_empty() {
             self.find_late(sources, &unclaimed)?;
         }
+        self.expect_further_stores_covered(sources)?;
         for &Destination {
             ref disk, replica, ..
         } in unclaimed

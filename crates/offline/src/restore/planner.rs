@@ -133,11 +133,23 @@ impl Plan {
             };
             losses = mendlog_checker::check(&pool.for_checker(), &log)?.losses;
         }
-        let everyone = Quorums::of(pool.cluster.replicas).everyone();
         // A disk from before the newest cluster does not stand for that cluster's replica.
         let is_current = |it: &Survey| {
             it.evidence.is_used() && it.evidence.latest_generation() >= chosen.newest_generation
         };
+        // A restore may have changed the number of replicas since those disks ran.
+        let mut plans = pool
+            .plans
+            .iter()
+            .filter(|_| pool.replicas(is_current).is_empty());
+        let newest = plans
+            .find(|it| !it.is_rehearsal && it.founding.generation() == chosen.newest_generation);
+        let old_replicas = newest.map_or(&pool.cluster, |it| &it.cluster).replicas;
+        let witnesses = match old_replicas == pool.cluster.replicas {
+            true => chosen.witnesses,
+            false => ReplicaSet::NONE,
+        };
+        let everyone = Quorums::of(old_replicas).everyone();
         let used = pool.replicas(|it| it.evidence.is_used());
         let unread = everyone.minus(pool.replicas(is_current));
         let unread = unread.iter().map(|it| match used.contains(it) {
@@ -171,16 +183,16 @@ impl Plan {
             disks: pool
                 .disks
                 .iter()
-                .map(|it| describe(it, chosen.witnesses))
+                .map(|it| describe(it, witnesses))
                 .collect(),
             stores,
             unread_stores,
-            old_replicas: pool.cluster.replicas,
+            old_replicas,
             committed: match chosen.tip == chosen.wanted {
                 true => claimed.fold(Head::GENESIS, Head::max),
                 false => chosen.tip,
             },
-            witnesses: chosen.witnesses,
+            witnesses,
             leaves_closed: !stays_open,
             locked: pool.replicas(|it| !it.is_saved && is_current(it)),
             steps: match settings.is_in_place {

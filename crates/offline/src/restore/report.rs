@@ -104,6 +104,12 @@ pub enum Caution {
         "no store was read; if the ledger has an archive, give --archive, since it may hold entries that these disks lack"
     )]
     NoArchive,
+    /// A recovery in place has begun this incarnation, and too few of its disks were read to show
+    /// whether it has run.
+    #[error(
+        "a recovery began incarnation {0}, and no source has its entries; if its replicas were ever started, give their disks, or all that they logged is given up"
+    )]
+    UnreadRecovery(u64),
 }
 
 /// What a plan does to one disk.

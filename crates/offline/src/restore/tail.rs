@@ -55,8 +55,13 @@ struct Tails<'a> {
 }
 
 impl Tail {
-    /// Chooses the tail that follows a committed log.
-    pub fn after(pool: &Pool, walk: Walk, claim: &Claim) -> Result<Self, RestoreError> {
+    /// Chooses the tail that follows `claim`, which is one of the sources' `claims`.
+    pub fn after(
+        pool: &Pool,
+        walk: Walk,
+        claim: &Claim,
+        claims: &[Claim],
+    ) -> Result<Self, RestoreError> {
         let committed = claim.head;
         let disks: Vec<&Evidence> = pool.disks.iter().map(|it| &it.survey.evidence).collect();
         let last = pool.source.last_block(committed.blocks, committed.hash)?;
@@ -136,9 +141,12 @@ impl Tail {
 
         // The other causes of doubt are about lost disks, which the list of losses covers.
         let suspects_a_disk = matches!(choice, Choice::Doubt(it) if !matches!(it.cause, Cause::BareMajority | Cause::LostTail));
+        // A store outweighs the disks, unless another store sides with them.
+        let outweighs_disks = claim.is_archived && !tails.has_store_on_their_side(claim, claims);
         let is_in_doubt = suspects_a_disk
+            || is_of_unnamed_incarnation(pool, tails.tree.view_of(head).or(last_view))
             || tails.is_from_elsewhere(head)
-            || !claim.is_archived && tails.majority_lacks_commit();
+            || !outweighs_disks && tails.majority_lacks(committed);
         let kept = tails.tree.prefixes(head);
         let mut rebuilt = tails.tree.rebuilt;
         rebuilt.retain(|it| kept.get(&it.head().blocks) == Some(&it.head().hash));
@@ -149,6 +157,22 @@ impl Tail {
             rebuilt,
         })
     }
+}
+
+/// Whether no store, superblock or plan names the incarnation of this view. It may be a rehearsal.
+fn is_of_unnamed_incarnation(pool: &Pool, view: Option<View>) -> bool {
+    let generation = view.map_or(0, Founding::generation_of);
+    let real = pool.foundings.iter().filter(|it| !it.is_rehearsal());
+    let marked = pool
+        .disks
+        .iter()
+        .map(|it| it.survey.evidence.current.marked_generation);
+    generation
+        > real
+            .map(|it| it.generation())
+            .chain(marked)
+            .max()
+            .unwrap_or(0)
 }
 
 impl Tails<'_> {
@@ -259,14 +283,29 @@ impl Tails<'_> {
         holders.peek().is_some() && holders.all(|it| self.is_doubted(it))
     }
 
-    /// Whether a majority deny having had entries that a disk calls committed. A majority acknowledges
-    /// each, so either those disks are old, or that one is a copy's.
-    fn majority_lacks_commit(&self) -> bool {
+    /// Whether a majority deny having had entries that a source calls committed. A majority acknowledges
+    /// each, so either those disks are old, or that source is a copy's.
+    fn majority_lacks(&self, committed: Head) -> bool {
         let lacks = |it: &&&Evidence| {
             self.trust_level(it) == TrustLevel::Suspect
-                && it.metadata.state.head.blocks < self.committed.blocks
+                && it.metadata.state.head.blocks < committed.blocks
         };
         self.disks.iter().filter(lacks).count() >= self.quorums.majority()
+    }
+
+    /// Whether some store has the log of `claim`'s incarnation no further than most disks do.
+    fn has_store_on_their_side(&self, claim: &Claim, claims: &[Claim]) -> bool {
+        let archived = claims
+            .iter()
+            .filter(|it| it.is_archived && it.incarnation == claim.incarnation);
+        let is_beyond_disks = |it: &&Claim| self.majority_lacks(it.head);
+        let ahead = Vec::from_iter(
+            archived
+                .clone()
+                .filter(is_beyond_disks)
+                .map(|it| &it.source),
+        );
+        archived.into_iter().any(|it| !ahead.contains(&&it.source))
     }
 
     /// Whether the tree shows that `log` begins with `point`.

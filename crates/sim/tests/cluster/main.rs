@@ -42,6 +42,7 @@ mod relays;
 mod repair;
 mod restore;
 mod restore_losses;
+mod restore_slips;
 mod restored_files;
 mod retries;
 mod rules;

@@ -1,0 +1,141 @@
+//! Tests that a restore says so when the operator gives it the wrong disks or stores.
+
+use mendlog_archive::OutageCause;
+use mendlog_offline::restore::{History, LossKind, Plan, RestoreError, Sequential, Settings};
+use mendlog_sim::{Cluster, Image, Setup, replicas, seconds, transfer};
+use mendlog_store::{Disk, FileName};
+
+use crate::fixtures::*;
+
+fn with_buckets(buckets: u8) -> Cluster {
+    let setup = Setup {
+        buckets,
+        ..Setup::of(6)
+    };
+    let mut cluster = Cluster::led_by(A, setup);
+    cluster.commit(transfer(1, 2, 1));
+    cluster.run_for(seconds(10)).assert_archived();
+    cluster
+}
+
+fn plan(cluster: &Cluster, settings: &Settings, disks: &[Image]) -> Result<Plan, RestoreError> {
+    Plan::new(&cluster.restore_sources(disks), settings, &Sequential)
+}
+
+/// Makes a payment that reaches only the second store, and then destroys the disks.
+fn pay_beside_a_lagging_store(cluster: &mut Cluster) {
+    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+    cluster.commit(transfer(1, 2, 100));
+    cluster.run_for(seconds(10)).destroy_all_disks();
+    cluster.bucket(0).heal();
+}
+
+#[test]
+fn a_published_plan_marks_no_further_store_that_holds_more_than_it_lists() {
+    let mut cluster = with_buckets(2);
+    pay_beside_a_lagging_store(&mut cluster);
+    let both = cluster.restore_sources([]);
+    let mut lagging = both.clone();
+    lagging.buckets.truncate(1);
+    let plan = Plan::new(&lagging, &Settings::default(), &Sequential).unwrap();
+    cluster
+        .carry_out_restore(&plan, &lagging, [A], History::Recent)
+        .unwrap();
+    let keys = cluster.bucket(1).keys("-superseded");
+
+    let second = cluster.carry_out_restore(&plan, &both, [B], History::Recent);
+
+    assert!(matches!(second, Err(RestoreError::StalePlan(_))));
+    assert_eq!(cluster.bucket(1).keys("-superseded"), keys);
+}
+
+#[test]
+fn undoing_a_restore_to_more_replicas_lists_and_fences_them_all() {
+    let setup = Setup {
+        buckets: 1,
+        ..Setup::of(1)
+    };
+    let mut cluster = Cluster::with(setup);
+    cluster.commit(transfer(1, 2, 1));
+    let old = cluster.assert_archived().destroy_all_disks();
+    let grow = Settings {
+        replicas: Some(6),
+        ..Settings::default()
+    };
+    let grown = plan(&cluster, &grow, &old).unwrap();
+    let sources = cluster.restore_sources(&old);
+    cluster
+        .carry_out_restore(&grown, &sources, [], History::Recent)
+        .unwrap();
+    let undo = Settings {
+        from: Some(0),
+        ..Settings::default()
+    };
+
+    let undone = plan(&cluster, &undo, &old).unwrap();
+
+    let losses = undone.report().losses.iter();
+    assert_eq!(losses.filter(|it| it.kind == LossKind::Gone).count(), 6);
+    assert_eq!(undone.report().old_disks_tolerated(), None);
+    assert!(undone.expect_stopped(replicas([A, B, C])).is_err());
+    undone.expect_stopped(replicas([A, B, C, D])).unwrap();
+}
+
+#[test]
+fn disks_from_before_a_recovery_that_uploaded_nothing_need_the_token() {
+    let mut cluster = with_buckets(1);
+    cluster.stop(ALL);
+    let earlier = [C, D, E, F].map(|it| cluster.disk_image(it));
+    let may_lose = |cluster: &Cluster| {
+        let plan = plan(cluster, &Settings::default(), &earlier).unwrap();
+        plan.report().may_lose_entries()
+    };
+    assert!(!may_lose(&cluster));
+
+    cluster.wipe([C, D, E, F]).recover(ALL);
+
+    assert!(may_lose(&cluster));
+}
+
+#[test]
+fn a_rehearsals_log_without_its_superblock_and_plan_is_not_kept_unasked() {
+    let mut cluster = with_buckets(1);
+    let mut disks = cluster.destroy_all_disks();
+    let drill = Settings {
+        is_rehearsal: true,
+        ..Settings::default()
+    };
+    let rehearsal = cluster.restore(&drill, &[]);
+    cluster.start(ALL).open(&rehearsal);
+    cluster.commit(transfer(1, 2, 100));
+    cluster.settle().stop(ALL).lose_superblocks([F]);
+    let marker = FileName::Recovery(rehearsal.founding.incarnation);
+    let machine = &cluster.world.machines[usize::from(F)];
+    machine.disk.remove(marker).unwrap();
+    disks[usize::from(F)] = cluster.disk_image(F);
+
+    let mixed = plan(&cluster, &Settings::default(), &disks);
+
+    assert!(matches!(mixed, Err(RestoreError::TwoLogs(_))));
+}
+
+#[test]
+fn a_store_that_is_ahead_of_the_disks_and_of_another_store_is_not_kept_unasked() {
+    let mut cluster = with_buckets(2);
+    let disks = ALL.map(|it| cluster.disk_image(it));
+    pay_beside_a_lagging_store(&mut cluster);
+
+    let Err(RestoreError::TwoLogs(branches)) = plan(&cluster, &Settings::default(), &disks) else {
+        panic!("the store's log was kept, although it may be a copy's");
+    };
+
+    let given_up = |nth: usize| {
+        let named = Settings {
+            branch: Some(branches[nth].hash),
+            ..Settings::default()
+        };
+        let plan = plan(&cluster, &named, &disks).unwrap();
+        plan.report().given_up().count()
+    };
+    assert_eq!([given_up(0), given_up(1)], [0, 1]);
+}
