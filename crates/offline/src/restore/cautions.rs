@@ -76,6 +76,8 @@ pub(super) fn find(
         );
     }
     // A recovery uploads no block, so its cluster can take payments and leave none in a store.
+    // Earlier disks would then seem to stand for its replicas.
+    let has_disks = !pool.replicas(|it| it.evidence.is_used()).is_empty();
     for plan in pool.plans.iter().filter(|it| it.is_in_place()) {
         let generation = plan.founding.generation();
         let is_its_disk = |it: &Survey| {
@@ -87,7 +89,7 @@ pub(super) fn find(
         let is_read =
             pool.replicas(is_its_disk).len() >= Quorums::of(plan.cluster.replicas).witnesses();
         add(
-            generation > chosen.newest_generation && !is_read,
+            has_disks && generation > chosen.newest_generation && !is_read,
             Caution::UnreadRecovery(plan.founding.incarnation),
         );
     }
