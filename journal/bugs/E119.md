@@ -9,6 +9,7 @@ unwritten, as in [E116](E116.md), although here every replica had a checkpoint.
 
 **Fix.** None was tried, for lack of time.
 
-**Test.** `known_bug_e119_reads_go_on_when_all_six_disks_fill_under_load` runs the seed, so any change to what seeds do will need a scripted test in its place.
+**Test.** `known_bug_e119_reads_go_on_when_all_six_disks_fill_under_load` first ran the seed, which stopped showing the bug when the timing of runs changed. It is now a script that lets the log get ahead of the checkpoints and then fills the disks.
+That gives the seed's state, with replicas that have a checkpoint and have stopped applying, so unwritten tables are enough to cause it.
 
 **Cost.** None.

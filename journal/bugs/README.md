@@ -104,7 +104,7 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [A176](A176.md) | The simulator took a disk for sound while faults were waiting for its superblock | fixed |
 | [A177](A177.md) | Four replicas wait if three faults on one disk may hide a superblock | **open, proved impossible** |
 | [A178](A178.md) | A note from before a rebuild makes a real disk look like a copy's | **open, untouched** |
-| [A179](A179.md) | The simulator's start after a disaster does not count a disk that may hide a superblock | **open, untouched** |
+| [A179](A179.md) | The simulator's start after a disaster does not count a disk that may hide a superblock | fixed |
 | [A180](A180.md) | A payment between sites takes two round trips, or three, where it took one | **open, tried and failed** |
 | [A181](A181.md) | A cold start of four waits if one of them has an idle copy's disk | **open, tried and failed** |
 | [A182](A182.md) | A copy's disk that has lost its superblock is overwritten | **open, untouched** |

@@ -43,7 +43,7 @@ use mendlog_base::{ReplicaId, ReplicaSet};
 pub use operations::{account, hold, transfer};
 pub use random::{
     Run, check_write_to_full_disks, scrub_despite_bucket_faults, simulate, simulate_disaster,
-    simulate_fork, simulate_slips, simulate_with, simulate_wrong_disks,
+    simulate_fork, simulate_slips, simulate_with, simulate_wrong_disks, start_after_disaster,
 };
 pub use rng::Rng;
 pub use setup::{Setup, with_commit_records};

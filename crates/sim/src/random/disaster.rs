@@ -39,6 +39,7 @@ pub fn simulate_disaster(seed: u64, replicas: u8, trace: Trace) -> Run {
     }
     let mut cluster = Cluster::formatted(setup);
     cluster.always_end_waits(mendlog_replica::WaitKind::Log);
+    cluster.always_end_waits(mendlog_replica::WaitKind::Time);
     cluster.start(cluster.all()).assert_serves();
     let mut entries_under_faults = 0;
     let mut slowest_recovery = Duration::ZERO;
@@ -80,6 +81,14 @@ pub fn simulate_disaster(seed: u64, replicas: u8, trace: Trace) -> Run {
         slowest_recovery,
         shipped_timeouts,
     }
+}
+
+/// Starts every replica, after keeping count of each disk that its faults may have made empty.
+pub fn start_after_disaster(cluster: &mut Cluster) -> &mut Cluster {
+    for replica in cluster.world.setup.everyone().iter() {
+        cluster.world.count_a_hidden_superblock(replica);
+    }
+    cluster.start(cluster.all())
 }
 
 impl Nemesis {
@@ -127,9 +136,7 @@ impl Nemesis {
         };
         let is_safe = old < overlap && cluster.all().into_iter().any(has_log);
         if is_safe && self.rng.one_in(2) {
-            cluster
-                .start(cluster.all())
-                .run_for(self.rng.span(millis(10), seconds(2)));
+            start_after_disaster(cluster).run_for(self.rng.span(millis(10), seconds(2)));
             self.stop_all(cluster);
         }
     }
@@ -273,7 +280,7 @@ impl Nemesis {
         // left out must then be given empty disks first.
         let setup = &cluster.world.setup;
         let needs_others = setup.cold_start_quorum() > setup.quorum() && !left_out.is_empty();
-        let began = cluster.start(cluster.all()).world.now();
+        let began = start_after_disaster(cluster).world.now();
         let serve = |cluster: &mut Cluster| {
             if plan.report().leaves_closed {
                 let has_reason =

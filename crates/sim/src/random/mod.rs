@@ -26,7 +26,7 @@ use std::time::Duration;
 
 pub use archive::scrub_despite_bucket_faults;
 use archive::{BucketFaults, assert_archive_recovers, heal_buckets};
-pub use disaster::simulate_disaster;
+pub use disaster::{simulate_disaster, start_after_disaster};
 pub use forks::simulate_fork;
 use mendlog_base::{Position, ReplicaId, ReplicaSet};
 use mendlog_ledger::{BankId, Caller};
@@ -134,6 +134,7 @@ pub fn simulate_with(seed: u64, replicas: u8, trace: Trace, change: fn(Setup) ->
     // No disk in this run is a copy's, so the latest log may always be accepted.
     cluster.always_end_waits(mendlog_replica::WaitKind::Log);
     cluster.always_end_waits(mendlog_replica::WaitKind::Store);
+    cluster.always_end_waits(mendlog_replica::WaitKind::Time);
     let upgrades = Upgrades::draw(seed, &mut cluster.world);
     cluster.start(cluster.all());
     draw_subscribers(&mut cluster, Rng::new(seed.rotate_left(41)));

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_base::{Position, ReplicaId};
-use mendlog_ledger::Operation;
+use mendlog_ledger::{AccountId, Caller, Operation};
 use mendlog_replica::{Call, Event, Lane};
 use mendlog_sim::{Cluster, Corruption, Messages, Setup, millis, seconds, transfer};
+use mendlog_state::Query;
 use mendlog_store::superblock::{self, Change};
 use mendlog_store::{Address, FileName, Store, TableKind, TableWriter};
 
@@ -413,4 +414,38 @@ fn a_checkpoint_that_is_reported_late_does_not_replace_a_newer_one() {
     };
     let made: Vec<_> = cluster.replica_events(F).filter_map(made).collect();
     assert!(!made.is_empty() && made.is_sorted(), "{made:?}");
+}
+
+#[test]
+#[should_panic(expected = "no replica answers a read")]
+fn known_bug_e119_reads_go_on_when_all_six_disks_fill_under_load() {
+    let mut setup = Setup::of(6).tiny();
+    setup.tuning.window_blocks = 4096;
+    let mut cluster = Cluster::led_by(A, setup);
+    // The log gets ahead of the checkpoints, as it does under load.
+    cluster
+        .commit_blocks(20)
+        .settle()
+        .stall(ALL, Lane::Background);
+    for _ in 0..40 {
+        cluster.submit(A, transfer(1, 2, 1));
+        cluster.run_for(millis(10));
+    }
+    cluster
+        .leave_room(ALL, 0)
+        .unstall(ALL, Lane::Background)
+        .run_for(seconds(5));
+
+    let read = Call::Read(Caller::Operator, Query::Accounts(vec![AccountId(2)]));
+    let is_answered = ALL.iter().any(|&it| cluster.ask(it, read.clone()).is_ok());
+    let is_stalled = ALL
+        .map(|it| cluster.status(it))
+        .iter()
+        .all(|it| it.applied < it.commit);
+    assert!(
+        is_answered || is_stalled,
+        "reads have stopped for another cause"
+    );
+    cluster.leave_room(ALL, 1 << 40).assert_serves();
+    assert!(is_answered, "no replica answers a read");
 }

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use mendlog_sim::{Coverage, Mark, Run, Trace, simulate, simulate_disaster};
+use mendlog_sim::{Coverage, Mark, Run, Trace, simulate};
 
 fn run(seeds: Range<u64>, replicas: u8) -> Vec<Run> {
     let mut runs = Vec::new();
@@ -100,18 +100,6 @@ fn the_nemesis_keeps_count_of_a_disk_that_is_rolled_back_before_its_misdirected_
 #[test]
 fn the_nemesis_keeps_count_of_a_disk_whose_bad_slot_may_hide_a_superblock() {
     simulate(724_000_000_002_879, 6, Trace::Off);
-}
-
-#[test]
-#[should_panic(expected = "would answer: look up 1 accounts")]
-fn known_bug_e119_reads_go_on_when_all_six_disks_fill_under_load() {
-    simulate(725_000_000_006_486, 6, Trace::Off);
-}
-
-#[test]
-#[should_panic(expected = "replica 0 gave up a sound disk")]
-fn known_bug_a179_a_start_after_a_disaster_keeps_count_of_a_hidden_superblock() {
-    simulate_disaster(725_000_040_001_167, 6, Trace::Off);
 }
 
 #[test]

@@ -3,7 +3,8 @@
 use mendlog_base::ReplicaId;
 use mendlog_replica::{Event, Lane};
 use mendlog_sim::{
-    ArmedFault, Cluster, Corruption, Fault, Files, Setup, is_superblock, millis, seconds, transfer,
+    ArmedFault, Cluster, Corruption, Fault, Files, Setup, is_superblock, millis, seconds,
+    start_after_disaster, transfer,
 };
 use mendlog_store::FileName;
 use mendlog_store::superblock::{self, Change};
@@ -264,6 +265,18 @@ fn a_newer_stamp_a_bad_slot_and_a_lost_log_make_a_disk_empty_only_together() {
         let was_empty = cluster.replica_events(F).any(|it| *it == Event::Empty);
         assert_eq!([may_be_empty, was_empty], [faults == 7; 2]);
     }
+}
+
+#[test]
+fn a_start_after_a_disaster_keeps_count_of_a_hidden_superblock() {
+    let mut cluster = six();
+    let paid = cluster.commit(transfer(1, 2, 100));
+    hide_a_superblock(&mut cluster, 7);
+
+    start_after_disaster(cluster.crash(ALL));
+
+    cluster.assert_converges().assert_holds(paid);
+    assert!(cluster.replica_events(F).any(|it| *it == Event::Empty));
 }
 
 /// Starts only four replicas, one of which has these faults, and returns any trouble that lasts.
