@@ -16,6 +16,7 @@ use mendlog_base::{Hash, Level, Position};
 use mendlog_ledger::{AccountId, Operation, Outcome, TransferId, TransferKind};
 
 use mendlog_offline::restore::{ArchiveCheck, Replay, Sequential, Survey};
+use mendlog_replica::{Call, WaitKind};
 use mendlog_state::{Entry, Found, Query, ReceiptOf};
 use mendlog_store::{Disk, FileName, MemoryDisk};
 
@@ -238,6 +239,13 @@ fn a_disk_that_was_recovered_without_its_restored_entry_gets_it_when_it_starts()
         let bucket = Arc::default();
         let mut host = Host::start_in(cluster, &disk, &bucket, Level::NEWEST, FOUNDED_AT);
         host.run_for(Duration::from_secs(5));
+        // These disks are days older than the host's clock, and its store is empty.
+        for kind in [WaitKind::Time, WaitKind::Store] {
+            let wait = host.replica.status().wait.expect("the start is in doubt");
+            assert_eq!(wait.decision.kind, kind);
+            host.call(Call::EndWait(wait.decision));
+            host.run_for(Duration::from_secs(5));
+        }
         let Found::Restores(restores) = host.read(Query::Restores) else {
             panic!("that is not the list of restores");
         };

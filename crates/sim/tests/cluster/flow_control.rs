@@ -47,7 +47,9 @@ fn known_bug_a171_one_bank_keeps_the_pipeline_full_between_distant_sites() {
 #[test]
 #[should_panic(expected = "and should be at most")]
 fn known_bug_a170_half_the_peak_is_served_promptly_in_small_requests_on_slow_disks() {
-    Scenario::draw(48).check(Requirement::Rate);
+    for seed in [6, 48] {
+        Scenario::draw(seed).check(Requirement::Rate);
+    }
 }
 
 /// Sends `replica` a request of `transfers` transfers from `bank`, and does not wait for the

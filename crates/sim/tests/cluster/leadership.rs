@@ -50,10 +50,11 @@ fn a_new_primary_whose_disk_hangs_before_it_has_caught_up_resigns() {
         .heal()
         .release(Messages::all())
         .settle();
-    assert!(matches!(
-        cluster.replica_events(candidate).last(),
-        Some(Event::Leading { .. })
-    ));
+    let events = cluster.replica_events(candidate);
+    let last = events
+        .filter(|it| !matches!(it, Event::ColdStartCleared(_)))
+        .last();
+    assert!(matches!(last, Some(Event::Leading { .. })), "{last:?}");
 
     cluster.assert_served_by(cluster.all_but([candidate]));
 }
