@@ -21,6 +21,8 @@ The checker cannot catch 2 to 5. The planner alone makes the list of sources tha
   damaged, or lacked a superblock or a log file. Stores lagged, were empty or damaged, or lacked objects. About a quarter had a target. Every plan kept or listed
   the last acknowledged position that a sound source held. Only positions were compared, an unreadable item counted as covering any, and no plan was applied.
 - A restore beside a paused cluster was refused. So were a staging disk among real ones, and a rehearsal's disk that had lost only its superblock.
+- At levels 3 and 4, a restore was killed at seven different writes to the store, and a recovery from saved surveys at four. Each was resumed, and kept all 30 payments.
+  Duplicated and swapped disks were refused, and `--to-time` listed what it cut.
 - With a store left out on every machine (level 3), or declared gone and then given (level 4), `open` and `archive verify` both listed its payments.
 
 After a deliberate `--branch`, `archive verify` of both stores still failed with "different logs". That is a false alarm.
@@ -41,4 +43,4 @@ manifests, and splicing. The planner gives it the disks, and the heads in their 
 **They do grow with history.** Every run of the checker lists every log key and reads every epoch marker, and a confirmed plan runs it at least twice. A restore's
 downloads grow here because it reads any history under 4 GiB. Nothing larger was measured.
 
-Not tried: runs killed midway, saved surveys, duplicated or swapped disks, `--to-time`, TLS and receipts.
+Not tried: TLS, receipts, and kills while a plan writes to the disks.
