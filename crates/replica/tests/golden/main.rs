@@ -153,12 +153,8 @@ fn a_golden_archive_replays_to_the_same_tables_and_state() {
 fn a_golden_archive_is_restored_with_every_entry_and_outcome() {
     for golden in Golden::all() {
         let archive = dump::to_bucket(&dump::of_bucket(&golden.bucket));
-        let original = read_log(&mut Host::start(
-            &golden.disk,
-            &archive,
-            Level::NEWEST,
-            FOUNDED_AT,
-        ));
+        let mut before = Host::start(&golden.disk, &archive, Level::NEWEST, FOUNDED_AT);
+        let original = read_log(&mut before);
         let (plan, disk) = host::restore(&golden.bucket);
         let (ledger, incarnation) = (plan.founding.ledger, plan.founding.incarnation);
         let record = format!("{ledger}-{incarnation:016x}/filled-0");
@@ -171,6 +167,12 @@ fn a_golden_archive_is_restored_with_every_entry_and_outcome() {
             original
         );
         assert_eq!(host.replica.status().level, golden.level);
+        let accounts = Query::AccountList {
+            bank: None,
+            after: None,
+            limit: 1000,
+        };
+        assert_eq!(host.read(accounts.clone()), before.read(accounts));
     }
 }
 
@@ -254,7 +256,10 @@ fn a_disk_that_was_recovered_without_its_restored_entry_gets_it_when_it_starts()
         assert!(restores.check_cursor(0, Position(vouched_for)).is_ok());
         assert!(restores.check_cursor(0, Position(vouched_for + 1)).is_err());
         let status = host.replica.status();
-        assert_eq!(status.required_level, status.level);
+        assert_eq!(
+            [status.required_level, status.level],
+            [Level::SAFEGUARDS; 2]
+        );
     }
 }
 

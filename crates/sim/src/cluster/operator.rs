@@ -1,10 +1,13 @@
 //! The operator who ends a cluster's waits, by making the decision that a replica's status names.
 
-use mendlog_replica::{Call, Reply, Wait, WaitKind};
+use std::collections::BTreeSet;
+
+use mendlog_base::ReplicaId;
+use mendlog_replica::{Call, Reply, Role, Wait, WaitKind};
 
 use super::Cluster;
 use crate::check::{Guarantee, ensure};
-use crate::{DiskCondition, millis, seconds};
+use crate::{Machine, millis, seconds};
 
 impl Cluster {
     /// A running replica that has a wait of this kind, and that wait.
@@ -49,20 +52,20 @@ impl Cluster {
         self
     }
 
-    /// Asserts that the cluster waits for a store and answers no read. Then waives each such store.
+    /// Asserts that the cluster waits for a store, and refuses writes and reads. Then waives each such store.
     #[track_caller]
     pub fn waive_stores(&mut self) -> &mut Self {
-        self.run_until_waiting(WaitKind::Store);
-        self.assert_refuses_reads().end_wait(WaitKind::Store);
+        self.assert_waits(WaitKind::Store).end_wait(WaitKind::Store);
         if self.find_wait(WaitKind::Store).is_some() {
             self.end_wait(WaitKind::Store);
         }
         self
     }
 
-    /// From now on, the operator ends every wait of this kind within half a second.
+    /// From now on, the operator ends every wait of this kind that has a cause, within half a second.
     pub fn always_end_waits(&mut self, kind: WaitKind) -> &mut Self {
         self.operator.kinds.push(kind);
+        self.note_causes();
         self
     }
 
@@ -80,32 +83,72 @@ impl Cluster {
             return;
         }
         self.operator.due = now + millis(500);
-        let unsound = self
-            .world
-            .those(|it| it.condition != DiskCondition::default());
-        if !unsound.is_empty() {
-            self.operator.unsound_at = Some(now);
-        }
+        self.note_causes();
         for replica in self.running().iter() {
             let wait = self.status(replica.0).wait;
             if let Some(wait) = wait.filter(|it| self.operator.kinds.contains(&it.decision.kind)) {
-                if wait.decision.kind == WaitKind::Log {
-                    self.check_doubt(&wait);
+                match wait.decision.kind {
+                    WaitKind::Log => self.check_doubt(&wait),
+                    WaitKind::Store if !self.needs_waiver(&wait.decision.subject) => continue,
+                    _ => {}
                 }
                 self.world.call(replica, Call::EndWait(wait.decision));
             }
         }
     }
 
-    /// Checks that a doubt about the log has a cause, so that the operator hides no needless wait.
-    fn check_doubt(&self, wait: &Wait) {
+    /// Notes which disks could cause a doubt, and which processes have served.
+    fn note_causes(&mut self) {
+        let now = self.world.now();
+        let is_any = |test: fn(&Machine) -> bool| self.world.machines.iter().any(test);
+        // An empty disk leaves a bare majority only at an odd size. It may also have replaced a wrong one.
+        let doubts_empty = self.world.setup.replicas % 2 == 1 || self.has_unsound_disk();
+        if is_any(|it| it.condition.old || it.foreign)
+            || doubts_empty && is_any(|it| it.condition.empty)
+        {
+            self.operator.unsound_at = Some(now);
+        }
+
+        let Some(view) = self.leader().map(|it| self.status(it).view) else {
+            return;
+        };
+        for replica in self.running().iter() {
+            let status = self.status(replica.0);
+            let is_member =
+                matches!(status.role, Role::Primary | Role::Backup) && status.view == view;
+            if is_member && status.wait.is_none() {
+                self.operator.served.insert(self.process_of(replica));
+            }
+        }
+    }
+
+    fn process_of(&self, replica: ReplicaId) -> (ReplicaId, u64) {
+        (replica, self.world.machines[replica.index()].boots())
+    }
+
+    /// Whether a store is faulty, and enough processes have yet to serve for a view to start cold.
+    /// The cluster must end any other wait for a store by itself.
+    fn needs_waiver(&self, store: &str) -> bool {
+        let setup = &self.world.setup;
+        let processes = self.running().iter().map(|it| self.process_of(it));
+        let new = processes.filter(|it| !self.operator.served.contains(it));
+        let mut buckets = self.world.buckets.iter();
+        new.count() >= 2 * setup.quorum() - usize::from(setup.replicas)
+            && buckets.any(|it| it.name == store && it.service().is_faulty())
+    }
+
+    fn has_unsound_disk(&self) -> bool {
         // A status can lag behind the view that has ended its wait.
         let is_recent = |at| self.world.now() - at < seconds(5);
+        self.operator.unsound_at.is_some_and(is_recent)
+    }
+
+    /// Checks that a doubt about the log has a cause, so that the operator hides no needless wait.
+    fn check_doubt(&self, wait: &Wait) {
         ensure!(
-            self.operator.unsound_at.is_some_and(is_recent)
-                || wait.doubt.contains("have lost their last blocks"),
+            self.has_unsound_disk() || wait.doubt.contains("have lost their last blocks"),
             Guarantee::Live,
-            "no disk is old or empty, and yet {wait}"
+            "no disk gives cause for a doubt, and yet {wait}"
         );
     }
 }
@@ -115,8 +158,10 @@ impl Cluster {
 pub(super) struct Operator {
     kinds: Vec<WaitKind>,
     due: std::time::Duration,
-    /// When some disk was last seen to be old or empty.
+    /// When some disk was last seen that could cause a doubt about the log.
     unsound_at: Option<std::time::Duration>,
+    /// The replica and the boot number of each process that was seen serving.
+    served: BTreeSet<(ReplicaId, u64)>,
 }
 
 impl Operator {

@@ -313,10 +313,8 @@ impl World {
         for replica in plan.members().iter() {
             let name = format!("replica {replica}");
             let mut disks = plan.report().disks.iter();
-            let Some(disk) = disks.find(|it| it.name == name) else {
-                continue;
-            };
-            let committed = disk.committed.blocks;
+            let disk = disks.find(|it| it.name == name);
+            let committed = disk.map_or(0, |it| it.committed.blocks);
             let in_log = self.blocks_in_log(plan, replica).into_iter();
             for block in in_log.chain(self.blocks_in_overflow(plan, replica)) {
                 let in_kept_log = kept.get(block.index() as usize);

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use mendlog_archive::OutageCause;
-use mendlog_base::{Hash, ReplicaId, ReplicaSet};
+use mendlog_base::{Hash, Head, ReplicaId, ReplicaSet};
 use mendlog_offline::restore::{
     Assignment, Destination, History, Loss, LossKind, Plan, RestoreError, Sequential, Settings,
     Sources, Survey,
@@ -310,6 +310,9 @@ impl Scene {
             if let Some(last) = real.iter().position(|it| it.block().hash() == hash) {
                 return &real[last + 1..];
             }
+            if hash == Head::GENESIS.hash {
+                return real;
+            }
             hash = *parents.get(&hash).expect("some source has each kept block");
         }
     }
@@ -354,11 +357,11 @@ fn check(plan: &Plan, lost: &[LogBlock], given: &Gathered, right: &Gathered) -> 
     for name in &given.absent {
         let is_store = right.sources.buckets.iter().any(|it| it.name() == name);
         // A recovered cluster records a store only once that works. Until then the store holds nothing
-        // new of that cluster's, though it may of the real one if the operator has kept a copy's log.
+        // new.
         let is_lost = |block: &Block| lost.iter().any(|it| it.block().hash() == block.hash());
-        let keeps_copy = lost.first().is_some_and(|it| it.index() < plan.kept.blocks);
+
         let may_be_unrecorded = is_store && plan.founding.generation() > 1;
-        if may_be_unrecorded && (keeps_copy || !right.blocks[name].iter().any(is_lost)) {
+        if may_be_unrecorded && !right.blocks[name].iter().any(is_lost) {
             continue;
         }
         let mut losses = report.losses.iter();

@@ -222,6 +222,16 @@ impl SimulatedBucket {
 }
 
 impl Service {
+    /// Whether some call may fail, give a wrong result, or find an object damaged or missing.
+    pub(crate) fn is_faulty(&self) -> bool {
+        self.outage.is_some()
+            || !self.hangs_for.is_empty()
+            || !self.lies.is_empty()
+            || self.is_harmed
+            || self.foreign_objects.is_some()
+            || !self.diverted.is_empty()
+    }
+
     fn lies(&mut self, kind: BucketLie) -> bool {
         let chance = self
             .lies

@@ -17,7 +17,7 @@ use mendlog_state::Query;
 use mendlog_store::{BLOCK_SIZE, FileName, TableKind, superblock};
 
 use crate::fixtures::*;
-use crate::recovery::given_up;
+use crate::recovery::{dropped_before_any_plan, given_up};
 
 fn make_room(cluster: &mut Cluster, whom: impl IntoIterator<Item = u8>) -> &mut Cluster {
     cluster.tamper(whom, |drive| drive.capacity = SimulatedDisk::UNLIMITED)
@@ -1369,18 +1369,14 @@ fn a_recovery_that_is_cut_short_still_reports_and_copies_what_the_overflow_area_
         }
         let image = cluster.wipe([A, B]).disk_image(C);
         let plan = cluster.plan_recovery([A, B, C]).unwrap();
-        let dropped =
-            |plan: &Plan| Vec::from_iter(given_up(plan, C).into_iter().filter_map(|it| it.entries));
+        let dropped = |plan: &Plan| dropped_before_any_plan(plan, C);
         assert_eq!(dropped(&plan).len(), 1);
 
         for calls in 0.. {
             cluster.roll_back(C, &image).crash_after([C], calls);
             let is_finished = cluster.apply_recovery(&plan, C).is_ok();
             let again = cluster.crash([C]).plan_recovery([A, B, C]).unwrap();
-            assert!(
-                dropped(&again).contains(&dropped(&plan)[0]),
-                "after {calls} calls"
-            );
+            assert_eq!(dropped(&again), dropped(&plan), "after {calls} calls");
             cluster.apply_recovery(&again, C).unwrap();
             if is_finished {
                 assert_eq!(again.kept, plan.kept);

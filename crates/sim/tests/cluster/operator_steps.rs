@@ -19,7 +19,7 @@ use mendlog_ledger::{Control, Operation};
 use mendlog_offline::restore::{
     Destination, History, Plan, RestoreError, Sequential, Settings, Sources, Target,
 };
-use mendlog_replica::{Call, Reply};
+use mendlog_replica::{Call, Founding, Reply};
 use mendlog_sim::{
     Cluster, Coverage, Image, Mark, Rng, Setup, Trace, millis, replicas, seconds, simulate_slips,
     transfer,
@@ -291,13 +291,27 @@ impl Operator {
                 let Some((begun, salvaged)) = self.begun.take() else {
                     return;
                 };
-                if begun.expect_current(&self.sources(&salvaged)).is_ok()
-                    && Plan::new(&self.sources(&salvaged), &Settings::default(), &Sequential)
-                        .is_ok_and(|it| it.founding.generation() == begun.founding.generation())
+                let sources = self.sources(&salvaged);
+                if begun.expect_current(&sources).is_err() {
+                    return;
+                }
+                let founding = |incarnation| Founding {
+                    incarnation,
+                    ..begun.founding
+                };
+                let listed = mendlog_archive::incarnations(&*sources.buckets[0]).unwrap();
+                if listed
+                    .iter()
+                    .any(|it| founding(it.incarnation).generation() >= begun.founding.generation())
                 {
-                    let plan = begun;
-                    self.check(&plan, &salvaged);
-                    self.finish(&plan, &salvaged);
+                    let published = begun.publish(&sources, &Sequential);
+                    assert!(
+                        matches!(published, Err(RestoreError::Overtaken(_))),
+                        "{published:?}"
+                    );
+                } else {
+                    self.check(&begun, &salvaged);
+                    self.finish(&begun, &salvaged);
                 }
             }
             _ => {

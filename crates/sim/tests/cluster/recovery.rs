@@ -45,6 +45,13 @@ fn dropped(plan: &Plan, replica: u8) -> Vec<(Position, Position)> {
     entries.map(|it| (it.first, it.last)).collect()
 }
 
+/// The same, without the `Restored` request that an interrupted run of such a plan has written.
+pub fn dropped_before_any_plan(plan: &Plan, replica: u8) -> Vec<(Position, Position)> {
+    let mut stretches = dropped(plan, replica);
+    stretches.retain(|&it| it != (plan.kept.position + 1, plan.head().position));
+    stretches
+}
+
 fn holes(plan: &Plan) -> usize {
     plan.report()
         .given_up()
@@ -548,7 +555,10 @@ fn a_recovery_that_is_interrupted_at_any_write_comes_out_the_same_when_run_again
         .format([D]);
     let disks = ALL.map(|it| cluster.disk_image(it));
     let plan = cluster.plan_recovery(ALL).unwrap();
-    assert_eq!(dropped(&plan, A).len(), 1);
+    assert_eq!(
+        dropped(&plan, A),
+        [(uncommitted[1].position, uncommitted[1].position)]
+    );
 
     let mut last = plan.clone();
     for victim in ALL {
@@ -568,7 +578,8 @@ fn a_recovery_that_is_interrupted_at_any_write_comes_out_the_same_when_run_again
                 (
                     plan.kept,
                     plan.report().old_disks_tolerated(),
-                    dropped(plan, A).contains(&(uncommitted[1].position, uncommitted[1].position)),
+                    plan.report().witnesses,
+                    ALL.map(|it| dropped_before_any_plan(plan, it)),
                 )
             };
             assert_eq!(
@@ -1239,6 +1250,10 @@ fn a_block_that_an_abandoned_plans_entry_replaced_is_put_back_for_a_better_plan(
             .is_ok();
         let again = cluster.crash(ALL).plan_recovery([A, B, D, E]).unwrap();
         assert_eq!(again.kept, hasty.kept);
+        assert!(
+            lists_next_block(&hasty, B) && lists_next_block(&again, B),
+            "after {calls} calls"
+        );
 
         assert_eq!(cluster.recover(ALL).kept.position, last);
         cluster.start(ALL).assert_serves().assert_repairs();
@@ -1798,6 +1813,7 @@ fn a_recovery_warns_if_the_record_is_all_that_is_left_of_a_second_log() {
     for _ in 0..2 {
         let plan = cluster.plan_recovery(ALL).unwrap();
         assert!(plan.report().cautions.contains(&Caution::RecordedFork(0)));
+        assert!(plan.report().may_lose_entries());
         (0..2).for_each(|nth| assert_eq!(cluster.bucket(nth).corrupt("-forked"), 1));
     }
 }

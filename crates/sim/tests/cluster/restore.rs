@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use mendlog_archive::{Bucket, BucketError, Outage, OutageCause, PutMode};
+use mendlog_archive::{
+    Archive, Bucket, BucketError, Fork, Identity, Origin, Outage, OutageCause, PutMode,
+};
 use mendlog_base::ReplicaId;
 use mendlog_ledger::{Control, Operation, Outcome};
 use mendlog_offline::restore::{History, Plan, RestoreError, Sequential, Settings, Target};
@@ -338,7 +340,6 @@ fn a_restore_to_an_earlier_epoch_takes_nothing_from_the_abandoned_history() {
     assert!(back.kept.position >= paid[39].position && back.founding.generation() == 3);
 }
 
-/// A restored primary also waits for its first probe of the archive, but not if the probe fails.
 /// A closed ledger adds nothing to the plan's log but the record of its stores.
 #[track_caller]
 fn assert_took_no_write(cluster: &mut Cluster, plan: &Plan) {
@@ -364,6 +365,8 @@ fn a_restored_primary_takes_no_write_before_it_has_applied_its_log_although_the_
     cluster.assert_refused(replicas(ALL), &request);
     cluster.unstall(ALL, Lane::Resolve).waive_stores();
     assert_took_no_write(cluster.run_for(seconds(3)), &plan);
+    cluster.assert_refused(replicas(ALL), &request);
+    assert_took_no_write(&mut cluster, &plan);
 }
 
 #[test]
@@ -479,6 +482,32 @@ fn a_running_rehearsal_writes_nothing_and_is_not_taken_for_the_ledger() {
 
     assert_eq!(cluster.bucket(0).service().puts.len(), puts);
     assert_eq!(plan(&cluster, &Settings::default()).unwrap().parent, 0);
+
+    // A rehearsal that ran an earlier release has uploaded its log.
+    let sources = cluster.restore_sources([]);
+    let bucket = sources.buckets[0].clone();
+    let (ledger, incarnation) = (rehearsal.founding.ledger, rehearsal.founding.incarnation);
+    let archive = Archive::new(
+        bucket.clone(),
+        ledger,
+        incarnation,
+        rehearsal.cluster.geometry,
+    );
+    for block in &cluster.world.truth.committed()[rehearsal.fork.blocks as usize..] {
+        archive
+            .put_blocks(std::slice::from_ref(block.block()))
+            .unwrap();
+    }
+    let origin = Origin {
+        parent: Some(Fork {
+            incarnation: 0,
+            head: rehearsal.fork,
+        }),
+        identity: Identity::read(&*bucket).unwrap(),
+    };
+    archive.put_origin(origin).unwrap();
+    let next = plan(&cluster, &Settings::default()).unwrap();
+    assert_eq!((next.parent, next.kept), (0, rehearsal.kept));
 }
 
 #[test]

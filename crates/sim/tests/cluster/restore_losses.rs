@@ -68,11 +68,16 @@ fn told_of(sources: &Sources, settings: &Settings) -> Told {
         Target::Time(time) if it.entries.is_some_and(|it| it.time <= time) => true,
         _ => it.blocks.start < plan.kept.blocks,
     };
-    match report.cautions.iter().find(|it| **it != Caution::NoArchive) {
+    let told = match report.cautions.iter().find(|it| **it != Caution::NoArchive) {
         Some(&caution) => Told::Caution(caution),
         None if report.given_up().any(is_wanted) => Told::GivesUp,
         None => Told::Nothing,
-    }
+    };
+    assert!(
+        told == Told::Nothing || report.may_lose_entries(),
+        "a script may confirm {told:?}"
+    );
+    told
 }
 
 fn to(target: Target) -> Settings {
@@ -89,6 +94,35 @@ fn told(cluster: &Cluster, target: Target, salvaged: &[Image]) -> Told {
 fn assess(cluster: &Cluster, target: Target, salvaged: &[Image]) -> (Plan, Told) {
     let plan = Plan::new(&cluster.restore_sources(salvaged), &to(target), &Sequential);
     (plan.unwrap(), told(cluster, target, salvaged))
+}
+
+/// Asserts that a restore to before a fork keeps exactly the shared part, whichever log is named.
+#[track_caller]
+fn assert_either_log_reaches(cluster: &Cluster, shared: Position, salvaged: &[Image]) {
+    let sources = cluster.restore_sources(salvaged);
+    let mut settings = to(Target::Position(shared));
+    let branches = match Plan::new(&sources, &settings, &Sequential) {
+        Err(RestoreError::TwoLogs(branches)) => branches.iter().map(|it| Some(it.hash)).collect(),
+        _ => vec![None],
+    };
+    for branch in branches {
+        settings.branch = branch;
+        let kept = Plan::new(&sources, &settings, &Sequential).unwrap().kept;
+        let mut log = cluster.world.truth.committed().iter();
+        assert!(kept.position == shared && log.any(|it| it.head() == kept));
+        assert_eq!(told_of(&sources, &settings), Told::Nothing);
+    }
+}
+
+/// Asserts that all six disks are witnesses, and that nothing is given up.
+#[track_caller]
+fn assert_loses_nothing(cluster: &Cluster, salvaged: &[Image]) {
+    let (plan, _) = assess(cluster, Target::End, salvaged);
+    let report = plan.report();
+    assert!(
+        report.witnesses.len() == 6 && !report.may_lose_entries(),
+        "{report:?}"
+    );
 }
 
 fn is_intact(cluster: &Cluster) -> bool {
@@ -355,6 +389,10 @@ fn a_restore_soon_after_a_recovery_keeps_what_the_earlier_incarnation_archived()
     assert_eq!(told(&cluster, Target::End, &[]), Told::Nothing);
     let plan = cluster.restore(&Settings::default(), &[]);
     assert!(plan.kept.position >= last.position);
+    let superseded = cluster
+        .bucket(0)
+        .keys(&format!("{recovered:016x}-superseded"));
+    assert!(!superseded.is_empty(), "the recovered cluster may run on");
     cluster.start(ALL).open(&plan).assert_holds(last);
     assert_eq!(cluster.assert_archived().verify_archive(0), []);
 }
@@ -666,6 +704,7 @@ fn a_restore_to_a_time_warns_of_earlier_entries_that_an_abandoned_recovery_lacks
     let assessment = told(&real, Target::Time(time), &[]);
     assert_eq!(assessment, Told::TwoLogs);
     assert_eq!(told(&real, Target::Position(shared), &[]), Told::TwoLogs);
+    assert_either_log_reaches(&real, shared, &[]);
 }
 
 #[test]
@@ -692,6 +731,7 @@ fn a_restore_to_a_point_warns_if_the_salvaged_disks_have_another_log_than_the_st
         assert_eq!(told(&real, target, &old), Told::TwoLogs);
     }
     assert_eq!(told(&real, Target::Position(shared), &old), Told::TwoLogs);
+    assert_either_log_reaches(&real, shared, &old);
 }
 
 #[test]
@@ -708,6 +748,7 @@ fn restore_beside_another_tail(pay_and_crash: PayAndCrash, salvages: &[std::ops:
     for cluster in [&mut real, &mut copy] {
         cluster.assert_archived();
     }
+    let shared = real.world.truth.commit_position();
     pay(copy.run_for(seconds(60)), 9);
     real.bucket(0).service().outage = Some(OutageCause::Unreachable);
     let paid = pay_and_crash(&mut real, A, transfer(1, 2, 100));
@@ -720,8 +761,10 @@ fn restore_beside_another_tail(pay_and_crash: PayAndCrash, salvages: &[std::ops:
 
     for disks in salvages.iter().map(|it| &old[it.clone()]) {
         for target in [Target::Position(paid.position), Target::Time(time)] {
-            assert_ne!(told(&real, target, disks), Told::Nothing);
+            let told = told(&real, target, disks);
+            assert!(matches!(told, Told::TwoLogs | Told::GivesUp), "{told:?}");
         }
+        assert_either_log_reaches(&real, shared, disks);
     }
 }
 
@@ -755,6 +798,7 @@ fn a_restore_that_was_cut_short_as_it_published_hides_no_other_log_from_the_next
 
     let (plan, _) = assess(&real, Target::End, &[]);
     assert!(plan.kept == first.head() && plan.report().given_up().eq(first.report().given_up()));
+    assert!(plan.report().given_up().next().is_some());
 }
 
 #[test]
@@ -786,7 +830,7 @@ fn a_salvage_alone_warns_of_old_history_that_no_disk_has() {
     pay(&mut cluster, 60);
     cluster.run_for(seconds(3)).stop(ALL);
     let mut old = cluster.destroy_all_disks();
-    assert_eq!(told(&cluster, Target::End, &old), Told::Nothing);
+    assert_loses_nothing(&cluster, &old);
     for image in &mut old {
         image.medium.lose_file(FileName::LogFile(1));
     }
@@ -817,8 +861,7 @@ fn a_plan_reads_archived_history_by_hash_and_takes_no_lost_index_for_lost_entrie
         let old = cluster.assert_archived().destroy_all_disks();
 
         assert!(!cluster.bucket(0).remove(index).is_empty());
-        let assessment = told(&cluster, Target::End, &old);
-        assert_eq!(assessment, Told::Nothing);
+        assert_loses_nothing(&cluster, &old);
 
         assert!(cluster.bucket(0).corrupt("/log/0000000000/000/") > 0);
         let assessment = told(&cluster, Target::End, &old);
@@ -864,15 +907,22 @@ fn a_stray_key_far_beyond_the_log_costs_a_restore_nothing() {
     };
 
     // No reader would look for this block in this directory.
-    put(&cluster, directory, 1 << 40);
+    put(&cluster, directory, 1 << 62);
     let (plan, assessment) = assess(&cluster, Target::End, &[]);
     assert_eq!((plan.kept, assessment), (whole.kept, Told::Nothing));
     assert!(is_intact(&cluster));
 
-    // This key is in the right place, so it may be all that is left of a longer log.
-    let part = (1u64 << 40) / part_blocks;
-    let distant = format!("{log}/log/{:010}/{:03}", part / 1000, part % 1000);
-    put(&cluster, &distant, 1 << 40);
+    let put_in_place = |first: u64| {
+        let part = first / part_blocks;
+        let distant = format!("{log}/log/{:010}/{:03}", part / 1000, part % 1000);
+        put(&cluster, &distant, first);
+    };
+    // This index has more digits than a key has room for, so no log can have written it.
+    put_in_place(1 << 62);
+    assert_eq!(assess(&cluster, Target::End, &[]).0.kept, whole.kept);
+
+    // This key may be all that is left of a longer log.
+    put_in_place(1 << 40);
     let (plan, assessment) = assess(&cluster, Target::End, &[]);
     assert_eq!((plan.kept, assessment), (whole.kept, Told::GivesUp));
     assert!(!is_intact(&cluster));

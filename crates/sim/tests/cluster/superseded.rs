@@ -401,6 +401,14 @@ fn a_recovery_that_reads_the_archive_refuses_disks_that_were_replaced() {
         cluster.apply_recovery(&plan, A),
         Err(RestoreError::Overtaken(_))
     ));
+    // A plan that is made afterwards does not take these disks for the restored cluster's.
+    let later = cluster
+        .plan_recovery(ALL)
+        .and_then(|it| it.expect_stopped(replicas([])));
+    assert!(
+        matches!(later, Err(RestoreError::NotStopped(_))),
+        "{later:?}"
+    );
 }
 
 /// Replaces the cluster, recovers its disks several times while the store is down, and asserts that

@@ -536,7 +536,10 @@ fn rule_17_a_dropped_tail_that_is_damaged_on_its_three_holders_needs_a_recovery(
 fn with_a_payment_that_a_copy_lacks() -> (Cluster, Paid) {
     let [mut copy, mut cluster] = [(); 2].map(|()| six());
     change_views(&mut copy, 3).crash(ALL);
-    let x = cluster.settle().stop([B]).commit(transfer(1, 2, 100));
+    let x = cluster
+        .settle()
+        .stop([B])
+        .commit_and_crash(A, transfer(1, 2, 100));
     cluster.crash(ALL).roll_back(B, &copy.disk_image(B));
     (cluster, x)
 }
