@@ -109,7 +109,7 @@ impl Plan {
         unread_stores.sort();
         unread_stores.dedup();
         let report = plan.list_losses(pool, settings, &chosen, unread_stores, host)?;
-        plan.add_entry(pool, walk, &chosen, report)?;
+        plan.add_entry(pool, settings, walk, &chosen, report)?;
         pool.source.expect_all_opened()?;
         Ok(plan)
     }
@@ -211,6 +211,7 @@ impl Plan {
     fn add_entry(
         &mut self,
         pool: &Pool,
+        settings: &Settings,
         walk: Walk,
         chosen: &Chosen,
         mut report: Report,
@@ -219,6 +220,15 @@ impl Plan {
         let mut vouched_for = entry::vouched_for_earlier(pool, chosen, kept)?;
         if !self.is_proven() {
             vouched_for = vouched_for.min(report.committed.position);
+        }
+        // A consumer may have read the branch that the operator has passed over.
+        let rivals = report.losses.iter().filter(|it| {
+            settings.branch.is_some()
+                && it.kind == LossKind::Branch
+                && it.incarnation.is_none_or(|it| it == chosen.incarnation)
+        });
+        for entries in rivals.filter_map(|it| it.entries) {
+            vouched_for = vouched_for.min(Position(entries.first.0.saturating_sub(1)));
         }
         let flags = IncarnationFlags {
             unproven: (kept.position - vouched_for).try_into().unwrap_or(u32::MAX),

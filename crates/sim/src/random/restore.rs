@@ -77,7 +77,7 @@ impl Nemesis {
         };
         for tries in 0.. {
             if tries == TRIES {
-                heal_buckets(&mut cluster.world);
+                mend_buckets(&mut cluster.world);
             }
             let result = Plan::new(&cluster.restore_sources(&*salvaged), &settings, &Sequential);
             cluster.world.ignore_operators_calls();
@@ -129,7 +129,7 @@ impl Nemesis {
             .of(&[History::Recent, History::Recent, History::All]);
         for tries in 0.. {
             if tries == TRIES {
-                heal_buckets(&mut cluster.world);
+                mend_buckets(&mut cluster.world);
             }
             cluster.world.drive(member).crash_after_ops =
                 self.rng.one_in(6).then(|| self.rng.scale(1..=100) as u32);
@@ -148,5 +148,16 @@ impl Nemesis {
             }
         }
         unreachable!()
+    }
+}
+
+/// Heals the buckets, and deletes the objects that cannot be read, which a restore never takes for lost.
+fn mend_buckets(world: &mut World) {
+    heal_buckets(world);
+    for bucket in &world.buckets {
+        let keys = std::mem::take(&mut bucket.service().unreadable);
+        bucket
+            .objects
+            .with_objects(|objects| objects.retain(|key, _| !keys.contains(key)));
     }
 }

@@ -10,6 +10,7 @@ mod archive;
 mod archive_trust;
 mod basics;
 mod bounded_queues;
+mod branches;
 mod checkpoints;
 mod clocks;
 mod cold_start;
