@@ -4,7 +4,7 @@ A file for each decision: the problem, the options that were tried, their number
 how things stood when it was written; [docs/](../docs/design/architecture.md) tells how they are. Most figures are from a
 machine that was shared with other work, so compare them within a table only.
 
-[bugs/](bugs/README.md) has a page for each bug that the reviews of the level 2 release found.
+[bugs/](bugs/README.md) has a page for each bug that reviews have found, and [results/](results/README.md) has dated runs and reviews. Models made all the reviews.
 [suspicions/server.md](suspicions/server.md) says what became of their suspicions about the server, its operation and its tests.
 
 Many things have since been renamed. [names.md](names.md) has the old and new names, and how the comments were tested on readers.
@@ -13,20 +13,27 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 |---|---|
 | [one-record.md](one-record.md) | Telling a torn write from damage, with one record for the whole log |
 | [upgrades.md](upgrades.md) | The first stable release, wire versions, levels, and how an old binary is kept out |
+| [old-releases.md](old-releases.md) | Deleting the code for old releases, and moving the offline tools out of `replica` |
 | [checking-at-the-peak.md](checking-at-the-peak.md) | Replaying 90 million entries in the black-box checker, and checking receipts and restores from outside |
 | [foundings.md](foundings.md) | Telling a disk of a rehearsal, a copy or a mistaken `format` from the cluster's own |
 | [judging-a-disk.md](judging-a-disk.md) | Failed reads, stray sectors, missing files and destroyed writes, as a start sees them |
 | [mixed-disks.md](mixed-disks.md) | A review of those rules against restored files, copied clusters and faults in pairs |
 | [duplicate-processes.md](duplicate-processes.md) | Cloned replicas and copied clusters: what can be survived, and what no protocol can |
+| [log-choice.md](log-choice.md) | One rule for choosing a view's log, and the model that tests it |
+| [cold-start.md](cold-start.md) | Which starts wait for their stores, what counts as an answer, and `Permits` |
 | [replica-structure.md](replica-structure.md) | One place for timeouts, one failure detector, no import cycles, and invariants in release builds |
 | [one-way-to-mend.md](one-way-to-mend.md) | Repair, catch-up and recomputing as one mechanism |
 | [archive-upload.md](archive-upload.md) | Uploading to the archive without electing an uploader, and who reads it back |
+| [stores-in-the-log.md](stores-in-the-log.md) | Recording the stores, finding lost history, dropping a store, and downloading less |
 | [restore.md](restore.md) | Making one ledger, and only one, from the archive and any disks that are left |
 | [pruning.md](pruning.md) | Deleting archived history from the disks, old statements, and what the soak test found |
 | [recover.md](recover.md) | A way out when too few disks can vouch for the log |
+| [one-planner.md](one-planner.md) | Rebuilding `recover` and `restore` as one planner |
+| [loss-checker.md](loss-checker.md) | Listing all that a plan gives up, without reading a year's archive |
 | [who-answers.md](who-answers.md) | Who answers a write, and why a short pause made a long wait |
 | [copies-on-the-wire.md](copies-on-the-wire.md) | Getting a batch to five backups without sending it five times |
 | [cluster-clock.md](cluster-clock.md) | How erring low expired holds early, and why the time is now two bounds |
+| [late-posts.md](late-posts.md) | Refusing a post after its hold's deadline, and clocks that are days fast at a start |
 | [simulator.md](simulator.md) | What makes a random run worth running |
 | [simulator-bugs.md](simulator-bugs.md) | The bugs that it found |
 | [review.md](review.md) | What a reading with fresh eyes found, and what fuzzing did |
@@ -37,9 +44,12 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [accounts-in-memory.md](accounts-in-memory.md) | Finding, growing and saving 40 million accounts without stopping payments |
 | [id-index.md](id-index.md) | Recognizing any transfer ID at any age, in under 2 bytes of memory each |
 | [id-window.md](id-window.md) | Forgetting old transfer IDs and idle clients, without paying twice |
+| [undated-ids.md](undated-ids.md) | Forgetting an ID only if a date will refuse it |
 | [transfer-id-ownership.md](transfer-id-ownership.md) | Giving each bank its own IDs, and a payment sent again its first outcome |
 | [settlement.md](settlement.md) | Returns that need no history, and cycles that take no memory |
 | [receipt-tree.md](receipt-tree.md) | A Merkle tree for one byte an entry, and why replicas compare roots before they sign |
+| [receipt-keys.md](receipt-keys.md) | What a verified receipt means, and keeping a copy of the disks from signing |
+| [what-a-bank-sees.md](what-a-bank-sees.md) | Hiding another bank's refusals in feeds and receipts |
 | [retries.md](retries.md) | Giving a late retry its first answer, with no sessions |
 | [statements.md](statements.md) | A page of an account's history, for the cost of that page |
 | [enquiries.md](enquiries.md) | What became of a hold, running balances and lists, for under a byte a transfer |
@@ -80,9 +90,13 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [threads.md](threads.md) | Which work shares a thread, when waking one costs more than the work |
 | [rpc.md](rpc.md) | The RPC library, and the one call that goes around it |
 | [identity.md](identity.md) | Who is calling: certificates, permissions, and shutting out |
+| [denials.md](denials.md) | Putting denials in the log, and where to enforce them |
+| [listed-only.md](listed-only.md) | Risks that the manual admitted, and which were fixed or kept |
 | [console-access.md](console-access.md) | Showing the banks to the operator alone, without giving Prometheus a key that moves money |
 | [hostile-callers.md](hostile-callers.md) | Counting all that a bank can make a replica hold or do, and handshakes from strangers |
 | [receipt-format.md](receipt-format.md) | What a receipt's leaf holds, what it hides, and how a verifier knows how many must sign |
 | [java-client.md](java-client.md) | A Java client, and one list of cases for three clients |
 | [client.md](client.md) | When to leave a replica, how to merge requests, and what an error may claim |
+| [import-once.md](import-once.md) | Paying each line of a file once, whoever runs it and however it was saved |
+| [reading-files.md](reading-files.md) | Which forms of a file to accept, and which to refuse |
 | [packets.md](packets.md) | Why waits were seconds long on separate machines, and after the loss of a site |

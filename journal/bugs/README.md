@@ -2,7 +2,9 @@
 
 A page for each bug that the reviews of the level 2 release (2245b39e) and of its fixes found: how it showed, what caused it, how it was fixed,
 which test shows it, and what the fix costs. The first reviews found A1 to A16, B1 to B22, C1 to C20, D1 to D7 and E1 to E31. Higher numbers were
-found while those were being fixed, and some were caused by a fix. The numbering has gaps.
+found while those were being fixed, and some were caused by a fix. The numbering has gaps. Models made all the reviews.
+
+The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pages here: [the journal](../README.md) has the design that answers each kind.
 
 | Bug | Disks, forks and `recover` | Status |
 |---|---|---|
@@ -19,7 +21,7 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [A11](A11.md) | After a recovery that gave up entries, feeds skip payments and a lost payment can be returned | fixed |
 | [A12](A12.md) | Stray sectors in two slots give a replica another identity | fixed |
 | [A13](A13.md) | Replicas with every entry intact become unsure, and no view forms | fixed |
-| [A14](A14.md) | One staging disk keeps five healthy replicas from forming a view | **open, partly fixed** |
+| [A14](A14.md) | One staging disk keeps five healthy replicas from forming a view | fixed by a change of the promise; the start still waits |
 | [A15](A15.md) | A replica that joined after a recovery exits when its superblock is damaged | fixed |
 | [A16](A16.md) | One stale slot loses a payment, and a lost log write with a power cut stops the cluster | fixed |
 | [A20](A20.md) | An empty replica joins a founding that a recovery has replaced | fixed |
@@ -27,7 +29,7 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [A22](A22.md) | One bad slot and a power cut, on three disks, stop the cluster | fixed |
 | [A23](A23.md) | Two power cuts empty a replica that changed view while it checked its superblock | fixed |
 | [A30](A30.md) | In a cold start, a copy that extends an idle cluster's log wins the view change | **open, partly fixed** |
-| [A31](A31.md) | With three or five replicas, an old disk beside a fault on every other holder loses payments with no error | **open, partly fixed** |
+| [A31](A31.md) | With three or five replicas, an old disk beside a fault on every other holder loses payments with no error | fixed |
 | [A32](A32.md) | After the fix for A4, a replica that was merely away waits for the archive | fixed |
 | [A40](A40.md) | Below level 3, the `Restored` entry says too little | fixed |
 | [A41](A41.md) | Retries keep a slow state machine overloaded for ever | fixed |
@@ -94,8 +96,8 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [A160](A160.md) | A bank's feed never gets past a first page that takes longer than the deadline | fixed |
 | [A161](A161.md) | A payment is shown when fewer than four disks have recorded its commit | fixed |
 | [A162](A162.md) | A copy's payment replaces one that full disks have vouched for | fixed |
-| [A163](A163.md) | A copy's payment replaces one that an earlier release has acknowledged | **open, partly fixed** |
-| [A164](A164.md) | Below level 3, reads stop if a backup dies beside two full disks | **open, tried and failed** |
+| [A163](A163.md) | A copy's payment replaces one that an earlier release has acknowledged | fixed |
+| [A164](A164.md) | Below level 3, reads stop if a backup dies beside two full disks | fixed |
 | [A165](A165.md) | On slow disks, one primary after another resigns while its commit is being recorded | fixed |
 | [A166](A166.md) | A superblock can have no room for the commit point that it vouches for | fixed |
 | [A170](A170.md) | On slow disks, recording every commit breaks flow control's limits | **open, tried and failed** |
@@ -106,8 +108,8 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [A178](A178.md) | A note from before a rebuild makes a real disk look like a copy's | **open, untouched** |
 | [A179](A179.md) | The simulator's start after a disaster does not count a disk that may hide a superblock | fixed |
 | [A180](A180.md) | A payment between sites takes two round trips, or three, where it took one | **open, tried and failed** |
-| [A181](A181.md) | A cold start of four waits if one of them has an idle copy's disk | **open, tried and failed** |
-| [A182](A182.md) | A copy's disk that has lost its superblock is overwritten | **open, untouched** |
+| [A181](A181.md) | A cold start of four waits if one of them has an idle copy's disk | fixed by a change of the promise; the start still waits |
+| [A182](A182.md) | A copy's disk that has lost its superblock is overwritten | fixed |
 | [A185](A185.md) | `recover` gives up archived payments for the disks of a copy that was itself recovered | fixed |
 | [A186](A186.md) | `recover` gives up its own cluster's archived payments if it is run again on snapshots | fixed |
 | [A187](A187.md) | With `--unchecked`, `recover` compares the archive with a disk whose log it does not keep | fixed |
@@ -145,14 +147,14 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [B20](B20.md) | `--history all` leaves out old ID indexes | fixed |
 | [B21](B21.md) | One lost origin object hides intact history | fixed |
 | [B22](B22.md) | A restart forgets that an archived entry is lost | fixed |
-| [B30](B30.md) | A cluster that was replaced while it was down takes payments until its store answers | **open, partly fixed** |
+| [B30](B30.md) | A cluster that was replaced while it was down takes payments until its store answers | fixed |
 | [B31](B31.md) | Replaced disks that are recovered twice without the archive are not stopped | fixed |
 | [B32](B32.md) | A restore accepts a recovered cluster's cursors among entries that the recovery gave up | fixed |
 | [B33](B33.md) | A plan says that nothing is lost although old history has no copy | fixed |
 | [B34](B34.md) | An interrupted restore hides the real log from the next plan | fixed |
 | [B35](B35.md) | A directory that has run brings back the plan that once restored it | fixed |
 | [B36](B36.md) | A rehearsal that is recovered without its superblocks becomes a real incarnation | fixed |
-| [B40](B40.md) | Old disks take payments until the store first answers | **open, partly fixed** |
+| [B40](B40.md) | Old disks take payments until the store first answers | fixed |
 | [B41](B41.md) | A fork inside one of a copy's objects is hidden from a restore | fixed |
 | [B42](B42.md) | A restore begins from a copy's checkpoint | fixed |
 | [B43](B43.md) | A cluster on old disks goes on taking payments | fixed |
@@ -174,7 +176,7 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [B70](B70.md) | A scripted restore reads all history, unasked | fixed |
 | [B71](B71.md) | Old disks are never noticed if they start from a block that the real cluster dropped | fixed |
 | [B72](B72.md) | A replica that misses the cold start lets old disks take payments | fixed |
-| [B73](B73.md) | Two replicas that start together beside a forked store halt a running cluster | **open, partly fixed** |
+| [B73](B73.md) | Two replicas that start together beside a forked store halt a running cluster | fixed |
 | [B74](B74.md) | A restore from two stores that hold different logs takes the first, with no warning | fixed |
 | [B75](B75.md) | A restore drops whole epochs with no warning if their manifest is all that is left | fixed |
 | [B76](B76.md) | `archive verify` passes a store from which the ledger cannot be restored | fixed |
@@ -341,7 +343,7 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [E112](E112.md) | The offline tools ignored an intact overflow area on a disk with no superblock and no log | fixed |
 | [E113](E113.md) | An unproven recovery joined a dropped block to a log that it never followed | fixed |
 | [E114](E114.md) | Three replicas stayed stopped after a lost entry's bytes were put back | fixed |
-| [E115](E115.md) | One old disk of three stopped the cluster, and the status blamed a sound replica | **open, partly fixed** |
+| [E115](E115.md) | One old disk of three stopped the cluster, and the status blamed a sound replica | fixed; the start still waits, and one command ends that |
 | [E116](E116.md) | Reads stop on a full disk that has lost the only checkpoint | **open, untouched** |
 | [E117](E117.md) | Payments wait for the archive if they need a replica whose last hash nobody has kept | **open, tried and failed** |
 | [E118](E118.md) | A slow founding advises `mendlog recover` | fixed |
@@ -359,7 +361,7 @@ found while those were being fixed, and some were caused by a fix. The numbering
 | [F8](F8.md) | Returning memory to the system silences the primary for as long as its backups wait | fixed |
 | [F9](F9.md) | The sizes of a transfer on disk leave out its date | fixed |
 | [F10](F10.md) | Every replica refuses a late retry if only the primary cannot use the archive | **open, partly fixed** |
-| [F11](F11.md) | A store that is emptied slowly counts as verified without its old history | **open, partly fixed** |
+| [F11](F11.md) | A store that is emptied slowly counts as verified without its old history | fixed |
 | [F12](F12.md) | One bank's flood of holds raises an honest bank's p99 above 50 ms | **open, untouched** |
 | [F25](F25.md) | The process tests starve each other when the machine's host is busy | fixed |
 

@@ -2,7 +2,7 @@
 
 Dated measurements, each with its commits and machines. A page describes the code as it was then, in the names used then
 ([journal/names.md](../names.md) translates them). [docs/performance.md](../../docs/performance.md) and
-[docs/sizing.md](../../docs/sizing.md) summarize the latest.
+[docs/sizing.md](../../docs/sizing.md) summarize the latest. The reviewers on these pages were models.
 
 | Date | Page | Covers |
 |---|---|---|
