@@ -168,6 +168,14 @@ impl Permits {
     pub fn refusal(&self) -> Option<Rejection> {
         self.halt().or(self.reads.as_ref().err())?.rejection()
     }
+
+    /// What to tell a caller whose look-up has waited too long, if look-ups may not start.
+    pub fn lookup_refusal(&self) -> Option<Rejection> {
+        let blocked = self.retries.as_ref().err()?;
+        let loss = self.halt().filter(|&it| *it == Blocked::EntryLost);
+        let passing = Rejection::Unavailable(Unavailability::Reloading);
+        Some(loss.unwrap_or(blocked).rejection().unwrap_or(passing))
+    }
 }
 
 #[cfg(test)]

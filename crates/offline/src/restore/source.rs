@@ -7,7 +7,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use mendlog_archive::{
-    Archive, Bucket, Identity, MetadataError, Miss, Outage, Reader, incarnations, part_blocks,
+    Archive, Bucket, Identity, MetadataError, Miss, Outage, OutageCause, Reader, incarnations,
+    part_blocks,
 };
 use mendlog_base::{Hash, Head};
 
@@ -123,6 +124,8 @@ pub(super) struct Source {
     /// A block store that gets its blocks from `fetcher`, so that manifests and tables can be read
     /// with the same code that a replica uses.
     store: Store,
+    /// Whether a table in an object that cannot be read is an error, and does not count as missing.
+    reports_unreadable_tables: bool,
 }
 
 /// What an incarnation's epoch markers show.
@@ -207,7 +210,15 @@ impl Source {
         Ok(Self {
             store: nothing.read_through(fetcher.clone(), CACHE_BLOCKS),
             fetcher,
+            reports_unreadable_tables: false,
         })
+    }
+
+    /// Makes errors name the object of an unreadable table. A restore instead does without the table,
+    /// as it does without a damaged one, since tables can be recomputed from the log.
+    pub fn reporting_unreadable_tables(mut self) -> Self {
+        self.reports_unreadable_tables = true;
+        self
     }
 
     /// If a replica has found two logs in some bucket, the block from which to look for the fork.
@@ -296,8 +307,10 @@ impl Source {
         if let Err(error) = self.expect_all_opened() {
             return error;
         }
+        let is_outage = damage.flaw == Flaw::Unreachable
+            || damage.flaw == Flaw::Unreadable && self.reports_unreadable_tables;
         match self.fetcher.last_outage.lock().clone() {
-            Some(outage) if damage.flaw == Flaw::Unreachable => outage.into(),
+            Some(outage) if is_outage => outage.into(),
             _ => RestoreError::Missing(damage.block.address),
         }
     }
@@ -529,17 +542,22 @@ impl Fetcher {
     }
 
     fn read_archives(&self, names: &[BlockRef]) -> Fetched {
-        let flaw = |miss| match miss {
+        let flaw = |miss, name: &BlockRef| match miss {
             Miss::Missing => Flaw::Absent,
             Miss::Unavailable(outage) => {
+                let flaw = match (outage.cause, name.address) {
+                    (OutageCause::Unreadable, Address::Table(..)) => Flaw::Unreadable,
+                    _ => Flaw::Unreachable,
+                };
                 *self.last_outage.lock() = Some(outage);
-                Flaw::Unreachable
+                flaw
             }
         };
         self.reader
             .read(names)
             .into_iter()
-            .map(|result| result.map_err(flaw))
+            .zip(names)
+            .map(|(result, name)| result.map_err(|miss| flaw(miss, name)))
             .collect()
     }
 }

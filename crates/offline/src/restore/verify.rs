@@ -96,7 +96,8 @@ impl ArchiveCheck {
             ..Sources::default()
         };
         let geometry = contents.identity.geometry;
-        let source = Source::new(&sources, founding.ledger, geometry, &[founding.incarnation])?;
+        let source = Source::new(&sources, founding.ledger, geometry, &[founding.incarnation])?
+            .reporting_unreadable_tables();
         Ok(Self {
             epochs: source.epochs()?,
             source,
@@ -117,7 +118,8 @@ impl ArchiveCheck {
             ..Sources::default()
         };
         Ok(Self {
-            source: Source::new(&sources, founding.ledger, geometry, &[founding.incarnation])?,
+            source: Source::new(&sources, founding.ledger, geometry, &[founding.incarnation])?
+                .reporting_unreadable_tables(),
             founding,
             epochs: Epochs {
                 readable: epochs,

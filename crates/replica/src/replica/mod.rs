@@ -992,7 +992,7 @@ impl Replica {
             let capacity = Capacity {
                 scan_jobs: self.budget.scan_jobs(),
                 archive: self.archiver.reads().cloned(),
-                is_held: self.permits.retries.is_err(),
+                hold: self.permits.lookup_refusal(),
             };
             self.queries.poll(
                 &mut self.cx,

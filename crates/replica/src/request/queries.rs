@@ -50,8 +50,9 @@ pub(crate) struct Capacity {
     /// A store that reads through to the archive. `None` if there is no archive, or none of its
     /// buckets is answering.
     pub archive: Option<Store>,
-    /// Whether no look-up may start, because the state may not be shown yet (rule 17).
-    pub is_held: bool,
+    /// Set if no look-up may start, because the state may not be shown yet (rule 17). It is the answer
+    /// to those that have waited too long.
+    pub hold: Option<Rejection>,
 }
 
 /// Which queue a read of the local disk waits in.
@@ -329,9 +330,11 @@ impl QueryScheduler {
         ] {
             let queue = self.queue(kind);
             for waiting in queue.waiting.shed(now, cx.tuning.max_queue_delay) {
-                waiting.lookup.refuse(cx, too_late, frontend);
+                waiting
+                    .lookup
+                    .refuse(cx, capacity.hold.unwrap_or(too_late), frontend);
             }
-            while !capacity.is_held
+            while capacity.hold.is_none()
                 && let Some((size, mut lookups)) = queue.next_job(now, jobs, job_items)
             {
                 let cancelled: Vec<_> = lookups

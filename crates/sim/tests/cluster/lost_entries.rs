@@ -273,3 +273,25 @@ fn an_entry_is_called_lost_at_once_if_all_say_so_and_after_a_second_round_if_onl
         assert!(cluster.run_for(millis(150)).has_event(is_lost));
     }
 }
+
+#[test]
+fn a_retry_is_told_of_a_lost_entry_after_a_cold_start_and_not_of_an_overload() {
+    let mut cluster = Cluster::with(Setup::of(6).tiny());
+    let request = cluster.request(transfer(1, 2, 1));
+    let primary = cluster.primary();
+    assert!(cluster.ask(primary, Call::Write(request.clone())).is_ok());
+    let lost = loop {
+        let paid = cluster.commit_blocks(4).commit(transfer(1, 2, 100));
+        if cluster.run_for(seconds(1)).status(primary).checkpoint < paid.position {
+            break paid;
+        }
+    };
+    cluster.stop(ALL).damage(ALL, lost.position);
+
+    cluster.start(ALL).run_for(seconds(5));
+
+    assert_eq!(
+        cluster.ask(A, Call::Write(request)),
+        Err(Rejection::DataLoss)
+    );
+}

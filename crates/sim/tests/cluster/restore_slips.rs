@@ -139,3 +139,25 @@ fn a_store_that_is_ahead_of_the_disks_and_of_another_store_is_not_kept_unasked()
     };
     assert_eq!([given_up(0), given_up(1)], [0, 1]);
 }
+
+#[test]
+fn a_restore_does_without_an_unreadable_table_as_it_does_without_a_damaged_one() {
+    for (kind, is_newest) in [("segment", false), ("manifest", true), ("snapshot", true)] {
+        let setup = Setup {
+            buckets: 1,
+            ..Setup::of(6).tiny()
+        };
+        let mut cluster = Cluster::led_by(A, setup);
+        let paid = cluster.commit_blocks(40).commit(transfer(1, 2, 100));
+        let balance = cluster.balance(2);
+        cluster.assert_archived().destroy_all_disks();
+        let bucket = cluster.bucket(0);
+        let keys = bucket.keys(&format!("/tables/{kind}/"));
+        bucket.make_unreadable(&keys[if is_newest { keys.len() - 1 } else { 0 }]);
+
+        let plan = cluster.restore(&Settings::default(), &[]);
+
+        assert!(plan.kept.position >= paid.position);
+        assert_eq!(cluster.start(ALL).open(&plan).balance(2), balance);
+    }
+}
