@@ -317,6 +317,19 @@ cases:
       - *resolved
       - {accounts: [2], expect: [{balance: 5}]}
 
+  - name: at its limit of undated IDs a bank can send the same ID with a date
+    short_window: true
+    steps:
+      - {as: bank-1, pay: {id: $id-a, created_at: $now, debit: 1, credit: 2, amount: 5}}
+      - {as: bank-1, forget: $id-a}
+      - apply_controls: [{kind: set_limit, bank: 1, limit: undated_ids, value: 0}]
+      - as: bank-1
+        submit: [&unkept {id: $id-b, debit: 1, credit: 3, amount: 7}]
+        expect: [too_many_undated_ids]
+      - {as: bank-1, pay: *unkept, expect: {error: precondition}}
+      - {as: bank-1, pay: {id: $id-b, created_at: $soon, debit: 1, credit: 3, amount: 7}}
+      - {accounts: [3], expect: [{balance: 7}]}
+
   - name: a TLS session that breaks after a control is sent leaves its outcome unknown
     steps:
       - {as: cut, connect: {holder: operator, proxied: true, deadline: 5}}

@@ -150,6 +150,7 @@ class Scenario:
         self._runner = runner
         self._cleanup = cleanup
         self._saved: dict[str, Any] = {"now": int(time.time()) * 10**9}
+        self._saved["soon"] = self._saved["now"] + 1800 * 10**9
         self._use(Cluster(tls=True, replicas=case.get("replicas", 1), short_window="short_window" in case))
 
     def _use(self, cluster: Cluster) -> None:
@@ -250,7 +251,8 @@ class Scenario:
     def do_forget(self, client: str, transfer_id: str) -> None:
         give_up = time.monotonic() + RUNNER_TIMEOUT_SECONDS
         load = ["bench", "--rate=50000", "--batch=1000", "--clients=2", "--accounts=10", "--duration=2s"]
-        while "not in the ID window" not in self._cluster.command(client, "lookup", transfer_id).stderr:
+        logged_by = time.time_ns()
+        while self._cluster.window_start(transfer_id) <= logged_by:
             ran = self._cluster.command("operator", *load)
             if time.monotonic() > give_up:
                 raise Mismatch(f"{transfer_id} is still in the ID window: {ran}")

@@ -17,6 +17,7 @@ from mendlog.v1 import ledger_pb2 as api
 
 REPLICAS = 6
 GET_STATUS = "/mendlog.v1.ReplicaService/GetStatus"
+GET_TRANSFERS = "/mendlog.v1.LedgerService/GetTransfers"
 # A loopback address of this process's own, and ports below those that the kernel hands out. So nothing can
 # take a port before its replica has started.
 HOST = IPv4Address("127.64.0.0") + os.getpid()
@@ -133,6 +134,13 @@ class Cluster:
                     time.sleep(0.02)
                 else:
                     raise TimeoutError(f"{address} never caught up")
+
+    def window_start(self, transfer_id: str) -> int:
+        """The time after which all entries are in the ID window, as a look-up of this ID gives it."""
+        request = api.GetTransfersRequest(ids=[transfer_id]).SerializeToString()
+        with self._channel(self.addresses[0]) as channel:
+            ask: grpc.UnaryUnaryMultiCallable[bytes, bytes] = channel.unary_unary(GET_TRANSFERS)
+            return api.GetTransfersResponse.FromString(ask(request, timeout=60)).window_start
 
     def command(self, holder: str, *arguments: str) -> "subprocess.CompletedProcess[str]":
         """Runs a client command with a holder's certificate."""
