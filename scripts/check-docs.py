@@ -1,16 +1,19 @@
 #!/usr/bin/env python3
-"""Checks that the documents point at things that exist. `make docs` runs it.
+"""Checks that the documents point at things that exist, and that the manual has no history. `make docs` runs it.
 
 - In every Markdown file, each relative link must name an existing file, and an existing heading if it has an anchor.
 - In the current documents, each path in backticks that starts at the repository's root must exist, and so must each
   test that is cited by name. journal/ and journal/results/ are exempt, because they describe the code as it was.
 - In code, scripts and deployment files, each cited page must exist, with its anchor.
+- The manual, which is the README, the changelog, docs/ and the clients' READMEs, may not have a commit hash or link to
+  a dated run. Only docs/limitations.md may have a bug's number, or link to journal/bugs/.
 """
 
 import functools
 import os
 import re
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -22,6 +25,12 @@ CITED_PATH = re.compile(r"`((?:benchmarks|clients|crates|deploy|docs|journal|pro
 # Test names are sentences, so they have more words than any other identifier in the documents. Metrics are left out.
 CITED_TEST = re.compile(r"`(?!mendlog_)((?:[a-z0-9]+_){6,}[a-z0-9]+)`")
 CITED_PAGE = re.compile(r"\b((?:docs|journal|results|testing|benchmarks)/[\w/-]+\.md(?:#[\w-]+)?)")
+
+MANUAL = ("README.md", "CHANGELOG.md", "docs/**/*.md", "clients/*/README.md")
+BUG = re.compile(r"\b[A-H]\d{1,3}\b|journal/bugs\b")
+# Hex with both a digit and a letter, unless it is part of a UUID or a key, or names the keys' algorithm.
+COMMIT = re.compile(r"(?<![\w+-])(?!ed25519\b)(?=[a-f]*\d)(?=\d*[a-f])[0-9a-f]{7,40}(?![\w+/-])")
+DATED_RUN = re.compile(r"journal/results/\d[\w.-]*")
 
 
 def project_files():
@@ -74,11 +83,24 @@ def problems():
         yield from ((source, link) for link in CITED_PAGE.findall(text) if not resolves(link, ROOT))
 
 
+def history() -> Iterator[tuple[Path, str]]:
+    """Yields each page of the manual with something in it that belongs in the journal."""
+    for page in sorted(page for pattern in MANUAL for page in ROOT.glob(pattern)):
+        text = prose(page)
+        found = COMMIT.findall(text) + DATED_RUN.findall(text)
+        if page != ROOT / "docs/limitations.md":
+            found += BUG.findall(text)
+        yield from ((page, mention) for mention in found)
+
+
 def main():
     found = list(problems())
     for path, reference in found:
         print(f"error: {path.relative_to(ROOT)} refers to {reference}, which does not exist")
-    return 1 if found else 0
+    mentions = list(history())
+    for path, mention in mentions:
+        print(f"error: {path.relative_to(ROOT)} mentions {mention}; state the fact, or link to docs/limitations.md")
+    return 1 if found or mentions else 0
 
 
 if __name__ == "__main__":
