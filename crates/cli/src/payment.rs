@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
-use crate::once::{Item, WriteResult};
+use crate::once::WriteResult;
 use crate::output::{self, Format};
 use crate::times::parse_time;
 
@@ -287,9 +287,17 @@ impl Sending {
             date_flag.unwrap_or_default(),
             transfer.id
         );
+        let transfers = std::slice::from_ref(&transfer);
+        let write = async {
+            match self.id {
+                Some(_) => client.resubmit_by_id(transfers).await,
+                // This command made the ID, so its date is right, and the archive cannot have it.
+                None => client.resubmit(transfers).await,
+            }
+        };
         let result = tokio::select! {
-            written = Transfer::write(client, std::slice::from_ref(&transfer)) => match written {
-                Ok(results) => results[0],
+            written = write => match written {
+                Ok(receipts) => WriteResult::from(receipts[0]),
                 Err(error @ mendlog_client::Error::Unknown(_)) => return Err(Error::from(error).help(find_out)),
                 Err(error) => return Err(error.into()),
             },

@@ -14,6 +14,10 @@ use crate::scheme::run_as;
 
 /// One replica with an archive, an ID window of two seconds and 1,000 entries, and accounts 1 to 4.
 async fn with_short_window() -> Cluster {
+    with_short_window_and([]).await
+}
+
+async fn with_short_window_and(flags: impl IntoIterator<Item = String>) -> Cluster {
     let mut cluster = Cluster::unformatted(1, &["--geometry=tiny"]);
     let mut format = cluster.member("format", 0);
     Ran::of(format.args(["--replicas=1", "--id-window=2s,1000"])).assert_ok();
@@ -23,6 +27,7 @@ async fn with_short_window() -> Cluster {
         format!("--archive=file://{}", archive.display()),
         "--keep=0s".into(),
     ]);
+    cluster.add_flags(flags);
     cluster.start([0]).settle().await;
     for account in 1..=4 {
         let open =
@@ -547,4 +552,31 @@ fn a_malformed_window_formats_nothing() {
         Ran::of(format.args(["--replicas=1", "--id-window", window])).assert_fails(2, "48h");
     }
     assert!(!cluster.data(0).exists());
+}
+
+/// A version 7 ID with this date.
+fn id_dated(date: SystemTime) -> Uuid {
+    let since_1970 = date.duration_since(SystemTime::UNIX_EPOCH).unwrap();
+    let random = Uuid::new_v4().as_u64_pair().1;
+    Uuid::from_u64_pair((since_1970.as_millis() as u64) << 16 | 0x7000, random)
+}
+
+#[tokio::test]
+async fn an_id_that_was_dated_ahead_at_level_3_is_still_found_when_its_date_draws_near() {
+    let cluster = with_short_window_and(["--max-level=3".to_owned()]).await;
+    let hour = Duration::from_secs(3600);
+    let draws_near = SystemTime::now() + Duration::from_secs(5);
+    let id = id_dated(draws_near + hour);
+    let pay = format!("pay --from 1 --to 2 --amount 7 --id {id}");
+    cluster.run(&pay).assert_ok();
+    forget(&cluster).await;
+    let rest = draws_near.duration_since(SystemTime::now());
+    // The client reads its clock in whole seconds.
+    tokio::time::sleep(rest.unwrap_or_default() + Duration::from_secs(1)).await;
+
+    cluster.run(&pay).assert_ok();
+
+    assert_eq!(balance(&cluster, 2), 7, "it was paid twice");
+    let found = json_of(&cluster, &format!("lookup {id}"));
+    assert_eq!(found["outcome"], "accepted");
 }

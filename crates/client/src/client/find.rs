@@ -18,6 +18,11 @@ use crate::{Client, Entry, Error, Found, Outcome, Period, Result, Sender};
 /// How far a transfer's date may be ahead of the ledger's clock, in nanoseconds.
 pub(crate) const MAX_DATE_LEAD_NANOS: u64 = 3600 * 1_000_000_000;
 
+/// How far ahead a version 7 ID may have been dated below level 4, when nothing checked that. It
+/// covers a sender that takes its local time for UTC. It is less than the default ID window, so that
+/// a new ID needs no search of the archive.
+const UNCHECKED_LEAD_NANOS: u64 = 15 * MAX_DATE_LEAD_NANOS;
+
 /// The time allowed for looking for one ID in one epoch of the archive. A replica makes 32 such
 /// look-ups together, in up to eight round trips, so this allows 100 ms for a round trip.
 const TIME_PER_EPOCH: Duration = Duration::from_millis(25);
@@ -61,21 +66,30 @@ enum Place {
 impl LookUp {
     fn place_of(&self, (id, created_at): Wanted) -> Place {
         let window_start = self.found.window_start;
-        let own_date = date_in(id).filter(|&date| date <= date_now() + MAX_DATE_LEAD_NANOS);
+        // This machine's clock may be slow.
+        let latest = date_now().max(window_start) + MAX_DATE_LEAD_NANOS;
+        let own_date = date_in(id).filter(|&date| date <= latest);
         let Some(date) = own_date.into_iter().chain(created_at).min() else {
             return match self.forgotten {
                 Some(_) => Place::AmongRandomIds,
                 None => Place::Nowhere,
             };
         };
-        let earliest = date.saturating_sub(MAX_DATE_LEAD_NANOS);
         // Below level 4, an entry could leave the window before the date in its ID had.
-        let may_have_left_early = created_at.is_none() && earliest < self.found.kept_since;
-        if window_start > 0 && (date <= window_start || may_have_left_early) {
-            Place::From(earliest)
+        let unchecked = date.saturating_sub(UNCHECKED_LEAD_NANOS);
+        if created_at.is_none() && unchecked < self.found.kept_since {
+            Place::From(unchecked)
+        } else if window_start > 0 && date <= window_start {
+            Place::From(date.saturating_sub(MAX_DATE_LEAD_NANOS))
         } else {
             Place::Nowhere
         }
+    }
+
+    /// Whether an old version 7 ID may have been logged below level 4, before [its place](Self::place_of).
+    fn may_precede_place(&self, (id, created_at): Wanted) -> bool {
+        let is_old = date_in(id).is_some_and(|date| date <= self.found.window_start);
+        is_old && created_at.is_none() && self.found.kept_since > 0
     }
 }
 
@@ -139,6 +153,22 @@ impl Client {
         let searches = async {
             let mut archived = self.search_random(sender, &in_use, &times, &random).await?;
             archived.extend(self.search_dated(sender, &times, dated).await?);
+            let decided = decided_ids(in_use.found.entries.iter().chain(&archived));
+            let misdated: Vec<Uuid> = wanted
+                .iter()
+                .filter(|&&it| !decided.contains(&it.0) && in_use.may_precede_place(it))
+                .map(|&(id, _)| id)
+                .collect();
+            let latest = misdated.iter().filter_map(|&id| date_in(id)).max();
+            let searched_from = latest.unwrap_or(0).saturating_sub(UNCHECKED_LEAD_NANOS);
+            let until = searched_from.min(in_use.found.kept_since).min(*times.end());
+            let before = *times.start()..=until;
+            archived.extend(
+                self.search_random(sender, &in_use, &before, &misdated)
+                    .await?,
+            );
+            archived.sort_by_key(|entry| entry.position);
+            archived.dedup_by_key(|entry| entry.position);
             Ok(archived)
         };
         match searches.await {
@@ -276,6 +306,15 @@ impl Uses {
     }
 }
 
+/// The IDs of the entries that were not refused as too old, which says nothing of earlier uses.
+fn decided_ids<'a>(entries: impl Iterator<Item = &'a Entry>) -> HashSet<Uuid> {
+    entries
+        .filter(|entry| entry.outcome != Some(Outcome::TooOld))
+        .filter_map(Entry::transfer)
+        .map(|transfer| transfer.id)
+        .collect()
+}
+
 fn accepted_ids(entries: &[Entry]) -> HashSet<Uuid> {
     let accepted = entries
         .iter()
@@ -284,4 +323,53 @@ fn accepted_ids(entries: &[Entry]) -> HashSet<Uuid> {
         .filter_map(Entry::transfer)
         .map(|transfer| transfer.id)
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR: u64 = MAX_DATE_LEAD_NANOS;
+
+    /// Where a ledger at level 3 is searched for a version 7 ID with this date.
+    fn place_at_level_3(window_start: u64, date: u64) -> Place {
+        let look_up = LookUp {
+            found: Found {
+                entries: Vec::new(),
+                not_in_window: Vec::new(),
+                window_start,
+                kept_since: window_start,
+            },
+            keeps_undated: false,
+            forgotten: Some((0..=window_start, 1)),
+        };
+        let id = Uuid::from_u64_pair((date / 1_000_000) << 16 | 0x7000, 1 << 63);
+        look_up.place_of((id, None))
+    }
+
+    #[test]
+    fn a_new_id_needs_no_search_of_the_archive() {
+        let now = date_now();
+        assert!(place_at_level_3(now - 24 * HOUR, now) == Place::Nowhere);
+    }
+
+    #[test]
+    fn a_slow_clock_does_not_make_an_old_id_look_random() {
+        let date = date_now() + 48 * HOUR;
+        let place = place_at_level_3(date + HOUR, date);
+        assert!(matches!(place, Place::From(since) if since <= date));
+    }
+
+    #[test]
+    #[should_panic(expected = "it would be paid again")]
+    fn known_bug_g21_an_id_that_was_dated_days_ahead_at_level_3_is_searched_for_on_that_day() {
+        let now = date_now();
+        let place = place_at_level_3(now - 24 * HOUR, now - 2 * HOUR);
+        let is_searched = match place {
+            Place::Nowhere => false,
+            Place::From(since) => since <= now - 72 * HOUR,
+            Place::AmongRandomIds => true,
+        };
+        assert!(is_searched, "it would be paid again");
+    }
 }
