@@ -168,6 +168,17 @@ impl Samples {
     fn add_parts_of_messages(&mut self) {
         assert_has_every_variant("protocol message", &protocol_messages());
         self.add_variants(
+            "bucket-news",
+            &[
+                crate::message::BucketNews::Incomplete,
+                crate::message::BucketNews::Recheck {
+                    epoch: 1,
+                    is_finished: true,
+                },
+                crate::message::BucketNews::Whole { epoch: 1, twin: 2 },
+            ],
+        );
+        self.add_variants(
             "role",
             &[
                 Role::Primary,

@@ -41,9 +41,19 @@ impl Archive {
     /// bucket has its ID too. So this writes an object here, and looks for it there. `number` must
     /// be freshly random.
     pub fn is_same_bucket(&self, other: &Self, number: u64) -> Result<bool, Outage> {
+        self.put_twin(number)?;
+        other.has_twin(number)
+    }
+
+    /// Writes an object that no existing copy of this bucket has, if `number` is freshly random.
+    pub fn put_twin(&self, number: u64) -> Result<(), Outage> {
+        metadata::write(self.bucket(), &self.prefix.twin(number), &number).map(drop)
+    }
+
+    /// Whether this is the bucket to which [`Self::put_twin`] wrote `number`.
+    pub fn has_twin(&self, number: u64) -> Result<bool, Outage> {
         let key = self.prefix.twin(number);
-        metadata::write(self.bucket(), &key, &number)?;
-        let found = MetadataError::allow_lost(metadata::read::<u64>(other.bucket(), &key))?;
+        let found = MetadataError::allow_lost(metadata::read::<u64>(self.bucket(), &key))?;
         Ok(found.is_some())
     }
 

@@ -109,13 +109,13 @@ impl Pass {
     }
 
     /// Creates a pass over one epoch's log and the tables that are pruned with it, which the step
-    /// `first` lists.
-    pub fn over_history(id: u64, now: Instant, epoch: Epoch, first: Work) -> Self {
+    /// `first` lists. It ends with the step `last`.
+    pub fn over_history(id: u64, now: Instant, epoch: Epoch, [first, last]: [Work; 2]) -> Self {
         let task = |epoch, work| Task { epoch, work };
         let tasks = vec![task(Some(epoch), first)];
         Self {
             is_for_log_tail: false,
-            finish: Some(task(None, Work::Identify)),
+            finish: Some(task(None, last)),
             ..Self::over_log_tail(id, now, epoch.number + 1, tasks)
         }
     }
@@ -123,7 +123,7 @@ impl Pass {
     /// Creates a pass over all that a bucket should hold because of one epoch.
     pub fn over_contents(id: u64, now: Instant, contents: EpochContents) -> Self {
         let EpochContents { epoch, earlier, .. } = contents;
-        let mut pass = Self::over_history(id, now, epoch, Work::ListEpoch(epoch));
+        let mut pass = Self::over_history(id, now, epoch, [Work::ListEpoch(epoch), Work::Identify]);
         if contents.is_marked {
             let base = epoch.base;
             let work = Work::ListBase { base, earlier };

@@ -190,13 +190,13 @@ impl Passes {
         self.rechecked.is_some()
     }
 
-    /// Begins a recheck with this step, unless one is under way. Returns whether it did.
-    pub fn begin_recheck(&mut self, cx: &Context, epoch: Epoch, first: Work) -> bool {
+    /// Begins a recheck with these first and last steps, unless one is under way. Returns whether it did.
+    pub fn begin_recheck(&mut self, cx: &Context, epoch: Epoch, steps: [Work; 2]) -> bool {
         let pass = &mut self.slots[Goal::Recheck as usize].pass;
         let is_idle = pass.is_none();
         if is_idle {
             self.numbered += 1;
-            *pass = Some(Pass::over_history(self.numbered, cx.now, epoch, first));
+            *pass = Some(Pass::over_history(self.numbered, cx.now, epoch, steps));
         }
         is_idle
     }

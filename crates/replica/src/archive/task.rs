@@ -59,9 +59,9 @@ pub(super) enum Work {
     },
     /// Lists an epoch's tables and log.
     ListEpoch(Epoch),
-    /// Checks that the bucket lists objects for all of an epoch's tables and log. If it does not,
-    /// [`Self::ListEpoch`] follows.
-    ListObjects(Epoch),
+    /// Checks that the bucket has the twin object of a peer's download, and lists objects for all of
+    /// an epoch's tables and log. If not, [`Self::ListEpoch`] follows.
+    ListObjects { epoch: Epoch, twin: u64 },
     /// Checks some blocks of a table.
     Table(Table, Range<u64>),
     /// Checks some blocks of a segment's log.
@@ -72,6 +72,8 @@ pub(super) enum Work {
     Chain { first: u64, last: BlockRef },
     /// Checks that the bucket is still the one in which the pass began.
     Identify,
+    /// Like [`Self::Identify`], but first tries to write the twin object with this number.
+    LeaveTwin(u64),
     /// Checks some blocks of the log after the newest checkpoint.
     Tail(Vec<BlockRef>),
     /// Writes the epoch marker or the read-back statement, once every other step has succeeded.
@@ -277,13 +279,13 @@ impl Task {
         match &self.work {
             &Work::ListBase { base, earlier } => progress.tasks = list_base(tools, base, earlier)?,
             Work::ListEpoch(epoch) => progress.tasks = list_epoch(tools, epoch)?,
-            &Work::ListObjects(epoch) => {
+            &Work::ListObjects { epoch, twin } => {
                 let contents = EpochContents {
                     epoch,
                     is_marked: false,
                     earlier: None,
                 };
-                if !contents.list(tools)?.is_complete {
+                if !archive.has_twin(twin).unwrap_or(false) || !contents.list(tools)?.is_complete {
                     progress.tasks.push(Task {
                         epoch: self.epoch,
                         work: Work::ListEpoch(epoch),
@@ -314,6 +316,11 @@ impl Task {
                 }));
             }
             Work::Identify => archive.expect_bucket(tools.id)?,
+            &Work::LeaveTwin(number) => {
+                // A peer that does not find it makes its own download.
+                archive.put_twin(number).ok();
+                archive.expect_bucket(tools.id)?;
+            }
             &Work::Finish(Checkpoint { head, manifest }, me) => {
                 // Write the epoch marker whatever the pass's goal. An upload needs it, and after a
                 // read-back or a scrub, writing it again repairs a marker that has been damaged.

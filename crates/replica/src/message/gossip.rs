@@ -171,6 +171,9 @@ pub(crate) enum BucketNews {
     Incomplete,
     /// The sender is downloading the epoch with this number before it prunes it, or has finished.
     Recheck { epoch: u32, is_finished: bool },
+    /// The sender has found the epoch whole, in the bucket that has the twin object with this number.
+    /// The bucket's ID does not tell it from a copy.
+    Whole { epoch: u32, twin: u64 },
 }
 
 /// The end of the log in a bucket, counting only the blocks before the first missing one.

@@ -1,8 +1,9 @@
 //! Stores that lose history or cannot read an object, and the log's set of stores.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use mendlog_archive::OutageCause;
+use mendlog_archive::{MemoryBucket, OutageCause};
 use mendlog_ledger::{Control, Operation, Outcome, StoreName, StoreState};
 use mendlog_replica::Event;
 use mendlog_sim::{Cluster, Paid, Setup, millis, seconds, transfer};
@@ -354,4 +355,26 @@ fn one_download_before_pruning_serves_every_replica_and_still_finds_damage() {
         (1..=by_two_readers / 2).contains(&before_pruning),
         "{before_pruning} of {by_two_readers}"
     );
+}
+
+#[test]
+fn a_download_from_a_copy_of_a_store_does_not_vouch_for_the_store() {
+    for epoch_part in [FIRST_PART, "/log/0000000000/007/"] {
+        for stray in ALL {
+            let mut cluster = Cluster::led_by(A, archived(6, seconds(30)));
+            pass_epochs(&mut cluster, 8).assert_archived();
+            let objects = cluster.bucket(0).objects.with_objects(|it| it.clone());
+            let copy = Arc::new(MemoryBucket::default());
+            copy.with_objects(|it| *it = objects);
+            cluster.bucket(0).divert_to([stray], copy);
+            assert!(cluster.bucket(0).corrupt(epoch_part) > 0);
+
+            until(&mut cluster, |it| {
+                ALL.iter()
+                    .all(|&replica| it.status(replica).pruned_epochs >= 6)
+            });
+
+            assert!(is_whole(&cluster), "{stray} vouched for {epoch_part}");
+        }
+    }
 }

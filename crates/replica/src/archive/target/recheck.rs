@@ -3,6 +3,9 @@
 //! They all prune an epoch at about the same time, and six downloads of the same bytes show no more
 //! than one. So they take turns. A replica whose peer has just downloaded the epoch only checks
 //! that it sees every object listed. If it hears of no such download, it makes its own.
+//!
+//! The peer may have read a copy of the bucket, which has the same ID. So each download leaves a new
+//! object behind, and counts only for the replicas that find it.
 
 use std::collections::BTreeMap;
 
@@ -10,6 +13,7 @@ use mendlog_base::Instant;
 use mendlog_state::Epoch;
 
 use super::Target;
+use crate::archive::draw;
 use crate::archive::news::{self, BucketNews};
 use crate::archive::task::{Goal, Work};
 use crate::config::RECHECK_SHARED_FOR;
@@ -25,35 +29,46 @@ pub(super) struct Rechecks {
     wanted: Option<(u32, Instant)>,
     /// Whether this replica's recheck is a download, whose end it has yet to announce.
     is_downloading: bool,
+    /// The number of the twin object that this download leaves, if any.
+    twin: Option<u64>,
     announce_at: Instant,
     /// Until when a peer counts as downloading each epoch.
     under_way: BTreeMap<u32, Instant>,
-    /// Until when a peer's finished download of each epoch counts.
-    finished: BTreeMap<u32, Instant>,
+    /// Until when a peer's finished download of each epoch counts, and its twin object's number.
+    finished: BTreeMap<u32, (Instant, u64)>,
 }
 
 impl Rechecks {
-    /// Handles a peer's news that it is downloading an epoch, or has found it whole.
-    pub fn on_news(&mut self, cx: &Context, epoch: u32, is_finished: bool) {
+    /// Handles a peer's news that it is downloading an epoch, or has finished.
+    pub fn on_download(&mut self, cx: &Context, epoch: u32, is_finished: bool) {
         if is_finished {
-            self.finished.insert(epoch, cx.now + RECHECK_SHARED_FOR);
+            self.under_way.remove(&epoch);
         } else {
             self.under_way
                 .insert(epoch, cx.now + cx.tuning.pass_takeover());
         }
     }
 
-    /// The step with which a recheck of `epoch` would begin now, or `None` if it is a peer's turn.
-    fn first_step(&mut self, cx: &Context, epoch: Epoch) -> Option<Work> {
+    /// Handles a peer's news that it has found an epoch whole.
+    pub fn on_whole(&mut self, cx: &Context, epoch: u32, twin: u64) {
+        self.finished
+            .insert(epoch, (cx.now + RECHECK_SHARED_FOR, twin));
+    }
+
+    /// The first and last steps of a recheck of `epoch` that began now, or `None` if it is a peer's turn.
+    fn steps(&mut self, cx: &Context, epoch: Epoch, nth: usize) -> Option<[Work; 2]> {
         let (number, since) = *self.wanted.get_or_insert((epoch.number, cx.now));
-        let Some(rank) = self.rank else {
-            return Some(Work::ListEpoch(epoch));
+        // A rehearsal must write nothing.
+        let is_rehearsal = cx.founding.is_some_and(|it| it.is_rehearsal());
+        let Some(rank) = self.rank.filter(|_| !is_rehearsal) else {
+            return Some([Work::ListEpoch(epoch), Work::Identify]);
         };
-        if self.finished.contains_key(&number) {
-            return Some(Work::ListObjects(epoch));
+        if let Some(&(_, twin)) = self.finished.get(&number) {
+            return Some([Work::ListObjects { epoch, twin }, Work::Identify]);
         }
         let is_due = cx.now >= since + cx.tuning.gossip_period() * rank;
-        (is_due && !self.under_way.contains_key(&number)).then_some(Work::ListEpoch(epoch))
+        (is_due && !self.under_way.contains_key(&number))
+            .then(|| [Work::ListEpoch(epoch), Work::LeaveTwin(draw(cx, nth))])
     }
 }
 
@@ -68,14 +83,19 @@ impl Target {
             .wanted
             .take_if(|it| Some(it.0) != number || !is_verified);
         state.under_way.retain(|_, until| cx.now < *until);
-        state.finished.retain(|_, until| cx.now < *until);
+        state.finished.retain(|_, (until, _)| cx.now < *until);
 
         let is_finished = self.passes.keep_recheck(number, is_verified);
         if let Some(&epoch) = epoch.filter(|_| is_verified && !is_finished)
-            && let Some(work) = state.first_step(cx, epoch)
+            && let Some(steps) = state.steps(cx, epoch, self.nth)
         {
-            let is_download = matches!(work, Work::ListEpoch(_));
-            if self.passes.begin_recheck(cx, epoch, work) {
+            let is_download = matches!(steps[0], Work::ListEpoch(_));
+            let twin = match steps[1] {
+                Work::LeaveTwin(twin) => Some(twin),
+                _ => None,
+            };
+            if self.passes.begin_recheck(cx, epoch, steps) {
+                state.twin = twin;
                 state.is_downloading = is_download;
                 state.announce_at = cx.now;
             }
@@ -87,6 +107,9 @@ impl Target {
         {
             state.is_downloading = !is_finished;
             state.announce_at = cx.now + cx.tuning.gossip_period() * 2;
+            if let Some(twin) = state.twin.filter(|_| is_finished) {
+                news::tell(cx, id, BucketNews::Whole { epoch, twin });
+            }
             let news = BucketNews::Recheck { epoch, is_finished };
             news::tell(cx, id, news);
         }

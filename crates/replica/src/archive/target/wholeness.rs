@@ -64,8 +64,9 @@ impl Target {
         match news {
             BucketNews::Incomplete => self.wholeness.reported_until = cx.now + BUCKET_PROBE_PERIOD,
             BucketNews::Recheck { epoch, is_finished } => {
-                self.rechecks.on_news(cx, epoch, is_finished)
+                self.rechecks.on_download(cx, epoch, is_finished)
             }
+            BucketNews::Whole { epoch, twin } => self.rechecks.on_whole(cx, epoch, twin),
         }
     }
 
