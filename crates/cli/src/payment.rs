@@ -429,6 +429,13 @@ fn refusal(transfer: &Transfer, result: WriteResult) -> Error {
     if result.outcome == Outcome::DuplicateId {
         return id_conflict(*id);
     }
+    // No `created_at` helps an ID whose own date is too far ahead.
+    if result.outcome == Outcome::TooManyUndatedIds && id.get_version_num() == 7 {
+        return Error::new("this version 7 ID is dated over an hour ahead, so it counts as undated, and the sender has reached its limit of those")
+            .help("nothing has moved, and the ID is still unused")
+            .help("correct the clock that made it and use a new ID, or ask the operator for a higher limit")
+            .exit(Exit::Usage);
+    }
     if result.outcome == Outcome::TooManyUndatedIds {
         let now = humantime::format_rfc3339_seconds(SystemTime::now());
         return Error::new(result.outcome)

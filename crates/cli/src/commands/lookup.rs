@@ -79,24 +79,35 @@ async fn find(
         .iter()
         .filter(|it| it.outcome != Some(Outcome::TooOld));
     let doubtful = missing(ids, decided);
-    if doubtful.is_empty() {
-        return Ok(());
+    let mut older = Vec::new();
+    if !doubtful.is_empty() {
+        let found = client
+            .find_transfers(sender, &doubtful)
+            .await
+            .map_err(|error| {
+                Error::from(error)
+                    .during(format!("cannot tell what became of {}", list(&doubtful)))
+                    .help("if you know when it was sent, give --since and --until")
+            })?;
+        older = found.entries;
     }
-    let older = client
-        .find_transfers(sender, &doubtful)
-        .await
-        .map_err(|error| {
-            Error::from(error)
-                .during(format!("cannot tell what became of {}", list(&doubtful)))
-                .help("if you know when it was sent, give --since and --until")
-        })?;
+    // So may any other refusal, if the ledger had forgotten the ID.
+    let accepted = entries
+        .iter()
+        .filter(|it| it.outcome == Some(Outcome::Accepted));
+    let mut refused = missing(ids, accepted);
+    refused.retain(|id| !doubtful.contains(id));
+    if !refused.is_empty() {
+        match client.find_transfers(sender, &refused).await {
+            Ok(found) => older.extend(found.entries),
+            Err(error) => eprintln!(
+                "note: an earlier transfer may have been paid as {}: {error}",
+                list(&refused)
+            ),
+        }
+    }
     let known: HashSet<u64> = entries.iter().map(|entry| entry.position).collect();
-    entries.extend(
-        older
-            .entries
-            .into_iter()
-            .filter(|it| !known.contains(&it.position)),
-    );
+    entries.extend(older.into_iter().filter(|it| !known.contains(&it.position)));
     let paid: HashSet<_> = entries
         .iter()
         .filter(|entry| entry.outcome == Some(Outcome::Accepted))

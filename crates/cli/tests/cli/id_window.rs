@@ -580,3 +580,34 @@ async fn an_id_that_was_dated_ahead_at_level_3_is_still_found_when_its_date_draw
     let found = json_of(&cluster, &format!("lookup {id}"));
     assert_eq!(found["outcome"], "accepted");
 }
+
+#[tokio::test]
+async fn a_refused_repeat_does_not_hide_the_payment_from_a_lookup() {
+    let cluster = with_short_window().await;
+    let client = cluster.client();
+    let id = Uuid::new_v4();
+    let payment = Transfer::new(AccountId(1), AccountId(2), 99_999_999);
+    let dated_now = || payment.clone().with_id_and_date(id, SystemTime::now());
+    client.pay(dated_now()).await.unwrap();
+    forget(&cluster).await;
+    let repeat = client.pay(dated_now()).await;
+    assert!(matches!(repeat, Err(Error::Refused(_))), "{repeat:?}");
+
+    let said = cluster.run(&format!("lookup {id}")).assert_ok();
+
+    assert!(said.contains("accepted"), "{said}");
+}
+
+#[tokio::test]
+async fn at_the_limit_an_id_from_the_future_gets_advice_that_works() {
+    let cluster = with_short_window().await;
+    forget(&cluster).await;
+    cluster
+        .run("limits set --default --undated-ids 0")
+        .assert_ok();
+    let id = id_dated(SystemTime::now() + Duration::from_secs(3 * 3600));
+
+    let ran = cluster.run(&format!("pay --from 1 --to 2 --amount 7 --id {id}"));
+
+    ran.assert_fails(2, "over an hour ahead");
+}

@@ -23,6 +23,9 @@ pub(crate) const MAX_DATE_LEAD_NANOS: u64 = 3600 * 1_000_000_000;
 /// a new ID needs no search of the archive.
 const UNCHECKED_LEAD_NANOS: u64 = 15 * MAX_DATE_LEAD_NANOS;
 
+/// How far ahead a date may be after an [`AllowDates`](crate::Control::AllowDates) entry.
+const ALLOWED_LEAD_NANOS: u64 = 24 * MAX_DATE_LEAD_NANOS;
+
 /// The time allowed for looking for one ID in one epoch of the archive. A replica makes 32 such
 /// look-ups together, in up to eight round trips, so this allows 100 ms for a round trip.
 const TIME_PER_EPOCH: Duration = Duration::from_millis(25);
@@ -84,12 +87,6 @@ impl LookUp {
         } else {
             Place::Nowhere
         }
-    }
-
-    /// Whether an old version 7 ID may have been logged below level 4, before [its place](Self::place_of).
-    fn may_precede_place(&self, (id, created_at): Wanted) -> bool {
-        let is_old = date_in(id).is_some_and(|date| date <= self.found.window_start);
-        is_old && created_at.is_none() && self.found.kept_since > 0
     }
 }
 
@@ -154,17 +151,15 @@ impl Client {
             let mut archived = self.search_random(sender, &in_use, &times, &random).await?;
             archived.extend(self.search_dated(sender, &times, dated).await?);
             let decided = decided_ids(in_use.found.entries.iter().chain(&archived));
-            let misdated: Vec<Uuid> = wanted
+            let unfound = wanted
                 .iter()
-                .filter(|&&it| !decided.contains(&it.0) && in_use.may_precede_place(it))
-                .map(|&(id, _)| id)
+                .filter(|it| it.1.is_none() && !decided.contains(&it.0));
+            let old = unfound
+                .filter_map(|&(id, _)| Some((date_in(id)?, id)))
+                .filter(|&(date, _)| date <= in_use.found.window_start)
                 .collect();
-            let latest = misdated.iter().filter_map(|&id| date_in(id)).max();
-            let searched_from = latest.unwrap_or(0).saturating_sub(UNCHECKED_LEAD_NANOS);
-            let until = searched_from.min(in_use.found.kept_since).min(*times.end());
-            let before = *times.start()..=until;
             archived.extend(
-                self.search_random(sender, &in_use, &before, &misdated)
+                self.search_before_dates(sender, &in_use, &times, old)
                     .await?,
             );
             archived.sort_by_key(|entry| entry.position);
@@ -202,6 +197,38 @@ impl Client {
         }
         let scope = Scope::During(Some(since), Some(until));
         Ok(self.look_up(sender, scope, ids).await?.found.entries)
+    }
+
+    /// Searches for version 7 IDs that were logged long before the dates that they have in them.
+    /// Below level 4, that can be any time.
+    async fn search_before_dates(
+        &self,
+        sender: Option<Sender>,
+        in_use: &LookUp,
+        times: &RangeInclusive<u64>,
+        dated: Vec<(u64, Uuid)>,
+    ) -> Result<Vec<Entry>> {
+        let Some(&(latest, _)) = dated.iter().max() else {
+            return Ok(Vec::new());
+        };
+        let up_to = |time: u64| *times.start()..=time.min(*times.end());
+        let earliest = |date: u64| date.saturating_sub(ALLOWED_LEAD_NANOS);
+        let days = dated
+            .iter()
+            .map(|&(date, id)| (earliest(date), id))
+            .collect();
+        let mut entries = self.search_dated(sender, &up_to(latest), days).await?;
+        if in_use.found.kept_since > 0 {
+            let found = decided_ids(entries.iter());
+            let ids: Vec<Uuid> = dated
+                .iter()
+                .map(|it| it.1)
+                .filter(|id| !found.contains(id))
+                .collect();
+            let before = up_to(earliest(latest).min(in_use.found.kept_since));
+            entries.extend(self.search_random(sender, in_use, &before, &ids).await?);
+        }
+        Ok(entries)
     }
 
     /// Searches forward from each ID's earliest time in growing steps, until it is found accepted.

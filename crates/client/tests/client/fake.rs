@@ -60,6 +60,8 @@ pub struct Shared {
     pub look_ups: Mutex<Vec<GetTransfersRequest>>,
     /// Where look-ups say that the ID window begins.
     pub window_start: Mutex<u64>,
+    /// What look-ups say has been forgotten.
+    pub forgotten: Mutex<Option<ForgottenIds>>,
     /// How many connections have been made, to all replicas together.
     pub dials: AtomicUsize,
     /// If set, every feed is refused after this long, while all other calls are answered.
@@ -328,6 +330,7 @@ impl LedgerService for Replica {
         shared.look_ups.lock().push(request.to_owned_message());
         let found = GetTransfersResponse {
             window_start: *shared.window_start.lock(),
+            forgotten: shared.forgotten.lock().clone().into(),
             ..Default::default()
         };
         self.run_step(|| Ok(found)).await.map(Response::new)

@@ -94,6 +94,40 @@ async fn each_resolve_repeats_the_same_search_although_the_id_window_moves() {
     assert_eq!(*fake.shared.look_ups.lock(), first);
 }
 
+/// An `AllowDates` entry lets an ID be logged up to a day before its date, and then be forgotten.
+#[tokio::test]
+async fn an_old_id_is_absent_only_if_the_day_before_its_date_has_been_searched() {
+    const DAY: u64 = 24 * 3600 * 1_000_000_000;
+    let id = of(1).id;
+    let date = (id.as_u128() >> 80) as u64 * 1_000_000;
+    let fake = Fake::start(&[&[]]).await;
+    *fake.shared.window_start.lock() = date;
+    *fake.shared.forgotten.lock() = Some(mendlog_client::api::ForgottenIds {
+        kept_since: Some(0),
+        ..Default::default()
+    });
+
+    let client = fake.client(long_timeouts());
+    client.find_transfers(None, &[id]).await.unwrap();
+
+    let look_ups = fake.shared.look_ups.lock();
+    let earliest = look_ups.iter().filter_map(|it| it.since).min();
+    assert_eq!(earliest, Some(date - DAY));
+}
+
+#[tokio::test]
+async fn an_old_id_is_absent_only_if_all_history_below_level_4_has_been_searched() {
+    let id = of(1).id;
+    let fake = Fake::start(&[&[]]).await;
+    *fake.shared.window_start.lock() = (id.as_u128() >> 80) as u64 * 1_000_000;
+
+    let client = fake.client(long_timeouts());
+    client.find_transfers(None, &[id]).await.unwrap();
+
+    let look_ups = fake.shared.look_ups.lock();
+    assert_eq!(look_ups.iter().filter_map(|it| it.since).min(), Some(0));
+}
+
 #[tokio::test]
 async fn merging_never_cuts_a_chain_or_overfills_a_request() {
     let fake = Fake::start(&[&[]]).await;
