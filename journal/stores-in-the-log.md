@@ -64,6 +64,7 @@ True, and now it needs `--prune-with-one-store`. Refusing to start was simpler, 
 
 Each byte was downloaded eight times: once after its upload, by two readers, and by all six replicas before pruning. Now one replica makes the last download and the others list the objects.
 A message carries that news, not a statement in the store, because a statement has no trustworthy age.
+At first the news named the store only by its ID, which checked less than before ([G24](bugs/G24.md)).
 
 | The review's script, one run each, debug build | Bytes downloaded for each byte stored |
 |---|--:|
