@@ -89,6 +89,11 @@ impl Cluster {
             if let Some(wait) = wait.filter(|it| self.operator.kinds.contains(&it.decision.kind)) {
                 match wait.decision.kind {
                     WaitKind::Log => self.check_doubt(&wait),
+                    WaitKind::Time => ensure!(
+                        !self.world.real_time.is_running(&self.world.setup),
+                        Guarantee::Live,
+                        "a quorum of clocks has always been right, and yet {wait}"
+                    ),
                     WaitKind::Store if !self.needs_waiver(&wait.decision.subject) => continue,
                     _ => {}
                 }

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use mendlog_sim::{Coverage, Mark, Run, Trace, simulate};
+use mendlog_sim::{Coverage, Mark, Run, Trace, simulate, simulate_wrong_disks};
 
 fn run(seeds: Range<u64>, replicas: u8) -> Vec<Run> {
     let mut runs = Vec::new();
@@ -100,6 +100,11 @@ fn the_nemesis_keeps_count_of_a_disk_that_is_rolled_back_before_its_misdirected_
 #[test]
 fn the_nemesis_keeps_count_of_a_disk_whose_bad_slot_may_hide_a_superblock() {
     simulate(724_000_000_002_879, 6, Trace::Off);
+}
+
+#[test]
+fn a_copy_that_committed_only_a_batch_of_the_real_log_is_not_counted_as_foreign() {
+    simulate_wrong_disks(808_000_004_000_058, 5, Trace::Off);
 }
 
 #[test]
