@@ -303,7 +303,12 @@ impl Chooser<'_> {
         mut end: Head,
         controls: &mut Controls,
     ) -> Result<(Head, Walked), RestoreError> {
-        let is_base = |it| Ok(self.pool.source.manifest(it)?.is_some());
+        // A manifest can reach a disk before the superblock that records its commit. The chain must
+        // still go back to that disk's commit point.
+        let is_base = |it: Checkpoint| {
+            Ok(it.head.blocks <= self.pool.furthest_commit()
+                && self.pool.source.manifest(it)?.is_some())
+        };
         let mut walked = self.walk_back(end, controls, is_base)?;
         while walked.base.is_none() && walked.chain.start().blocks > self.pool.furthest_commit() {
             let hole = walked.chain.start().blocks - 1;

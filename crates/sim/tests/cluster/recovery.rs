@@ -1963,3 +1963,21 @@ fn an_index_shows_the_archives_last_block_if_no_disk_has_that_block_or_the_next(
 
     assert_keeps_all(&cluster);
 }
+
+#[test]
+fn a_disk_is_recovered_although_its_newest_manifest_is_beyond_its_recorded_commit() {
+    for delay in 0..20 {
+        let mut cluster = Cluster::with(Setup::of(1).tiny());
+        let paid = cluster
+            .commit_blocks(4 + delay % 2)
+            .commit(transfer(1, 2, 100));
+        cluster
+            .run_for(mendlog_sim::micros(delay as u64 * 200))
+            .stop([A]);
+
+        let report = cluster.recover([A]);
+
+        assert_eq!(report.kept.position, paid.position);
+        cluster.start([A]).assert_serves().assert_holds(paid);
+    }
+}
