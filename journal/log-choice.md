@@ -62,7 +62,8 @@ The exception for a bare majority beside a damaged block depends on that.
 - **A restart ended the wait.** In the review, the operator ends a wait by stopping the copy's replica. My test that restarted the last real holder during a wait lost the payment,
   since the other five cannot tell that from stopping a copy. So a witness that leaves is still heard (`Part::Departed`). The cost is that stopping a copy's replica is often no longer enough:
   the operator starts it again on another directory, or runs `accept-log`. A doubt must appear in two attempts before it sticks, or one lost message could have left a sound cluster waiting.
-  The reports are kept only in memory. If every replica restarts at once and the holder then misses the grace period, the start is beyond the bounds, as it always was.
+  At first the reports were kept only in memory, on the argument that a start without the holder is beyond the bounds anyway. A review showed that one restart
+  could then end the wait, so they are now in a note ([H20](bugs/H20.md)).
 - **A31.** The one-line fix would also have stopped three replicas when one has a damaged uncommitted block. That replica still has its commit point, which exposes an old disk, so only an empty or unsure one causes the wait.
 - **A182.** Renaming the whole log would need twice the space, and copying it would take hours. Asking the peers for the fork point needs the archive if they have pruned. Comparing at the moment of
   overwriting needs neither, and costs one read for each write within the unknown range.

@@ -157,6 +157,8 @@ pub enum NoteKind {
     Lineage = 3,
     /// Which blocks may belong to an [unknown log](crate::UnknownLog).
     UnknownLog = 4,
+    /// The reports behind a wait for a log.
+    Wait = 5,
     /// A lower bound on the time.
     Time = 8,
     /// The division of a tight ID window between the banks.
@@ -165,12 +167,13 @@ pub enum NoteKind {
 
 impl NoteKind {
     /// Every kind.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Environment,
         Self::Landmarks,
         Self::Hashes,
         Self::Lineage,
         Self::UnknownLog,
+        Self::Wait,
         Self::Time,
         Self::Division,
     ];
@@ -182,6 +185,7 @@ impl NoteKind {
             Self::Hashes => "hashes",
             Self::Lineage => "lineage",
             Self::UnknownLog => "unknown",
+            Self::Wait => "wait",
             Self::Time => "time",
             Self::Division => "division",
         }

@@ -5,12 +5,18 @@
 //! reported head and commit point. It also keeps what the operator needs if no log can be chosen:
 //! the latest stalemate, whichever replica was its candidate, and the log that the operator accepts.
 
+mod wait_note;
+
 use std::collections::VecDeque;
+use std::io;
 
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
+use mendlog_store::LedgerId;
 use mendlog_vsr::{
     BootId, Cause, Examined, Fetched, Node, Part, Reason, Report, Stalemate, TrustLevel, Witness,
 };
+
+use wait_note::WaitNote;
 
 use super::divergence::{Check, Divergence, Inclusion, OwnLog};
 use crate::cluster::failure_detector::is_recent;
@@ -23,7 +29,6 @@ use crate::repair::Repairer;
 const MAX_UNCONFIRMED: usize = ReplicaId::LIMIT as usize;
 
 /// This replica's part in choosing a view's log.
-#[derive(Default)]
 pub(super) struct Candidacy {
     /// The log that this replica has last been asked to fetch, while it is a candidate.
     pub fetch: Option<Fetch>,
@@ -39,6 +44,7 @@ pub(super) struct Candidacy {
     started: View,
     /// The log that the operator has accepted. A restart forgets it, and the wait then goes on.
     accepted: Option<Head>,
+    note: WaitNote,
 }
 
 #[derive(Clone, Copy)]
@@ -49,6 +55,32 @@ struct Process {
 }
 
 impl Candidacy {
+    /// Takes up the wait that the disk remembers, if any.
+    pub fn open(cx: &Context, ledger: LedgerId) -> Self {
+        let note = WaitNote::open(cx, ledger);
+        Self {
+            fetch: None,
+            testimonies: Default::default(),
+            gossiping: Default::default(),
+            latest: note.wait().cloned(),
+            unconfirmed: VecDeque::new(),
+            started: View(0),
+            accepted: None,
+            note,
+        }
+    }
+
+    /// Writes the beginning or the end of a wait to the disk.
+    pub fn poll_note(&mut self, cx: &mut Context) {
+        let wait = self.latest.as_ref().filter(|it| it.is_confirmed);
+        self.note.poll(cx, wait);
+    }
+
+    /// Handles the result of that write.
+    pub fn on_written(&mut self, cx: &mut Context, result: io::Result<()>) {
+        self.note.on_written(cx, result);
+    }
+
     /// Notes that a peer's process is running.
     pub fn on_gossip(&mut self, cx: &Context, from: ReplicaId, boot: BootId) {
         let known = self.gossiping[from.index()].filter(|it| it.boot == boot);
@@ -130,6 +162,13 @@ impl Candidacy {
         (self.latest.as_ref()).filter(|it| it.witnesses.iter().all(is_as_reported))
     }
 
+    /// The stalemate to tell the peers of. A wait is shared even if its processes have gone, because
+    /// one that has taken their place may be the next candidate.
+    pub fn stalemate_to_share(&self, cx: &Context) -> Option<&Stalemate> {
+        let wait = self.latest.as_ref().filter(|it| it.is_confirmed);
+        wait.or_else(|| self.stalemate(cx))
+    }
+
     /// Lets the view start from the stalemate's acceptable log, at the operator's word.
     pub fn accept(&mut self) {
         self.accepted = self.latest.as_ref().and_then(|it| it.doubt.acceptable);
@@ -156,6 +195,19 @@ impl Candidacy {
         findings.forks = self.forks(divergence, &absentees, &voters);
         findings.accepted = self.accepted;
         let Some(fetch) = &mut self.fetch else { return };
+
+        // Any voter may know of a wait for the log of a replica that is absent now. One that gave no
+        // lineage runs the previous release, which does not testify.
+        let owes_testimony = |&(voter, report): &(ReplicaId, Report)| {
+            let heard = self.testimonies[voter.index()].as_ref();
+            voter != cx.me
+                && findings.lineages.contains_key(&report.boot.0)
+                && !heard.is_some_and(|it| it.0.report.boot == report.boot && is_recent(cx, it.1))
+        };
+        let is_anyone_absent = voters.len() < cx.quorums.everyone().len();
+        if fetch.is_cold() && is_anyone_absent && voters.iter().any(owes_testimony) {
+            return;
+        }
 
         // The fetch stops at this replica's commit point. Earlier points are compared with its log.
         let reports = voters.iter().chain(&absentees);

@@ -348,7 +348,7 @@ impl Replica {
             return;
         };
         testimony.diverged = self.divergence.peers(&self.cx);
-        testimony.stalemate = self.candidacy.stalemate(&self.cx).cloned();
+        testimony.stalemate = self.candidacy.stalemate_to_share(&self.cx).cloned();
         let body = Body::Testimony(Box::new(testimony));
         self.cx.broadcast(self.cx.peers(), body);
     }

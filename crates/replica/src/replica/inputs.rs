@@ -205,6 +205,7 @@ impl Replica {
             Finished::NoteWritten(NoteKind::UnknownLog, result) => {
                 self.unknown_log.on_written(cx, result)
             }
+            Finished::NoteWritten(NoteKind::Wait, result) => self.candidacy.on_written(cx, result),
             Finished::NoteWritten(NoteKind::Time, result) => self.time_note.on_written(cx, result),
             Finished::NoteWritten(NoteKind::Division, result) => {
                 self.division_note.on_written(cx, result)

@@ -332,6 +332,7 @@ impl Replica {
             environments,
             lineages: Lineages::open(&cx, ledger, superblock_writer.durable().reported().0),
             unknown_log: UnknownLogNote::open(&cx, ledger, &state, used),
+            candidacy: Candidacy::open(&cx, ledger),
             deferred: VecDeque::new(),
             stopped: None,
             pending_mark: None,
@@ -349,7 +350,6 @@ impl Replica {
             log,
             relay_picker: RelayPicker::default(),
             puller: LogPuller::default(),
-            candidacy: Candidacy::default(),
             overflow: Overflow::default(),
             block_server: BlockServer::default(),
             reload_actions: ReloadActions::default(),
@@ -466,6 +466,7 @@ impl Replica {
     /// Brings the notes that help to detect forks up to date.
     fn poll_notes(&mut self) {
         self.divergence.parting.poll(&mut self.cx, &self.log);
+        self.candidacy.poll_note(&mut self.cx);
         if self.log.is_anchored() {
             self.environments.poll(&mut self.cx);
         }

@@ -853,3 +853,20 @@ fn before_the_raise_an_empty_store_is_no_answer_and_accepting_old_disks_is_logge
     assert_eq!((status.level, status.commit), (Level::SAFEGUARDS, end + 1));
     cluster.assert_serves();
 }
+
+#[test]
+#[should_panic(expected = "a running cluster waits for its store")]
+fn known_bug_h21_a_replica_that_missed_a_cold_start_does_not_revoke_its_clearance() {
+    let mut cluster = rolled_back();
+    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+    cluster.start(ALL).waive_stores().assert_serves();
+    cluster.bucket(0).heal();
+    cluster.end_wait(WaitKind::OldDisks).assert_converges();
+    cluster.partition([F]).reboot([A, B, C, D, E]);
+    cluster.run_for(seconds(10));
+    assert_eq!(pay(&mut cluster, A), Ok(()));
+
+    cluster.heal().bucket(0).service().outage = Some(OutageCause::Unreachable);
+    let wait = cluster.run_for(seconds(20)).find_wait(WaitKind::Store);
+    assert_eq!(wait, None, "a running cluster waits for its store");
+}

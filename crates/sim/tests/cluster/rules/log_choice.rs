@@ -6,8 +6,8 @@
 use mendlog_base::Level;
 use mendlog_replica::{Call, Decision, Lane, Reply, WaitKind};
 use mendlog_sim::{
-    Cluster, Coverage, Image, Mark, Paid, Setup, Trace, millis, seconds, simulate_wrong_disks,
-    transfer,
+    Cluster, Coverage, Image, Mark, Messages, Paid, Setup, Trace, millis, seconds,
+    simulate_wrong_disks, transfer,
 };
 use mendlog_store::NoteKind;
 
@@ -55,7 +55,8 @@ fn rule_8_the_last_holder_does_not_stop_because_three_disks_of_a_copy_differ() {
     assert_eq!(cluster.start(ALL).run_for(seconds(20)).leader(), None);
     assert_eq!(cluster.status(A).stopped, None);
     cluster.crash([B, C, D]).run_for(seconds(1));
-    cluster.roll_back(B, &own).start([B]).assert_holds(x);
+    cluster.roll_back(B, &own).start([B]);
+    cluster.accept_log().assert_holds(x);
 }
 
 #[test]
@@ -156,6 +157,67 @@ fn rule_8_a_wait_does_not_end_because_the_last_holder_restarts() {
         .assert_waits(WaitKind::Log);
     cluster.start([E]).run_for(seconds(10));
     cluster.end_wait(WaitKind::Log).assert_holds(x);
+}
+
+/// A cluster that waits for a log whose last holder, E, has gone down during the wait.
+fn waiting_without_the_holder() -> (Cluster, Paid) {
+    let (mut cluster, x) = with_three_old_disks();
+    cluster.start(ALL).assert_waits(WaitKind::Log);
+    cluster.crash([E]).run_for(seconds(20));
+    (cluster, x)
+}
+
+#[test]
+fn rule_8_a_wait_does_not_end_because_a_replica_that_has_restarted_campaigns() {
+    for restarted in [A, B, C, D, F] {
+        let (mut cluster, x) = waiting_without_the_holder();
+
+        cluster.nominate(restarted).reboot([restarted]);
+        assert_eq!(cluster.run_for(seconds(20)).leader(), None);
+        cluster.heal().start([E]).run_for(seconds(20));
+        cluster.end_wait(WaitKind::Log).assert_holds(x);
+    }
+}
+
+#[test]
+fn rule_8_a_wait_does_not_end_because_its_candidate_has_yet_to_hear_of_it() {
+    let (mut cluster, x) = waiting_without_the_holder();
+
+    forget(cluster.crash([A]), [A], &[NoteKind::Wait]);
+    cluster.lose(Messages::of("testimony").to([A]));
+    cluster.nominate(A).start([A]).run_for(seconds(10));
+    cluster.clear_rules_for("testimony").run_for(seconds(30));
+    cluster.assert_waits(WaitKind::Log);
+    cluster.heal().start([E]).run_for(seconds(20));
+    cluster.end_wait(WaitKind::Log).assert_holds(x);
+}
+
+#[test]
+fn rule_8_a_wait_does_not_end_because_the_last_holder_is_slow() {
+    let (mut cluster, x) = with_three_old_disks();
+    cluster.start(ALL).assert_waits(WaitKind::Log);
+
+    cluster.lose(Messages::of("blocks").from([E]));
+    cluster
+        .nominate(A)
+        .reboot([A, B, C, D, F])
+        .run_for(seconds(120));
+    assert_eq!(cluster.leader(), None);
+    cluster.heal().run_for(seconds(60));
+    cluster.end_wait(WaitKind::Log).assert_holds(x);
+}
+
+#[test]
+fn rule_8_a_wait_does_not_end_because_every_replica_restarts() {
+    let (mut cluster, x) = waiting_without_the_holder();
+
+    cluster.reboot([A, B, C, D, F]).run_for(seconds(20));
+    assert_eq!(cluster.leader(), None);
+    cluster.assert_waits(WaitKind::Log);
+    cluster.start([E]).run_for(seconds(20));
+    cluster.end_wait(WaitKind::Log).assert_holds(x);
+    cluster.assert_converges().crash(ALL);
+    cluster.start([A, B, C, D]).assert_serves();
 }
 
 #[test]
