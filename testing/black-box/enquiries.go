@@ -257,8 +257,14 @@ func (r *Replay) checkFeeds() {
 		first, _ := slices.BinarySearch(feed, request.AfterPosition+1)
 		end, _ := slices.BinarySearch(feed, request.LastPosition+1)
 		want := slices.DeleteFunc(slices.Clone(feed[first:end]), func(position uint64) bool { return !inTimes(position) })
+		isOthersRefusal := func(entry *api.Entry) bool {
+			return entry.GetAccount() != nil && entry.Outcome != accepted && entry.SenderBank != request.Bank
+		}
+		if slices.ContainsFunc(entries, isOthersRefusal) && !r.predatesPrivacy(call) {
+			r.Break(Ordered, "%v, the feed of %v, has an account that another sender failed to open", call, request)
+		}
 		entries = slices.DeleteFunc(entries, func(entry *api.Entry) bool { return entry.GetAccount() != nil })
-		if r.Count("entries in banks' feeds", len(entries)); !r.areShown(request.Bank, entries, want) {
+		if r.Count("entries in banks' feeds", len(entries)); !r.areShown(call, request.Bank, entries, want) {
 			r.Break(Ordered, "%v is not the feed of %v: it has %d transfers, and the log has %d", call, request, len(entries), len(want))
 		}
 	}

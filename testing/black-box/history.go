@@ -130,6 +130,24 @@ func shown(call *Call) uint64 {
 	return 0
 }
 
+// statusesAround returns the last status that a call's replica gave before the call, and the first that it was asked for
+// after it. Either may be nil.
+func (h *History) statusesAround(call *Call) (before, after *api.GetStatusResponse) {
+	next := sort.Search(len(h.statuses), func(i int) bool { return h.statuses[i].Done >= call.Sent })
+	for _, s := range slices.Backward(h.statuses[:next]) {
+		if s.Call.Replica == call.Replica {
+			before = s.GetStatusResponse
+			break
+		}
+	}
+	for _, s := range h.statuses[next:] {
+		if s.Call.Replica == call.Replica && s.Sent > call.Done {
+			return before, s.GetStatusResponse
+		}
+	}
+	return before, nil
+}
+
 // End is the highest position that any call showed.
 func (h *History) End() uint64 {
 	if len(h.observations) == 0 {

@@ -13,7 +13,7 @@ network_faults=${NETWORK-isolate deafen mute link shun muffle choke blur}
 first_faults=${FIRST:-} reserve_mib=${RESERVE_MIB:-512}
 store_faults=${ARCHIVE:+${STORE-hang unmount empty rot}}
 home=$(mktemp -d -t blackbox.XXXXXX)
-export MENDLOG BLACKBOX=${BLACKBOX:-$here/blackbox} MENDLOG_CLUSTER=blackbox MENDLOG_PEERS MENDLOG_RESERVE=${reserve_mib}MiB
+export MENDLOG BLACKBOX=${BLACKBOX:-$here/blackbox} MENDLOG_CLUSTER=blackbox MENDLOG_PEERS MENDLOG_RESERVE=${reserve_mib}MiB STOPS=$home/faults
 [ -z "${PREVIOUS:-}" ] || export RELEASES=$home/releases
 [ -x "$BLACKBOX" ] || { echo "error: run \`go build\` in $here first" >&2 && exit 2; }
 [[ $machine_faults != *skew* ]] || skewed=--skewed-clocks
@@ -137,6 +137,7 @@ harm_stores() {
         [[ ! $kind =~ empty|rot ]] || who=$lossy_store
         echo "$(date -u +%T.%3N) fault: $kind of store $who, $time s"
         [[ $who != *$sound_store* ]] || each "$all" tell offline
+        [[ $kind =~ empty|rot ]] && touch "$home/spoiled" || tell 0 unanswered
         case $kind in
         hang) each "$who" stall "$time" ;;
         unmount) each "$who" unmount "$time" ;;
@@ -144,9 +145,38 @@ harm_stores() {
         rot) "$BLACKBOX" damage --data "$home/disk-$who/store" --sectors 20 >/dev/null || true ;;
         *) false ;;
         esac || echo "error: that fault could not be made" | tee -a "$home/errors"
+        [[ $kind =~ empty|rot ]] || tell 0 answered
         [[ $who != *$sound_store* ]] || each "$all" tell online
         sleep $((5 + RANDOM % 15))
     done
+}
+
+# Prints the command that each waiting replica's status names.
+awaited() { "$MENDLOG" status --addresses "$addresses" --deadline 500ms --json 2>/dev/null | sed -n 's/.*"command":"mendlog \([^"]*\)".*/\1/p' | tr -d "'"; }
+
+decide() { echo "$(date -u +%T.%3N) operator: $*" && "$MENDLOG" "$@" --addresses "$addresses" --deadline 2s; }
+
+# The operator, who waives the store that has lost data if a start waits for it. No other wait is ended, or excused.
+attend() {
+    local step
+    while sleep 0.5 && ((SECONDS < end + 20)); do
+        [ -e "$home/spoiled" ] && [ ! -e "$home/blind" ] && step=$(awaited | grep -E "^waive-store .*(disk-|//)$lossy_store[/?]" | sed -n 1p) || continue
+        tell 0 unanswered
+        decide $step >/dev/null 2>&1
+        tell 0 answered
+    done
+}
+
+# All six lose power, and start twice while a store is hidden. They must serve nothing until the operator waives it.
+blind() {
+    local store=$home/disk-$lossy_store/store step
+    touch "$home/blind" && each "$all" tell struck && each "$all" cut_power && mount -t tmpfs -o ro none "$store" || return
+    tell 0 unanswered && each "$all" tell barred
+    each "$all" act start && sleep 4 && each "$all" act kill && each "$all" act start && sleep 4
+    for _ in {1..40}; do step=$(awaited | grep -E "^waive-store .*(disk-|//)$lossy_store[/?]" | sed -n 1p) && break || sleep 0.5; done
+    each "$all" tell admitted && tell 0 answered && each "$all" tell spared
+    [ -n "$step" ] && decide $step && sleep 12
+    umount --lazy "$store" && rm "$home/blind" && [ -n "$step" ]
 }
 
 # Starts the replicas that a restore has superseded. The first time, no client can reach them, and each must learn of
@@ -167,13 +197,13 @@ revive() {
 # restore "0 2 5" [COMMAND]: cuts the power of all six, and restores the ledger from the archive and those replicas'
 # disks. It runs the command before it starts the new cluster.
 restore() {
-    local replica incarnation salvage=()
+    local replica token salvage=()
     each "$all" cut_power
     for replica in $all; do mv "$home/disk-$replica"/{data,lost}; done
     for replica in $1; do salvage+=("$home/disk-$replica/lost"); done
     restore_one() { "$MENDLOG" restore --replica "$1" --replicas 6 --data "$home/disk-$1/data" --salvage "${salvage[@]}" "${@:2}" </dev/null; }
-    incarnation=$(restore_one 0 2>&1 | tee -a "$home/restores" | awk '/New incarnation/ { print $3 }')
-    { restore_one 0 --confirm "$incarnation" && each "1 2 3 4 5" restore_one --confirm "$incarnation"; } >>"$home/restores" 2>&1 &&
+    token=$(restore_one 0 2>&1 | tee -a "$home/restores" | awk '/^TOKEN/ { print $2 }')
+    { restore_one 0 --confirm "$token" && each "1 2 3 4 5" restore_one --confirm "$token"; } >>"$home/restores" 2>&1 &&
         ${2:-true} && rm -rf "$home"/disk-?/lost && each "$all" act start && sleep 1 && "$MENDLOG" open --addresses "$addresses" --deadline 60s
 }
 
@@ -227,12 +257,12 @@ astray() {
 # Copies the cluster and its archive, and soon stops it. The copy runs elsewhere, until it has a later view and has pruned
 # more than the real cluster has written. Then all six restart, one of them on its disk from the copy.
 fork() {
-    local staging=$home/staging replica
+    local staging=$home/staging replica store
     mkdir "$staging" && each "$all" tell struck && each "$all" act freeze || return
     for replica in $all; do cp -a "$home/disk-$replica/data" "$staging/$replica"; done
-    [ -z "${ARCHIVE:-}" ] || cp -a "$home/disk-$sound_store/store" "$staging/store"
+    [ -z "${ARCHIVE:-}" ] || for store in a b; do cp -a "$home/disk-$store/store" "$staging/store-$store"; done
     each "$all" act thaw && sleep 2 && each "$all" act kill
-    unshare --net "$here/staging.sh" "$staging" && cp -a "$staging/$1" "$home/disk-$1/forked" && rm -rf "$staging" || return
+    unshare --net --mount "$here/staging.sh" "$staging" && cp -a "$staging/$1" "$home/disk-$1/forked" && rm -rf "$staging" || return
     directory=forked MAY_EXIT=1 act "$1" start
     each "$(all_but "$1")" act start && each "$(all_but "$1")" tell spared
     sleep 15
@@ -309,13 +339,13 @@ fault() {
     old) who=$(((seed + 3) % 6)) ;;
     damage | restore | revive) who=$all ;;
     astray | fork) who=$(backups 1) ;;
-    zeroed | misdirected | brim | crowd | relay | mend) who=$all ;;
+    zeroed | misdirected | brim | crowd | relay | mend | blind) who=$all ;;
     mislead) who=$misled ;;
     shun | strand) who=$(shuf -n 2 -e $(all_but "$misled") | xargs) ;;
     esac
     local struck=$who
     # These last longer, and each says for itself whom it strikes and when.
-    local staged='astray|fork|zeroed|misdirected|brim|crowd|relay|mend'
+    local staged='astray|fork|zeroed|misdirected|brim|crowd|relay|mend|blind'
     [[ ! $kind =~ skew|mislead|damage|fill|$staged ]] || struck=
     [[ ! $kind =~ $staged ]] || await_spare
     others=$(all_but "$who")
@@ -342,7 +372,7 @@ fault() {
     revive) restore "$(shuf -n 3 -e $all)" revive ;;
     astray | fork) "$kind" "$who" ;;
     zeroed | misdirected) mangle "$kind" && await_spare ;;
-    brim | crowd | relay | mend) "$kind" ;;
+    brim | crowd | relay | mend | blind) "$kind" ;;
     fill) each "$who" tell full && each "$who" act fill && sleep "$time" && each "$who" act make-room && each "$who" tell roomy ;;
     wipe) act "$who" wipe && act "$who" start ;;
     old) act "$who" copy && sleep "$time" && act "$who" put-back && act "$who" start ;;
@@ -444,7 +474,7 @@ if [ -n "${ARCHIVE:-}" ]; then
 fi
 as_banks=()
 if [ -n "${TLS:-}" ]; then
-    "$MENDLOG" certs --dir "$home/certs" --cluster blackbox --replicas 6 --hosts "${addresses//:7400/}" --banks 1-3 >/dev/null || exit 2
+    "$MENDLOG" certs --dir "$home/certs" --cluster blackbox --replicas 6 --hosts "${addresses//:7400/}" --banks 1-5 >/dev/null || exit 2
     export MENDLOG_TLS_CA=$home/certs/ca.pem MENDLOG_TLS_CERT=$home/certs/operator.pem MENDLOG_TLS_KEY=$home/certs/operator.key
     as_banks=(--bank-certs "$home/certs")
 fi
@@ -479,6 +509,7 @@ random_end=$((end - 20 * $(wc -w <<<"${LAST:-}")))
 [[ ${LAST:-} = *mend* ]] && others_end=$random_end || others_end=$end
 end=$others_end harm_stores $store_faults &
 work+=($!)
+attend &
 if [ -n "${IN_TURN:-}" ]; then
     in_turn $machine_faults $network_faults
 else

@@ -38,7 +38,7 @@ type Load struct {
 	sent             Sample[string]
 	operators, banks Samples
 	closedCycles     atomic.Uint64
-	hasRanges        atomic.Bool // whether a status has shown that the ledger takes ranges of account numbers
+	level            atomic.Uint32 // the last that a serving replica has shown
 	trees            SeenTrees
 }
 
@@ -103,6 +103,9 @@ func (l *Load) Run(cluster *Cluster) error {
 	if l.Controls {
 		clients.Go(l.newWriter().applyControls)
 		clients.Go(l.newWriter().holdAcrossCycles)
+		if l.denied != nil {
+			clients.Go(l.newWriter().denyAndAllow)
+		}
 	}
 	clients.Go(l.follow)
 	for replica := range l.replicas {
@@ -119,7 +122,7 @@ func (l *Load) Run(cluster *Cluster) error {
 				for ; !written.Load(); time.Sleep(probeGap) {
 					status := new(api.GetStatusResponse)
 					if l.Ask(Call{Method: GetStatus, Replica: replica, Caller: caller}, callLimit, &api.GetStatusRequest{}, status) && serves(status) {
-						l.hasRanges.Store(status.Level >= safeguardsLevel)
+						l.level.Store(status.Level)
 					}
 				}
 			})

@@ -40,12 +40,12 @@ primary() {
 
 if [ -n "${ARCHIVE:-}" ]; then
     mkdir "$home/archive"
-    export MENDLOG_ARCHIVE=file://$home/archive MENDLOG_KEEP=0s MENDLOG_GEOMETRY=tiny MENDLOG_ID_WINDOW=10s,1000
+    export MENDLOG_ARCHIVE=file://$home/archive MENDLOG_PRUNE_WITH_ONE_STORE=true MENDLOG_KEEP=0s MENDLOG_GEOMETRY=tiny MENDLOG_ID_WINDOW=10s,1000
 fi
 
 as_banks=()
 if [ -n "${TLS:-}" ]; then
-    "$MENDLOG" certs --dir "$home/certs" --cluster blackbox --replicas 6 --hosts 127.0.0.1 --banks 1-3 >/dev/null
+    "$MENDLOG" certs --dir "$home/certs" --cluster blackbox --replicas 6 --hosts 127.0.0.1 --banks 1-5 >/dev/null
     export MENDLOG_TLS_CA=$home/certs/ca.pem MENDLOG_TLS_CERT=$home/certs/operator.pem MENDLOG_TLS_KEY=$home/certs/operator.key
     as_banks=(--bank-certs "$home/certs")
 fi

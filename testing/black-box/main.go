@@ -74,7 +74,7 @@ func recordCommand(flags *flag.FlagSet) func() error {
 	flags.IntVar(&load.Accounts, "accounts", 5_000, "accounts that they share")
 	flags.BoolVar(&load.Controls, "controls", true, "freeze, suspend and cap banks 1 to 4, and close cycles; give other traffic other banks")
 	flags.BoolVar(&load.Abandons, "abandon", true, "keep starting searches of all history, and hang up on them")
-	bankCerts := flags.String("bank-certs", "", "a directory with the certificates of banks 1 to 3, to call as them too")
+	bankCerts := flags.String("bank-certs", "", "a directory with the certificates of banks 1 to 5, to call as them too")
 	return func() (err error) {
 		cluster, err := dial()
 		if err != nil {

@@ -119,6 +119,7 @@ type Model struct {
 	undo     []func() // rolls back the chain in progress
 	total    uint64   // what the chain in progress has moved or held, if a bank sent it
 
+	latePosts   int
 	kept        map[SentID]bool // the IDs that are owned for good
 	ownsNothing map[uint64]bool // the positions of transfers that were refused at the limit of undated IDs
 }
@@ -235,7 +236,11 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 		if closed == nil && !isExpiry(entry) && own != nil && !isLate(own) {
 			return api.Outcome_OUTCOME_HOLD_MISMATCH
 		}
-		if closed == nil || isLate(closed) || isExpiry(entry) && entry.Time < deadlineOf(closed) && !m.IsReleased(t.DebitAccount) {
+		if closed != nil && isLate(closed) {
+			m.latePosts++
+			return api.Outcome_OUTCOME_HOLD_NOT_OPEN
+		}
+		if closed == nil || isExpiry(entry) && entry.Time < deadlineOf(closed) && !m.IsReleased(t.DebitAccount) {
 			return api.Outcome_OUTCOME_HOLD_NOT_OPEN
 		}
 		hold := closed.GetTransfer()

@@ -63,8 +63,13 @@ func (b *Writer) applyControls() {
 		for range 1 + rand.IntN(3) {
 			request.Controls = append(request.Controls, b.control()...)
 		}
-		if b.hasRanges.Load() && oneIn(2) {
+		if b.level.Load() >= safeguardsLevel && oneIn(2) {
 			request.Controls = append(request.Controls, b.accountRange())
+		}
+		if b.level.Load() >= finalityLevel && oneIn(10) {
+			bank := 1 + rand.Uint32N(memberBanks)
+			change := &api.SetLimit{Bank: &bank, Limit: api.Limit_LIMIT_UNDATED_IDS, Value: sometimes(rand.Uint64N(5_000))}
+			request.Controls = append(request.Controls, &api.Control{Kind: &api.Control_SetLimit{SetLimit: change}})
 		}
 		sent = append(sent, request)
 		answer := b.sendUntilAnswered(Call{Method: ApplyControls, Name: name}, request)

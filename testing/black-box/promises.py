@@ -20,19 +20,20 @@ HERE = Path(__file__).resolve().parent
 # For each verdict, the rows that it is evidence for in any run under load.
 ALWAYS = {
     "durable": "P1 P7 P8 P11 P35 P142",
-    "ordered": "P2 P10 P11 P12 P35 P70 P78 P79 P128",
+    "ordered": "P2 P10 P11 P12 P35 P70 P78 P79 P128 P151",
     "linearizable": "P2 P10",
     "once": "P3 P15",
     "convergent": "P5 P28",
-    "rules": "P8 P20 P63 P64 P65 P69 P77 P133",
+    "rules": "P8 P20 P63 P64 P65 P69 P77 P133 P150",
     "expiry": "P62",
     "answered": "P49 P50",
     "losses": "P22",
     "receipts": "P79 P104 P105",
     "levels": "P143",
+    "denied": "P158",
 }
 IN_LAB = {"serving": "P47", "reading": "P47", "verified": "P25 P29 P33", "caps": "P67", "rules": "P66 P68 P80"}
-WITH_ARCHIVE = {"once": "P13 P16 P17 P18 P144", "history": "P13 P89", "archived": "P90 P96"}
+WITH_ARCHIVE = {"once": "P13 P16 P17 P18 P144 P147", "rules": "P148", "history": "P13 P89", "archived": "P90 P96"}
 IN_REAL_TIME = {"expiry": "P57 P58 P61 P66"}
 
 
@@ -95,7 +96,8 @@ def runs(new, old, rate):
     limits = dict(TLS=1, ARCHIVE=1, RATE=rate)
     upgrade = dict(TLS=1, ARCHIVE=1, GEOMETRY="tiny", FAULTS=1, RATE=rate, DURATION=120)
     upgraded = {
-        "durable": "P108",
+        "durable": "P108 P166",
+        "receipts": "P166",
         "rules": "P108",
         "caps": "P67",
         "levels": "P109",
@@ -148,8 +150,9 @@ def runs(new, old, rate):
             "lab-restore",
             WITH_ARCHIVE,
             IN_REAL_TIME,
-            {"durable": "P98 P101", "stopped": "P101"},
-            FIRST="revive",
+            {"durable": "P98 P101", "stopped": "P101", "waits": "P152 P154"},
+            DURATION=150,
+            FIRST="revive blind",
             MACHINE="power kill freeze",
             LAST="restore",
         ),
@@ -159,7 +162,7 @@ def runs(new, old, rate):
             script,
             "room aftermath machines archive searches starts inputs hangs restore growth disks banks outage tools clocks ports".split(),
         ),
-        *map(script, "followers monitoring recovery recipe retries sizes".split()),
+        *map(script, "finality waits followers monitoring recovery recipe retries sizes".split()),
         *(script(name, is_alone=True) for name in ("hostile", "figures", "readme")),
     ]
 

@@ -96,6 +96,11 @@ func (l *Load) readOnce(replica int) {
 		request.Since, request.Until = proto.Uint64(uint64(since)), proto.Uint64(uint64(since+rand.Int64N(int64(longestSearch))))
 		call.Method = GetTransfers
 		l.Ask(call, callLimit, request, new(api.GetTransfersResponse))
+	case draw < 120 && l.level.Load() >= finalityLevel:
+		request := l.search(3)
+		request.OwnOnly, request.IncludeKept = true, true
+		call.Method = GetTransfers
+		l.Ask(call, callLimit, request, new(api.GetTransfersResponse))
 	case draw < 300:
 		request := &api.GetTransfersRequest{Ids: []string{newID()}}
 		for i, first := 0, rand.IntN(len(l.recent)); i < 8; i++ {

@@ -26,7 +26,7 @@ const (
 
 var changeKinds = []string{
 	"struck", "spared", "behind", "clock", "full", "roomy", "offline", "online", "lost", "found", "severed", "joined",
-	"emptied", "lacking", "legacy", "current",
+	"emptied", "lacking", "legacy", "current", "starting", "unanswered", "answered", "barred", "admitted",
 }
 
 // A Change is one line of the file given to --faults. README.md lists the kinds.
@@ -63,10 +63,13 @@ var catchUps = map[string]struct {
 	end      string
 	hasEnded func(*api.GetStatusResponse) bool
 }{
-	"behind":  {"spared", serves},
-	"emptied": {"refilled", serves},
-	"lacking": {"whole", func(s *api.GetStatusResponse) bool { return serves(s) && s.DamagedBlocks == 0 && s.MissingBlocks == 0 }},
+	"behind":   {"spared", serves},
+	"starting": {"started", isPastStart},
+	"emptied":  {"refilled", serves},
+	"lacking":  {"whole", func(s *api.GetStatusResponse) bool { return serves(s) && s.DamagedBlocks == 0 && s.MissingBlocks == 0 }},
 }
+
+func isPastStart(s *api.GetStatusResponse) bool { return serves(s) && s.Wait == nil && s.Trouble == "" }
 
 // withCatchingUp adds the end of each fault that lasts until its replica reports that it has caught up.
 func (f Faults) withCatchingUp(h *History) Faults {
@@ -97,6 +100,8 @@ type ReplicaState struct {
 	severed    int  // cuts in its link from a replica that is struck, which excuse some single calls and no pause
 	emptied    int  // it has lost its superblock, so it does not count among the four
 	lacking    int  // it may lack acknowledged entries, so it counts only beside a replica that does not
+	starting   int  // it has stopped, and has not served since
+	unanswered int  // faults that keep some store from answering it
 	isLegacy   bool // it runs 2245b39e
 	clockError time.Duration
 }
@@ -136,6 +141,14 @@ func (s ClusterState) apply(change Change) {
 		replica.lacking++
 	case "whole":
 		replica.lacking--
+	case "starting":
+		replica.starting++
+	case "started":
+		replica.starting--
+	case "unanswered":
+		replica.unanswered++
+	case "answered":
+		replica.unanswered--
 	case "legacy", "current":
 		replica.isLegacy = change.kind == "legacy"
 	case "clock":
@@ -162,7 +175,7 @@ func (s ClusterState) lacksEntries() bool {
 
 // hasMajority reports whether four fit replicas are not empty, and can reach every acknowledged entry.
 func (s ClusterState) hasMajority(isFit func(ReplicaState) bool) bool {
-	return s.count(func(r ReplicaState) bool { return isFit(r) && r.emptied == 0 }) >= s.majority() && !s.lacksEntries()
+	return s.count(func(r ReplicaState) bool { return isFit(r) && r.emptied == 0 }) >= s.majority() && !s.lacksEntries() && !s.awaitsStore()
 }
 
 // mustWrite reports whether the guarantees require writes to be served.

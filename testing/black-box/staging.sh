@@ -1,12 +1,13 @@
 #!/usr/bin/env bash
-# staging.sh DIR: runs the copies of six replicas' directories in DIR/0 to DIR/5, with the archive in DIR/store, as a
-# staging cluster. It leaves them with a later view and a much longer log. lab.sh runs it in an empty network namespace.
+# staging.sh DIR: runs the copies of six replicas' directories in DIR/0 to DIR/5, with the stores in DIR/store-a and -b, as a
+# staging cluster. It leaves them with a later view and a much longer log. lab.sh runs it with an empty network and mounts of its own.
 set -uo pipefail
 home=$1
 ip link set lo up
 unset MENDLOG_TLS_CA MENDLOG_TLS_CERT MENDLOG_TLS_KEY
 export MENDLOG_PEERS=$(seq -s, -f 127.0.0.1:%g 7500 7505) MENDLOG_ADDRESSES=$(seq -s, -f 127.0.0.1:%g 7400 7405)
-[ -z "${MENDLOG_ARCHIVE:-}" ] || MENDLOG_ARCHIVE=file://$home/store
+# The log records the stores, so their copies must appear at the same paths.
+for store in ${MENDLOG_ARCHIVE:+a b}; do mount --bind "$home/store-$store" "$home/../disk-$store/store" || exit; done
 trap 'kill -KILL $(jobs -p) 2>/dev/null' EXIT
 
 start() {

@@ -308,6 +308,12 @@ func (e *Evidence) checkMutations() error {
 	if slices.ContainsFunc(e.calls, func(call *Call) bool { return call.Method == GetReceipt && call.ok() }) {
 		mutations = slices.Concat(mutations, receiptMutations)
 	}
+	if slices.ContainsFunc(e.log, recordsStore) {
+		mutations = slices.Concat(mutations, finalityMutations)
+	}
+	if slices.ContainsFunc(e.log, denies) {
+		mutations = slices.Concat(mutations, denialMutations)
+	}
 	if slices.ContainsFunc(e.log, raisesLevel) {
 		mutations = slices.Concat(mutations, upgradeMutations)
 	}

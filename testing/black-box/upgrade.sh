@@ -16,13 +16,13 @@ all=(0 1 2 3 4 5)
 list() { seq -s, -f 127.0.0.1:%g "$1" $(($1 + 5)); }
 export MENDLOG_ADDRESSES=$(list "$port") MENDLOG_PEERS=$(list $((port + 10)))
 if [ -n "${ARCHIVE:-}" ]; then
-    mkdir "$home/archive"
-    export MENDLOG_ARCHIVE=file://$home/archive MENDLOG_KEEP=0s MENDLOG_GEOMETRY=${GEOMETRY:-small} MENDLOG_ID_WINDOW=10s,1000
+    mkdir "$home"/store-{a,b}
+    export MENDLOG_ARCHIVE=file://$home/store-a,file://$home/store-b MENDLOG_KEEP=0s MENDLOG_GEOMETRY=${GEOMETRY:-small} MENDLOG_ID_WINDOW=10s,1000
 fi
 
 as_banks=() security=(--insecure)
 if [ -n "${TLS:-}" ]; then
-    "$old" certs --dir "$home/certs" --cluster blackbox --replicas 6 --hosts 127.0.0.1 --banks 1-3 >/dev/null
+    "$old" certs --dir "$home/certs" --cluster blackbox --replicas 6 --hosts 127.0.0.1 --banks 1-5 >/dev/null
     export MENDLOG_TLS_CA=$home/certs/ca.pem MENDLOG_TLS_CERT=$home/certs/operator.pem MENDLOG_TLS_KEY=$home/certs/operator.key
     as_banks=(--bank-certs "$home/certs") security=(--tls-cert "$home/certs/replica-0.pem" --tls-key "$home/certs/replica-0.key")
 fi

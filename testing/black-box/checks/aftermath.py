@@ -75,7 +75,7 @@ def recover():
     for i in (0, 2, 4):
         shutil.rmtree(c.data[i])
         os.mkdir(c.data[i])
-    r = ["recover", "--data", *c.data, "--replica", "0,1,2,3,4,5"]
+    r = ["recover", "--data", *c.data, "--replica", "0,1,2,3,4,5", "--gone", "0,2,4"]
     assert (x := c.cli(*r, "--confirm", re.search(r"--confirm (\w+)", c.cli(*r)[1])[1]))[0] == 0, x
     c.start(*ALL)
     c.cli("status", "--wait", "40s")
@@ -86,7 +86,7 @@ def restore():
     c.kill(*ALL)
     [shutil.rmtree(d) for d in c.data]
     r = ["restore", *A, "--data", *c.data]
-    assert (x := c.cli(*r, "--confirm", c.cli(*r)[1].split("New incarnation")[1].split()[0]))[0] == 0, x
+    assert (x := c.cli(*r, "--confirm", c.cli(*r)[1].split("TOKEN:")[1].split()[0]))[0] == 0, x
     c.start(*ALL)
     c.cli("open", "--deadline", "30s")
     c.cli("status", "--wait", "40s")

@@ -137,11 +137,12 @@ try:
         d = Cluster(name, flags=["--archive", url], geometry="tiny")
         t = time.time()
         try:
-            d.found()
+            # A frozen file system still answers reads, and a new ledger's store may be empty.
+            d.found(waive=name == "s3")
             ok = True
         except SystemExit:
             ok = False
-        check("P91", f"a {name} store that hangs keeps no replica from starting ({time.time() - t:.1f} s)", ok)
+        check("P91 P152", f"a {name} store that hangs keeps no replica from starting ({time.time() - t:.1f} s)", ok)
         t = time.time()
         d.process[0].terminate()
         check(

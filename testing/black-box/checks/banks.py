@@ -149,7 +149,7 @@ c.kill(0, how=signal.SIGTERM)
 c.start(0)
 c.await_spare()
 check(
-    "P135",
+    "P159",
     "with TLS, a receipt key is kept, and not in the data directory",
     c.cli("receipt", "keys")[1] == keys and not os.path.exists(f"{c.data[0]}/receipt-key"),
 )
@@ -177,6 +177,12 @@ check(
 )
 codes = [drill.cli("receipt", "keys", *more)[0] for more in ([], ["--cluster-of-one"])]
 check("P134", "a replica that says it is alone is believed only with --cluster-of-one", codes[0] and not codes[1], codes)
+own_key = drill.status(0)["receiptKey"]
+drill.kill(0, how=signal.SIGTERM)
+flip(f"{drill.data[0]}/receipt-key", 20)
+drill.start(0)
+key = until(lambda: drill.status(0).get("receiptKey"), 20)
+check("P135", "a damaged copy of a receipt key does not change the key", key == own_key, key)
 code, text = c.cli("restore", *archive, "--yes", "--to-time", printed, "--data", *(f"{HOME}/new/{i}" for i in ALL))
 time.sleep(5)
 check("P118", "--yes does not stop a running cluster", code != 0 and len(c.live()) == 6, text)

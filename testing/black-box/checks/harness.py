@@ -9,6 +9,7 @@ import json
 import os
 import random
 import re
+import shlex
 import shutil
 import signal
 import ssl
@@ -22,6 +23,7 @@ import uuid
 MENDLOG = os.path.abspath(os.environ.get("MENDLOG", "target/release/mendlog"))
 HOME = tempfile.mkdtemp(prefix="mendlog-check.")
 ENV = {k: v for k, v in os.environ.items() if not k.startswith("MENDLOG_")}
+FEW_STORES = {"MENDLOG_ALLOW_NO_ARCHIVE": "true", "MENDLOG_PRUNE_WITH_ONE_STORE": "true"}
 CHILDREN, MOUNTS, ALL = [], [], range(6)
 
 
@@ -153,7 +155,7 @@ class Cluster:
                         *self.flags,
                         *more,
                     ],
-                    env={**ENV, "MENDLOG_ALLOW_NO_ARCHIVE": "true", **self.env.get(i, {})},
+                    env={**ENV, **FEW_STORES, **self.env.get(i, {})},
                     stdout=log,
                     stderr=log,
                 )
@@ -165,11 +167,13 @@ class Cluster:
         for i in replicas if how in (signal.SIGKILL, signal.SIGTERM) else ():
             self.process[i].wait()
 
-    def found(self):
+    def found(self, waive=False):
         """Founds the cluster, and opens accounts 1 to 3 of banks 1 to 3."""
         for i in range(self.n):
             self.format(i)
         self.start(*range(self.n))
+        if waive:
+            self.waive_store()
         code, text = self.cli("status", "--wait", "40s")
         accounts = [{"id": i, "bank": i, "currency": "GBP", "overdraftLimit": 10**15} for i in (1, 2, 3)]
         if code or "code" in self.write(request(accounts, "accounts"), "CreateAccounts"):
@@ -179,12 +183,27 @@ class Cluster:
     def await_spare(self):
         return self.cli("status", "--wait", "40s")[0] == 0
 
+    def await_wait(self):
+        """Returns the wait that some replica's status shows, or an empty one."""
+        waits = lambda: [it for i in self.live() if (it := self.status(i).get("wait", {})).get("command")]
+        return (until(waits, 20) or [{}])[0]
+
+    def end_wait(self, who="operator"):
+        wait = self.await_wait()
+        return self.cli(*shlex.split(wait["command"])[1:], who=who) if wait else (1, "no replica waits")
+
+    def waive_store(self):
+        """Checks that the start waits for a store, and takes the operator's step."""
+        wait, answer = self.await_wait(), self.call(0, "GetAccounts", {"ids": [1]})
+        is_waiting = wait.get("kind") == "store" and answer.get("code") == "unavailable"
+        check("P152", "the start waits for its store until that is waived", is_waiting and not self.end_wait()[0], wait)
+
     def restore(self, *arguments):
         """Plans a restore to this cluster's directories, and confirms it."""
         command = ["restore", *arguments, "--data", *self.data]
         plan = self.cli(*command)[1]
-        incarnation = re.search(r"New incarnation +(\d+)", plan) or set_up_failed(plan)
-        code, text = self.cli(*command, "--confirm", incarnation[1])
+        token = re.search(r"TOKEN: (\w+)", plan) or set_up_failed(plan)
+        code, text = self.cli(*command, "--confirm", token[1])
         if code:
             set_up_failed(text)
 

@@ -154,7 +154,7 @@ for name, target in (("full", "/dev/full"), ("a pipe that nobody reads", None)):
 # web pages, secrets
 f = Cluster("f", n=1, flags=["--archive", "s3://b?endpoint=http://127.81.0.1:1"])
 ENV.update(AWS_ACCESS_KEY_ID="AKIASEEN", AWS_SECRET_ACCESS_KEY="SECRETSEEN")
-f.found()
+f.found(waive=True)
 time.sleep(3)
 for ct in ("application/json", "text/plain"):
     k = f.connect(0)

@@ -57,14 +57,14 @@ def restore(name, *more, n=6):
     d = Cluster(name, n=n, geometry="tiny", flags=[] if "--rehearsal" in more else c.flags)
     args = ["restore", "--archive", s.url, "--replicas", n, "--data", *d.data, *more]
     code, text = d.cli(*args)
-    inc = re.search(r"New incarnation +(\d+)", text)
-    assert inc, text
+    token = re.search(r"TOKEN: (\w+)", text)
+    assert token, text
     for wait in (0.02, 0.1, 0.2):
         try:
-            d.cli(*args, "--confirm", inc[1], timeout=wait)
+            d.cli(*args, "--confirm", token[1], timeout=wait)
         except subprocess.TimeoutExpired:
             pass
-    code, text = d.cli(*args, "--confirm", inc[1])
+    code, text = d.cli(*args, "--confirm", token[1])
     assert code == 0, text
     d.start(*range(n))
     w = d.cli("status", "--wait", "8s")

@@ -16,7 +16,8 @@ acked = []
 
 def load(n, seconds=20):
     for _ in range(n):
-        r = request([transfer() for _ in range(10000)])
+        # An undated ID is kept for good, and a million of those would take half of each disk.
+        r = request([transfer(createdAt=time.time_ns()) for _ in range(10000)])
         a = c.write(r, seconds=seconds)
         if "code" in a:
             return a
@@ -82,6 +83,8 @@ check(
 )
 v = c.cli("archive", "verify", "--archive", "file://" + B, "--replay")
 check("P93 P120", "once it shows no lag, it has everything", v[0] == 0, v[1][-600:])
+code, text = c.cli("archive", "drop", s.url)
+check("P165", "the first store is dropped, since the second is whole", code == 0, text)
 roll(["--archive", "file://" + B])
 check("P93", "nothing lost with the first store removed", not (l := missing(c, acked[::10])), l)
 finish()
