@@ -283,13 +283,14 @@ fn the_kind_of_io_can_be_chosen_and_a_fallback_is_logged() {
             .assert_fails(1, "io_uring is unavailable");
 
         cluster.start([0]).settle().await;
-        assert!(
-            cluster
-                .log(0)
-                .contains("thread, since io_uring is unavailable"),
-            "{}",
-            cluster.log(0)
-        );
+        // The replica may answer before it has logged that it has started.
+        crate::cluster::eventually(async || {
+            let log = cluster.log(0);
+            log.contains("thread, since io_uring is unavailable")
+                .then_some(())
+                .ok_or(log)
+        })
+        .await;
     });
     VolatileStorage::run(|storage| {
         let mut cluster = Cluster::formatted(1);
