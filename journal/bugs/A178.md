@@ -12,7 +12,7 @@ It is not [A149](A149.md), since the peers rightly knew the replica at the new a
 
 **Fix.** None was tried. It was found after the code was frozen. A note could be tied to one life of its disk, so that one from before a rebuild counts as damaged. That must not let a copy's disk pass for a real one.
 
-**Test.** `known_bug_a178_a_rebuilt_last_holder_is_trusted_although_its_note_is_rolled_back`, which is A95's test with a rebuild added, and `known_bug_a178_four_serve_beside_a_note_from_before_a_rebuild`, which is the seed.
+**Test.** `known_bug_a178_a_rebuilt_last_holder_is_trusted_although_its_note_is_rolled_back`, which is A95's test with a rebuild added. The seed is no longer kept, since the simulated operator ends such a wait.
 `rule_17_deleting_a_note_from_before_a_rebuild_ends_the_wait` shows that the status's advice works in the first case, and that the payment is kept. Random runs do not avoid this bug.
 
 **Cost.** None.

@@ -25,7 +25,7 @@ So it does if three of the copy's disks start with one real one: they look like 
 
 **Test.** `rule_17_a_copy_that_extends_an_idle_clusters_log_does_not_win_a_cold_start`,
 `rule_17_three_old_disks_are_survived_whenever_the_addresses_change` and the others in `environments.rs`,
-`known_bug_a30_a_copy_at_the_same_addresses_does_not_win_a_cold_start`
+`known_bug_a30_a_clone_of_running_machines_does_not_win_a_cold_start`
 
 **Cost.** Two small files and one kind of message. The first view after a change of addresses waits for two more flushes. After two changes, a cold
 start waits for the operator if at least as many of its disks missed the first change as saw it: [A56](A56.md).

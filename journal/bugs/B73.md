@@ -1,6 +1,6 @@
 # B73: two replicas that start together beside a forked store halt a running cluster
 
-**Status:** fixed
+**Status:** fixed by a change of the promise; the start still waits
 
 **Closed by [the cold start's wait](../cold-start.md).** No replica guesses from gossip any more, and three processes that have served always clear a view. The scenario of the expected failure still does not serve unaided: every `Clearance` message is lost until all the serving processes have restarted. That is now a cold start by definition, and waits with a named command. Test: `a_cluster_whose_serving_voters_all_restart_unheard_has_started_cold`.
 The rest of this page describes the earlier, partial fix.

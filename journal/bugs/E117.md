@@ -16,7 +16,7 @@ Keeping more hashes would narrow it, but cannot bring back those that the previo
 and that hash is known. Comparing it would pass the seed and leave the bug, so that was not done.
 
 **Test.** Still failing: `known_bug_e117_three_replicas_start_beside_a_very_old_disk_while_the_archive_is_down` and
-`known_bug_e117_four_serve_without_the_archive_if_the_previous_release_did_the_pruning`. Both show that nothing is lost, and that the wait ends with the outage.
+`known_bug_e117_four_serve_without_the_archive_if_the_kept_hashes_are_lost`. Both show that nothing is lost, and that the wait ends with the outage.
 `four_serve_without_the_archive_at_level_2_if_this_release_did_the_pruning` differs from the second only in the release.
 `rule_17_two_pruned_disks_of_a_copy_do_not_count_a_real_third_that_they_cannot_check` fails with the attempt.
 

@@ -176,7 +176,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [B70](B70.md) | A scripted restore reads all history, unasked | fixed |
 | [B71](B71.md) | Old disks are never noticed if they start from a block that the real cluster dropped | fixed |
 | [B72](B72.md) | A replica that misses the cold start lets old disks take payments | fixed |
-| [B73](B73.md) | Two replicas that start together beside a forked store halt a running cluster | fixed |
+| [B73](B73.md) | Two replicas that start together beside a forked store halt a running cluster | fixed by a change of the promise; the start still waits |
 | [B74](B74.md) | A restore from two stores that hold different logs takes the first, with no warning | fixed |
 | [B75](B75.md) | A restore drops whole epochs with no warning if their manifest is all that is left | fixed |
 | [B76](B76.md) | `archive verify` passes a store from which the ledger cannot be restored | fixed |

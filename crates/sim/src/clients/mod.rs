@@ -304,8 +304,11 @@ impl Clients {
             (_, Err(_)) => {}
         }
         match (task, response) {
-            (ClientTask::Write(_), Err(Rejection::NumberUsed | Rejection::LevelTooLow(_)))
-            | (ClientTask::Once(_), _) => {}
+            (ClientTask::Write(_), Err(Rejection::NumberUsed)) | (ClientTask::Once(_), _) => {}
+            (ClientTask::Write(request), Err(Rejection::LevelTooLow(_))) => assert!(
+                request.operations().any(|it| it.as_transfer().is_none()),
+                "a payment was refused for the ledger's level"
+            ),
             (task @ ClientTask::Write(_), Ok(_)) if self.rng.one_in(20) => {
                 world.coverage.inject(Fault::LostReply);
                 self.plan(later, task);

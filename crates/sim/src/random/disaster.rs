@@ -358,12 +358,21 @@ fn plan(cluster: &mut Cluster, sources: &Sources) -> Option<Plan> {
             Some(plan)
         }
         Err(RestoreError::NoLedger) => None,
-        Err(RestoreError::OutOfReach) if archived > 0 => {
+        Err(RestoreError::OutOfReach) if archived > 0 && !has_current_disk(world, sources) => {
             world.coverage.reach(Mark::RecoveryRefusedForArchive);
             None
         }
         Err(error) => Guarantee::Live.broken(format_args!("no plan: {error}")),
     }
+}
+
+/// Whether some surveyed disk is sound, and has every committed block intact.
+fn has_current_disk(world: &World, sources: &Sources) -> bool {
+    let log = world.truth.committed();
+    sources.surveys.iter().map(Survey::replica).any(|it| {
+        let machine = &world.machines[it.index()];
+        machine.condition == Default::default() && intact_on(world, it, log).len() == log.len()
+    })
 }
 
 /// Damages block number `index` of the victim's log, if the victim has written that block.

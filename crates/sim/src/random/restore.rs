@@ -151,11 +151,16 @@ impl Nemesis {
     }
 }
 
-/// Heals the buckets, and deletes the objects that cannot be read, which a restore never takes for lost.
+/// Heals the buckets, and deletes each unreadable object that no other bucket has, since a restore never
+/// takes that for lost. Tables stay, because a restore must do without them.
 fn mend_buckets(world: &mut World) {
     heal_buckets(world);
     for bucket in &world.buckets {
-        let keys = std::mem::take(&mut bucket.service().unreadable);
+        let mut keys = bucket.service().unreadable.clone();
+        let others = || world.buckets.iter().filter(|it| it.name != bucket.name);
+        keys.retain(|key| {
+            !key.contains("/tables/") && others().all(|it| !it.keys(key).contains(key))
+        });
         bucket
             .objects
             .with_objects(|objects| objects.retain(|key, _| !keys.contains(key)));

@@ -384,10 +384,10 @@ fn rule_9_a_delayed_heartbeat_from_a_running_primary_erases_nothing_after_a_rest
         .heal();
     let x = cluster
         .stop([E, F])
-        .lose(heartbeats.clone())
-        .commit(transfer(1, 2, 100));
+        .hide_commits_from(ALL)
+        .write_uncommitted(A, ALL, transfer(1, 2, 100));
 
-    // C and D do not know that the payment x is committed. They restart, and after the initial
+    // Four have acked x, but C and D have no record of that. They restart, and after the initial
     // handshake they hear only an old heartbeat that was held back.
     cluster
         .crash([B, C, D])
