@@ -870,3 +870,25 @@ fn known_bug_h21_a_replica_that_missed_a_cold_start_does_not_revoke_its_clearanc
     let wait = cluster.run_for(seconds(20)).find_wait(WaitKind::Store);
     assert_eq!(wait, None, "a running cluster waits for its store");
 }
+
+#[test]
+fn the_simulated_operator_waives_a_store_that_was_never_reached_before_the_raise() {
+    let mut cluster = Cluster::formatted(Setup {
+        buckets: 1,
+        ..Setup::of(6)
+    });
+    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+    cluster.always_end_waits(WaitKind::Store);
+    cluster
+        .install(ALL, Level::SAFEGUARDS)
+        .start(ALL)
+        .assert_serves();
+    let five = [A, B, C, D, E];
+    cluster
+        .crash(ALL)
+        .install(five, Level::NEWEST)
+        .bucket(0)
+        .heal();
+
+    cluster.start(five).assert_serves();
+}
