@@ -299,7 +299,7 @@ groups:
         expr: mendlog_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: ticket}
         annotations:
-          summary: "The certificate of replica {{ $labels.replica }} expires within 30 days."
+          summary: "A certificate in the chain of replica {{ $labels.replica }} expires within 30 days."
           runbook: docs/operations.md#renewing-a-certificate
 
       - alert: MendlogTlsFileUnusable
@@ -307,5 +307,5 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: "Replica {{ $labels.replica }} is ignoring a changed TLS file, and would not start with it. Its log says why."
+          summary: "Replica {{ $labels.replica }} is ignoring a changed TLS file. Its log says why. Fix the file before any restart."
           runbook: docs/operations.md#renewing-a-certificate

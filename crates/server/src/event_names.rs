@@ -118,6 +118,10 @@ pub const SERVER_EVENTS: &[(&str, &str)] = &[
     ),
     ("FeedCutOff", "A `ReadLog` call was ended with an error"),
     ("CertificatesChanged", "New TLS files were loaded"),
+    (
+        "CertificateUnfitForClients",
+        "Some or all clients would refuse the certificate that this replica is using",
+    ),
     ("DenyListChanged", "A changed deny list was loaded"),
     (
         "CertificateWithdrawn",

@@ -36,6 +36,7 @@ mod receipt_commands;
 mod receipt_keys;
 mod recover;
 mod reference;
+mod renewals;
 mod restore;
 mod s3;
 mod scheme;

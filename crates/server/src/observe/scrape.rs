@@ -720,7 +720,7 @@ fn connections(page: &mut Page, monitor: &Monitor) {
             .as_secs();
         page.level(
             "certificate_expiry_timestamp_seconds",
-            "When this replica's certificate expires",
+            "The earliest expiry in this replica's certificate chain, including its CA's",
             expires,
         );
         page.level(

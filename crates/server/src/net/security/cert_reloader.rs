@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use tokio::sync::oneshot;
 
+use super::client_view::{self, ClientView};
 use super::deny_list::DenyList;
 use super::identity::{CertIdentity, Identity};
 use super::trust::{CertRejection, Keys, Trust};
@@ -59,7 +60,7 @@ struct GrantEntry {
 /// The state of the TLS files, for the metrics.
 #[derive(Clone, Copy)]
 pub struct CertStats {
-    /// When this replica's own certificate expires.
+    /// The earliest expiry in this replica's own chain, including its CA's.
     pub expires: SystemTime,
     /// False while a changed file is being ignored because it is invalid.
     pub files_usable: bool,
@@ -85,7 +86,8 @@ pub struct CertReloader {
 impl CertReloader {
     /// Reads the files, and starts the thread that rereads them. Fails if they are unusable, or if
     /// the certificate is not replica `me`'s. An unusable deny list is left to
-    /// [`Self::require_deny_list`].
+    /// [`Self::require_deny_list`]. A certificate that only clients would refuse gets a warning,
+    /// because there is no other to use, and the replica can still vote.
     pub fn start(files: TlsFiles, cluster: &str, me: ReplicaId) -> Result<Arc<Self>, TlsError> {
         let reader = Reader {
             files,
@@ -113,9 +115,11 @@ impl CertReloader {
         };
         let (logged, logged_changes) = mpsc::channel();
         let pems = read_all(&reader.pem_paths())?;
-        let (keys, mine) = reader.keys(&pems)?;
+        let (keys, _) = reader.keys(&pems)?;
+        let view = reader.client_view(&keys)?;
+        reader.warn_of_flaws(&view);
         let cert_stats = CertStats {
-            expires: mine.expires,
+            expires: view.expires,
             files_usable: problem.is_none(),
             deny_list: deny_list.entries().len(),
         };
@@ -289,11 +293,12 @@ impl CertReloader {
     ) -> Result<(), TlsError> {
         if pems != *in_use {
             let (keys, mine) = reader.keys(&pems)?;
+            let view = reader.check_renewal(&self.trust().keys, &keys)?;
             let _changing = self.changing.lock();
             let trust = Trust::new(keys, self.trust().deny_list.clone());
             let mut current = self.current.lock();
             current.0 = Arc::new(trust);
-            current.1.expires = mine.expires;
+            current.1.expires = view.expires;
             *in_use = pems;
             tracing::info!(
                 event = "CertificatesChanged",
@@ -367,6 +372,41 @@ impl Reader {
             Err(rejection) => format!("its peers would refuse it: {rejection}"),
         };
         Err(TlsError::about(&self.files.cert)(why))
+    }
+
+    fn client_view(&self, keys: &Keys) -> Result<ClientView, TlsError> {
+        ClientView::of(keys).map_err(TlsError::about(&self.files.cert))
+    }
+
+    /// Fails if `renewal` gives clients a new reason to refuse this replica. A flaw that `in_use`
+    /// has too only gets a warning, so that it blocks neither a renewal nor a change of CAs.
+    fn check_renewal(&self, in_use: &Keys, renewal: &Keys) -> Result<ClientView, TlsError> {
+        let (old, new) = (self.client_view(in_use)?, self.client_view(renewal)?);
+        let added = new.flaws.iter().filter(|flaw| !old.flaws.contains(flaw));
+        if let Some(why) = client_view::describe(added) {
+            return Err(TlsError::about(&self.files.cert)(why));
+        }
+        self.warn_of_flaws(&new);
+        let dropped = old.hosts_dropped_by(&new);
+        if !dropped.is_empty() {
+            tracing::warn!(
+                event = "CertificateUnfitForClients",
+                "clients that dial {} will refuse the new {}; if any still do, issue it again with every host",
+                dropped.join(" or "),
+                self.files.cert.display()
+            );
+        }
+        Ok(new)
+    }
+
+    fn warn_of_flaws(&self, view: &ClientView) {
+        if let Some(why) = client_view::describe(&view.flaws) {
+            tracing::warn!(
+                event = "CertificateUnfitForClients",
+                "using {}, although {why}",
+                self.files.cert.display()
+            );
+        }
     }
 
     fn deny_list(&self, read: &Contents, list: &mut DenyList) -> Result<(), TlsError> {

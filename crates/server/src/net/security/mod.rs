@@ -6,6 +6,7 @@
 //! to the API and the ledger. `docs/security.md` describes the whole model.
 
 mod cert_reloader;
+mod client_view;
 mod deny_list;
 mod identity;
 mod socket;

@@ -54,6 +54,7 @@ pub enum CertRejection {
 #[derive(Debug)]
 pub struct Keys {
     cluster: String,
+    ca: Vec<CertificateDer<'static>>,
     authority: Arc<dyn ClientCertVerifier>,
     mine: Arc<CertifiedKey>,
 }
@@ -65,7 +66,8 @@ impl Keys {
         [ca, cert, key]: &[Vec<u8>; 3],
         cluster: &str,
     ) -> Result<Self, TlsError> {
-        let authority = authority(ca).map_err(TlsError::about(&files.ca))?;
+        let ca = certificates(ca).map_err(TlsError::about(&files.ca))?;
+        let authority = authority(&ca).map_err(TlsError::about(&files.ca))?;
         let chain = certificates(cert).map_err(TlsError::about(&files.cert))?;
         let key = private_key(key).map_err(TlsError::about(&files.key))?;
         let mine = CertifiedKey::from_der(chain, key, &provider())
@@ -73,6 +75,7 @@ impl Keys {
             .map_err(TlsError::about(&files.key))?;
         Ok(Self {
             cluster: cluster.into(),
+            ca,
             authority,
             mine: Arc::new(mine),
         })
@@ -81,6 +84,16 @@ impl Keys {
     /// Verifies this replica's own certificate as its peers would, and returns its parsed identity.
     pub fn own_identity(&self) -> Result<CertIdentity, CertRejection> {
         self.verify(&self.mine.cert)
+    }
+
+    /// This replica's certificate, followed by any intermediate ones.
+    pub fn own_chain(&self) -> &[CertificateDer<'static>] {
+        &self.mine.cert
+    }
+
+    /// The certificates of the trusted CAs.
+    pub fn ca(&self) -> &[CertificateDer<'static>] {
+        &self.ca
     }
 
     /// Verifies `chain` against the trusted CAs, and returns the identity in its leaf certificate.
@@ -107,12 +120,23 @@ impl Keys {
 /// The public keys of those CAs in `ca` that may have issued `chain`, or of them all if none seems
 /// to have. Both are in PEM form. The result does not change when other CAs come and go.
 pub(super) fn issuer_keys(ca: &[u8], chain: &[u8]) -> Vec<u8> {
-    fn parse<'a>(all: &'a [CertificateDer]) -> Vec<X509Certificate<'a>> {
-        let parsed = all.iter().map(|it| X509Certificate::from_der(it));
-        parsed.flatten().map(|it| it.1).collect()
-    }
     let [ca, chain] = [ca, chain].map(|pem| certificates(pem).unwrap_or_default());
-    let (mut issuers, chain) = (parse(&ca), parse(&chain));
+    let issuers = issuers(parse_all(&ca), &parse_all(&chain));
+    let keys: BTreeSet<_> = issuers.iter().map(|it| it.public_key().raw).collect();
+    keys.into_iter().flatten().copied().collect()
+}
+
+/// Parses DER certificates, leaving out any that are malformed.
+pub(super) fn parse_all<'a>(all: &'a [CertificateDer]) -> Vec<X509Certificate<'a>> {
+    let parsed = all.iter().map(|it| X509Certificate::from_der(it));
+    parsed.flatten().map(|it| it.1).collect()
+}
+
+/// Those of `issuers` that may have issued `chain`, or all of them if none seems to have.
+pub(super) fn issuers<'a>(
+    mut issuers: Vec<X509Certificate<'a>>,
+    chain: &[X509Certificate],
+) -> Vec<X509Certificate<'a>> {
     let is_issuer = |ca: &X509Certificate| chain.iter().any(|it| it.issuer() == ca.subject());
     if issuers.iter().any(is_issuer) {
         issuers.retain(is_issuer);
@@ -139,15 +163,14 @@ pub(super) fn issuer_keys(ca: &[u8], chain: &[u8]) -> Vec<u8> {
     if issuers.len() > 1 && issuers.iter().any(has_signed) {
         issuers.retain(has_signed);
     }
-    let keys: BTreeSet<_> = issuers.iter().map(|it| it.public_key().raw).collect();
-    keys.into_iter().flatten().copied().collect()
+    issuers
 }
 
-fn authority(pem: &[u8]) -> Result<Arc<dyn ClientCertVerifier>, Box<dyn std::error::Error>> {
+fn authority(
+    ca: &[CertificateDer],
+) -> Result<Arc<dyn ClientCertVerifier>, Box<dyn std::error::Error>> {
     let mut roots = RootCertStore::empty();
-    certificates(pem)?
-        .into_iter()
-        .try_for_each(|root| roots.add(root))?;
+    ca.iter().try_for_each(|root| roots.add(root.clone()))?;
     Ok(WebPkiClientVerifier::builder_with_provider(roots.into(), provider()).build()?)
 }
 
