@@ -33,7 +33,7 @@ They are in `crates/sim/tests/cluster/` at bd276b04:
 - `rule_12_a_backup_counts_no_ack_from_an_earlier_view` and `an_uncommitted_batch_that_a_silent_replica_may_have_acked_is_settled_by_a_new_view`
 - the 200 seeds that required a third of runs to commit across sites
 - the fuzzer's reaching `ack` and `batch-slots` messages
-- the planted bugs `rule-12-a-backup-commits-on-two-acks` and `rule-12-acks-of-an-earlier-view`
+- the planted bugs `rule-12-a-backup-commits-on-two-acks`, `rule-12-an-old-reply-rules-out-a-commit`, `sites-a-batch-is-known-by-its-length` and `rule-12-acks-of-an-earlier-view`
 
 A171's expected failure compared the two commit rules. It now compares with the 180,000 a second that was measured without records.
 

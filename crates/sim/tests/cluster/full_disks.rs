@@ -1480,7 +1480,8 @@ fn an_old_disk_beside_an_empty_one_does_not_start_a_view_again() {
         .start([A, B, C])
         .accept_log();
     assert_eq!(cluster.run_for(seconds(5)).heal().balance(2), 1000);
-    cluster.assert_converges();
+    // The wait has used up the next few views, so only the jump shows that none can be led twice.
+    assert!(cluster.assert_converges().status(A).view.0 > 10_000);
 }
 
 #[test]

@@ -370,6 +370,27 @@ fn a_restored_primary_takes_no_write_before_it_has_applied_its_log_although_the_
 }
 
 #[test]
+fn a_later_primary_takes_no_write_before_it_has_applied_the_restored_entry() {
+    let mut cluster = with_bucket();
+    cluster.commit(transfer(1, 2, 5));
+    cluster.assert_archived().destroy_all_disks();
+    let plan = cluster.restore(&Settings::default(), &[]);
+    // The others end the cold start's wait, which would also refuse the write.
+    cluster.nominate(A).start(ALL).stall([B], Lane::Resolve);
+    cluster.run_until_leading(A).run_for(seconds(1)).heal();
+
+    let request = Call::Write(cluster.request(transfer(1, 2, 1)));
+    cluster.nominate(B).stop([A]);
+    cluster.run_until_event(B, "leads", |it| matches!(it, Event::Leading { .. }));
+    cluster.call(B, request);
+    cluster
+        .run_for(millis(300))
+        .unstall([B], Lane::Resolve)
+        .heal();
+    assert_took_no_write(cluster.run_for(seconds(3)), &plan);
+}
+
+#[test]
 fn a_restored_ledger_takes_no_write_and_expires_no_hold_until_it_is_opened() {
     let mut cluster = with_bucket();
     cluster.commit(hold(1, 2, 5, 20));

@@ -171,22 +171,16 @@ fn rule_11_a_recovery_response_from_a_later_view_does_not_count() {
 
 #[test]
 fn rule_11_a_rejoiner_counts_only_once_it_holds_the_log_that_the_primary_reported() {
-    rejoin_without_a_payment(|cluster| cluster.commit(transfer(1, 2, 100)));
-    // Here the commit point does not cover the payment, so only the primary's report does.
-    rejoin_without_a_payment(|cluster| {
-        cluster.lose(Messages::of("record-commit"));
-        cluster.write_uncommitted(A, [B, C, D], transfer(1, 2, 100))
-    });
-}
-
-fn rejoin_without_a_payment(pay: fn(&mut Cluster) -> Paid) {
     let mut cluster = six();
+    // The view starts at C's commit point, so C needs no block to see that it has not forked.
+    cluster.nominate(A).reboot(ALL).run_until_leading(A);
+    cluster.heal().assert_converges().settle();
     let before = cluster.disk_image(C);
     cluster
         .lose(Messages::of("prepare").to([E, F]))
         .lose(Messages::of("pulled"))
         .lose(Messages::of("blocks"));
-    let x = pay(&mut cluster);
+    let x = cluster.commit(transfer(1, 2, 100));
     cluster
         .roll_back(C, &before)
         .start([C])

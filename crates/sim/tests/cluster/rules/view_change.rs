@@ -415,6 +415,7 @@ fn rule_9_what_lies_beyond_the_starting_log_is_dropped() {
         .run_until_leading(B)
         .start([A])
         .run_until_caught_up(A);
+    assert_eq!(cluster.status(A).durable, cluster.status(B).durable);
 
     // A must have dropped its three uncommitted entries when it installed B's view. If it had kept
     // them, its log would be the longest of that view, and would win the next view change without
