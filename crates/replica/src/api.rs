@@ -659,7 +659,7 @@ impl StopReason {
             }
             Self::Superseded(_) => {
                 "send clients to the restored cluster. Keep this directory: it may hold payments that the restore \
-                 did not have. If the restore was a mistake, see \"Undoing a restore\" in docs/archive.md"
+                 did not have. If the restore was a mistake, see \"Undoing a restore\" in docs/disaster-recovery.md"
             }
             _ => {
                 "check that the right disk is mounted, and that --peers names the right cluster. If the other \
