@@ -221,14 +221,13 @@ cases:
         feed: {}
         expect:
           incarnation: 0
-          entries:
-            - &own_account {account: {id: 3, bank: 3}, outcome: accepted}
-            - &received {transfer: {amount: 5}, outcome: accepted}
-            # Only the sender and the operator see a lack of funds.
+          entries: &seen
+            - {account: {id: 3, bank: 3}, outcome: accepted}
+            - {transfer: {amount: 5}, outcome: accepted}
+            # A bank's feed shows a lack of funds only in its own requests.
             - {transfer: {amount: 6}, outcome: counterparty_unavailable}
         save: read
-      - feed: {bank: 3}
-        expect: {entries: [*own_account, *received, {transfer: {amount: 6}, outcome: insufficient_funds}]}
+      - {feed: {bank: 3}, expect: {entries: *seen}}
       - {as: bank-3, feed: {bank: 2}, expect: {error: denied}}
       - submit: [{debit: 1, credit: 2, amount: 8}, {debit: 1, credit: 3, amount: 9}]
       - {as: restarted, connect: {holder: bank-3}}
