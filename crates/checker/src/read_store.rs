@@ -12,7 +12,7 @@ use mendlog_archive::{
 };
 use mendlog_base::{Hash, ReplicaId, ReplicaSet};
 use mendlog_state::Checkpoint;
-use mendlog_store::{BLOCK_SIZE, LedgerId};
+use mendlog_store::{BLOCK_SIZE, Geometry, LedgerId};
 use parking_lot::Mutex;
 
 use crate::list::parse_hash;
@@ -35,6 +35,8 @@ pub(crate) struct Prefix {
     pub archive: Archive,
     pub incarnation: u64,
     pub markers: Vec<Marker>,
+    bucket: Arc<dyn Bucket>,
+    geometry: Geometry,
     ledger: LedgerId,
     /// The text with which the keys of its log begin.
     log: String,
@@ -73,6 +75,8 @@ impl Prefix {
                         .tolerating_lost_identity(),
                     incarnation: number,
                     markers: Vec::new(),
+                    bucket: bucket.clone(),
+                    geometry: sources.geometry,
                     ledger: sources.ledger,
                     log: format!("{directory}/log/"),
                 };
@@ -85,6 +89,11 @@ impl Prefix {
     /// The store's name.
     pub fn store(&self) -> &str {
         self.archive.bucket().name()
+    }
+
+    /// The same store's handle on another incarnation, which need have no keys of its own yet.
+    pub fn archive_of(&self, incarnation: u64) -> Archive {
+        Archive::new(self.bucket.clone(), self.ledger, incarnation, self.geometry)
     }
 
     /// Fails unless the outage is of one object only, which then counts as damaged.

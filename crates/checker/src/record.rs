@@ -4,18 +4,21 @@
 //! So only the present incarnation's record counts. It is in the `GaveUp` entries between that
 //! incarnation's first block and its `Open`.
 //!
-//! An incarnation that began below level 4 has no such entries. But whatever made it marked the
-//! earlier incarnations as superseded in each store that it read, and in no other.
+//! An incarnation that began below level 4 has no such entries, but its plan stored its list in the
+//! archive. An earlier release stored none. It only marked the earlier incarnations as superseded
+//! in each store that it read.
 
 use std::collections::BTreeSet;
+use std::io;
 
+use borsh::BorshDeserialize;
 use mendlog_archive::MetadataError;
-use mendlog_base::{Hash, Level, View};
+use mendlog_base::{Hash, Level, Position, View};
 use mendlog_ledger::{Control, Operation};
 use mendlog_state::operations;
 
 use crate::kept::Kept;
-use crate::list::{self, Loss, Token};
+use crate::list::{self, Loss, LossKind, Token};
 use crate::sources::CheckError;
 
 /// What the sources hold that a ledger in use lacks.
@@ -25,6 +28,9 @@ pub struct Review {
     pub recorded: Vec<Loss>,
     /// The losses that nobody has accepted.
     pub unrecorded: Vec<Loss>,
+    /// For each of those that is another log in a store, its incarnation, and the first position at
+    /// which the kept log has a different entry.
+    pub forks: Vec<(u64, Position)>,
 }
 
 impl Review {
@@ -39,10 +45,20 @@ impl Review {
             return Ok(Self::default());
         }
         let record = Record::read(kept, incarnation, first_view)?;
-        let (recorded, unrecorded) = losses.into_iter().partition(|it| record.covers(it));
+        let (recorded, unrecorded): (_, Vec<_>) =
+            losses.into_iter().partition(|it| record.covers(it));
+        let mut forks = Vec::new();
+        for loss in unrecorded
+            .iter()
+            .filter(|it| it.kind == LossKind::Branch && it.blocks.start < kept.head.blocks)
+        {
+            let first = kept.block(loss.blocks.start)?;
+            forks.extend(loss.incarnation.zip(first.map(|it| it.stamp().first)));
+        }
         Ok(Self {
             recorded,
             unrecorded,
+            forks,
         })
     }
 
@@ -95,10 +111,13 @@ impl Record {
                 break;
             }
         }
-        for prefix in kept.prefixes().iter().filter(|_| !has_token) {
+        if has_token || record.add_stored_list(kept, incarnation)? {
+            return Ok(record);
+        }
+        for prefix in kept.prefixes() {
             match prefix.archive.superseded_by() {
                 // A later restore's mark says nothing of what this incarnation's was given.
-                Ok(Some(by)) if by <= incarnation => {
+                Ok(Some(by)) if by <= incarnation && !record.add_stored_list(kept, by)? => {
                     let store = prefix.store().to_owned();
                     record.superseded.push((store, prefix.incarnation));
                 }
@@ -109,11 +128,42 @@ impl Record {
         Ok(record)
     }
 
+    /// Adds the list that an incarnation's plan stored. Returns whether it stored one. If every copy
+    /// is damaged, nothing counts as accepted.
+    fn add_stored_list(&mut self, kept: &Kept, incarnation: u64) -> Result<bool, CheckError> {
+        let mut is_stored = false;
+        let stores = kept.prefixes().chunk_by(|a, b| a.store() == b.store());
+        for prefix in stores.map(|it| &it[0]) {
+            match prefix.archive_of(incarnation).report::<StoredList>() {
+                Ok(StoredList(losses)) => {
+                    let in_stores = losses.iter().filter(|it| it.incarnation.is_some());
+                    self.ids.extend(in_stores.map(|it| it.id));
+                }
+                Err(MetadataError::Absent) => continue,
+                Err(MetadataError::Unavailable(outage)) => prefix.allow_damage(outage)?,
+                Err(_) => {}
+            }
+            is_stored = true;
+        }
+        Ok(is_stored)
+    }
+
     /// Whether a loss has been accepted.
     fn covers(&self, loss: &Loss) -> bool {
         let mut superseded = self.superseded.iter();
         self.ids.contains(&loss.id)
             || superseded.any(|it| it.0 == loss.source && Some(it.1) == loss.incarnation)
+    }
+}
+
+/// The losses in a plan's stored report, which begins with its token and them.
+struct StoredList(Vec<Loss>);
+
+impl BorshDeserialize for StoredList {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (_, losses) = <(Token, Vec<Loss>)>::deserialize_reader(reader)?;
+        io::copy(reader, &mut io::sink())?;
+        Ok(Self(losses))
     }
 }
 

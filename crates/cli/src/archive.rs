@@ -265,6 +265,7 @@ pub fn explain(error: RestoreError) -> Error {
             let numbers: Vec<_> = replicas.iter().map(|it| it.to_string()).collect();
             failure
                 .help("nothing was changed; if they are running behind a firewall, there would be two ledgers")
+                .help("a disk does not count while its replica's address cannot be reached, since it may be a snapshot")
                 .help(format!("stop them and give their disks, or, once you know that they will never run again, add --gone {}", numbers.join(",")))
         }
         RestoreError::BeyondEnd(_) => failure.help("give an earlier position, or the other store, or disks with --salvage"),

@@ -104,3 +104,22 @@ fn losses_that_do_not_fit_in_the_restores_block_stay_unrecorded() {
     let review = review(&sources, &restore(&sources, old, Level::FINALITY));
     assert_eq!((review.recorded.len(), review.unrecorded.len()), (64, 36));
 }
+
+#[test]
+fn a_late_upload_is_unrecorded_below_level_4_too() {
+    let old = Log::of(50);
+    let store = old.cut(35).store();
+    let sources = sources(&[], &[&store]);
+    let list = check(&sources, &old.cut(30));
+    let new = restore(&sources, old.cut(30), Level::SAFEGUARDS);
+    let archive = |incarnation| Archive::new(store.clone(), LEDGER, incarnation, GEOMETRY);
+    let report = (list.token(&[]), list.losses, "the rest".to_owned());
+    archive(INCARNATION).put_report(&report).unwrap();
+    archive(0).supersede(INCARNATION).unwrap();
+    assert_eq!(review(&sources, &new).unrecorded, []);
+
+    old.upload(&store, 0, 35..36);
+
+    let late = review(&sources, &new);
+    assert_eq!(outline(&late.unrecorded), [(Branch, 30..36)]);
+}

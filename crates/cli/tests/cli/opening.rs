@@ -11,7 +11,7 @@ use crate::payments::balance;
 
 const PAY: &str = "pay --from 1 --to 2 --amount 1";
 
-async fn uploaded(cluster: &Cluster) {
+pub async fn uploaded(cluster: &Cluster) {
     eventually(async || {
         let status = cluster.replica(0).status().await.unwrap();
         let is_done = status.archive.stores[0].uploaded_position >= status.commit_position;
@@ -145,4 +145,99 @@ async fn a_check_names_an_object_that_gives_a_read_error() {
     let report = cluster.run(&verify).assert_fails(1, "there is damage");
     let name = path.file_name().unwrap().to_str().unwrap();
     assert!(report.stdout.contains(name), "{report:?}");
+}
+
+/// A closed ledger in whose store a fork of the restored log has turned up. Also returns the hash
+/// with which the restored log ends, and a position that the two logs fill differently.
+async fn restored_beside_a_fork() -> (Cluster, String, u64) {
+    let mut cluster = Cluster::formatted_with(1, &["--geometry=tiny"]);
+    cluster.add_flags([flag(&cluster, "archive")]);
+    cluster.start([0]).settle().await;
+    let accounts = "account create 1 2 --bank 1 --currency GBP --overdraft-limit 100";
+    cluster.run(accounts).assert_ok();
+    uploaded(&cluster).await;
+    copy(cluster.stop([0]), "archive", "shared");
+    copy(&cluster, "0", "snapshot");
+    for payments in [5, 3] {
+        cluster.start([0]);
+        for _ in 0..payments {
+            cluster.run(PAY).assert_ok();
+        }
+        uploaded(&cluster).await;
+        cluster.stop([0]);
+        let moves = [
+            ("archive", "fork"),
+            ("shared", "archive"),
+            ("0", "forked"),
+            ("snapshot", "0"),
+        ];
+        for (from, to) in moves.into_iter().filter(|_| payments == 5) {
+            fs::rename(cluster.root().join(from), cluster.root().join(to)).unwrap();
+        }
+    }
+    let plan = cluster.run(&format!("restore {} --json", flag(&cluster, "archive")));
+    let plan: serde_json::Value = serde_json::from_str(&plan.assert_ok()).unwrap();
+    restore_closed(&mut cluster, "");
+    assert_eq!(balance(&cluster, 2), 3);
+    uploaded(&cluster).await;
+    copy(&cluster, "fork", "archive");
+    let hash = plan["kept"]["hash"].as_str().unwrap().to_owned();
+    (cluster, hash, plan["kept_position"].as_u64().unwrap())
+}
+
+/// Restores again with these flags, and opens the ledger.
+fn restore_and_open(cluster: &mut Cluster, flags: &str) {
+    restore_closed(cluster.stop([0]), flags);
+    cluster.run("open").assert_ok();
+}
+
+fn resume_feed(cluster: &Cluster, after: u64) -> Ran {
+    cluster.run(&format!("log --incarnation 0 --after {after} --limit 1"))
+}
+
+#[tokio::test]
+async fn a_fork_that_turns_up_after_a_restore_needs_a_plan_that_refuses_its_cursors() {
+    let (mut cluster, hash, position) = restored_beside_a_fork().await;
+
+    let refusal = cluster.run("open").assert_fails(1, "--from-incarnation 0");
+    assert!(!refusal.stderr.contains("--confirm"), "{refusal:?}");
+
+    let flags = format!("--from-incarnation 0 --branch {hash}");
+    restore_and_open(&mut cluster, &flags);
+    assert_eq!(balance(&cluster, 2), 3);
+    resume_feed(&cluster, 1).assert_ok();
+    assert_ne!(resume_feed(&cluster, position).code, Some(0));
+}
+
+/// Gives up the fork by naming the restored cluster's log, and not its parent's.
+async fn fork_of_an_earlier_incarnation_given_up() -> (Cluster, u64) {
+    let (mut cluster, _, position) = restored_beside_a_fork().await;
+    let newest = cluster.replica(0).status().await.unwrap().incarnation;
+    let restore = format!("restore {}", flag(cluster.stop([0]), "archive"));
+    let choices = cluster.run(&restore).assert_fails(1, "--branch").stderr;
+    let line = choices.lines().find(|it| it.contains(&newest.to_string()));
+    let hash = &line.unwrap().split_once("--branch ").unwrap().1[..32];
+    restore_and_open(&mut cluster, &format!("--branch {hash}"));
+    (cluster, position)
+}
+
+#[tokio::test]
+#[should_panic(expected = "the cursor was accepted")]
+async fn known_bug_h10_a_cursor_from_a_fork_of_an_earlier_incarnation_is_refused() {
+    let (cluster, position) = fork_of_an_earlier_incarnation_given_up().await;
+
+    let resumed = resume_feed(&cluster, position);
+
+    assert_ne!(resumed.code, Some(0), "the cursor was accepted");
+}
+
+#[tokio::test]
+#[should_panic(expected = "different logs")]
+async fn known_bug_h11_a_store_passes_its_check_once_its_other_log_is_given_up() {
+    let (cluster, _) = fork_of_an_earlier_incarnation_given_up().await;
+    uploaded(&cluster).await;
+
+    let check = cluster.run(&format!("archive verify {}", flag(&cluster, "archive")));
+
+    assert_eq!(check.code, Some(0), "{}", check.stderr);
 }

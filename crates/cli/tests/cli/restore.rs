@@ -2,6 +2,7 @@
 
 use std::process::Command;
 
+use mendlog_archive::{Addresses, Archive, Identity, Roster};
 use serde_json::Value;
 
 use crate::cluster::{BINARY, Cluster, Ran, eventually};
@@ -336,4 +337,69 @@ async fn a_restore_does_not_take_a_cluster_that_it_cannot_reach_for_stopped() {
     assert!(!cluster.root().join("new").exists());
     pay(&cluster, 1).await;
     confirm_restore(cluster.kill([0]), "--gone 0").assert_ok();
+}
+
+/// A stopped cluster of one that has paid, and the flag of its store.
+async fn stopped_with_archive(archive: &std::path::Path) -> (Cluster, String) {
+    let flag = format!("--archive=file://{}", archive.display());
+    let mut cluster = running(std::slice::from_ref(&flag)).await;
+    for _ in 0..12 {
+        pay(&cluster, 1).await;
+    }
+    crate::opening::uploaded(&cluster).await;
+    cluster.stop([0]);
+    (cluster, flag)
+}
+
+#[tokio::test]
+async fn an_undo_into_the_mistaken_restores_directory_is_refused() {
+    let archive = tempfile::tempdir().unwrap();
+    let (cluster, flag) = stopped_with_archive(archive.path()).await;
+    let restore = format!("restore {flag} --salvage 0 --data new");
+    let mistaken = format!("{restore} --to-position 12");
+    let number = incarnation(&cluster, &mistaken);
+    cluster
+        .run(&format!("{mistaken} --confirm {number}"))
+        .assert_ok();
+
+    for other in [
+        format!("{restore} --from-incarnation 0"),
+        format!("{mistaken} --from-incarnation {number}"),
+    ] {
+        cluster.run(&other).assert_fails(1, "begun already");
+    }
+    cluster
+        .run(&format!("{mistaken} --from-incarnation 0"))
+        .assert_ok();
+}
+
+#[tokio::test]
+async fn a_disk_does_not_show_that_a_replica_which_cannot_be_reached_has_stopped() {
+    let archive = tempfile::tempdir().unwrap();
+    let (cluster, flag) = stopped_with_archive(archive.path()).await;
+    let url: mendlog_server::ArchiveUrl = flag.split_once('=').unwrap().1.parse().unwrap();
+    let record = move || {
+        let bucket = url.open(mendlog_server::IfAbsent::Fail).unwrap();
+        let identity = Identity::read(&*bucket).unwrap();
+        // An address with no port is neither accepted nor refused.
+        let cut_off = Addresses {
+            replica: 0,
+            peer: "unreachable".into(),
+            client: None,
+        };
+        let roster = Roster::read(&*bucket).unwrap();
+        let store = Archive::new(bucket, identity.ledger, 0, identity.geometry);
+        roster.record_addresses(&store, &cut_off).unwrap();
+    };
+    tokio::task::spawn_blocking(record).await.unwrap();
+
+    let confirm = |command: &str, more: &str| {
+        let command = format!("{command} {flag}");
+        let number = incarnation(&cluster, &command);
+        cluster.run(&format!("{command} --confirm {number} {more}"))
+    };
+    let restore = "restore --salvage 0 --data new";
+    confirm(restore, "").assert_fails(1, "--gone 0");
+    confirm("recover --data 0", "").assert_fails(1, "--gone 0");
+    confirm(restore, "--gone 0").assert_ok();
 }

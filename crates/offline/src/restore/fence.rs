@@ -46,9 +46,20 @@ impl Plan {
     /// half could go on with one that starts on an empty disk. `stopped` are those that were shown
     /// to be, or are declared gone. A replica whose own disk was read counts too.
     pub fn expect_stopped(&self, stopped: ReplicaSet) -> Result<(), RestoreError> {
+        self.expect_stopped_despite(stopped, ReplicaSet::NONE)
+    }
+
+    /// Like [`expect_stopped`](Self::expect_stopped), but no disk counts for a replica whose machine
+    /// is `unreachable`. That disk may be a snapshot, and the replica may still be running.
+    pub fn expect_stopped_despite(
+        &self,
+        stopped: ReplicaSet,
+        unreachable: ReplicaSet,
+    ) -> Result<(), RestoreError> {
         let report = self.report();
+        let locked = report.locked.minus(unreachable);
         let quorums = Quorums::of(report.old_replicas);
-        let unknown = quorums.everyone().minus(stopped).minus(report.locked);
+        let unknown = quorums.everyone().minus(stopped).minus(locked);
         if quorums.everyone().len() - unknown.len() < quorums.majority() {
             return Err(RestoreError::NotStopped(unknown));
         }

@@ -104,6 +104,26 @@ impl Plan {
         text.parse() == Ok(self.report().token) || text.parse() == Ok(self.founding.incarnation)
     }
 
+    /// Whether this plan keeps the log that `settings` name, if they name one, and as much of it.
+    pub fn keeps_named_log(&self, settings: &Settings) -> bool {
+        let is_same_log = match (settings.branch, settings.from) {
+            (None, None) => return true,
+            (None, Some(from)) => {
+                let entry = self.new_blocks().filter_map(restored_entry).last();
+                entry.is_some_and(|it| it.parent == from)
+            }
+            // A log that was cut short is itself on the list, but only from the cut on.
+            (Some(branch), _) => {
+                let is_cut = self.target != Target::End || self.stranded_blocks > 0;
+                let cut = self.chain.end().blocks;
+                let mut losses = self.report().losses.iter();
+                [self.kept.hash, self.report().committed.hash].contains(&branch)
+                    || is_cut && !losses.any(|it| it.id == branch && it.blocks.start < cut)
+            }
+        };
+        is_same_log && settings.target == self.target
+    }
+
     /// The end of the restored log, whose last entry is the `Restored` one.
     pub fn head(&self) -> Head {
         self.new_batches.last().map_or(self.kept, Batch::head)

@@ -133,26 +133,29 @@ impl Plan {
             };
             losses = mendlog_checker::check(&pool.for_checker(), &log)?.losses;
         }
-        // A disk from before the newest cluster does not stand for that cluster's replica.
+        // A disk from before the newest cluster does not stand for that cluster's replica. Nor
+        // does one disk stand for the replicas of two clusters.
         let is_current = |it: &Survey| {
-            it.evidence.is_used() && it.evidence.latest_generation() >= chosen.newest_generation
+            it.evidence.is_used()
+                && it.evidence.latest_generation() >= chosen.newest_generation
+                && !chosen.has_twins()
         };
         // A restore may have changed the number of replicas since those disks ran.
-        let mut plans = pool
-            .plans
-            .iter()
-            .filter(|_| pool.replicas(is_current).is_empty());
-        let newest = plans
-            .find(|it| !it.is_rehearsal && it.founding.generation() == chosen.newest_generation);
-        let old_replicas = newest.map_or(&pool.cluster, |it| &it.cluster).replicas;
-        let witnesses = match old_replicas == pool.cluster.replicas {
-            true => chosen.witnesses,
-            false => ReplicaSet::NONE,
-        };
+        let current = pool.replicas(is_current);
+        let newest = pool.plans.iter().filter(|it| {
+            let is_newest = it.founding.generation() == chosen.newest_generation
+                || chosen.unreplaced.contains(&it.founding.incarnation);
+            current.is_empty() && !it.is_rehearsal && is_newest
+        });
+        let old_replicas = newest.map(|it| it.cluster.replicas).max();
+        let old_replicas = old_replicas.unwrap_or(pool.cluster.replicas);
+        let witnesses = chosen.witnesses.iter().filter(|&it| current.contains(it));
+        let witnesses: ReplicaSet = witnesses.collect();
         let everyone = Quorums::of(old_replicas).everyone();
         let used = pool.replicas(|it| it.evidence.is_used());
-        let unread = everyone.minus(pool.replicas(is_current));
+        let unread = everyone.minus(current);
         let unread = unread.iter().map(|it| match used.contains(it) {
+            true if chosen.has_twins() => format!("replica {it} of another incarnation"),
             true => format!("replica {it} of the newest incarnation"),
             false => format!("replica {it}"),
         });
@@ -173,6 +176,8 @@ impl Plan {
             .collect();
         stores.sort();
         let claimed = chosen.claims.iter().map(|it| it.head);
+        // A store that holds two logs claims only the longer, but both were committed.
+        let is_archived_branch = settings.branch.is_some() && pool.has_in_a_store(chosen.tip)?;
         // `mendlog open` compares the log with the stores, which a store that was not read needs.
         let stays_open =
             settings.is_in_place && unread_stores.is_empty() && entry::is_open(pool, self.kept)?;
@@ -188,7 +193,7 @@ impl Plan {
             stores,
             unread_stores,
             old_replicas,
-            committed: match chosen.tip == chosen.wanted {
+            committed: match chosen.tip == chosen.wanted && !is_archived_branch {
                 true => claimed.fold(Head::GENESIS, Head::max),
                 false => chosen.tip,
             },
@@ -224,11 +229,12 @@ impl Plan {
         // A consumer may have read the branch that the operator has passed over.
         let rivals = report.losses.iter().filter(|it| {
             settings.branch.is_some()
-                && it.kind == LossKind::Branch
+                && it.id != Hash::ZERO
+                && !it.blocks.is_empty()
                 && it.incarnation.is_none_or(|it| it == chosen.incarnation)
         });
-        for entries in rivals.filter_map(|it| it.entries) {
-            vouched_for = vouched_for.min(Position(entries.first.0.saturating_sub(1)));
+        for loss in rivals {
+            vouched_for = vouched_for.min(walk.position_within(chosen.tip, loss.blocks.start)?);
         }
         let flags = IncarnationFlags {
             unproven: (kept.position - vouched_for).try_into().unwrap_or(u32::MAX),

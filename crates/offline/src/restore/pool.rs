@@ -259,6 +259,31 @@ impl Pool {
         })
     }
 
+    /// Whether some store has the last block of a log.
+    pub fn has_in_a_store(&self, head: Head) -> Result<bool, RestoreError> {
+        let Some(address) = head.blocks.checked_sub(1).map(Address::Log) else {
+            return Ok(false);
+        };
+        let hash = head.hash;
+        Ok(self
+            .source
+            .read_archived(BlockRef { address, hash })?
+            .is_some())
+    }
+
+    /// Whether some store says that a later incarnation has replaced this one.
+    pub fn is_superseded(&self, incarnation: u64) -> Result<bool, RestoreError> {
+        for (_, archive) in self.archives().filter(|it| it.0.incarnation == incarnation) {
+            if MetadataError::allow_lost(archive.superseded_by())?
+                .flatten()
+                .is_some()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// The end of each committed log that a disk or a store holds.
     pub fn claims(&self) -> Result<Vec<Claim>, RestoreError> {
         let mut claims = Vec::new();

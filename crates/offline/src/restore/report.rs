@@ -7,7 +7,8 @@ use mendlog_vsr::Quorums;
 
 use super::metadata::{Metadata, SuperblockStatus};
 
-/// What a plan gives up, and how sure that list is.
+/// What a plan gives up, and how sure that list is. The checker reads the first two fields from the
+/// archive, so they must stay first.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     /// The hash of this report and of the kept log, with which the operator confirms them.

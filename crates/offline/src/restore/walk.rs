@@ -123,6 +123,22 @@ impl Walk<'_> {
         })
     }
 
+    /// The last position in the first `blocks` blocks of the log that ends at `end`, or 0 if that
+    /// cannot be read.
+    pub fn position_within(&self, end: Head, blocks: u64) -> Result<Position, RestoreError> {
+        if blocks >= end.blocks {
+            return Ok(end.position);
+        }
+        let hashes = self.compare(end, [Head { blocks, ..end }])?.hashes;
+        let last = hashes
+            .get(&blocks)
+            .map(|&it| self.source.last_block(blocks, it));
+        Ok(last
+            .transpose()?
+            .flatten()
+            .map_or(Position(0), |it| it.last()))
+    }
+
     /// The hash of the last of the first `length` blocks, from a checkpoint's tables.
     fn indexed_hash(&self, base: Checkpoint, length: u64) -> Result<Option<Hash>, RestoreError> {
         let store = self.source.store();

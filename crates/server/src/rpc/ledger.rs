@@ -45,14 +45,17 @@ impl Ledger {
         open: &api::OpenView<'_>,
     ) -> Result<(), ConnectError> {
         // After a linearizable read, the status shows every entry that came before this call.
-        read(&self.dispatcher, caller_context, Query::Limits(None)).await?;
+        let answer = read(&self.dispatcher, caller_context, Query::Restores).await?;
+        let Found::Restores(restores) = answer.found else {
+            return Err(encode::mismatch());
+        };
         let status = self.shared.replica.status().await;
         if !status.closed || open.incarnation != status.incarnation {
             return Ok(());
         }
         let gate = &self.shared.open_gate;
         let record = gate
-            .admit(&self.shared.config, &status, open.confirm)
+            .admit(&self.shared.config, &status, &restores, open.confirm)
             .await?;
         if record.is_empty() {
             return Ok(());

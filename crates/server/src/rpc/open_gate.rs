@@ -10,8 +10,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use connectrpc::ConnectError;
+use mendlog_base::Position;
 use mendlog_checker::{CheckError, KeptLog, Review, Sources};
-use mendlog_ledger::Control;
+use mendlog_ledger::{Control, Restores};
 use mendlog_replica::{Config, Founding, Status};
 use mendlog_store::Disk;
 use tokio::sync::{Mutex, oneshot};
@@ -58,6 +59,7 @@ impl OpenGate {
         &self,
         config: &Config,
         status: &Status,
+        restores: &Restores,
         confirm: &str,
     ) -> Result<Vec<Control>, ConnectError> {
         let Some(founding) = status
@@ -84,6 +86,7 @@ impl OpenGate {
         if review.unrecorded.is_empty() {
             return Ok(Vec::new());
         }
+        expect_no_fork(&review, restores)?;
         let token = review.token(founding.incarnation);
         let is_confirmed = confirm.parse() == Ok(token);
         for loss in &review.unrecorded {
@@ -148,6 +151,22 @@ impl OpenGate {
             thread.spawn(run).map_err(|it| failure(&it))?;
             *pending = Some(receiver);
         }
+    }
+}
+
+/// Fails if a store has a fork of the log that was restored, and the ledger would accept a cursor from
+/// it. No token can allow that, since only a plan's `Restored` entry makes a feed go back.
+fn expect_no_fork(review: &Review, restores: &Restores) -> Result<(), ConnectError> {
+    let restored_at = restores.restored_at().unwrap_or_default();
+    let parent = restores.incarnation_at(Position(restored_at.0.saturating_sub(1)));
+    let mut forks = review.forks.iter();
+    match forks.find(|it| it.0 == parent && restores.check_cursor(parent, it.1).is_ok()) {
+        Some((_, first)) => Err(ConnectError::failed_precondition(format!(
+            "{STAYS_CLOSED}, since a store has other entries than this log from position {first} \
+             on, and feeds may have read them; stop this cluster, and restore again with every \
+             store and --from-incarnation {parent}"
+        ))),
+        None => Ok(()),
     }
 }
 

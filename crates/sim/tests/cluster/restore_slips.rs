@@ -6,6 +6,7 @@ use mendlog_sim::{Cluster, Image, Setup, replicas, seconds, transfer};
 use mendlog_store::{Disk, FileName};
 
 use crate::fixtures::*;
+use crate::pruning::{archived, prune};
 
 fn with_buckets(buckets: u8) -> Cluster {
     let setup = Setup {
@@ -160,4 +161,79 @@ fn a_restore_does_without_an_unreadable_table_as_it_does_without_a_damaged_one()
         assert!(plan.kept.position >= paid.position);
         assert_eq!(cluster.start(ALL).open(&plan).balance(2), balance);
     }
+}
+
+#[test]
+fn the_disks_of_one_of_two_restored_clusters_do_not_stand_for_the_others() {
+    let mut cluster = with_buckets(2);
+    cluster.destroy_all_disks();
+    let [ours, theirs] = [0, 1].map(|nth| {
+        let mut sources = cluster.restore_sources([]);
+        sources.buckets = vec![sources.buckets.remove(nth)];
+        let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+        (plan, sources)
+    });
+    (cluster.carry_out_restore(&theirs.0, &theirs.1, [], History::Recent)).unwrap();
+    (cluster.carry_out_restore(&ours.0, &ours.1, ALL, History::Recent)).unwrap();
+    let keep_ours = Settings {
+        from: Some(ours.0.founding.incarnation),
+        ..Settings::default()
+    };
+
+    let joined = plan(&cluster, &keep_ours, &ALL.map(|it| cluster.disk_image(it))).unwrap();
+
+    let losses = joined.report().losses.iter();
+    assert_eq!(losses.filter(|it| it.kind == LossKind::Gone).count(), 6);
+    assert_eq!(joined.report().old_disks_tolerated(), None);
+    assert!(joined.expect_stopped(replicas([A, B, C])).is_err());
+    joined.expect_stopped(replicas([A, B, C, D])).unwrap();
+}
+
+#[test]
+fn disks_from_before_a_restore_do_not_rule_out_its_payments() {
+    let mut cluster = with_buckets(1);
+    let old = cluster.destroy_all_disks();
+    cluster.restore(&Settings::default(), &old);
+    let undo = Settings {
+        from: Some(0),
+        ..Settings::default()
+    };
+
+    let undone = plan(&cluster, &undo, &old).unwrap();
+
+    assert_eq!(undone.report().old_disks_tolerated(), None);
+}
+
+/// The plan of a restore from pruned disks without their store, and a position that they have pruned.
+fn plan_from_pruned_disks() -> (Plan, mendlog_base::Position) {
+    let setup = Setup {
+        buckets: 1,
+        ..archived(6, seconds(0))
+    };
+    let mut cluster = Cluster::led_by(A, setup);
+    let paid = cluster.commit(transfer(1, 2, 100)).position;
+    prune(&mut cluster, ALL, paid + 32).assert_archived();
+    let disks = cluster.destroy_all_disks();
+    let mut sources = cluster.restore_sources(&disks);
+    sources.buckets.clear();
+    let plan = Plan::new(&sources, &Settings::default(), &Sequential);
+    (plan.unwrap(), paid)
+}
+
+#[test]
+fn a_plan_that_a_hole_cuts_short_lists_the_stores_that_the_rest_of_the_log_records() {
+    let (plan, _) = plan_from_pruned_disks();
+
+    assert_eq!(plan.report().unread_stores, ["sim://0"]);
+}
+
+#[test]
+#[should_panic(expected = "the disks' checkpoints were not used")]
+fn known_bug_h12_a_restore_from_pruned_disks_keeps_their_balances() {
+    let (plan, paid) = plan_from_pruned_disks();
+
+    assert!(
+        plan.kept.position >= paid,
+        "the disks' checkpoints were not used"
+    );
 }

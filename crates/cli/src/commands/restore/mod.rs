@@ -282,6 +282,10 @@ impl Args {
                 "--to-position or --to-time",
                 target != Target::End && target != plan.target,
             ),
+            (
+                "--from-incarnation, --branch or target",
+                !plan.keeps_named_log(&self.settings()),
+            ),
             ("--cluster", name.is_some_and(|it| it != plan.cluster.name)),
             (
                 "--replicas",

@@ -58,13 +58,14 @@ fn still_running(place: String) -> Error {
 impl OldCluster {
     /// The replicas that are shown to have stopped: every address that one has `recorded` refuses
     /// connections or serves something else. For the replicas that stay `in_place`, `--peers` is as
-    /// good as a record. Fails if a replica that `new` would replace is running.
+    /// good as a record. Also returns those with an address that cannot be reached.
+    /// Fails if a replica that `new` would replace is running.
     pub fn stopped(
         &self,
         new: Founding,
         mut recorded: Vec<Addresses>,
         in_place: ReplicaSet,
-    ) -> Result<ReplicaSet> {
+    ) -> Result<(ReplicaSet, ReplicaSet)> {
         let (own, others): (Vec<_>, Vec<_>) = self
             .configured()
             .partition(|it| in_place.iter().any(|replica| replica.0 == it.replica));
@@ -99,7 +100,7 @@ impl OldCluster {
         new: Founding,
         replicas: &'a [Addresses],
         recorded: usize,
-    ) -> Result<ReplicaSet> {
+    ) -> Result<(ReplicaSet, ReplicaSet)> {
         let clients = replicas.iter().filter_map(|it| it.client.as_ref());
         let clients: BTreeSet<&String> = clients.chain(&self.addresses).collect();
         let peers = replicas.iter().map(|it| &it.peer);
@@ -138,7 +139,8 @@ impl OldCluster {
         // The others may be the new cluster's, so silence there shows nothing.
         let recorded = replicas[..recorded].iter();
         let known: ReplicaSet = recorded.clone().filter_map(number).collect();
-        Ok(known.minus(recorded.filter(is_unknown).filter_map(number).collect()))
+        let unreachable = recorded.filter(is_unknown).filter_map(number).collect();
+        Ok((known.minus(unreachable), unreachable))
     }
 
     /// The status of the replica at a client address, asked for with and without TLS.
@@ -206,6 +208,6 @@ mod tests {
             .stopped(new, vec![recorded], ReplicaSet::NONE)
             .ok();
 
-        assert_eq!(stopped, Some(ReplicaSet::NONE));
+        assert_eq!(stopped, Some((ReplicaSet::NONE, ReplicaSet::all(1))));
     }
 }

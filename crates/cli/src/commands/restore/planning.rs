@@ -216,12 +216,13 @@ impl Planning {
             ));
         }
         let addresses = call.addresses().map_err(explain)?;
-        let stopped =
+        let (stopped, unreachable) =
             self.old_cluster
                 .stopped(plan.founding, addresses, plan.surviving_members())?;
         let gone = self.gone.iter().filter_map(|it| replica_number(it));
         let stopped: ReplicaSet = gone.chain(stopped.iter()).collect();
-        plan.expect_stopped(stopped).map_err(explain)?;
+        plan.expect_stopped_despite(stopped, unreachable)
+            .map_err(explain)?;
         plan.expect_current(sources).map_err(explain)
     }
 
