@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use mendlog_base::{Level, ReplicaId};
-use mendlog_replica::{Call, Reply, Role, Wait, WaitKind};
+use mendlog_replica::{Blocked, Call, Reply, Role, Wait, WaitKind};
 
 use super::Cluster;
 use crate::check::{Guarantee, ensure};
@@ -114,7 +114,12 @@ impl Cluster {
             self.operator.unsound_at = Some(now);
         }
 
-        let Some(view) = self.leader().map(|it| self.status(it).view) else {
+        // Backups of the previous release clear a view by themselves, even while its primary waits.
+        let leader = self.leader().map(|it| self.status(it));
+        let Some(view) = leader
+            .filter(|it| !matches!(it.blocked, Some(Blocked::Starting | Blocked::Waiting(_))))
+            .map(|it| it.view)
+        else {
             return;
         };
         for replica in self.running().iter() {

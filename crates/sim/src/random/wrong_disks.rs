@@ -23,6 +23,11 @@ pub fn simulate_wrong_disks(seed: u64, replicas: u8, trace: Trace) -> Coverage {
     let mut copy = Cluster::with(setup.clone());
     let mut cluster = Cluster::with(Setup { trace, ..setup });
     let all = cluster.all();
+    // A batch that is in flight would be in both logs, and perhaps committed only by the copy. The
+    // checkers could then take that disk neither for an old one nor for a foreign one.
+    for it in [&mut cluster, &mut copy] {
+        it.run_for(seconds(1));
+    }
     let shared = copy.world.truth.commit_position();
 
     if rng.one_in(4) {
@@ -31,11 +36,6 @@ pub fn simulate_wrong_disks(seed: u64, replicas: u8, trace: Trace) -> Coverage {
     copy.reboot(all.clone()).assert_converges();
     let staging = live_until_power_cut(&mut copy, 7, &mut rng);
     let real = live_until_power_cut(&mut cluster, 100, &mut rng);
-    // A batch that was in flight when the copy was made may be in both logs.
-    let everyone = cluster.world.setup.everyone();
-    let copied = copy.world.truth.committed().iter();
-    let in_both = copied.filter(|it| !cluster.world.holders(it, everyone).is_empty());
-    let shared = in_both.map(|it| it.last()).fold(shared, Ord::max);
 
     let fewest = cluster.world.setup.cold_start_quorum();
     let count = rng.of(&[fewest, all.len() - 1, all.len(), all.len()]);

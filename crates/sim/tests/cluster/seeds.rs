@@ -103,8 +103,9 @@ fn the_nemesis_keeps_count_of_a_disk_whose_bad_slot_may_hide_a_superblock() {
 }
 
 #[test]
-fn a_copy_that_committed_only_a_batch_of_the_real_log_is_not_counted_as_foreign() {
+fn a_copy_is_made_only_after_the_batches_in_flight_have_committed() {
     simulate_wrong_disks(808_000_004_000_058, 5, Trace::Off);
+    simulate_wrong_disks(808_000_031_001_050, 6, Trace::Off);
 }
 
 #[test]
