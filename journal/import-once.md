@@ -84,4 +84,4 @@ That is 14 candidates for 16 digits, and 150,000, or 75 calls, for 20. Refusing 
 
 ## What is left
 
-[G10](bugs/G10.md) and [G11](bugs/G11.md). [The review](results/2027-01-08-imports-files-and-clocks.md) lists what else was tried.
+[G11](bugs/G11.md). [G10](bugs/G10.md) was closed by a claim for each line that gives its ID. [The review](results/2027-01-08-imports-files-and-clocks.md) lists what else was tried.

@@ -9,6 +9,6 @@ A sender that takes its local time for UTC makes such IDs.
 The client also judged by its own clock, so one that was days slow took an old ID for a random one.
 
 **Fix.** In history from below level 4 the search starts 15 hours before the date. An ID whose date has left the window, and which is not found, is sought in all of that history.
-[G21](G21.md) is what remains.
+The fix of [G21](G21.md) then replaced the 15 hours with all of that history.
 
 **Test.** `an_id_that_was_dated_ahead_at_level_3_is_still_found_when_its_date_draws_near`

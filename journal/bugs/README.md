@@ -367,11 +367,11 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 
 | Bug | Found by reviewing imports and clocks | Status |
 |---|---|---|
-| [G10](G10.md) | A bank and the operator who run different files at once can both pay a shared ID | **open, untouched** |
+| [G10](G10.md) | A bank and the operator who run different files at once can both pay a shared ID | fixed |
 | [G11](G11.md) | An altered file is paid again if its first run left no visible marker | **open, untouched** |
 | [G12](G12.md) | Fast clocks that join a cold start late expire holds without a wait | **open, untouched** |
 | [G20](G20.md) | A version 7 ID that was dated ahead below level 4 is paid twice by `pay` | fixed |
-| [G21](G21.md) | An ID that was dated over 15 hours ahead below level 4 can be paid again around that date | **open, untouched** |
+| [G21](G21.md) | An ID that was dated over 15 hours ahead below level 4 can be paid again around that date | fixed |
 | [G22](G22.md) | A refused repeat hides its payment from `lookup` | fixed |
 | [G23](G23.md) | `lookup` misses a version 7 ID whose date was let in by `AllowDates` | fixed |
 | [G24](G24.md) | A download from a copy of a store lets every replica prune history that the store has damaged | fixed |

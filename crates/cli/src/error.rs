@@ -107,7 +107,7 @@ impl Error {
             Precondition(_) => self,
             SearchTooLong { needs } => self
                 .help(format!("nothing was sent; to make that search, run this again with --deadline {}m", needs.as_secs() / 50 + 1))
-                .help("a new payment needs no search if its ID is a version 7 UUID, such as `mendlog new-id` prints")
+                .help("on a ledger that was founded at level 4, a new payment needs no search if its ID is a version 7 UUID, such as `mendlog new-id` prints")
                 .exit(Exit::IdConflict),
             StaleCursor(_) => self.help("--incarnation must be the one that --after was read in; never keep --after and change only --incarnation to get past this"),
             Denied(why) => self.hint(why).help("check that --tls-cert is a caller who may do this, and that it and --tls-ca are this cluster's"),

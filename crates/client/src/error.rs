@@ -60,9 +60,9 @@ pub enum Error {
     /// offers a level. Nothing ran. The message says what must change first.
     #[error("{0}")]
     Precondition(String),
-    /// Earlier uses of random IDs could be ruled out only by a search of the archive that would
-    /// outlast the deadline. Nothing ran. Allow a longer deadline, or use version 7 IDs.
-    #[error("a random ID may have been used before the ID window, and searching the archive for it can take {} s", .needs.as_secs() + 1)]
+    /// Earlier uses of IDs could be ruled out only by a search of the archive that would
+    /// outlast the deadline. Nothing ran. Allow a longer deadline.
+    #[error("an ID may have been used before the ID window, and searching the archive for it can take {} s", .needs.as_secs() + 1)]
     SearchTooLong {
         /// The deadline that the search needs.
         needs: Duration,

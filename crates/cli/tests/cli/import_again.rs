@@ -363,8 +363,7 @@ async fn a_debit_account_that_a_spreadsheet_has_cut_off_stops_the_import() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the line was paid twice")]
-async fn known_bug_g10_two_senders_who_start_different_files_together_pay_a_shared_id_once() {
+async fn two_senders_who_start_different_files_together_pay_a_shared_id_once() {
     let cluster = Cluster::secure(1).await;
     let header = "id,from,to,amount\n";
     let line = |id, rest| format!("{},{rest}\n", Uuid::from_u128(id));
@@ -377,9 +376,49 @@ async fn known_bug_g10_two_senders_who_start_different_files_together_pay_a_shar
         &format!("{header}{refused}{shared}"),
     );
     let other = format!("{header}{shared}{}", line(10_001, "1,3,1"));
-    import(&cluster, "bank-1", "", &other);
+    let beside = import(&cluster, "bank-1", "", &other);
     running.wait_with_output().unwrap();
     assert!(balance(&cluster, 2).await < 2000, "the line was paid twice");
+    beside.assert_fails(
+        2,
+        "line 2: it had not run, but the operator has begun a file",
+    );
+    import(&cluster, "bank-1", "", &other.replace(&shared, "")).assert_ok();
+    assert_eq!(balance(&cluster, 1).await, -1001);
+}
+
+#[tokio::test]
+async fn a_crashed_import_keeps_its_lines_and_finishes_them_under_their_first_date() {
+    let cluster = Cluster::secure(1).await;
+    let header = "id,from,to,amount\n";
+    let line = |id, rest| format!("{},{rest}\n", Uuid::from_u128(id));
+    let shared = line(10_000, "1,2,1000");
+    let refused: String = (20_000..26_000).map(|id| line(id, "1,99,1")).collect();
+    let dated = format!(
+        "--created-at {}",
+        humantime::format_rfc3339(SystemTime::now())
+    );
+    let mut crashed = stalled(
+        &cluster,
+        "bank-1",
+        &dated,
+        &format!("{header}{refused}{shared}"),
+    );
+    crashed.kill().unwrap();
+    crashed.wait().unwrap();
+
+    let run = |holder, flags| import(&cluster, holder, flags, &format!("{header}{shared}"));
+    run("operator", "").assert_fails(2, "bank 1 has begun a file that has it too");
+    let rest = format!("{header}{shared}{}", line(10_001, "1,2,1"));
+    import(&cluster, "bank-1", "", &rest).assert_fails(2, "line 2: an earlier run claimed it");
+    assert_eq!(balance(&cluster, 2).await, 0);
+    import(&cluster, "bank-1", &dated, &rest).assert_ok();
+    assert!(
+        run("operator", "")
+            .assert_ok()
+            .contains("1 accepted earlier")
+    );
+    assert_eq!(balance(&cluster, 2).await, 1001);
 }
 
 #[tokio::test]

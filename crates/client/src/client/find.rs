@@ -2,7 +2,8 @@
 //!
 //! The replicas' own index has the ID window, and the undated IDs from before it. Any other ID may
 //! have been forgotten. A version 7 ID says where to look for it. For a random one, the ledger says
-//! in which stretch of history the sender has forgotten any, which is often none.
+//! in which stretch of history the sender has forgotten any, which is often none. Below level 4
+//! nothing checked the date in an ID, so that history may have any ID.
 
 use std::collections::HashSet;
 use std::ops::RangeInclusive;
@@ -17,11 +18,6 @@ use crate::{Client, Entry, Error, Found, Outcome, Period, Result, Sender};
 
 /// How far a transfer's date may be ahead of the ledger's clock, in nanoseconds.
 pub(crate) const MAX_DATE_LEAD_NANOS: u64 = 3600 * 1_000_000_000;
-
-/// How far ahead a version 7 ID may have been dated below level 4, when nothing checked that. It
-/// covers a sender that takes its local time for UTC. It is less than the default ID window, so that
-/// a new ID needs no search of the archive.
-const UNCHECKED_LEAD_NANOS: u64 = 15 * MAX_DATE_LEAD_NANOS;
 
 /// How far ahead a date may be after an [`AllowDates`](crate::Control::AllowDates) entry.
 const ALLOWED_LEAD_NANOS: u64 = 24 * MAX_DATE_LEAD_NANOS;
@@ -64,6 +60,8 @@ enum Place {
     From(u64),
     /// Among the sender's forgotten random IDs.
     AmongRandomIds,
+    /// Anywhere in the history from below level 4, although the ID's date is in the window.
+    BelowLevel4,
 }
 
 impl LookUp {
@@ -78,12 +76,10 @@ impl LookUp {
                 None => Place::Nowhere,
             };
         };
-        // Below level 4, an entry could leave the window before the date in its ID had.
-        let unchecked = date.saturating_sub(UNCHECKED_LEAD_NANOS);
-        if created_at.is_none() && unchecked < self.found.kept_since {
-            Place::From(unchecked)
-        } else if window_start > 0 && date <= window_start {
+        if window_start > 0 && date <= window_start {
             Place::From(date.saturating_sub(MAX_DATE_LEAD_NANOS))
+        } else if created_at.is_none() && self.found.kept_since > 0 {
+            Place::BelowLevel4
         } else {
             Place::Nowhere
         }
@@ -107,7 +103,8 @@ impl Client {
     /// as in a [`Search`](crate::Search).
     ///
     /// If the sender has used random IDs with dates, the archive must be searched over all that
-    /// time. This fails at once with [`Error::SearchTooLong`] if that would outlast the deadline.
+    /// time. So must the history from below level 4, for any ID that is not found elsewhere.
+    /// This fails at once with [`Error::SearchTooLong`] if that would outlast the deadline.
     pub async fn find_transfers(&self, sender: Option<Sender>, ids: &[Uuid]) -> Result<Found> {
         self.find_transfers_during(sender, Period::default(), ids)
             .await
@@ -138,10 +135,15 @@ impl Client {
         let accepted = accepted_ids(&in_use.found.entries);
         let mut random = Vec::new();
         let mut dated = Vec::new();
+        let mut unchecked = Vec::new();
         for &(id, date) in wanted.iter().filter(|(id, _)| !accepted.contains(id)) {
             match in_use.place_of((id, date)) {
                 Place::Nowhere => {}
-                Place::From(earliest) => dated.push((earliest, id)),
+                Place::From(earliest) => {
+                    dated.push((earliest, id));
+                    unchecked.extend(date.is_none().then_some(id));
+                }
+                Place::BelowLevel4 => unchecked.push(id),
                 Place::AmongRandomIds => random.push(id),
             }
         }
@@ -158,10 +160,16 @@ impl Client {
                 .filter_map(|&(id, _)| Some((date_in(id)?, id)))
                 .filter(|&(date, _)| date <= in_use.found.window_start)
                 .collect();
-            archived.extend(
-                self.search_before_dates(sender, &in_use, &times, old)
-                    .await?,
-            );
+            archived.extend(self.search_before_dates(sender, &times, old).await?);
+            if in_use.found.kept_since > 0 {
+                let paid = accepted_ids(&archived);
+                unchecked.retain(|id| !paid.contains(id));
+                let times = *times.start()..=in_use.found.kept_since.min(*times.end());
+                archived.extend(
+                    self.search_random(sender, &in_use, &times, &unchecked)
+                        .await?,
+                );
+            }
             archived.sort_by_key(|entry| entry.position);
             archived.dedup_by_key(|entry| entry.position);
             Ok(archived)
@@ -199,36 +207,22 @@ impl Client {
         Ok(self.look_up(sender, scope, ids).await?.found.entries)
     }
 
-    /// Searches for version 7 IDs that were logged long before the dates that they have in them.
-    /// Below level 4, that can be any time.
+    /// Searches for version 7 IDs that were logged up to a day before the dates that they have in them.
     async fn search_before_dates(
         &self,
         sender: Option<Sender>,
-        in_use: &LookUp,
         times: &RangeInclusive<u64>,
         dated: Vec<(u64, Uuid)>,
     ) -> Result<Vec<Entry>> {
         let Some(&(latest, _)) = dated.iter().max() else {
             return Ok(Vec::new());
         };
-        let up_to = |time: u64| *times.start()..=time.min(*times.end());
-        let earliest = |date: u64| date.saturating_sub(ALLOWED_LEAD_NANOS);
         let days = dated
             .iter()
-            .map(|&(date, id)| (earliest(date), id))
+            .map(|&(date, id)| (date.saturating_sub(ALLOWED_LEAD_NANOS), id))
             .collect();
-        let mut entries = self.search_dated(sender, &up_to(latest), days).await?;
-        if in_use.found.kept_since > 0 {
-            let found = decided_ids(entries.iter());
-            let ids: Vec<Uuid> = dated
-                .iter()
-                .map(|it| it.1)
-                .filter(|id| !found.contains(id))
-                .collect();
-            let before = up_to(earliest(latest).min(in_use.found.kept_since));
-            entries.extend(self.search_random(sender, in_use, &before, &ids).await?);
-        }
-        Ok(entries)
+        let times = *times.start()..=latest.min(*times.end());
+        self.search_dated(sender, &times, days).await
     }
 
     /// Searches forward from each ID's earliest time in growing steps, until it is found accepted.
@@ -358,14 +352,14 @@ mod tests {
 
     const HOUR: u64 = MAX_DATE_LEAD_NANOS;
 
-    /// Where a ledger at level 3 is searched for a version 7 ID with this date.
-    fn place_at_level_3(window_start: u64, date: u64) -> Place {
+    /// Where a ledger is searched for a version 7 ID with this date.
+    fn place(kept_since: u64, window_start: u64, date: u64) -> Place {
         let look_up = LookUp {
             found: Found {
                 entries: Vec::new(),
                 not_in_window: Vec::new(),
                 window_start,
-                kept_since: window_start,
+                kept_since,
             },
             keeps_undated: false,
             forgotten: Some((0..=window_start, 1)),
@@ -375,28 +369,24 @@ mod tests {
     }
 
     #[test]
-    fn a_new_id_needs_no_search_of_the_archive() {
+    fn a_new_id_needs_no_search_on_a_ledger_that_was_founded_at_level_4() {
         let now = date_now();
-        assert!(place_at_level_3(now - 24 * HOUR, now) == Place::Nowhere);
+        assert!(place(0, now - 24 * HOUR, now) == Place::Nowhere);
     }
 
     #[test]
     fn a_slow_clock_does_not_make_an_old_id_look_random() {
         let date = date_now() + 48 * HOUR;
-        let place = place_at_level_3(date + HOUR, date);
+        let place = place(date + HOUR, date + HOUR, date);
         assert!(matches!(place, Place::From(since) if since <= date));
     }
 
     #[test]
-    #[should_panic(expected = "it would be paid again")]
-    fn known_bug_g21_an_id_that_was_dated_days_ahead_at_level_3_is_searched_for_on_that_day() {
+    fn an_id_that_was_dated_days_ahead_at_level_3_is_searched_for_on_that_day() {
         let now = date_now();
-        let place = place_at_level_3(now - 24 * HOUR, now - 2 * HOUR);
-        let is_searched = match place {
-            Place::Nowhere => false,
-            Place::From(since) => since <= now - 72 * HOUR,
-            Place::AmongRandomIds => true,
-        };
-        assert!(is_searched, "it would be paid again");
+        for kept_since in [now - 24 * HOUR, now - 2400 * HOUR] {
+            let place = place(kept_since, now - 24 * HOUR, now - 2 * HOUR);
+            assert!(place == Place::BelowLevel4, "it would be paid again");
+        }
     }
 }

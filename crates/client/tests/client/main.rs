@@ -129,6 +129,41 @@ async fn an_old_id_is_absent_only_if_all_history_below_level_4_has_been_searched
 }
 
 #[tokio::test]
+async fn an_id_dated_today_is_sought_in_all_history_below_level_4_or_is_not_sent() {
+    const DAY: u64 = 24 * 3600 * 1_000_000_000;
+    let transfers = [of(1)];
+    let today = transfers[0].created_at.unwrap();
+    let raised = today - 100 * DAY;
+    let fake = Fake::start(&[&[]]).await;
+    *fake.shared.window_start.lock() = today - DAY;
+    *fake.shared.forgotten.lock() = Some(mendlog_client::api::ForgottenIds {
+        until: raised,
+        epochs: 6500,
+        kept_since: Some(raised),
+        ..Default::default()
+    });
+    let client = fake
+        .client(long_timeouts())
+        .with_deadline(Duration::from_secs(10));
+
+    let refused = client.resubmit_by_id(&transfers).await;
+    let Err(Error::SearchTooLong { needs }) = refused else {
+        panic!("{refused:?}")
+    };
+    assert!(fake.amounts().is_empty());
+
+    client
+        .with_deadline(needs)
+        .resubmit_by_id(&transfers)
+        .await
+        .unwrap();
+    let last = fake.shared.look_ups.lock().pop().unwrap();
+    assert_eq!((last.since, last.until), (Some(0), Some(raised)));
+    // A caller that has just made the ID vouches for its date.
+    client.resubmit(&[of(2)]).await.unwrap();
+}
+
+#[tokio::test]
 async fn merging_never_cuts_a_chain_or_overfills_a_request() {
     let fake = Fake::start(&[&[]]).await;
     let client = fake.client(long_timeouts());

@@ -3,16 +3,18 @@
 //! The ledger cannot see that the operator's transfer repeats a bank's, and neither of them can know
 //! that the other has no request still on its way. So only one of them may ever send a file's lines
 //! for that bank. Each logs a claim and then reads the other's, and the earlier claim wins.
+//! Different files can share a line that gives its own ID, so each such line is claimed too.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
-use mendlog_client::{Client, Outcome, Sender, Transfer, Uuid};
+use mendlog_client::{Client, Entry, Outcome, Sender, Transfer, Uuid};
 
 use super::earlier::Comparison;
 use super::sheet::report;
 use super::uses::Uses;
 use super::{LINES_PER_REQUEST, markers};
 use crate::error::{Context, Error, Result};
+use crate::output;
 
 /// One bank's part of a file.
 struct Part {
@@ -23,7 +25,7 @@ struct Part {
 }
 
 /// Logs what later runs need to find this one, unless no line is left to run. Fails if another
-/// sender has begun the file.
+/// sender has begun the file, or claimed one of its lines.
 pub async fn announce(client: &Client, file: &Comparison<'_>, uses: &Uses) -> Result {
     let lines = &file.lines.items;
     if lines.iter().all(|it| uses.of(it.id).is_some()) {
@@ -89,22 +91,94 @@ pub async fn announce(client: &Client, file: &Comparison<'_>, uses: &Uses) -> Re
             return Err(begun_by_other(file, uses, part));
         }
     }
+    for part in &parts {
+        claim_lines(client, file, uses, part).await?;
+    }
     Ok(())
+}
+
+/// Claims each unsent line of `part` that gives its own ID. Fails unless every claim is the first,
+/// and will be remembered for as long as its line can be paid.
+async fn claim_lines(client: &Client, file: &Comparison<'_>, uses: &Uses, part: &Part) -> Result {
+    let senders = uses.senders();
+    let other = senders.name_of_other(part.bank);
+    let claim_on = |&index: &usize| {
+        let line = &file.lines.items[index];
+        let mut claim = markers::claim_on_line(line);
+        if !senders.is_bank() {
+            claim.debit = line.debit;
+        }
+        claim
+    };
+    let mut given = part.unsent.clone();
+    given.retain(|&it| file.derived[it].is_none());
+    let mut lost = Vec::new();
+    let mut redated = Vec::new();
+    for indexes in given.chunks(LINES_PER_REQUEST) {
+        let claims: Vec<Transfer> = indexes.iter().map(claim_on).collect();
+        let logged = log_once(client, &claims).await;
+        logged.context("nothing was imported, for want of the claims on its lines")?;
+        let others = remembered(client, senders.other(part.bank), &claims).await?;
+        let own = remembered(client, Sender::Own, &claims).await?;
+        for (&index, claim) in indexes.iter().zip(&claims) {
+            let number = file.lines.numbers[index];
+            let own = own.get(&claim.id).ok_or_else(|| {
+                Error::new("nothing was imported, because the ledger did not keep a line's claim")
+                    .help("run the same command again")
+            })?;
+            if others
+                .get(&claim.id)
+                .is_some_and(|it| it.position < own.position)
+            {
+                let fault = format!("it had not run, but {other} has begun a file that has it too");
+                lost.push((number, fault));
+            } else if let Some(date) = earlier_date(own, claim) {
+                let fault = format!(
+                    "an earlier run claimed it with the date {}",
+                    output::time(date)
+                );
+                redated.push((number, fault));
+            }
+        }
+    }
+    if !lost.is_empty() {
+        return Err(report(&lost)
+            .help("take those lines out of this file, and run it again")
+            .help(format!(
+                "have {other} finish the other file, which sends them"
+            )));
+    }
+    if !redated.is_empty() {
+        return Err(report(&redated)
+            .help("keep --created-at and the created_at column as they were")
+            .help("or make sure that that run has stopped for good, run this again, and give new IDs to the lines that it then lists"));
+    }
+    Ok(())
+}
+
+/// The date of the `logged` claim, if the ledger could forget it sooner than the `wanted` one.
+fn earlier_date(logged: &Entry, wanted: &Transfer) -> Option<u64> {
+    let date = logged.transfer()?.created_at?;
+    wanted.created_at.is_none_or(|it| it > date).then_some(date)
+}
+
+/// The entries of `sender` that have the IDs of `entries`, and that the ledger remembers.
+async fn remembered(
+    client: &Client,
+    sender: Sender,
+    entries: &[Transfer],
+) -> Result<HashMap<Uuid, Entry>> {
+    let ids: Vec<Uuid> = entries.iter().map(|it| it.id).collect();
+    let found = client.transfers_in_use(Some(sender), &ids).await?.entries;
+    let with_id = |entry: Entry| Some((entry.transfer()?.id, entry));
+    Ok(found.into_iter().filter_map(with_id).collect())
 }
 
 /// Logs those of `entries` that the ledger does not remember.
 async fn log_once(client: &Client, entries: &[Transfer]) -> Result {
-    let ids: Vec<Uuid> = entries.iter().map(|it| it.id).collect();
-    let found = client
-        .transfers_in_use(Some(Sender::Own), &ids)
-        .await?
-        .entries;
-    let logged: BTreeSet<Uuid> = found
-        .iter()
-        .filter_map(|it| Some(it.transfer()?.id))
-        .collect();
+    let logged = remembered(client, Sender::Own, entries).await?;
     let mut missing = entries.to_vec();
-    missing.retain(|it| !logged.contains(&it.id));
+    missing.retain(|it| !logged.contains_key(&it.id));
     if missing.is_empty() {
         return Ok(());
     }
@@ -113,7 +187,7 @@ async fn log_once(client: &Client, entries: &[Transfer]) -> Result {
     if refusals.outcomes.contains(&Outcome::TooManyUndatedIds) {
         return Err(Error::new("you have reached your limit of undated IDs")
             .help("the operator can raise it, with `mendlog limits set --bank BANK --undated-ids N`")
-            .help("a new file needs no marker if each line has a version 7 UUID as its id, and it has no --name"));
+            .help("a new file needs no undated ID if each line has a version 7 UUID as its id, and it has no --name"));
     }
     Ok(())
 }

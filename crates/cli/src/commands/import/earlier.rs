@@ -42,7 +42,8 @@ fn unchecked(cause: mendlog_client::Error) -> Error {
         .during("nothing was imported, because an earlier run of this file could not be ruled out");
     match is_too_long {
         true => error
-            .help("so if no line has ever been sent, give each such an id, and leave out --name"),
+            .help("so on such a ledger, if no line has ever been sent, give each such an id, and leave out --name")
+.help("on any ledger, a file that has never been sent needs only a search for its name if it has no id column, and a new --name"),
         false => error,
     }
 }
@@ -117,9 +118,17 @@ impl Comparison<'_> {
             let (derived, given) = self.split(indexes);
             if other != Sender::Operator {
                 uses.find_from(other, &given, all_history).await?;
-            } else if !given.is_empty() {
-                let marker = markers::for_bank(bank, None);
-                uses.find_marked(other, marker.id, &given).await?;
+            } else {
+                // A search by marker may be cut down to the first line, so it is only for IDs that
+                // do not say where to look.
+                let (dated, random): (Vec<_>, Vec<_>) = given
+                    .into_iter()
+                    .partition(|it| it.id.get_version() == Some(uuid::Version::SortRand));
+                uses.find_from(other, &dated, all_history).await?;
+                if !random.is_empty() {
+                    let marker = markers::for_bank(bank, None);
+                    uses.find_marked(other, marker.id, &random).await?;
+                }
             }
             if let Some(name) = self.name {
                 let marker = match other {

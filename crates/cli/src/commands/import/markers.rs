@@ -47,6 +47,16 @@ pub fn claim(line: &Transfer) -> Transfer {
     }
 }
 
+/// Says that its sender is about to send `line` itself. A payment that is passed on keeps its ID,
+/// so the claim's ID depends on the debited account too.
+pub fn claim_on_line(line: &Transfer) -> Transfer {
+    let hash = blake3::hash(format!("claim on a line,{}", line.debit).as_bytes());
+    let bits = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes"));
+    // The shift spares the UUID's variant.
+    let id = Uuid::from_u128(line.id.as_u128() ^ u128::from(bits >> 2));
+    claim(&Transfer { id, ..line.clone() })
+}
+
 /// Says that its sender is about to run this `version` of a file. See [`turns`](super::turns).
 pub fn turn(subject: &str, slot: u64, version: Uuid) -> Transfer {
     let id = marker(&format!("turn {slot},{subject}")).id;
