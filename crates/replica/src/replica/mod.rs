@@ -789,7 +789,7 @@ impl Replica {
                 .matched()
                 .filter(|_| has_flushed && self.log.is_anchored())
                 .filter(|_| self.environments.is_noted() && self.lineages.is_noted()),
-            overflowed: self.overflow.stored(),
+            overflowed: self.overflow.stored().filter(|_| has_flushed),
             checked: self.applier.may_count(
                 &self.cx,
                 self.node.hard_state().lost_state,

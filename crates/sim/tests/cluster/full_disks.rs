@@ -292,6 +292,26 @@ fn lose_the_primary_beside_two_full_disks(mut cluster: Cluster) -> (Cluster, Ima
     (cluster, old)
 }
 
+#[test]
+fn a_restarted_replica_vouches_again_only_after_it_has_flushed_a_superblock() {
+    let cluster = Cluster::led_by(A, with_a_small_window());
+    let (mut cluster, _) = lose_the_primary_beside_two_full_disks(cluster);
+    cluster.crash([F]);
+    for _ in 0..8 {
+        cluster.arm_fault(
+            [F],
+            mendlog_sim::Fault::FailedWrite,
+            mendlog_sim::Files::Superblock,
+        );
+    }
+
+    // The replica itself checks that it does not count until one of those writes has succeeded.
+    cluster.start([F]).run_for(seconds(20));
+
+    assert!(cluster.is_caught_up(F));
+    assert_reads_go_on(&mut cluster, &[B, C, D]);
+}
+
 fn with_a_small_window() -> Setup {
     let mut setup = Setup::of(6);
     setup.tuning.window_blocks = 64;
