@@ -375,3 +375,12 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [G22](G22.md) | A refused repeat hides its payment from `lookup` | fixed |
 | [G23](G23.md) | `lookup` misses a version 7 ID whose date was let in by `AllowDates` | fixed |
 | [G24](G24.md) | A download from a copy of a store lets every replica prune history that the store has damaged | fixed |
+
+| Bug | Found by seeds at level 4 | Status |
+|---|---|---|
+| [H30](H30.md) | One unreadable table stops a restore | fixed |
+| [H31](H31.md) | After a cold start, a write is told of an overload instead of a lost entry | fixed |
+| [H32](H32.md) | `recover` refuses a sound disk that stopped just after a checkpoint | fixed |
+| [H33](H33.md) | A full disk that has vouched for a view can panic after a restart | fixed |
+| [H35](H35.md) | `recover` can ask for `--branch` although there is one log | **open, untouched** |
+| [H36](H36.md) | A plan from disks of just after a recovery can omit a store that was left out | **open, untouched** |

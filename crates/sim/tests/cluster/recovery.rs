@@ -1981,3 +1981,62 @@ fn a_disk_is_recovered_although_its_newest_manifest_is_beyond_its_recorded_commi
         cluster.start([A]).assert_serves().assert_holds(paid);
     }
 }
+
+#[test]
+#[should_panic(expected = "TwoLogs")]
+fn known_bug_h35_one_log_needs_no_branch_although_its_last_commit_is_damaged() {
+    let mut cluster = Cluster::led_by(A, Setup::of(5));
+    cluster.commit_blocks(3).run_for(seconds(1)).stop([D, E]);
+    let last = cluster.commit(transfer(1, 2, 100));
+    cluster.run_for(seconds(1)).stop([A, B, C]);
+    let (place, _) = cluster
+        .world
+        .find_entry(ReplicaId(A), last.position)
+        .unwrap();
+    cluster.damage_block([A, B, C], place, mendlog_sim::Corruption::Zero);
+    cluster.tamper([B, C], |it| it.medium.lose_file(FileName::Superblock));
+
+    let sources = cluster.recovery_sources(cluster.all()).unwrap();
+
+    Cluster::plan_in_place(&sources, None).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the store is not listed")]
+fn known_bug_h36_a_store_is_required_although_the_disks_are_from_just_after_a_recovery() {
+    let setup = Setup {
+        buckets: 1,
+        ..Setup::of(6).tiny()
+    };
+    let mut cluster = Cluster::led_by(A, setup);
+    cluster
+        .run_for(seconds(8))
+        .assert_archived()
+        .crash(ALL)
+        .recover(ALL);
+    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+    cluster
+        .start(ALL)
+        .waive_stores()
+        .commit_blocks(6)
+        .run_for(seconds(1));
+    let old = [cluster.disk_image(B)];
+    cluster.bucket(0).heal();
+    cluster.commit(transfer(1, 2, 100));
+    cluster.assert_archived().destroy_all_disks();
+    let mut sources = cluster.restore_sources(&old);
+    sources.buckets.clear();
+
+    let plan = Plan::new(
+        &sources,
+        &restore::Settings::default(),
+        &restore::Sequential,
+    )
+    .unwrap();
+
+    let mut losses = plan.report().losses.iter();
+    assert!(
+        losses.any(|it| it.source == "sim://0"),
+        "the store is not listed"
+    );
+}

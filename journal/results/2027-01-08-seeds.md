@@ -1,0 +1,42 @@
+# Fresh seeds on level 4
+
+These runs found three bugs that are now fixed (H31 to H33), and one that is open (H36). Low seeds found H30 and H35. The aim of 30,000 seeds and 10,000 disasters on the final code was **not met**:
+every range ran before the last fix. Seeds are given without their first six digits, 808000.
+
+| Commit | Kind | Replicas | First seed | Runs | Failures |
+|---|---|--:|---|--:|---|
+| 36758fd2 | ordinary | 6 | 000000000 | 600 | 1 of H31; 9 unserved clients, taken for the simulator's fault that 64e3faa0 fixed |
+| 36758fd2 | disasters | 6 | 010000000 | 300 | 1 wrong refusal, which passes since a1dff4b4 |
+| 64e3faa0 | ordinary | 6 | 001000000, 002000000 | 800 each | 2 of H31 |
+| 64e3faa0 | ordinary | 6 | 006000000 | 1,200 | 0 |
+| 64e3faa0 | ordinary | 3 | 003000000 | 200 | 0 |
+| 64e3faa0 | ordinary | 5 | 004000000 | 200 | 2 of H31; 1 copy |
+| 64e3faa0 | ordinary | 1 | 005000000 | 300 | 1 of H31; 2 waits |
+| 64e3faa0 | disasters | 6 | 011000000 | 600 | 1 panic in the check of slips |
+| 64e3faa0 | disasters | 6 | 012000000 | 1,200 | 0 |
+| a8eb9abc | ordinary | 6 | 020000000 | 500 | 0 |
+| a8eb9abc | ordinary | 6 | 026000000 | 1,000 | 1 copy |
+| a8eb9abc | ordinary | 3 | 024000000 | 250 | 0 |
+| a8eb9abc | disasters | 3 | 021000000 | 200 | 0 |
+| a8eb9abc | disasters | 5 | 022000000 | 200 | 1 panic in the check of slips |
+| a8eb9abc | disasters | 1 | 023000000 | 200 | 3 of H32 |
+| 2c15272b | ordinary | 6 | 025000000 | 400 | 0 |
+| 2c15272b | ordinary | 5 | 027000000 | 150 | 0 |
+| 2c15272b | ordinary | 3 | 028000000 | 200 | 2 waits |
+| 2c15272b | ordinary | 1 | 029000000 | 300 | 1 wait |
+| ff996897 | ordinary | 6 | 030000000, 031000000, 032000000, 033000000 | 1,200 each | 1 of H33; 20 waits; 1 unexplained |
+| ff996897 | disasters | 6 | 040000000, 041000000, 042000000, 043000000 | 1,000 each | 4 like H36; 1 like H35 |
+
+## The simulator's own mistakes
+
+- **Waits.** The simulated operator ends only a wait that has a cause, and did not know three causes. Clocks can be a day fast. Below level 4, an empty store is no answer.
+  And backups of the previous release clear a view by themselves, so they had been counted as serving while their primary waited. The last looked like a bug in upgrades, but a script for that showed no wait.
+  The states of eight of these 25 runs were read. The rest are counted here because their waits are gone since the operator was corrected.
+- **Copies.** A repeated request could be in flight when the cluster was copied. Only the copy then committed a block that both logs had, and its disk rightly rejoined although it was marked as foreign.
+  The first fix marked that disk as old. Seed 031001050 then failed the check that a quorum had flushed the commit. The copy is now made at rest, so these runs no longer cover a copy with a batch in flight.
+- **The check of slips** could not find a kept block in any source. Both seeds pass since b0fcf6c7, which allows for a plan that keeps nothing.
+
+## Unexplained
+
+On ff996897, seed 030000863 made a second restore after the operator had deleted an unreadable object of the first incarnation's log. The planner refused, and asked which of two logs to keep.
+The hole may have left them impossible to compare. Later builds take another course with this seed, so its passing shows nothing.
