@@ -795,6 +795,32 @@ fn lost_archived_entries_stop_writes_until_they_are_put_back() {
     cluster.assert_serves().assert_holds(x).assert_archived();
 }
 
+/// No listing shows this, so only the read can.
+#[test]
+fn a_read_that_finds_one_block_damaged_gets_the_rest_of_its_epoch_mended() {
+    let (mut cluster, x) = pruned();
+    let objects = cluster.run_for(seconds(60)).bucket(0).objects.clone();
+    let intact = objects.with_objects(|all| all.clone());
+    let is_early = |key: &str| {
+        ["000", "001"]
+            .iter()
+            .any(|it| key.contains(&format!("/log/0000000000/{it}/")))
+    };
+    for nth in [0, 1] {
+        cluster.bucket(nth).objects.with_objects(|all| {
+            for (_, bytes) in all.iter_mut().filter(|it| is_early(it.0)) {
+                *bytes = vec![0xff; bytes.len()].into();
+            }
+        });
+    }
+    assert!(read_entry(&mut cluster, x).is_err());
+    cluster.run_for(seconds(2));
+
+    objects.with_objects(|all| all.extend(intact));
+    cluster.assert_serves().assert_archived();
+    assert_eq!(cluster.verify_archive(1), []);
+}
+
 #[test]
 fn a_read_that_finds_one_block_missing_gets_the_rest_of_its_epoch_mended() {
     let (mut cluster, x) = pruned();

@@ -278,6 +278,12 @@ fn a_store_that_refuses_writes_is_still_read() {
 
 #[test]
 fn history_that_the_store_has_lost_since_its_read_back_is_uploaded_before_it_is_deleted() {
+    assert_is_uploaded_before_it_is_deleted(true);
+    // No listing shows damage alone.
+    assert_is_uploaded_before_it_is_deleted(false);
+}
+
+fn assert_is_uploaded_before_it_is_deleted(loses_objects: bool) {
     let setup = Setup {
         buckets: 1,
         ..archived(6, seconds(40))
@@ -287,7 +293,9 @@ fn history_that_the_store_has_lost_since_its_read_back_is_uploaded_before_it_is_
     pass_epochs(&mut cluster, 4).assert_archived();
 
     assert!(cluster.bucket(0).corrupt("/log/0000000000/000/") > 0);
-    assert!(!cluster.bucket(0).remove("/log/0000000000/001/").is_empty());
+    if loses_objects {
+        assert!(!cluster.bucket(0).remove("/log/0000000000/001/").is_empty());
+    }
 
     cluster.run_for(seconds(45));
     assert!(

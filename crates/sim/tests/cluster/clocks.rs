@@ -807,7 +807,8 @@ fn a_noted_time_that_was_contradicted_does_not_come_back_beside_two_fast_clocks(
     let mut cluster = six();
     cluster.commit(hold(1, 2, 100, 48 * 3600));
     cluster.stop(ALL).jump_clock(ALL, DAY);
-    cluster.start(ALL).run_for(seconds(10));
+    cluster.start(ALL).assert_waits(WaitKind::Time);
+    cluster.end_wait(WaitKind::Time).run_for(seconds(10));
     cluster.stop(ALL).jump_clock(ALL, -DAY).start(ALL);
     cluster.commit(hold(1, 2, 100, 3600));
     cluster.run_for(seconds(7));

@@ -60,6 +60,9 @@ fn blocks_with_no_header_left_are_spliced_from_the_last_block_in_the_archive() {
         buckets: 1,
         ..Setup::of(1)
     });
+    cluster.run_until("the store is recorded", |it| {
+        !it.archive_status(A).recorded.is_empty()
+    });
     let archived = cluster.commit(transfer(1, 2, 100));
     cut_off_from_archive(cluster.assert_archived(), [A]);
     let unarchived = [5, 6, 7].map(|amount| cluster.commit(transfer(1, 2, amount)));

@@ -271,11 +271,9 @@ fn rule_17_a_copys_payment_does_not_replace_one_that_full_disks_have_vouched_for
         mount_a_copy(&mut cluster, 1)
             .nominate(candidate)
             .start([B, D, E, F]);
-        cluster
-            .run_for(seconds(5))
-            .crash([B])
-            .heal()
-            .run_for(seconds(1));
+        // Their commit point contradicts the copy's log, so the operator is not offered it.
+        assert_eq!(cluster.run_for(seconds(5)).find_wait(WaitKind::Log), None);
+        cluster.crash([B]).heal().run_for(seconds(1));
         cluster.wipe([B]).start(ALL).assert_holds(x);
     }
 }
