@@ -26,6 +26,7 @@ every range ran before the last fix. Seeds are given without their first six dig
 | 2c15272b | ordinary | 1 | 029000000 | 300 | 1 wait |
 | ff996897 | ordinary | 6 | 030000000, 031000000, 032000000, 033000000 | 1,200 each | 1 of H33; 20 waits; 1 unexplained |
 | ff996897 | disasters | 6 | 040000000, 041000000, 042000000, 043000000 | 1,000 each | 4 like H36; 1 like H35 |
+| 8c9757ae, before its rebase | ordinary | 6 | 050000000 | 500 | 1 unexplained |
 
 ## The simulator's own mistakes
 
@@ -40,3 +41,4 @@ every range ran before the last fix. Seeds are given without their first six dig
 
 On ff996897, seed 030000863 made a second restore after the operator had deleted an unreadable object of the first incarnation's log. The planner refused, and asked which of two logs to keep.
 The hole may have left them impossible to compare. Later builds take another course with this seed, so its passing shows nothing.
+Seed 050000432 fails with the same message on the last build. It was not diagnosed.
