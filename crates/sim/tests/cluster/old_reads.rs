@@ -451,6 +451,13 @@ fn a_statement_that_outlasts_its_call_and_the_cache_is_finished_by_asking_again(
 /// of old reads holds.
 #[test]
 fn a_look_up_of_pruned_ids_that_outlasts_its_call_and_the_cache_is_finished_by_asking_again() {
+    // The second look-up may profit from what the first has read, so each goes first once.
+    for first in 0..2 {
+        look_up_pruned_ids_in_two_ways(first);
+    }
+}
+
+fn look_up_pruned_ids_in_two_ways(first: usize) {
     let mut cluster = Cluster::led_by(A, archived(1, Duration::ZERO));
     let paid: Vec<_> = (0..1500)
         .map(|_| cluster.commit(transfer(1, 2, 1)))
@@ -461,13 +468,16 @@ fn a_look_up_of_pruned_ids_that_outlasts_its_call_and_the_cache_is_finished_by_a
     let ids: Vec<_> = paid.iter().map(|it| it.transfer.id).collect();
     let sender = cluster.request(transfer(1, 2, 1)).id().caller;
 
-    for query in [
+    let mut queries = [
         Query::Transfers(ids.clone()),
         Query::TransfersFrom(sender, ids),
-    ] {
+    ];
+    queries.rotate_left(first);
+    for (nth, query) in queries.into_iter().enumerate() {
         let call = Call::Read(Caller::Operator, query);
-        assert!(cluster.ask(A, call.clone()).is_err());
-        let answer = (0..40).find_map(|_| cluster.ask(A, call.clone()).ok());
+        let answer = cluster.ask(A, call.clone()).ok();
+        assert!(nth > 0 || answer.is_none(), "it did not outlast its call");
+        let answer = answer.or_else(|| (0..40).find_map(|_| cluster.ask(A, call.clone()).ok()));
 
         let Some(Reply::Read(answer)) = answer else {
             panic!("the look-up never ends");
