@@ -154,7 +154,7 @@ harm_stores() {
 # Prints the command that each waiting replica's status names.
 awaited() { "$MENDLOG" status --addresses "$addresses" --deadline 500ms --json 2>/dev/null | sed -n 's/.*"command":"mendlog \([^"]*\)".*/\1/p' | tr -d "'"; }
 
-decide() { echo "$(date -u +%T.%3N) operator: $*" && "$MENDLOG" "$@" --addresses "$addresses" --deadline 2s; }
+decide() { echo "$(date -u +%T.%3N) operator: $*" && "$MENDLOG" "$@" --addresses "$addresses" --deadline 2s >/dev/null; }
 
 # The operator, who waives the store that has lost data if a start waits for it. No other wait is ended, or excused.
 attend() {
@@ -162,7 +162,7 @@ attend() {
     while sleep 0.5 && ((SECONDS < end + 20)); do
         [ -e "$home/spoiled" ] && [ ! -e "$home/blind" ] && step=$(awaited | grep -E "^waive-store .*(disk-|//)$lossy_store[/?]" | sed -n 1p) || continue
         tell 0 unanswered
-        decide $step >/dev/null 2>&1
+        decide $step 2>/dev/null
         tell 0 answered
     done
 }
