@@ -6,6 +6,7 @@ Dated measurements, each with its commits and machines. A page describes the cod
 
 | Date | Page | Covers |
 |---|---|---|
+| 2027-01-08 | [The promises at level 4](2027-01-08-promises-at-level-4.md) | Faults, cold starts, denials, a restore and an upgrade under load, and what bd276b04 wrote |
 | 2027-01-08 | [A review of the changed tests](2027-01-08-review-of-changed-tests.md) | Which tests had become weaker, and 18 planted bugs that were missed |
 | 2027-01-08 | [Fresh seeds on level 4](2027-01-08-seeds.md) | 12,200 ordinary runs and 6,700 disasters, and what they found |
 | 2027-01-08 | [The cost of level 4](2027-01-08-cost-of-level-4.md) | bd276b04 against 2c15272b, on three shortened loads |
