@@ -1,6 +1,6 @@
 # A model's review of the tests that changed
 
-A model that wrote none of the changes read the differences from bd276b04 to 6ab24d82 in the simulator, the fuzzer, the crates' `tests/`, the clients' tests and the black box.
+A model that wrote none of the changes read the differences from bd276b04 to 8b151193 in the simulator, the fuzzer, the crates' `tests/`, the clients' tests and the black box.
 Of the unit tests inside `src/`, it compared only the names. It asked whether each test is as strict as before, except where issues 36 to 38 decide otherwise.
 
 **Most were. Those that were weaker were tightened, and none of them then showed a loss in this review's runs. 18 planted bugs were no longer caught.** What is still weaker is listed last.
@@ -61,7 +61,7 @@ B30, B40, F11, A163, A164 and A193 pass with their old assertions. A31, A182, B3
 
 Rules 1 to 19 each have one. By their titles so did every guarantee but two, which now have: a call ends in time, and no input crashes a replica.
 
-423 were planted, in several runs. **18 were missed, although every patch still applied.** 16 of those are now caught, and two are retired.
+442 were planted, in several runs. **18 were missed, although every patch still applied.** 16 of those are now caught, and two are retired.
 
 | Missed | Why | Now |
 |---|---|---|
@@ -74,7 +74,7 @@ Rules 1 to 19 each have one. By their titles so did every guarantee but two, whi
 | `archive-splicing-ignores-the-last-archived-block` | The store's record came between the payments | The test waits for it first |
 | `rule-12-an-old-reply-rules-out-a-commit`, `sites-a-batch-is-known-by-its-length` | They matter only if backups count acks | Retired |
 
-The other 70 were not run: those whose tests are in the command, the server, the client and `base`, and eight of the simulator's. Nor were all run at once.
+The other 51 were not run. Most of their tests are the command's, and eight are the simulator's. Nor were all run at once.
 
 ## Still weaker
 
