@@ -1,7 +1,7 @@
 # A third review of `recover` and `restore`
 
 A model that wrote none of mendlog reviewed them at d23b6e38, after [the second review](2027-01-08-second-review-of-the-planner.md), with the same question.
-**It found silent losses: 1 and 2 below.** In 2, 3 and 4, two ledgers paid. So this is not one of the two clean reviews that the planner needs. **All six faults are open, and none has a test.**
+**It found silent losses: 1 and 2 below.** In 2, 3 and 4, two ledgers paid. So this is not one of the two clean reviews that the planner needs. **All six faults are open,** as H13 to H18 in this order. All but H13 have an expected failure.
 
 Each was found by reading, and reproduced once with six real replicas on one machine: a debug build, level 4, the tiny geometry, no TLS, and S3 servers in memory.
 The fixes are proposals, and none was tried. Files are under `crates/offline/src/restore/` unless a crate is named.

@@ -403,3 +403,43 @@ async fn a_disk_does_not_show_that_a_replica_which_cannot_be_reached_has_stopped
     confirm("recover --data 0", "").assert_fails(1, "--gone 0");
     confirm(restore, "--gone 0").assert_ok();
 }
+
+#[tokio::test]
+#[should_panic(expected = "the real store is not listed")]
+async fn known_bug_h15_a_plan_from_a_copy_of_a_store_lists_the_real_one() {
+    let archive = tempfile::tempdir().unwrap();
+    let (cluster, _) = stopped_with_archive(archive.path()).await;
+    let copy = cluster.root().join("copy");
+    Ran::of(Command::new("cp").arg("-aT").arg(archive.path()).arg(&copy)).assert_ok();
+
+    let plan = cluster.run(&format!("restore --archive=file://{}", copy.display()));
+
+    let real = archive.path().to_str().unwrap();
+    assert!(
+        plan.stderr.contains(real) || plan.assert_ok().contains(real),
+        "the real store is not listed"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "the restored cluster was taken for stopped")]
+async fn known_bug_h16_an_earlier_clusters_addresses_do_not_show_that_a_later_one_has_stopped() {
+    let archive = tempfile::tempdir().unwrap();
+    let (cluster, flag) = stopped_with_archive(archive.path()).await;
+    let confirm = |flags: &str| {
+        let command = format!("restore {flag} {flags}");
+        let number = incarnation(&cluster, &command);
+        cluster.run(&format!("{command} --confirm {number}"))
+    };
+    // This cluster records no address, just like one that runs and cannot write to the store.
+    confirm("--data mistaken").assert_ok();
+
+    let undo = confirm("--salvage 0 --from-incarnation 0 --data new");
+
+    assert_ne!(
+        undo.code,
+        Some(0),
+        "the restored cluster was taken for stopped"
+    );
+    undo.assert_fails(1, "--gone 0");
+}

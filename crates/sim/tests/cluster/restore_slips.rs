@@ -1,7 +1,9 @@
 //! Tests that a restore says so when the operator gives it the wrong disks or stores.
 
 use mendlog_archive::OutageCause;
-use mendlog_offline::restore::{History, LossKind, Plan, RestoreError, Sequential, Settings};
+use mendlog_offline::restore::{
+    Caution, History, LossKind, Plan, RestoreError, Sequential, Settings, Target,
+};
 use mendlog_sim::{Cluster, Image, Setup, replicas, seconds, transfer};
 use mendlog_store::{Disk, FileName};
 
@@ -235,5 +237,90 @@ fn known_bug_h12_a_restore_from_pruned_disks_keeps_their_balances() {
     assert!(
         plan.kept.position >= paid,
         "the disks' checkpoints were not used"
+    );
+}
+
+/// Starts the stopped cluster while every store is down, makes two payments, and stops it. Returns
+/// the first one's position.
+fn pay_without_stores(cluster: &mut Cluster) -> mendlog_base::Position {
+    for bucket in &cluster.world.buckets {
+        bucket.service().outage = Some(OutageCause::Unreachable);
+    }
+    cluster.start(ALL).waive_stores();
+    let paid = cluster.commit(transfer(1, 2, 100)).position;
+    cluster.commit(transfer(1, 2, 100));
+    cluster.run_for(seconds(1)).crash(ALL);
+    for bucket in &cluster.world.buckets {
+        bucket.heal();
+    }
+    paid
+}
+
+fn keeping(incarnation: u64) -> Settings {
+    Settings {
+        from: Some(incarnation),
+        ..Settings::default()
+    }
+}
+
+#[test]
+#[should_panic(expected = "the undo needs no token")]
+fn known_bug_h14_an_undo_without_an_archive_needs_the_token() {
+    let mut cluster = Cluster::led_by(A, Setup::of(6));
+    cluster.commit(transfer(1, 2, 1));
+    let old = cluster.settle().destroy_all_disks();
+    let mistaken = cluster.restore(&Settings::default(), &old);
+    assert!(!mistaken.has_archive);
+    cluster.start(ALL).open(&mistaken);
+    cluster.commit(transfer(1, 2, 100));
+
+    let undone = plan(cluster.stop(ALL), &keeping(0), &old).unwrap();
+
+    assert!(
+        undone.report().may_lose_entries(),
+        "the undo needs no token"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the plan names another incarnation")]
+fn known_bug_h17_a_plan_names_the_incarnation_whose_log_it_keeps() {
+    let setup = Setup {
+        buckets: 1,
+        ..Setup::of(6).tiny()
+    };
+    let mut cluster = Cluster::led_by(A, setup);
+    cluster.commit_blocks(40).run_for(seconds(10));
+    let recovered = cluster.assert_archived().stop(ALL).recover(ALL);
+    let paid = pay_without_stores(&mut cluster);
+    let cut = Settings {
+        target: Target::Position(paid),
+        ..Settings::default()
+    };
+
+    let restored = plan(&cluster, &cut, &ALL.map(|it| cluster.disk_image(it))).unwrap();
+
+    assert_eq!(restored.kept.position, paid);
+    assert_eq!(
+        restored.parent, recovered.founding.incarnation,
+        "the plan names another incarnation"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the first recovery is not mentioned")]
+fn known_bug_h18_a_recovery_from_copies_made_before_another_warns_of_that_one() {
+    let mut cluster = with_buckets(1);
+    let copies = cluster.stop(ALL).recovery_sources(ALL).unwrap();
+    let first = cluster.recover(ALL);
+    pay_without_stores(&mut cluster);
+
+    let second = Cluster::plan_in_place(&copies, None).unwrap();
+
+    assert!(second.founding.generation() > first.founding.generation());
+    let caution = Caution::UnreadRecovery(first.founding.incarnation);
+    assert!(
+        second.report().cautions.contains(&caution),
+        "the first recovery is not mentioned"
     );
 }
