@@ -1,0 +1,290 @@
+//! Decides when a batch is due and which queued requests go in it, and keeps the batch until it is
+//! applied.
+//!
+//! Requests leave the [`FairQueue`] only when the [`ReplicationWindow`] has room for them, so one
+//! bank's backlog cannot delay the other banks' payments.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use mendlog_base::{Head, Instant};
+use mendlog_ledger::Request;
+use mendlog_store::Batch;
+
+use super::{PrimaryState, Taken};
+use crate::config::{FULL_BATCH_TRANSFERS, MAX_BATCH_TRANSFERS};
+use crate::context::Context;
+use crate::request::Origin;
+use crate::request::batch_timer::BatchTimer;
+use crate::request::fair_queue::FairQueue;
+use crate::request::window::{Limits, ReplicationWindow};
+
+type Queue = FairQueue<(Origin, Request)>;
+
+/// The batches of one view that are sealed and not yet applied, and the limit on them.
+#[derive(Default)]
+pub(super) struct Batcher {
+    inflight: VecDeque<InflightBatch>,
+    window: ReplicationWindow,
+    /// Whether the replication window is the bottleneck: a request has found no room in it, and no
+    /// room has been freed since.
+    is_saturated: bool,
+    /// Whether the replication window is closed to new requests until it is empty. This is set when
+    /// a batch stays unapplied for longer than the call timeout.
+    is_draining: bool,
+    timer: BatchTimer,
+    worst_latency: Duration,
+}
+
+/// The size of the request that is next in the fair queue, and whether the replication window has
+/// room for that request.
+#[derive(Clone, Copy)]
+struct NextRequest {
+    transfers: usize,
+    has_room: bool,
+}
+
+/// A batch that has been sealed and not yet applied.
+struct InflightBatch {
+    head: Head,
+    sealed_at: Instant,
+    origins: Vec<Origin>,
+    requests: Vec<Request>,
+}
+
+impl Batcher {
+    /// A batcher with nothing in flight. `was_overdue` is whether the window must start small.
+    pub fn new(was_overdue: bool) -> Self {
+        let mut batcher = Self::default();
+        if was_overdue {
+            batcher.window.start_slowly();
+        }
+        batcher
+    }
+
+    /// The latency of the slowest batch since this method was last called, measured from sealing to
+    /// applying.
+    pub fn take_worst_latency(&mut self) -> Duration {
+        std::mem::take(&mut self.worst_latency)
+    }
+
+    /// How many transfers are sealed and not yet applied, and the replication window's current
+    /// limit on that number.
+    pub fn window_status(&self, cx: &Context) -> (usize, usize) {
+        (self.window.in_flight(), self.window.limits(&cx.tuning).all)
+    }
+
+    /// Whether requests are waiting for room in the replication window.
+    pub fn is_saturated(&self) -> bool {
+        self.is_saturated
+    }
+
+    /// Records how long a majority took to answer a heartbeat. The replication window's size
+    /// depends on this round trip.
+    pub fn on_round_trip(&mut self, cx: &Context, round_trip: Duration) {
+        self.window.on_round_trip(cx.now, round_trip);
+    }
+
+    /// Whether the window is closed only because batches from earlier views are still being applied.
+    pub fn waits_for_earlier_views(&self) -> bool {
+        self.is_draining && self.window.in_flight() == 0
+    }
+
+    /// The requests that are sealed and not yet applied.
+    pub fn unapplied(&self) -> impl Iterator<Item = &Request> {
+        self.inflight.iter().flat_map(|batch| &batch.requests)
+    }
+
+    /// Follows the progress of the disk and of the state machine.
+    pub fn update(&mut self, cx: &Context, primary: &PrimaryState) {
+        self.update_draining(cx, primary);
+        let unflushed = primary.head.position - primary.flushed.position;
+        self.window.set_unflushed(unflushed as usize);
+    }
+
+    /// Protects a very slow machine from overload. If a batch has gone unapplied for a whole call
+    /// timeout, the replication window is closed until it is empty, and then reopens from a size of
+    /// one transfer. Without this, even a window of `Tuning::min_window_transfers` could make every
+    /// answer miss its deadline, and the retries would keep the window full for ever.
+    ///
+    /// Unapplied batches from earlier views count too. Otherwise each new primary would add to the
+    /// backlog.
+    fn update_draining(&mut self, cx: &Context, primary: &PrimaryState) {
+        let is_overdue = |batch: &InflightBatch| cx.now - batch.sealed_at > cx.tuning.call_timeout;
+        self.is_draining |= self.inflight.front().is_some_and(is_overdue);
+        let has_inherited = primary.applied.blocks < primary.start.blocks;
+        self.is_draining |= has_inherited && primary.apply_lag > cx.tuning.call_timeout;
+        self.is_draining &= has_inherited || self.window.in_flight() > 0;
+        if self.is_draining {
+            self.window.start_slowly();
+        }
+    }
+
+    /// The replication window's current limits. They are zero while the window is closed to let a
+    /// backlog drain (see `update_draining`).
+    fn limits(&self, cx: &Context) -> Limits {
+        if self.is_draining {
+            Limits::CLOSED
+        } else {
+            self.window.limits(&cx.tuning)
+        }
+    }
+
+    /// Whether a batch should be sealed now: some request or expiry can go in it, and either it
+    /// would be full or its timer is due.
+    pub fn is_batch_due(
+        &mut self,
+        cx: &mut Context,
+        primary: &PrimaryState,
+        queue: &mut Queue,
+        has_expiries: bool,
+    ) -> bool {
+        let limits = self.limits(cx);
+        let next = if self.all_fit(queue, limits) {
+            None
+        } else {
+            self.next_request(queue, limits)
+        };
+        let is_blocked = next.is_some_and(|next| !next.has_room);
+        self.is_saturated |= is_blocked;
+        // When judging whether a batch would be full, count only the requests that have room in the
+        // window. Otherwise a long queue would always seem to make a full batch, and a tiny batch
+        // would be sealed whenever a little room was freed.
+        let room = if self.is_saturated {
+            0
+        } else {
+            limits.all.saturating_sub(self.window.in_flight())
+        };
+        let next_transfers = next
+            .filter(|next| next.has_room)
+            .map_or(0, |next| next.transfers);
+        let is_full = queue.items().min(room).max(next_transfers) >= FULL_BATCH_TRANSFERS;
+        let has_requests = !queue.is_empty() && !is_blocked;
+        if !has_requests && !has_expiries {
+            return false;
+        }
+        is_full
+            || cx.due(
+                self.timer
+                    .due_at(&cx.tuning, primary.disk, self.is_saturated),
+            )
+    }
+
+    /// The size of the request whose turn is next in the fair queue, and whether the replication
+    /// window has room for it.
+    fn next_request(&self, queue: &mut Queue, limits: Limits) -> Option<NextRequest> {
+        let backlog = queue.next_backlog();
+        let (_, request) = queue.peek()?;
+        Some(NextRequest {
+            transfers: request.count(),
+            has_room: self.window.has_room(limits, request, backlog),
+        })
+    }
+
+    /// Whether all the queued requests fit in one batch and in the window, as they usually do.
+    fn all_fit(&self, queue: &Queue, limits: Limits) -> bool {
+        queue.items() <= MAX_BATCH_TRANSFERS && self.window.has_room_for_all(limits, queue.items())
+    }
+
+    /// Takes requests in their fair order, for as long as they fit in the batch and in the window.
+    pub fn take_batch(&mut self, cx: &Context, queue: &mut Queue) -> Taken {
+        let limits = self.limits(cx);
+        let mut taken = Taken::default();
+        if self.all_fit(queue, limits) {
+            taken.extend(
+                queue
+                    .drain(cx.now)
+                    .inspect(|(_, request)| self.window.reserve(request)),
+            );
+            return taken;
+        }
+        let mut transfers = 0;
+        while let Some(next) = self.next_request(queue, limits)
+            && next.has_room
+            && (transfers == 0 || transfers + next.transfers <= MAX_BATCH_TRANSFERS)
+            && let Some((origin, request)) = queue.pop_if(cx.now, |_| true)
+        {
+            self.window.reserve(&request);
+            transfers += request.count();
+            taken.extend([(origin, request)]);
+        }
+        taken
+    }
+
+    /// Reserves room in the window for a request that did not come from the queue.
+    pub fn reserve(&mut self, request: &Request) {
+        self.window.reserve(request);
+    }
+
+    /// Frees the room of a request that was taken, but will not be sealed.
+    pub fn release(&mut self, request: &Request) {
+        self.window.release(request);
+    }
+
+    /// Starts the wait for the next batch of queued requests.
+    pub fn restart_timer(&mut self, now: Instant, batch: &Batch) {
+        self.timer.on_sealed(now, batch);
+    }
+
+    /// Keeps a sealed batch's requests until it is applied.
+    pub fn on_sealed(&mut self, cx: &mut Context, head: Head, (origins, requests): Taken) {
+        assert_eq!(origins.len(), requests.len(), "each request has an origin");
+        self.inflight.push_back(InflightBatch {
+            head,
+            sealed_at: cx.now,
+            origins,
+            requests,
+        });
+        cx.counters.batches += 1;
+    }
+
+    /// Removes the oldest batch and frees its room, if the state machine has reported it or a later
+    /// one as `applied`. Returns its head and its requests.
+    pub fn pop_applied(&mut self, cx: &Context, applied: Head) -> Option<(Head, Taken)> {
+        let batch = self.pop(cx.now, applied)?;
+        let latency = cx.now - batch.sealed_at;
+        let transfers = batch.requests.iter().map(Request::count).sum();
+        self.window.on_latency(&cx.tuning, transfers, latency);
+        // `update_draining` misses an overdue batch if the log is so far ahead of the state
+        // machine that nothing may be sealed, and one job then applies the whole backlog.
+        if latency > cx.tuning.call_timeout {
+            self.window.start_slowly();
+        }
+        self.worst_latency = self.worst_latency.max(latency);
+        Some((batch.head, (batch.origins, batch.requests)))
+    }
+
+    /// Removes the oldest batch and frees its room, if a state transfer has skipped it. Such a batch
+    /// is never reported as applied. [`Self::pop_applied`] frees its room too, but only when a later
+    /// batch is applied. If the skipped batches fill the window, no later batch can be sealed, and
+    /// the primary would be stuck.
+    pub fn pop_skipped(&mut self, now: Instant, applied: Head) -> Option<Taken> {
+        self.pop(now, applied)
+            .map(|batch| (batch.origins, batch.requests))
+    }
+
+    fn pop(&mut self, now: Instant, applied: Head) -> Option<InflightBatch> {
+        let batch = self
+            .inflight
+            .pop_front_if(|batch| batch.head.blocks <= applied.blocks)?;
+        self.window.on_applied(now, &batch.requests);
+        self.is_saturated = false;
+        Some(batch)
+    }
+
+    /// Panics if the batches in flight disagree with the replication window, or with the `head` of
+    /// the log.
+    pub fn check_invariants(&self, head: Head) {
+        match self.inflight.back() {
+            Some(last) => assert!(
+                last.head.blocks <= head.blocks,
+                "a sealed batch is not in the log"
+            ),
+            None => assert_eq!(
+                self.window.in_flight(),
+                0,
+                "room in the replication window has leaked"
+            ),
+        }
+    }
+}

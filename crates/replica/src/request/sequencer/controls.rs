@@ -1,0 +1,174 @@
+//! Decides which control entries the primary logs by itself, and whether the level may be raised.
+//!
+//! Each of these gets a batch of its own, and goes before the queued requests.
+
+use mendlog_base::{Head, Instant, Level, Timestamp, View};
+use mendlog_ledger::{Control, CursorLimits, IdWindow, Operation, Request, RequestId, Restored};
+use mendlog_state::StateMachine;
+
+use super::PrimaryState;
+use crate::context::Context;
+use crate::request::{Origin, own_raise};
+use crate::{Founding, Rejection};
+
+/// The control entries of one view.
+#[derive(Default)]
+pub(super) struct Controls {
+    /// The operator's request to raise the level. It bypasses the queue, because it is sealed in a
+    /// batch of its own.
+    raise: Option<(Origin, Request)>,
+    /// The raises that were refused within the last call timeout. Another copy of one may still be
+    /// on its way, and must be refused too, since the operator was told that it is not logged.
+    refused_raises: Vec<(Instant, RequestId, Rejection)>,
+    /// Whether this primary has logged a raise of its own.
+    has_raised: bool,
+    /// The log length, in blocks, at the end of the last batch with a control entry that this
+    /// primary generated itself.
+    control_end: u64,
+}
+
+/// Something that the primary logs without a client's request.
+pub(super) enum OwnEntry {
+    /// The request that records a recovery.
+    Recovery(Founding, Request),
+    Raise(Request),
+    Control(Control),
+}
+
+impl Controls {
+    /// The entry that the primary should log now, if any. `time` is the timestamp that it would get.
+    /// `otherwise` is asked if no other entry is due.
+    ///
+    /// Nothing is due until the previous such entry and the view's starting log have been applied.
+    /// Before that, the applied state may call for a control entry that is already in the log.
+    pub fn take_due(
+        &mut self,
+        cx: &Context,
+        view: View,
+        primary: &PrimaryState,
+        time: Timestamp,
+        otherwise: impl FnOnce() -> Option<Control>,
+    ) -> Option<OwnEntry> {
+        if primary.applied.blocks < self.control_end.max(primary.start.blocks) {
+            return None;
+        }
+        if let Some(founding) = unlogged_recovery(cx, view, primary.state_machine) {
+            return Some(OwnEntry::Recovery(
+                founding,
+                recovery_request(founding, primary),
+            ));
+        }
+        if !self.has_raised
+            && primary.controls_only.is_none()
+            && let Some(raise) = own_raise::due(cx, primary.peers, primary.state_machine)
+        {
+            self.has_raised = true;
+            return Some(OwnEntry::Raise(raise));
+        }
+        primary
+            .control
+            .or_else(|| id_window_control(primary, time))
+            .or_else(otherwise)
+            .map(OwnEntry::Control)
+    }
+
+    /// Notes that the entry from [`Self::take_due`] is in the batch that ends at `head`.
+    pub fn on_sealed(&mut self, head: Head) {
+        self.control_end = head.blocks;
+    }
+
+    /// Keeps the operator's request to raise the level. It replaces any earlier one that is still
+    /// waiting. That request gets no answer, so its frontend sends it again.
+    pub fn request_raise(&mut self, origin: Origin, request: Request) {
+        self.raise = Some((origin, request));
+    }
+
+    /// Whether a request to raise the level is waiting.
+    pub fn has_raise(&self) -> bool {
+        self.raise.is_some()
+    }
+
+    /// Removes the waiting request to raise the level.
+    pub fn take_raise(&mut self) -> Option<(Origin, Request)> {
+        self.raise.take()
+    }
+
+    /// Decides whether to refuse a request to raise the level, and remembers a refusal. A request
+    /// for a level above the current one is refused unless every replica offers that level (rule 18).
+    pub fn judge_raise(
+        &mut self,
+        cx: &Context,
+        primary: &PrimaryState,
+        request: &Request,
+    ) -> Option<Rejection> {
+        let level = request.raises_level()?;
+        if level <= primary.state_machine.stats().level {
+            return None;
+        }
+        let refused = &mut self.refused_raises;
+        refused.retain(|&(at, ..)| cx.now - at < cx.tuning.call_timeout);
+        if let Some(&(.., rejection)) = refused.iter().find(|it| it.1 == request.id()) {
+            return Some(rejection);
+        }
+        let lacking = primary.peers.not_offering(cx, level);
+        if lacking.is_empty() {
+            return None;
+        }
+        let rejection = Rejection::LevelNotOffered(lacking);
+        refused.push((cx.now, request.id(), rejection));
+        Some(rejection)
+    }
+}
+
+/// The `Restored` entry that follows a recovery which may have given up entries. Such an
+/// entry closes the ledger, so the same request opens it again if it was open.
+fn recovery_request(founding: Founding, primary: &PrimaryState) -> Request {
+    let applied = primary.state_machine.stats();
+    let incarnation = founding.incarnation;
+    let mut cursors = CursorLimits::NONE;
+    if applied.level >= Level::SAFEGUARDS {
+        cursors.unproven = founding.unproven();
+        cursors.is_recovery = true;
+    }
+    let restored = Control::Restored(Restored {
+        incarnation,
+        parent: applied.incarnation,
+        parent_hash: primary.head.hash,
+        cursors,
+    });
+    let open = (!applied.closed).then_some(Control::Open { incarnation });
+    let controls: Vec<_> = [restored]
+        .into_iter()
+        .chain(open)
+        .map(Operation::Control)
+        .collect();
+    let request = Request::new(founding.restore_request(), &controls);
+    request.expect("a recovered incarnation is not 0")
+}
+
+/// The control entry to log next for the ID window, if any: one that changes its size, or one
+/// that moves its start (the horizon) forward.
+fn id_window_control(primary: &PrimaryState, time: Timestamp) -> Option<Control> {
+    let position = primary.head.position + 1;
+    let window = primary.state_machine.stats().window;
+    let is_due = |&new: &IdWindow| new != window.policy && window.allows_policy(new, position);
+    if let Some(policy) = primary.id_window.filter(is_due) {
+        return Some(Control::SetIdWindow(policy));
+    }
+    let horizon = primary.state_machine.next_horizon(position, time);
+    horizon.map(Control::MoveHorizon)
+}
+
+/// This replica's founding, if a recovery that may have given up entries made it, and the applied log
+/// does not say so yet. Until it does, cursors and returns from the lost entries would be accepted.
+pub(crate) fn unlogged_recovery(
+    cx: &Context,
+    view: View,
+    state_machine: &StateMachine,
+) -> Option<Founding> {
+    cx.founding.filter(|founding| {
+        founding.generation() > 0
+            && Founding::follows_loss(view)
+            && founding.incarnation != state_machine.stats().incarnation
+    })
+}
