@@ -82,6 +82,6 @@ The cost: a file that is edited after an interrupted run is refused until the ol
 The check read only the new account's statement. It now asks which accounts exist that a spreadsheet would save as that number, and reads theirs too.
 That is 14 candidates for 16 digits, and 150,000, or 75 calls, for 20. Refusing every long account that ends in 0 would have been simpler, but would bar a tenth of them.
 
-## What is left
+## Later fixes
 
-[G11](bugs/G11.md). [G10](bugs/G10.md) was closed by a claim for each line that gives its ID. [The review](results/2027-01-08-imports-files-and-clocks.md) lists what else was tried.
+[G11](bugs/G11.md) replaced the operator's marker for each bank, by letting banks look up the name's own. [G10](bugs/G10.md) was closed by a claim for each line that gives its ID. [The review](results/2027-01-08-imports-files-and-clocks.md) lists what else was tried.

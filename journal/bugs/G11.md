@@ -1,21 +1,32 @@
 # G11: an altered file is paid again if its first run left no marker that the caller can see
 
-**Status:** open, untouched
+**Status:** fixed
 
 **How it showed.** The operator's payment of `000417` was logged as the level 3 release imports it. The bank then imported `417` under the same name, and paid it again.
 
 **Cause.** The search for altered lines runs only if the name is known to have run. A bank cannot see the marker that the level 3 release logs for the operator, and older releases
 logged none. Such a run shows only by an unaltered line: any line within the window or in a small archive, and otherwise the first.
 
-**Options, none built.** Only the debited accounts' whole statements tell that name from a new one. Every new name would have to read them, for good, and be refused if that takes too long
-or the archive is down. That would stop ordinary payrolls on any old ledger. Reading only the window's statements would narrow the fault, but one busy account's are already too long.
+**Options.** There are two kinds of hidden run, and they need different cures. Only the chosen options were built.
 
-**The best design, not built.** Reading the window's statements would pass the test below, and leave the bug for any older run. Reading all of them would break
-`without_the_archive_an_old_name_stops_and_a_new_name_is_paid`. The command needs the ledger to say where unmarked runs can be:
+| The operator's run with the level 3 command, even after the raise | Verdict |
+|---|---|
+| The ledger refuses the operator's unannounced version 8 IDs, or that command's marker | Breaks a released command, and the first also any program with such IDs |
+| The ledger notes when each sender used unannounced version 8 IDs | Work on every payment's path. One in 64 IDs of 128 random bits looks like version 8, so such a bank would be in doubt for good |
+| **A bank may look up the operator's marker** | Chosen. That command always logged one. A bank that guesses a name learns when the operator first used it, and a name that both use costs the bank a search |
 
-1. From level 4, the ledger refuses a version 8 ID from the operator that debits a bank, unless its request says that a marker was logged for that bank. The level 3 command can then leave no more hidden runs.
-2. One background pass over the earlier history indexes each accepted transfer with a version 8 ID by its two likenesses, in every form that a spreadsheet saves. The replicas keep that index, as they do undated IDs.
-3. An import looks up each unsent line there, derives the IDs that its name would give each match, and stops if one is the match's own. That reads neither a statement nor, without a match, the archive.
-4. Until the pass ends, a new name is refused at once, with the pass's progress and the advice to give a file that was never sent an `id` column.
+| A run by a release before level 3 | Verdict |
+|---|---|
+| A background pass indexes old version 8 transfers by their likenesses | No user need ever be asked, but it is a new index, kept for good, for one command |
+| Read only the window's statements | Leaves the bug for any older run |
+| **Read the statements from below level 4; if that does not fit in the deadline, ask for `--never-imported NAME`** | Chosen. A ledger founded at level 4 reads nothing. The flag repeats the name, so it cannot be left in a settings file |
 
-**Test.** `known_bug_g11_an_altered_file_is_noticed_although_its_first_run_left_no_marker`
+**Two more of the kind,** found while fixing it. Both came from cutting a long search down to the file's first line.
+An unaltered line below new ones was paid again; the statements now show it. So could a line with a random `id` that the operator had paid; that search is no longer cut down.
+To keep it short, a bank is now told in which stretch of history the operator has forgotten IDs.
+
+**Not covered.** A command from before level 3 that is still used after the raise. The changelog makes retiring those a step of the raise.
+A statement that is too long is refused only at the deadline, since nothing tells its length beforehand.
+
+**Tests.** `an_altered_file_is_noticed_although_its_first_run_left_no_marker`, `a_bank_notices_an_altered_file_that_the_operator_ran_with_the_level_3_command`,
+`a_new_name_that_cannot_be_checked_in_time_runs_on_the_users_word`

@@ -368,7 +368,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | Bug | Found by reviewing imports and clocks | Status |
 |---|---|---|
 | [G10](G10.md) | A bank and the operator who run different files at once can both pay a shared ID | fixed |
-| [G11](G11.md) | An altered file is paid again if its first run left no visible marker | **open, untouched** |
+| [G11](G11.md) | An altered file is paid again if its first run left no visible marker | fixed |
 | [G12](G12.md) | Fast clocks that join a cold start late expire holds without a wait | **open, untouched** |
 | [G20](G20.md) | A version 7 ID that was dated ahead below level 4 is paid twice by `pay` | fixed |
 | [G21](G21.md) | An ID that was dated over 15 hours ahead below level 4 can be paid again around that date | fixed |

@@ -96,6 +96,9 @@ pub struct Found {
     /// An undated ID that was logged after this time has not been forgotten. It is earlier than
     /// `window_start` only for a look-up that covers the IDs which are kept for good.
     pub kept_since: u64,
+    /// When the ledger was raised to level 4, or 0 if it was founded there. `None` below level 4, and
+    /// for a look-up that does not cover the IDs which are kept for good.
+    pub level_4_since: Option<u64>,
 }
 
 /// A page of an account's history.

@@ -1,7 +1,9 @@
 //! An entry as queries return it, and what of it each caller may see.
 
 use mendlog_base::{Position, Timestamp};
-use mendlog_ledger::{Caller, CertificateSerial, ClientId, Operation, Outcome, RequestId};
+use mendlog_ledger::{
+    AccountId, Caller, CertificateSerial, ClientId, Operation, Outcome, RequestId,
+};
 
 use crate::payload::Payload;
 
@@ -48,6 +50,20 @@ impl Entry {
             Some((Operation::Account(_), outcome)) if outcome != Outcome::Accepted
         );
         is_refused_opening && viewer != Caller::Operator && self.sender() != Some(viewer)
+    }
+
+    /// Whether the entry is one of the operator's markers of `mendlog import`. Any bank that knows
+    /// the ID may look it up, or it would pay again a file that the operator has imported. A marker
+    /// has only hashes in it, and names no real account.
+    pub(crate) fn is_operators_import_marker(&self) -> bool {
+        let Some((Operation::Transfer(transfer), outcome)) = &self.result else {
+            return false;
+        };
+        self.sender() == Some(Caller::Operator)
+            && *outcome != Outcome::Accepted
+            && transfer.debit == AccountId(u64::MAX - 1)
+            && transfer.credit == AccountId(u64::MAX)
+            && transfer.reference.as_str() == "marker of mendlog import"
     }
 
     /// Removes the entries that are hidden from `viewer`, and redacts the others.

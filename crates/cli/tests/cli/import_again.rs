@@ -6,7 +6,7 @@ use std::io::{Read, Write};
 use std::process::{Child, Stdio};
 use std::time::{Duration, SystemTime};
 
-use mendlog_client::{AccountId, Transfer, Uuid};
+use mendlog_client::{AccountId, Sender, Transfer, Uuid};
 
 use crate::cluster::{Cluster, Ran, eventually};
 use crate::id_window::{forget, with_short_window_and_banks};
@@ -143,8 +143,8 @@ async fn a_paid_line_that_a_spreadsheet_has_rewritten_stops_the_import() {
     import(&cluster, "bank-1", "--name chain", &saved).assert_fails(2, "line 2: it resembles");
 }
 
-#[tokio::test]
-async fn a_file_that_the_level_3_release_paid_pays_nothing_again() {
+/// A cluster at level 3 with a short ID window, and the settings file that keeps it there.
+async fn at_level_3() -> (Cluster, tempfile::NamedTempFile) {
     let settings = tempfile::NamedTempFile::new().unwrap();
     fs::write(&settings, "max-level = 3").unwrap();
     let config = format!("--config={}", settings.path().display());
@@ -156,22 +156,30 @@ async fn a_file_that_the_level_3_release_paid_pays_nothing_again() {
     fs::create_dir(&archive).unwrap();
     let archive = format!("--archive=file://{}", archive.display());
     cluster.add_flags([archive, config, "--geometry=tiny".into()]);
-    let mut cluster = cluster.start_with_banks().await;
+    let cluster = cluster.start_with_banks().await;
     run_as(
         &cluster,
         "operator",
         "account create 4 --bank 3 --currency GBP",
     )
     .assert_ok();
+    (cluster, settings)
+}
+
+async fn raise_to_4(cluster: &mut Cluster, settings: &tempfile::NamedTempFile) {
+    fs::write(settings, "").unwrap();
+    cluster.stop([0]);
+    cluster.start([0]).settle().await;
+    run_as(cluster, "operator", "level raise 4").assert_ok();
+}
+
+#[tokio::test]
+async fn a_file_that_the_level_3_release_paid_pays_nothing_again() {
+    let (mut cluster, settings) = at_level_3().await;
     let text = "\u{feff}to, from ,amount,reference,linked,kind,timeout_seconds\r\n\
                 2,1,5,000417,TRUE,,\r\n2,1,5,000417,,pay,\r\n\
                 2,1,7,\" Zoë, \"\"Z\"\"\r\nb \",,,\r\n2,1,9,,,Hold,3600\r\n";
     // These are the entries that the level 3 release logged for that file, as "May-2027".
-    let marker = Transfer::new(AccountId(u64::MAX - 1), AccountId(u64::MAX), 1)
-        .with_id("0a388c08-6f24-8c8e-ae31-6c9a4a41c961".parse().unwrap())
-        .with_reference("marker of mendlog import")
-        .void()
-        .with_id("347b08c9-4a51-8672-8b31-326369a5bfcc".parse().unwrap());
     let pay = |amount, text| Transfer::new(AccountId(1), AccountId(2), amount).with_reference(text);
     let hold = Transfer::hold(AccountId(1), AccountId(2), 9, Duration::from_secs(3600));
     let lines = [
@@ -189,16 +197,13 @@ async fn a_file_that_the_level_3_release_paid_pays_nothing_again() {
     let lines =
         lines.map(|(id, line)| line.with_id_and_date(id.parse().unwrap(), SystemTime::now()));
     let bank = cluster.client_as("certs/bank-1");
-    let _refusal = bank.submit(vec![marker]).await.unwrap();
+    let _refusal = bank.submit(vec![old_marker()]).await.unwrap();
     pay_all(&bank, lines.into()).await;
 
     for is_after_window in [false, true] {
         if is_after_window {
             // The marker is from before the raise, so the ledger forgets it too.
-            fs::write(&settings, "").unwrap();
-            cluster.stop([0]);
-            cluster.start([0]).settle().await;
-            run_as(&cluster, "operator", "level raise 4").assert_ok();
+            raise_to_4(&mut cluster, &settings).await;
             forget(&cluster).await;
         }
         for holder in ["bank-1", "operator"] {
@@ -421,17 +426,120 @@ async fn a_crashed_import_keeps_its_lines_and_finishes_them_under_their_first_da
     assert_eq!(balance(&cluster, 2).await, 1001);
 }
 
-#[tokio::test]
-#[should_panic(expected = "the line was paid twice")]
-async fn known_bug_g11_an_altered_file_is_noticed_although_its_first_run_left_no_marker() {
-    let cluster = Cluster::secure(1).await;
-    // This is all that a bank can see of the operator's "May-2027" with the level 3 release.
+/// The marker that the level 3 release logs for "May-2027".
+fn old_marker() -> Transfer {
+    Transfer::new(AccountId(u64::MAX - 1), AccountId(u64::MAX), 1)
+        .with_id("0a388c08-6f24-8c8e-ae31-6c9a4a41c961".parse().unwrap())
+        .with_reference("marker of mendlog import")
+        .void()
+        .with_id("347b08c9-4a51-8672-8b31-326369a5bfcc".parse().unwrap())
+}
+
+/// The line `1,2,5,000417` of "May-2027", as every release logs it.
+fn old_line() -> Transfer {
     let id = "fe64c3b4-8c45-8058-84d6-339c1badaf42".parse().unwrap();
-    let paid = Transfer::new(AccountId(1), AccountId(2), 5)
+    Transfer::new(AccountId(1), AccountId(2), 5)
         .with_reference("000417")
-        .with_id_and_date(id, SystemTime::now());
-    pay_all(&cluster.client(), vec![paid]).await;
-    let saved = "from;to;amount;reference\n1;2;5;417\n";
-    import(&cluster, "bank-1", "--name May-2027", saved);
-    assert!(balance(&cluster, 2).await < 10, "the line was paid twice");
+        .with_id_and_date(id, SystemTime::now())
+}
+
+const RESAVED: &str = "from;to;amount;reference\n1;2;5;417\n";
+
+#[tokio::test]
+async fn a_bank_notices_an_altered_file_that_the_operator_ran_with_the_level_3_command() {
+    let cluster = with_short_window_and_banks().await;
+    let _refusal = cluster.client().submit(vec![old_marker()]).await.unwrap();
+    pay_all(&cluster.client(), vec![old_line()]).await;
+    for is_after_window in [false, true] {
+        if is_after_window {
+            forget(&cluster).await;
+        }
+        let ran = import(&cluster, "bank-1", "--name May-2027", RESAVED);
+        assert_eq!(balance(&cluster, 2).await, 5, "the line was paid twice");
+        ran.assert_fails(2, "line 2: it resembles");
+    }
+}
+
+#[tokio::test]
+async fn a_bank_is_shown_the_operators_markers_and_nothing_like_them() {
+    let cluster = Cluster::secure(1).await;
+    let other = old_marker().with_id(Uuid::new_v4()).with_reference("Rent");
+    let ids = [old_marker().id, other.id];
+    for holder in ["certs/operator", "certs/bank-3"] {
+        let entries = vec![old_marker(), other.clone()];
+        let _refusals = cluster.client_as(holder).submit(entries).await.unwrap();
+    }
+    let bank = cluster.client_as("certs/bank-1");
+    for (sender, shown) in [
+        (Some(Sender::Operator), 1),
+        (Some(Sender::Bank(3)), 0),
+        (None, 0),
+    ] {
+        let found = bank.transfers_in_use(sender, &ids).await.unwrap().entries;
+        let found: Vec<Uuid> = found.iter().map(|it| it.transfer().unwrap().id).collect();
+        assert_eq!(found, ids[..shown]);
+    }
+}
+
+#[tokio::test]
+async fn an_altered_file_is_noticed_although_its_first_run_left_no_marker() {
+    let (mut cluster, settings) = at_level_3().await;
+    pay_all(&cluster.client(), vec![old_line()]).await;
+    for stage in ["at level 3", "raised", "after the window"] {
+        match stage {
+            "raised" => raise_to_4(&mut cluster, &settings).await,
+            "after the window" => forget(&cluster).await,
+            _ => {}
+        }
+        for holder in ["bank-1", "operator"] {
+            let ran = import(&cluster, holder, "--name May-2027", RESAVED);
+            assert_eq!(balance(&cluster, 2).await, 5, "paid twice {stage}");
+            ran.assert_fails(2, "line 2: it resembles");
+        }
+    }
+
+    // There are too many lines to search the archive for each, and the first is new.
+    let longer = format!("{HEADER}{}1,2,5,000417\n", "1,3,1,Fee\n".repeat(1999));
+    let ran = import(
+        &cluster,
+        "bank-1",
+        "--name May-2027 --deadline 40s",
+        &longer,
+    );
+    assert_eq!(balance(&cluster, 2).await, 5, "paid twice below new lines");
+    ran.assert_fails(6, "with --deadline ");
+    let said = import(
+        &cluster,
+        "operator",
+        "--name May-2027 --deadline 1h",
+        &longer,
+    )
+    .assert_ok();
+    assert!(said.contains("1999 accepted, 1 accepted earlier"), "{said}");
+
+    import(&cluster, "bank-1", "--name June-2027", RESAVED).assert_ok();
+    assert_eq!(balance(&cluster, 2).await, 10);
+}
+
+#[tokio::test]
+async fn a_new_name_that_cannot_be_checked_in_time_runs_on_the_users_word() {
+    let (mut cluster, settings) = at_level_3().await;
+    let lines: String = (1..=1500)
+        .map(|it| format!("1,2,1,Salary {it}\n"))
+        .collect();
+    let run = |cluster: &Cluster, flags: &str| {
+        let flags = format!("{flags} --deadline 30s");
+        import(cluster, "bank-1", &flags, &format!("{HEADER}{lines}"))
+    };
+    run(&cluster, "--name may").assert_ok();
+    raise_to_4(&mut cluster, &settings).await;
+    forget(&cluster).await;
+
+    run(&cluster, "--name june").assert_fails(6, "give --never-imported \"june\"");
+    run(&cluster, "--name june --never-imported may").assert_fails(2, "the same name");
+    // A false word does not overrule a marker.
+    run(&cluster, "--name may --never-imported may").assert_fails(6, "with --deadline ");
+    assert_eq!(balance(&cluster, 2).await, 1500);
+    run(&cluster, "--name june --never-imported june").assert_ok();
+    assert_eq!(balance(&cluster, 2).await, 3000);
 }

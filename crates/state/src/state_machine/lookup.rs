@@ -40,8 +40,9 @@ impl StateMachine {
                 let hold = ledger.open_hold(sender.unwrap_or(caller), id);
                 old_holds.extend(hold.filter(|&it| it <= horizon.position).map(|it| (id, it)));
             }
-            // A bank is not told when one other sender was active.
-            let whose = sender.filter(|&it| it == caller || caller == Caller::Operator);
+            // A bank is not told when one other bank was active.
+            let whose =
+                sender.filter(|&it| it == caller || [it, caller].contains(&Caller::Operator));
             let forgotten = include_kept
                 .then(|| (ledger.forgotten_random_ids(whose), ledger.keeps_ids_since()));
             (horizon, old_holds, forgotten)
@@ -122,21 +123,23 @@ impl StateMachine {
     ) -> Result<Vec<Entry>, Damage> {
         candidates.sort_unstable();
         candidates.dedup();
+        let is_shared = |entry: &Entry| sender.is_some() && entry.is_operators_import_marker();
         let mut visible = Vec::new();
         // Filter in chunks, to bound memory: there can be a candidate for every ID at every bank.
         for candidates in candidates.chunks(MAX_ITEMS) {
             let entries = self.read(position, |reader| entries_at(reader, candidates))?;
             // Always show the caller its own entries, even if they name none of its accounts, so
             // that it can learn the outcome for each of its IDs.
-            let (own, mut others): (Vec<_>, Vec<_>) = entries
+            let (mut own, mut others): (Vec<_>, Vec<_>) = entries
                 .into_iter()
-                .partition(|entry| entry.sender() == Some(caller));
+                .partition(|entry| entry.sender() == Some(caller) || is_shared(entry));
             if sender.is_none() && caller != Caller::Operator {
                 // Hide other senders' refused transfers. Otherwise any bank could plant entries in
                 // another bank's results, at no cost, by sending invalid transfers that name that
                 // bank's accounts.
                 others.retain(|entry| matches!(entry.result, Some((_, Outcome::Accepted))));
             }
+            own.iter_mut().for_each(|entry| entry.redact_for(caller));
             visible.extend(own);
             visible.extend(self.visible_entries(position, caller, others)?);
         }

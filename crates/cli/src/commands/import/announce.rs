@@ -5,7 +5,7 @@
 //! for that bank. Each logs a claim and then reads the other's, and the earlier claim wins.
 //! Different files can share a line that gives its own ID, so each such line is claimed too.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 
 use mendlog_client::{Client, Entry, Outcome, Sender, Transfer, Uuid};
 
@@ -56,17 +56,11 @@ pub async fn announce(client: &Client, file: &Comparison<'_>, uses: &Uses) -> Re
             return Err(begun_by_other(file, uses, &part));
         }
 
-        let mut for_other = vec![part.claim.clone()];
+        let mut claim = part.claim.clone();
         if !senders.is_bank() {
-            let names = part
-                .unsent
-                .iter()
-                .map(|&it| file.derived[it].and(file.name));
-            let names = BTreeSet::from_iter(names).into_iter();
-            for_other.extend(names.map(|name| markers::for_bank(bank, name)));
-            for_other.iter_mut().for_each(|it| it.debit = line.debit);
+            claim.debit = line.debit;
         }
-        entries.extend(for_other);
+        entries.push(claim);
         parts.push(part);
     }
 

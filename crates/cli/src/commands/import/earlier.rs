@@ -12,9 +12,10 @@ use mendlog_client::{Client, Period, Sender, Transfer};
 
 use super::derived_id::DerivedId;
 use super::records::Fault;
+use super::resemblance::{History, Suspects};
 use super::sheet::{Lines, report};
-use super::uses::{Use, Uses, since};
-use super::{LINES_PER_REQUEST, markers, resemblance};
+use super::uses::{Use, Uses, since, start_of_unmarked};
+use super::{LINES_PER_REQUEST, markers};
 use crate::error::{Error, Exit, Result};
 use crate::output;
 
@@ -30,6 +31,8 @@ pub struct Comparison<'a> {
     pub name: Option<&'a str>,
     /// Whether the user has said that the file has not run before the ID window.
     pub is_new: bool,
+    /// Whether the user has said that no earlier release imported a file under this name.
+    pub never_imported: bool,
     /// How long a call to the cluster may take.
     pub deadline: Duration,
     /// A time from before the comparison.
@@ -58,6 +61,21 @@ impl Comparison<'_> {
         if !lines.iter().all(|it| uses.is_accepted(it.id)) {
             began = self.find_older_runs(uses).await.map_err(unchecked)?;
         }
+        let unmarked_until = uses.unmarked_until().filter(|_| !self.never_imported);
+        let mut history = History {
+            began,
+            unmarked_until,
+        };
+        let suspects = self.suspects(client, uses, history);
+        let suspects = self.in_time(history, suspects).await?;
+        if let Some(paid_at) = suspects.overlooked {
+            let start = start_of_unmarked(paid_at).min(began.unwrap_or(u64::MAX));
+            uses.find(lines, Some(since(start)))
+                .await
+                .map_err(unchecked)?;
+            began = Some(start);
+            history.began = began;
+        }
         let period = began.map(since);
 
         let redated = self.redated(uses);
@@ -78,8 +96,14 @@ impl Comparison<'_> {
                 .help("give a new file a new --name or new IDs; to finish or repeat the old one, leave out --new")
                 .exit(Exit::Usage));
         }
-        if let (Some(name), Some(period)) = (self.name, period) {
-            self.check_unaltered(client, uses, name, period).await?;
+        if let Some(name) = self.name {
+            let altered = suspects.altered_lines(uses, self.lines, name, history);
+            let altered = self.in_time(history, altered).await?;
+            if !altered.is_empty() {
+                return Err(report(&altered)
+                    .help("a spreadsheet may have rewritten the paid line; if so, put it back as it was, or take it out")
+                    .help("if it really is another payment, put only that line in a new file, under a new --name"));
+            }
         }
         // An altered line also mixes its chain. This check comes last, because its advice would then
         // pay the chain again.
@@ -116,25 +140,9 @@ impl Comparison<'_> {
         for (bank, indexes) in uses.senders().by_bank(&self.lines.items) {
             let other = uses.senders().other(bank);
             let (derived, given) = self.split(indexes);
-            if other != Sender::Operator {
-                uses.find_from(other, &given, all_history).await?;
-            } else {
-                // A search by marker may be cut down to the first line, so it is only for IDs that
-                // do not say where to look.
-                let (dated, random): (Vec<_>, Vec<_>) = given
-                    .into_iter()
-                    .partition(|it| it.id.get_version() == Some(uuid::Version::SortRand));
-                uses.find_from(other, &dated, all_history).await?;
-                if !random.is_empty() {
-                    let marker = markers::for_bank(bank, None);
-                    uses.find_marked(other, marker.id, &random).await?;
-                }
-            }
+            uses.find_from(other, &given, all_history).await?;
             if let Some(name) = self.name {
-                let marker = match other {
-                    Sender::Operator => markers::for_bank(bank, Some(name)),
-                    _ => markers::of_name(name),
-                };
+                let marker = markers::of_name(name);
                 beginnings.extend(uses.find_marked(other, marker.id, &derived).await?);
             }
         }
@@ -154,30 +162,41 @@ impl Comparison<'_> {
         (derived, given)
     }
 
-    /// Fails if a line that has not run resembles one that `name` paid in `period`.
-    async fn check_unaltered(
+    /// Reads the statements for `history`, unless nothing in them could matter.
+    async fn suspects(
         &self,
         client: &Client,
         uses: &mut Uses,
-        name: &str,
-        period: Period,
-    ) -> Result {
-        // A busy account's statement can be of any length, so the whole reading has a limit.
+        history: History,
+    ) -> mendlog_client::Result<Suspects> {
+        if self.name.is_none() || history.periods().is_empty() {
+            return Ok(Suspects::default());
+        }
+        Suspects::read(client, uses, self.lines, history).await
+    }
+
+    /// Runs one step of the search for altered lines in `history`. A busy account's statement can be
+    /// of any length, so the whole step has a limit.
+    async fn in_time<T>(
+        &self,
+        history: History,
+        step: impl Future<Output = mendlog_client::Result<T>>,
+    ) -> Result<T> {
         let requests = self.lines.items.len().div_ceil(LINES_PER_REQUEST);
         let limit = self.deadline.saturating_mul(requests as u32);
-        let reading = resemblance::altered_lines(client, uses, self.lines, name, period);
-        let Ok(altered) = tokio::time::timeout(limit, reading).await else {
-            return Err(Error::new("nothing was imported, because the accounts' statements since this --name first ran could not be read in time")
+        let error = match tokio::time::timeout(limit, step).await {
+            Ok(Ok(found)) => return Ok(found),
+            Ok(Err(cause)) => unchecked(cause),
+            Err(_) => Error::new("nothing was imported, because the accounts' statements could not be read in time, to rule out an earlier run of this file")
                 .help("run the same command again with a longer --deadline")
-                .exit(Exit::NoAnswer));
+                .exit(Exit::NoAnswer),
         };
-        let altered = altered.map_err(unchecked)?;
-        if altered.is_empty() {
-            return Ok(());
-        }
-        Err(report(&altered)
-            .help("a spreadsheet may have rewritten the paid line; if so, put it back as it was, or take it out")
-            .help("if it really is another payment, put only that line in a new file, under a new --name"))
+        Err(match self.name.filter(|_| history.unmarked_until.is_some()) {
+            Some(name) => error.help(format!(
+                "or make sure that no earlier release imported a file under this name, and give --never-imported {name:?}"
+            )),
+            None => error,
+        })
     }
 
     /// The lines that ran under another date. They may be meant as new payments, as when next

@@ -1,8 +1,8 @@
 //! The entries by which an import tells later and concurrent runs about itself.
 //!
-//! Each is a void of a hold that cannot exist, so it is always refused and moves nothing. A bank
-//! sees the operator's entry only if it names one of the bank's accounts, so those that the operator
-//! logs for a bank do. The IDs must never change.
+//! Each is a void of a hold that cannot exist, so it is always refused and moves nothing. Any bank
+//! can look up the operator's marker of a name. The operator's claims and turns name an account of
+//! the bank that they are for, which could not see them otherwise. The IDs must never change.
 
 use mendlog_client::{AccountId, Transfer, Uuid};
 
@@ -19,15 +19,6 @@ const CLAIM_BITS: u128 = 0x1c3a_97e5_52d1_6b4f;
 /// ledger keeps its ID for good.
 pub fn of_name(name: &str) -> Transfer {
     marker(&format!("marker,{name}"))
-}
-
-/// Says that the operator has imported lines that debit `bank`: those with IDs derived from `name`,
-/// or with IDs of their own if that is `None`.
-pub fn for_bank(bank: u32, name: Option<&str>) -> Transfer {
-    match name {
-        Some(name) => marker(&format!("marker for bank {bank},{name}")),
-        None => marker(&format!("marker for bank {bank}")),
-    }
 }
 
 fn marker(subject: &str) -> Transfer {

@@ -11,18 +11,59 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use mendlog_client::{AccountId, Client, Error, Period, Result, Transfer, TransferKind, Uuid};
+use mendlog_client::{
+    AccountId, Client, Entry, Error, Period, Result, Transfer, TransferKind, Uuid,
+};
 
 use super::LINES_PER_REQUEST;
 use super::derived_id::DerivedId;
 use super::records::Fault;
 use super::sheet::Lines;
-use super::uses::Uses;
+use super::uses::{Uses, since, time};
 
 const STATEMENTS_AT_ONCE: usize = 16;
 
 /// How many digits of a number a spreadsheet keeps.
 const SPREADSHEET_DIGITS: u32 = 15;
+
+/// The parts of the ledger's history in which a name may have paid lines.
+#[derive(Clone, Copy)]
+pub struct History {
+    /// When the name's first known run began.
+    pub began: Option<u64>,
+    /// Until when it may have had runs that left no marker. Only a statement shows such a run, if
+    /// all its lines have since been altered.
+    pub unmarked_until: Option<u64>,
+}
+
+impl History {
+    /// Those parts, without overlap.
+    pub fn periods(self) -> Vec<Period> {
+        match (self.began, self.unmarked_until) {
+            (Some(began), Some(until)) if began <= until => vec![since(0)],
+            (began, until) => began
+                .map(since)
+                .into_iter()
+                .chain(until.map(up_to))
+                .collect(),
+        }
+    }
+
+    /// One period that covers them all.
+    fn whole(self) -> Period {
+        match self.periods()[..] {
+            [only] => only,
+            _ => since(0),
+        }
+    }
+}
+
+fn up_to(nanoseconds: u64) -> Period {
+    Period {
+        until: Some(time(nanoseconds)),
+        ..since(0)
+    }
+}
 
 /// Both accounts of a transfer, with its amount or its reference. Transfers that have one of
 /// these in common resemble each other.
@@ -122,86 +163,132 @@ impl<'a> NewLines<'a> {
     }
 }
 
-/// The lines that have not run, and resemble one that `name` paid in `period` and the file lacks.
-pub async fn altered_lines(
-    client: &Client,
-    uses: &mut Uses,
-    lines: &Lines<Transfer>,
-    name: &str,
-    period: Period,
-) -> Result<Vec<(u64, Fault)>> {
-    let new_lines = NewLines::new(lines, uses);
-    let in_file: HashSet<Uuid> = lines.items.iter().map(|it| it.id).collect();
-    let is_suspect = |paid: &Transfer| {
-        let may_be_derived = paid.id.get_version() == Some(uuid::Version::Custom);
-        may_be_derived && !in_file.contains(&paid.id) && !new_lines.like(paid).is_empty()
-    };
-    let unsent = lines.items.iter().filter(|it| uses.of(it.id).is_none());
-    let mut accounts: BTreeSet<AccountId> = unsent.map(|it| it.debit).collect();
-    let saved = accounts.clone().into_iter();
-    let mut unsaved = saved
-        .flat_map(|it| originals(it.0))
-        .map(AccountId)
-        .peekable();
-    while unsaved.peek().is_some() {
-        let ids: Vec<AccountId> = unsaved.by_ref().take(LINES_PER_REQUEST).collect();
-        for state in client.accounts(&ids).await? {
-            accounts.insert(state.account.id);
-            uses.senders_mut().add(state.account.id, state.account.bank);
-        }
-    }
-    let suspects: Vec<Transfer> = stream::iter(accounts)
-        .map(|account| transfers_of(client, account, period, &is_suspect))
-        .buffered(STATEMENTS_AT_ONCE)
-        .try_concat()
-        .await?;
-
-    let mut by_contents = HashMap::new();
-    for paid in &suspects {
-        let contents = DerivedId::first(name, paid).contents;
-        by_contents.insert(
-            contents,
-            (
-                paid,
-                DerivedId {
-                    contents,
-                    repeat: 0,
-                },
-            ),
-        );
-    }
-    uses.find_repeats(by_contents.values().copied().collect(), Some(period))
-        .await?;
-    let mut of_name = HashSet::new();
-    for &contents in by_contents.keys() {
-        let ids = (1..).map(|repeat| DerivedId { contents, repeat }.id());
-        of_name.extend(ids.take_while(|&id| uses.of(id).is_some()));
-    }
-
-    let mut faults = BTreeMap::new();
-    let mut reported = HashSet::new();
-    for paid in suspects.iter().filter(|it| of_name.contains(&it.id)) {
-        for (likeness, numbers) in new_lines.like(paid) {
-            if !reported.insert(likeness) {
-                continue;
-            }
-            let fault = format!(
-                "it resembles a paid line that the file no longer has: {} from {} to {}, with the reference {:?}",
-                paid.amount, paid.debit, paid.credit, paid.reference
-            );
-            faults.extend(numbers.iter().map(|&number| (number, fault.clone())));
-        }
-    }
-    Ok(faults.into_iter().collect())
+/// The payments in the statements that may be a file's unsent lines.
+#[derive(Default)]
+pub struct Suspects {
+    /// Those that resemble such a line, and that the file lacks.
+    similar: Vec<Transfer>,
+    /// The time of the earliest one that has such a line's own ID. A search by ID can overlook a
+    /// run that left no marker.
+    pub overlooked: Option<u64>,
 }
 
-/// The transfers in an account's statement for `period` that are `wanted`.
-async fn transfers_of(
+impl Suspects {
+    /// Reads the statements for `history` of the accounts that the unsent `lines` debit.
+    pub async fn read(
+        client: &Client,
+        uses: &mut Uses,
+        lines: &Lines<Transfer>,
+        history: History,
+    ) -> Result<Self> {
+        let new_lines = NewLines::new(lines, uses);
+        let in_file: HashSet<Uuid> = lines.items.iter().map(|it| it.id).collect();
+        let unsent = lines.items.iter().filter(|it| uses.of(it.id).is_none());
+        let unsent_ids: HashSet<_> = unsent.clone().map(|it| (it.id, it.debit)).collect();
+        let is_suspect = |paid: &Transfer| {
+            let may_be_derived = paid.id.get_version() == Some(uuid::Version::Custom);
+            may_be_derived
+                && match in_file.contains(&paid.id) {
+                    true => unsent_ids.contains(&(paid.id, paid.debit)),
+                    false => !new_lines.like(paid).is_empty(),
+                }
+        };
+        let mut accounts: BTreeSet<AccountId> = unsent.map(|it| it.debit).collect();
+        let saved = accounts.clone().into_iter();
+        let mut unsaved = saved
+            .flat_map(|it| originals(it.0))
+            .map(AccountId)
+            .peekable();
+        while unsaved.peek().is_some() {
+            let ids: Vec<AccountId> = unsaved.by_ref().take(LINES_PER_REQUEST).collect();
+            for state in client.accounts(&ids).await? {
+                accounts.insert(state.account.id);
+                uses.senders_mut().add(state.account.id, state.account.bank);
+            }
+        }
+        let mut suspects = Self::default();
+        for period in history.periods() {
+            let entries: Vec<Entry> = stream::iter(&accounts)
+                .map(|&account| entries_of(client, account, period, &is_suspect))
+                .buffered(STATEMENTS_AT_ONCE)
+                .try_concat()
+                .await?;
+            for (time, paid) in entries
+                .iter()
+                .filter_map(|it| Some((it.time, it.transfer()?)))
+            {
+                if in_file.contains(&paid.id) {
+                    suspects.overlooked = Some(suspects.overlooked.unwrap_or(time).min(time));
+                } else {
+                    suspects.similar.push(paid.clone());
+                }
+            }
+        }
+        Ok(suspects)
+    }
+
+    /// The lines that have not run, and resemble one that `name` paid and the file lacks.
+    pub async fn altered_lines(
+        &self,
+        uses: &mut Uses,
+        lines: &Lines<Transfer>,
+        name: &str,
+        history: History,
+    ) -> Result<Vec<(u64, Fault)>> {
+        if self.similar.is_empty() {
+            return Ok(Vec::new());
+        }
+        let new_lines = NewLines::new(lines, uses);
+        let mut by_contents = HashMap::new();
+        for paid in &self.similar {
+            let contents = DerivedId::first(name, paid).contents;
+            by_contents.insert(
+                contents,
+                (
+                    paid,
+                    DerivedId {
+                        contents,
+                        repeat: 0,
+                    },
+                ),
+            );
+        }
+        uses.find_repeats(
+            by_contents.values().copied().collect(),
+            Some(history.whole()),
+        )
+        .await?;
+        let mut of_name = HashSet::new();
+        for &contents in by_contents.keys() {
+            let ids = (1..).map(|repeat| DerivedId { contents, repeat }.id());
+            of_name.extend(ids.take_while(|&id| uses.of(id).is_some()));
+        }
+
+        let mut faults = BTreeMap::new();
+        let mut reported = HashSet::new();
+        for paid in self.similar.iter().filter(|it| of_name.contains(&it.id)) {
+            for (likeness, numbers) in new_lines.like(paid) {
+                if !reported.insert(likeness) {
+                    continue;
+                }
+                let fault = format!(
+                    "it resembles a paid line that the file no longer has: {} from {} to {}, with the reference {:?}",
+                    paid.amount, paid.debit, paid.credit, paid.reference
+                );
+                faults.extend(numbers.iter().map(|&number| (number, fault.clone())));
+            }
+        }
+        Ok(faults.into_iter().collect())
+    }
+}
+
+/// The entries in an account's statement for `period` whose transfers are `wanted`.
+async fn entries_of(
     client: &Client,
     account: AccountId,
     period: Period,
     wanted: &impl Fn(&Transfer) -> bool,
-) -> Result<Vec<Transfer>> {
+) -> Result<Vec<Entry>> {
     let limit = LINES_PER_REQUEST as u32;
     let mut found = Vec::new();
     let mut before = None;
@@ -214,8 +301,8 @@ async fn transfers_of(
             Err(Error::NotFound(_)) => return Ok(found),
             page => page?.entries,
         };
-        let transfers = entries.iter().filter_map(|it| it.transfer());
-        found.extend(transfers.filter(|it| wanted(it)).cloned());
+        let is_wanted = |entry: &&Entry| entry.transfer().is_some_and(wanted);
+        found.extend(entries.iter().filter(is_wanted).cloned());
         if entries.len() < LINES_PER_REQUEST {
             return Ok(found);
         }

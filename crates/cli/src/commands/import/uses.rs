@@ -2,7 +2,7 @@
 //!
 //! No date that the user gives is trusted to limit a search, because a later date would then hide a
 //! payment. A [marker](super::markers) limits it instead: no line is older than its name's marker,
-//! and a name with no marker has no lines.
+//! and a name with no marker has no lines, except in the history from below level 4.
 
 use std::collections::{HashMap, HashSet};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -41,6 +41,8 @@ pub struct Uses {
     window_start: u64,
     /// The time after which every marker is found without the archive.
     kept_since: u64,
+    /// When the ledger reached level 4, if it has.
+    level_4_since: Option<u64>,
 }
 
 impl Uses {
@@ -53,6 +55,7 @@ impl Uses {
             used_by_others: HashSet::new(),
             window_start: 0,
             kept_since: 0,
+            level_4_since: None,
         }
     }
 
@@ -91,6 +94,12 @@ impl Uses {
     /// Whether an entry with this time may have left the ID window.
     pub fn is_before_window(&self, time: u64) -> bool {
         time <= self.window_start
+    }
+
+    /// The end of the history in which a release before level 3, which logged no marker, may have
+    /// imported a file. `None` if the ledger was founded at level 4.
+    pub fn unmarked_until(&self) -> Option<u64> {
+        Some(self.level_4_since.unwrap_or(u64::MAX)).filter(|&it| it > 0)
     }
 
     /// When the first of `lines` to run was logged.
@@ -170,15 +179,13 @@ impl Uses {
         };
         if self.kept_since > 0 {
             markers = self.search(sender, &[marker], Some(unkept)).await?;
-        }
-        if self.window_start > 0 {
             self.find_unmarked(sender, lines, unkept).await?;
         }
 
         let marked = markers.entries.iter().map(|it| it.time).min();
         let began = match self.earliest(lines.iter().copied()) {
             Some(first) if marked.is_none_or(|marked| first < marked) => {
-                Some(first.saturating_sub(LONGEST_UNMARKED_RUN.as_nanos() as u64))
+                Some(start_of_unmarked(first))
             }
             _ => marked,
         };
@@ -188,9 +195,7 @@ impl Uses {
         Ok(began)
     }
 
-    /// Searches for a run that left no marker which the caller can see. Releases before level 3
-    /// logged none, and can have run only in the `unkept` period. The level 3 release logged none for
-    /// a bank, and the operator may have used it at any time.
+    /// Searches the `unkept` period for a run by a release before level 3, which logged no marker.
     ///
     /// This makes the widest search that fits in the deadline. Lines run in order, so any run of the
     /// file has logged the first.
@@ -200,19 +205,12 @@ impl Uses {
         lines: &[&Transfer],
         unkept: Period,
     ) -> Result {
-        let widest = match sender {
-            Sender::Operator => Period::default(),
-            _ if self.kept_since == 0 => return Ok(()),
-            _ => unkept,
-        };
-        let first = &lines[..lines.len().min(1)];
-        for lines in [lines, first] {
-            match self.find_from(sender, lines, Some(widest)).await {
-                Err(Error::SearchTooLong { .. }) => {}
-                searched => return searched,
+        match self.find_from(sender, lines, Some(unkept)).await {
+            Err(Error::SearchTooLong { .. }) => {
+                self.find_from(sender, &lines[..1], Some(unkept)).await
             }
+            searched => searched,
         }
-        self.find_from(sender, first, Some(unkept)).await
     }
 
     /// Finds the uses of the IDs that follow each of `lasts` among its identical lines. Lines run in
@@ -255,6 +253,7 @@ impl Uses {
         };
         self.window_start = found.window_start;
         self.kept_since = found.kept_since;
+        self.level_4_since = found.level_4_since;
         Ok(found)
     }
 }
@@ -267,7 +266,13 @@ pub fn since(nanoseconds: u64) -> Period {
     }
 }
 
-fn time(nanoseconds: u64) -> SystemTime {
+/// When a run that left no marker is taken to have begun, if it logged a line at `time`.
+pub fn start_of_unmarked(time: u64) -> u64 {
+    time.saturating_sub(LONGEST_UNMARKED_RUN.as_nanos() as u64)
+}
+
+/// A time in nanoseconds since 1970.
+pub fn time(nanoseconds: u64) -> SystemTime {
     UNIX_EPOCH + Duration::from_nanos(nanoseconds)
 }
 
