@@ -12,6 +12,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | Replication, and testing it | |
 |---|---|
 | [one-record.md](one-record.md) | Telling a torn write from damage, with one record for the whole log |
+| [superblock-room.md](superblock-room.md) | Giving the superblock room without hiding it from the previous release, and why the notes stay |
 | [upgrades.md](upgrades.md) | The first stable release, wire versions, levels, and how an old binary is kept out |
 | [old-releases.md](old-releases.md) | Deleting the code for old releases, and moving the offline tools out of `replica` |
 | [checking-at-the-peak.md](checking-at-the-peak.md) | Replaying 90 million entries in the black-box checker, and checking receipts and restores from outside |

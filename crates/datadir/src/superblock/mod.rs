@@ -15,6 +15,7 @@
 
 mod claim;
 mod directory_mark;
+mod layout;
 mod log_end;
 mod misplaced;
 mod origin;
@@ -30,7 +31,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Head, Level, ReplicaId, View};
 use mendlog_ledger::IdWindow;
 use mendlog_state::{Checkpoint, SegmentIndex};
-use mendlog_store::superblock::{self, CONTENTS_SIZE, Change, Reading, Writer};
+use mendlog_store::superblock::{self, Change, Reading, Writer};
 use mendlog_store::{BlockRef, Disk, FORMAT_VERSION, PruneFloor};
 use mendlog_vsr::{HardState, Vouched};
 
@@ -60,7 +61,8 @@ pub struct Superblock {
     pub state: State,
 }
 
-/// The part of a superblock that changes.
+/// The part of a superblock that changes. The fields that Borsh skips were added later, and
+/// [`Superblock::encode`] stores them after the rest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct State {
     /// What could not be worked out from the log.
@@ -70,32 +72,18 @@ pub struct State {
     /// What may be written late.
     pub hints: Hints,
     /// The index of a pruned log block that has no copy left anywhere, so that writes stay halted
-    /// after a restart. A change is written like a change to `critical`. It is stored at
-    /// [`LOST_IN_ARCHIVE_AT`], where earlier releases leave zeros.
+    /// after a restart. A change is written like a change to `critical`.
     #[borsh(skip)]
     pub lost_in_archive: Option<u64>,
     /// The length of the log at a cold start that the archive continues with other entries. It is
-    /// written in the same way, at [`CONTINUED_FROM_AT`].
+    /// written in the same way.
     #[borsh(skip)]
     pub continued_from: Option<u64>,
-    /// The disk's last change of environment. It is at [`LAST_MOVE_AT`], and needs no write of its
-    /// own, since it matters only once the log has changed.
+    /// The disk's last change of environment. It needs no write of its own, since it matters only
+    /// once the log has changed.
     #[borsh(skip)]
     pub last_move: Option<Move>,
 }
-
-/// Where in a superblock's contents [`State::lost_in_archive`] is kept, as the index plus one.
-const LOST_IN_ARCHIVE_AT: usize = CONTENTS_SIZE - 1 - size_of::<u64>();
-
-/// Where [`State::continued_from`] is kept, as the length plus one.
-const CONTINUED_FROM_AT: usize = LOST_IN_ARCHIVE_AT - size_of::<u64>();
-
-/// Where [`State::last_move`] is kept. Zeros mean that there has been none.
-const LAST_MOVE_AT: usize = CONTINUED_FROM_AT - 2 * size_of::<u64>();
-
-/// The most bytes that the encoded [`Superblock`] takes, with or without the [`Vouched`] log that
-/// may follow it.
-const FIELDS_SIZE: usize = 437;
 
 /// The superblock's fields that could not be worked out from the log if the superblock were lost.
 /// Whenever one of them changes, the superblock is written to the spare file as well as the main
@@ -211,6 +199,8 @@ pub struct RecordedLog {
     pub floor: PruneFloor,
     /// The level that a process must offer in order to start on the disk.
     pub required_level: Level,
+    /// Whether end marks followed the head.
+    pub is_end_marked: bool,
 }
 
 impl RecordedLog {
@@ -222,7 +212,7 @@ impl RecordedLog {
 
     /// Decodes the contents of one copy of a superblock.
     pub fn from_contents(contents: &[u8]) -> Option<Self> {
-        let state = Superblock::decode_fields(contents)?.state;
+        let (Superblock { state, .. }, is_end_marked) = Superblock::decode_contents(contents)?;
         Some(Self {
             view: state.critical.hard_state.view,
             log_view: state.critical.hard_state.log_view,
@@ -230,6 +220,7 @@ impl RecordedLog {
             vouched: state.critical.hard_state.vouched_log(),
             floor: state.critical.floor,
             required_level: state.critical.levels.required,
+            is_end_marked,
         })
     }
 }
@@ -290,75 +281,12 @@ impl Superblock {
         writer.write(disk, &self.encode(false), change)
     }
 
-    /// The contents that a running replica writes. Their last byte says whether end marks follow
-    /// the head. An earlier release, or an offline tool, leaves that byte 0.
-    pub fn encode(&self, is_end_marked: bool) -> Vec<u8> {
-        let mut contents = self.encode_fields();
-        assert!(contents.len() <= LAST_MOVE_AT);
-        contents.resize(LAST_MOVE_AT, 0);
-        let last_move = self.state.last_move.unwrap_or_default();
-        contents.extend(borsh::to_vec(&last_move).expect("a move can be encoded"));
-        for number in [self.state.continued_from, self.state.lost_in_archive] {
-            contents.extend(number.map_or(0, |it| it + 1).to_le_bytes());
-        }
-        contents.push(is_end_marked.into());
-        contents
-    }
-
-    /// Encodes the fields, and then the vouched log and its commit point if there are any. The
-    /// primary counts on those (rule 17), so if they do not fit, other fields are left out.
-    fn encode_fields(&self) -> Vec<u8> {
-        let mut fields = borsh::to_vec(self).expect("a superblock can be encoded");
-        let Some(vouched) = self.state.critical.hard_state.vouched else {
-            return fields;
-        };
-        fields.extend(borsh::to_vec(&vouched).expect("a head can be encoded"));
-        if vouched.commit.blocks > 0 {
-            fields.extend(borsh::to_vec(&vouched.commit).expect("a head can be encoded"));
-        }
-        if fields.len() > FIELDS_SIZE
-            && let Some(shorter) = self.shortened()
-        {
-            return shorter.encode_fields();
-        }
-        fields
-    }
-
-    /// This superblock without the next of the fields that a replica can start without. Together
-    /// they make enough room for a vouched log and its commit point.
-    fn shortened(&self) -> Option<Self> {
-        let mut shorter = self.clone();
-        let critical = &mut shorter.state.critical;
-        if critical.previous.is_some() {
-            critical.previous = None;
-        } else if critical.id_window.is_some() {
-            // This takes a long name, a lost entry and a checkpoint, so the log has its window.
-            critical.id_window = None;
-        } else {
-            // The replica would then start as an empty one, which is trusted less.
-            critical.hard_state.max_acked_blocks.take()?;
-        }
-        Some(shorter)
-    }
-
-    /// The inverse of [`encode_fields`](Self::encode_fields). `contents` are padded with zeros.
-    fn decode_fields(contents: &[u8]) -> Option<Self> {
-        let mut fields = contents.get(..FIELDS_SIZE).unwrap_or(contents);
-        let mut superblock = Self::deserialize(&mut fields).ok()?;
-        let vouched = Vouched::deserialize(&mut fields).ok();
-        let commit = Head::deserialize(&mut fields)
-            .ok()
-            .filter(|it| it.blocks > 0);
-        let commit = commit.unwrap_or(Head::GENESIS);
-        let vouched = vouched.map(|it| Vouched { commit, ..it });
-        superblock.state.critical.hard_state.vouched = vouched.filter(|it| it.view != View(0));
-        Some(superblock)
-    }
-
     /// Whether end marks followed the head when the newest superblock that was read was written.
     pub fn was_end_marked(reading: &Reading) -> bool {
         let contents = reading.newest.as_ref().map(|copy| &copy.contents);
-        contents.is_some_and(|it| it.last() == Some(&1))
+        contents
+            .and_then(|it| Self::decode_contents(it))
+            .is_some_and(|it| it.1)
     }
 
     /// Fails if this superblock belongs to another replica or cluster.
@@ -384,16 +312,10 @@ impl Superblock {
         if let Ok((_, _, levels)) = prefix {
             expect_offered(levels.required, Level::NEWEST)?;
         }
-        let superblock = Self::decode_fields(&copy.contents).filter(Self::is_sane);
-        let mut superblock = superblock.ok_or(OpenError::NoSuperblock)?;
-        let number_at = |offset: usize| {
-            u64::from_le_bytes(*copy.contents.get(offset..)?.first_chunk()?).checked_sub(1)
-        };
-        superblock.state.continued_from = number_at(CONTINUED_FROM_AT);
-        superblock.state.lost_in_archive = number_at(LOST_IN_ARCHIVE_AT);
-        let last_move = copy.contents.get(LAST_MOVE_AT..CONTINUED_FROM_AT);
-        let last_move = last_move.and_then(|it| Move::try_from_slice(it).ok());
-        superblock.state.last_move = last_move.filter(|it| it.sequence != 0);
+        let superblock = Self::decode_contents(&copy.contents).map(|it| it.0);
+        let superblock = superblock
+            .filter(Self::is_sane)
+            .ok_or(OpenError::NoSuperblock)?;
         Ok((superblock, copy.sequence))
     }
 
@@ -490,125 +412,7 @@ mod tests {
         }));
     }
 
-    #[test]
-    fn a_vouched_log_is_kept_even_beside_the_longest_name_and_every_other_field() {
-        let mut superblock = with_every_field();
-        superblock.cluster.name = "n".repeat(63);
-        let decode = |it: &Superblock| Superblock::decode_fields(&it.encode(true)).unwrap();
-        assert_eq!(superblock.encode_fields().len(), FIELDS_SIZE);
-        assert_eq!(decode(&superblock), superblock);
-
-        superblock.state.critical.hard_state.vouched = Some(Vouched {
-            view: View(3),
-            head: one_block(),
-            commit: Head::GENESIS,
-        });
-        let decoded = decode(&superblock);
-        superblock.state.critical.previous = None;
-        assert_eq!(decoded, superblock);
-
-        let critical = &mut superblock.state.critical;
-        critical.hard_state.vouched.as_mut().unwrap().commit = one_block();
-        superblock.state.critical.loss = None;
-        assert_eq!(decode(&superblock), superblock);
-    }
-
-    #[test]
-    fn a_vouched_commit_point_is_kept_beside_the_longest_name_and_a_lost_entry() {
-        let mut superblock = with_every_field();
-        superblock.cluster.name = "n".repeat(63);
-        let vouched = Some(Vouched {
-            view: View(3),
-            head: one_block(),
-            commit: one_block(),
-        });
-        superblock.state.critical.hard_state.vouched = vouched;
-
-        let decoded = Superblock::decode_fields(&superblock.encode(true)).unwrap();
-        assert!(
-            decoded.state.critical.hard_state.vouched == vouched,
-            "the vouched commit point was left out"
-        );
-    }
-
-    #[test]
-    fn only_what_a_replica_can_start_without_makes_room_for_a_vouched_commit_point() {
-        for length in 1..=Cluster::MAX_NAME {
-            let mut superblock = with_every_field();
-            superblock.cluster.name = "n".repeat(length);
-            superblock.state.critical.hard_state.vouched = Some(Vouched {
-                view: View(3),
-                head: superblock.state.head,
-                commit: one_block(),
-            });
-            let decoded = Superblock::decode_fields(&superblock.encode(true)).unwrap();
-
-            let critical = &mut superblock.state.critical;
-            critical.previous = None;
-            critical.id_window.take_if(|_| length > 44);
-            critical
-                .hard_state
-                .max_acked_blocks
-                .take_if(|_| length > 56);
-            assert_eq!(decoded, superblock);
-        }
-    }
-
-    /// A superblock in which every optional field but the vouched log is present.
-    fn with_every_field() -> Superblock {
-        let name = TableName {
-            kind: TableKind::Manifest,
-            first: 0,
-            end: 1,
-        };
-        let checkpoint = Checkpoint {
-            head: one_block(),
-            manifest: Table {
-                name,
-                leaves: 1,
-                root: Hash::ZERO,
-            },
-        };
-        let block = BlockRef {
-            address: mendlog_store::Address::Log(0),
-            hash: Hash::ZERO,
-        };
-        let founding = crate::Founding {
-            ledger: mendlog_store::LedgerId(1),
-            incarnation: 2,
-        };
-        let critical = Critical {
-            hard_state: HardState {
-                max_acked_blocks: Some(3),
-                ..HardState::default()
-            },
-            checkpoint: Some(checkpoint),
-            previous: Some(checkpoint),
-            gap: Some(Gap::all_of(checkpoint, PruneFloor::default())),
-            loss: Some(Loss { block, more: true }),
-            membership: Membership::Member(founding),
-            id_window: Some(IdWindow {
-                seconds: 10,
-                entries: 11,
-            }),
-            ..Critical::default()
-        };
-        Superblock {
-            cluster: Cluster {
-                name: "test".into(),
-                replicas: 6,
-                geometry: Geometry::default(),
-            },
-            me: ReplicaId(5),
-            state: State {
-                critical,
-                head: one_block(),
-                ..State::default()
-            },
-        }
-    }
-
-    fn one_block() -> Head {
+    pub(super) fn one_block() -> Head {
         Head {
             blocks: 1,
             position: mendlog_base::Position(1),

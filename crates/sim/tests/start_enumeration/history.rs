@@ -263,7 +263,7 @@ impl Content {
         self.log_block.as_ref().map(of_block).or(of_mark)
     }
 
-    fn recorded(&self) -> Option<RecordedLog> {
+    pub fn recorded(&self) -> Option<RecordedLog> {
         self.sequence.and_then(|_| RecordedLog::decode(&self.bytes))
     }
 }

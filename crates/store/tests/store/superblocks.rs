@@ -339,3 +339,58 @@ fn a_later_stamp_shows_that_a_destroyed_spare_pair_may_have_held_a_promise() {
         assert_eq!(reading.may_have_lost_a_critical_version(), is_lost);
     }
 }
+
+fn long_contents(length: usize, version: u8) -> Vec<u8> {
+    let mut contents: Vec<u8> = (2..=250).cycle().take(length).collect();
+    contents[length - 1] = version;
+    contents
+}
+
+#[test]
+fn contents_of_any_length_read_back_although_any_sector_of_the_only_slot_is_bad() {
+    let lengths = [454, 470, 471, 472, 908, 909, superblock::MAX_CONTENTS_SIZE];
+    for length in lengths {
+        for sector in 0..BLOCK_SIZE / SECTOR {
+            let disk = disk_after(&[]);
+            let contents = long_contents(length, 2);
+            superblock::write(&disk, 4, &contents, Change::AppendOnly).unwrap();
+            assert_eq!(superblock::read(&disk).damaged, []);
+            let disk = disk.destroy(&[EVEN[0]]);
+            disk.tamper(EVEN[1], |bytes| flip(bytes, sector * SECTOR * 8 + 999));
+
+            let reading = superblock::read(&disk);
+            assert_eq!(reading.damaged, EVEN);
+            let read = reading.newest.unwrap().contents;
+            assert_eq!(read[..length], contents);
+            assert!(read[length..].iter().all(|&byte| byte == 0));
+        }
+    }
+}
+
+/// A process that restarts may write other contents under the number of a write that was torn.
+#[test]
+fn a_torn_write_never_mixes_two_long_versions_even_under_one_number() {
+    let mut versions = [1, 2].map(|it| long_contents(superblock::MAX_CONTENTS_SIZE, it));
+    versions[1][500] = 0;
+    let [old, new] = versions.clone().map(|contents| {
+        let disk = disk_after(&[]);
+        superblock::write(&disk, 4, &contents, Change::AppendOnly).unwrap();
+        disk.copy_of(EVEN[1])
+    });
+    let disk = disk_after(&[]).destroy(&EVEN);
+    for written in 0..=u8::MAX {
+        disk.tamper(EVEN[1], |bytes| {
+            for (nth, sector) in bytes.chunks_mut(SECTOR).enumerate() {
+                let source = if written >> nth & 1 == 1 { &new } else { &old };
+                sector.copy_from_slice(&source[nth * SECTOR..][..SECTOR]);
+            }
+        });
+        let reading = superblock::read(&disk);
+        let newest = reading.newest.unwrap();
+        if newest.sequence == 4 {
+            assert!(versions.contains(&newest.contents));
+        } else {
+            assert_eq!(reading.doubt, Doubt::Growth);
+        }
+    }
+}
