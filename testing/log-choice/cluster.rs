@@ -6,11 +6,23 @@ use mendlog_vsr::{BootId, Choice, Lineage, Quorums, StartName, TrustLevel};
 use crate::blocks::{Blocks, Log};
 use crate::election::{Election, Origin, Replica};
 
+/// What a replica must know before its superblock may say that an entry is committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RecordRule {
+    /// A majority has acked it in this view.
+    Acks,
+    /// The same, counting the ack that this very superblock makes.
+    OwnAck,
+    /// A majority has flushed it to the log, whatever their superblocks say. This is unsafe.
+    Flushes,
+}
+
 pub struct Cluster {
     pub replicas: Vec<Replica>,
     /// What clients have been told is committed.
     pub acknowledged: Log,
     is_copy: bool,
+    rule: RecordRule,
     quorums: Quorums,
     /// The latest view. Only its primary orders and commits entries.
     view: Option<Term>,
@@ -25,12 +37,14 @@ struct Term {
     announced: u64,
     /// How many blocks each replica has acked in this view.
     acked: Vec<Option<u64>>,
+    /// How many blocks each replica is taken to hold, by a replica that is about to record.
+    counted: Vec<Option<u64>>,
     /// How many blocks each replica has recorded as committed in this view.
     recorded: Vec<Option<u64>>,
 }
 
 impl Cluster {
-    pub fn found(quorums: Quorums) -> Self {
+    pub fn found(quorums: Quorums, rule: RecordRule) -> Self {
         let formatted = |id| Replica {
             id,
             origin: Origin::Right,
@@ -45,6 +59,7 @@ impl Cluster {
             replicas: quorums.everyone().iter().map(formatted).collect(),
             acknowledged: Log::default(),
             is_copy: false,
+            rule,
             quorums,
             view: None,
         }
@@ -55,7 +70,7 @@ impl Cluster {
         Self {
             replicas,
             is_copy: true,
-            ..Self::found(quorums)
+            ..Self::found(quorums, RecordRule::Acks)
         }
     }
 
@@ -91,6 +106,7 @@ impl Cluster {
             log: Blocks::named(head),
             announced,
             acked: vec![None; self.replicas.len()],
+            counted: vec![None; self.replicas.len()],
             recorded: vec![None; self.replicas.len()],
         });
     }
@@ -152,14 +168,41 @@ impl Cluster {
         }
         if replica.trust_level == TrustLevel::CaughtUp {
             view.acked[id.index()] = Some(blocks.length(replica.log));
+            view.counted[id.index()] = view.acked[id.index()];
         }
     }
 
-    /// Has a replica record what a majority has acked. Clients are told what a majority has recorded.
+    /// Has a replica that acks in the view flush the rest of its log, but write no superblock.
+    /// Returns whether it has.
+    pub fn flush(&mut self, blocks: &Blocks, id: ReplicaId) -> bool {
+        let replica = &self.replicas[id.index()];
+        let Some(view) = &mut self.view else {
+            return false;
+        };
+        let is_acking = replica.trust_level == TrustLevel::CaughtUp
+            && (replica.promised, replica.log_view) == (view.number, view.number);
+        if is_acking && self.rule == RecordRule::Flushes {
+            view.counted[id.index()] = Some(blocks.length(view.log));
+        }
+        is_acking
+    }
+
+    /// Restarts a replica after [`flush`](Self::flush). Blocks beyond its superblock's head are kept
+    /// if they are intact. If not, they look like a torn write, and the disk is still a right one.
+    pub fn restart_after_flush(&mut self, id: ReplicaId, is_intact: bool) {
+        let replica = &mut self.replicas[id.index()];
+        replica.trust_level = TrustLevel::Suspect;
+        if is_intact {
+            replica.log = self.view.as_ref().expect("it has flushed").log;
+        }
+    }
+
+    /// Has a replica record what its rule allows. Clients are told what a majority has recorded, at
+    /// once, since any replica may be the first to count those records.
     pub fn record(&mut self, blocks: &Blocks, id: ReplicaId) {
         let replica = &mut self.replicas[id.index()];
         let Some(view) = &mut self.view else { return };
-        let Some(acked) = reached_by_majority(self.quorums, &view.acked) else {
+        let Some(acked) = reached_by_majority(self.quorums, &view.counted) else {
             return;
         };
         if replica.promised != view.number || !blocks.includes(view.log, replica.log) {

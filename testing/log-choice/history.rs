@@ -4,7 +4,7 @@ use mendlog_base::{Hash, ReplicaId};
 use mendlog_vsr::{Choice, Quorums, TrustLevel};
 
 use crate::blocks::{Blocks, Log};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, RecordRule};
 use crate::election::{Election, Origin, Replica, Withheld};
 use crate::tally::Tally;
 
@@ -47,9 +47,15 @@ const REAL: usize = 0;
 const COPY: usize = 1;
 
 impl History {
-    pub fn play(seed: u64, replicas: u8, withheld: Withheld, tally: &mut Tally) -> Self {
+    pub fn play(
+        seed: u64,
+        replicas: u8,
+        withheld: Withheld,
+        rule: RecordRule,
+        tally: &mut Tally,
+    ) -> Self {
         let quorums = Quorums::of(replicas);
-        let real = Cluster::found(quorums);
+        let real = Cluster::found(quorums, rule);
         let mut history = Self {
             dice: Dice(seed),
             quorums,
@@ -64,6 +70,7 @@ impl History {
             let side = history.dice.below(history.clusters.len());
             match history.dice.below(10) {
                 0..3 => history.change_view(side, tally),
+                3..5 if rule != RecordRule::Acks => history.pay_until_the_power_fails(tally),
                 3..7 => history.pay(side),
                 7 => history.take_snapshots(),
                 8 => history.make_copy(),
@@ -164,6 +171,25 @@ impl History {
             self.clusters[side].order(&mut self.blocks);
         }
         self.spread(side);
+    }
+
+    /// Cuts the power when a majority has flushed a payment, and only some have written the one
+    /// superblock that has both its head and their record. Then starts a view.
+    fn pay_until_the_power_fails(&mut self, tally: &mut Tally) {
+        let cluster = &mut self.clusters[REAL];
+        cluster.order(&mut self.blocks);
+        let mut flushed = self.dice.several(self.quorums, self.quorums.majority());
+        flushed.retain(|&id| cluster.flush(&self.blocks, id));
+        let odds_of_superblock = [1, 2, 4][self.dice.below(3)];
+        for id in flushed {
+            if self.dice.one_in(odds_of_superblock) {
+                cluster.follow(&self.blocks, id, 0);
+                cluster.record(&self.blocks, id);
+            } else {
+                cluster.restart_after_flush(id, self.dice.one_in(4));
+            }
+        }
+        self.change_view(REAL, tally);
     }
 
     /// Takes the view's log to some replicas, and then its commit point.
