@@ -675,6 +675,7 @@ fn protocol_messages() -> Vec<vsr::Message> {
             progress,
         },
         Resign { view },
+        Sent { view, blocks: 0xd1 },
         Recovery { asker },
         RecoveryResponse {
             asker,

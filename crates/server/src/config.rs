@@ -56,7 +56,7 @@ pub const CLIENT_MAX_SEGMENT: u32 = 16 << 10;
 /// reconnect at once after a replica fails.
 pub const CLIENT_HANDSHAKE_QUEUE: usize = 2048;
 
-/// How many connections the peer port's handshake queue holds. Each peer needs two entries. The
+/// How many connections the peer port's handshake queue holds. Each peer needs three entries. The
 /// remaining entries absorb a flood of connections, so that peers are not evicted before they
 /// authenticate.
 pub const PEER_HANDSHAKE_QUEUE: usize = 512;
@@ -102,6 +102,9 @@ pub const REFUSAL_LINGER: Duration = Duration::from_millis(500);
 /// A connection to a peer is closed when sent bytes stay unacknowledged for this long. TCP's own
 /// back-off would otherwise keep it silent for minutes after a partition has healed.
 pub const PEER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How often a link to a peer starts BBR anew. It must be well under BBR's own period of ten seconds.
+pub const BBR_RESTART_PERIOD: Duration = Duration::from_secs(8);
 
 /// How many lists of outgoing messages, one from each poll of the replica, may wait to be encoded.
 /// Further lists are dropped.

@@ -13,6 +13,9 @@ pub(crate) struct Backup {
     start: Head,
     /// The end of the primary's log, as last heard.
     pub target: Head,
+    /// How many blocks should have arrived, by the primary's last [`Message::Sent`] or batch. It is
+    /// `None` until the first `Sent`, which a primary of wire version 11 never sends.
+    pub sent: Option<u64>,
     /// The highest heartbeat round number received.
     round: u64,
     path: CatchUpPath,
@@ -57,6 +60,7 @@ impl Backup {
             view,
             start,
             target: start,
+            sent: None,
             round: 0,
             path,
             last_sent: None,

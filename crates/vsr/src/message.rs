@@ -116,7 +116,7 @@ pub enum Progress {
 /// | `PrepareOk` | PrepareOk | Cumulative, sent only after a flush, and also answers heartbeats |
 /// | `Recovery`, `RecoveryResponse` | The same | The nonce is the boot ID, and the log is pulled separately |
 /// | `ReadIndex`, `ReadIndexOk` | | Added, as in Raft |
-/// | `Refuse`, `Resign`, `Ack` | | Added |
+/// | `Refuse`, `Resign`, `Ack`, `Sent` | | Added |
 ///
 /// The paper's Prepare, GetState and NewState are the caller's `Prepare`, `Pull` and `Pulled`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -264,6 +264,15 @@ pub enum Message {
         /// How much of the view's log the sender has flushed.
         head: Head,
     },
+
+    /// From the primary, behind its batches on the same connection. Heartbeats overtake batches, so
+    /// only this tells a backup that the blocks it lacks are not on their way.
+    Sent {
+        /// The primary's view.
+        view: View,
+        /// The length of the primary's log.
+        blocks: u64,
+    },
 }
 
 impl Message {
@@ -285,6 +294,7 @@ impl Message {
             Self::ReadIndex { .. } => "read-index",
             Self::ReadIndexOk { .. } => "read-index-ok",
             Self::Ack { .. } => "ack",
+            Self::Sent { .. } => "sent",
         }
     }
 

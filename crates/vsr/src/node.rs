@@ -43,7 +43,7 @@ enum Role {
     Idle,
     Voter(Voter),
     Candidate(Box<Candidate>),
-    Backup(Backup),
+    Backup(Box<Backup>),
     Primary(Box<Primary>),
 }
 
@@ -156,10 +156,10 @@ impl Node {
         match &self.role {
             Role::Idle | Role::Voter(_) => RoleInfo::None,
             Role::Candidate(_) => RoleInfo::Candidate,
-            Role::Backup(Backup { view, target, .. }) => RoleInfo::Backup {
-                view: *view,
-                primary: self.common.quorums.owner(*view),
-                target: *target,
+            Role::Backup(backup) => RoleInfo::Backup {
+                view: backup.view,
+                primary: self.common.quorums.owner(backup.view),
+                target: backup.target,
             },
             Role::Primary(primary) => RoleInfo::Primary {
                 view: primary.view,
@@ -177,6 +177,14 @@ impl Node {
             }
             Role::Primary(primary) => Some(primary.view),
             _ => None,
+        }
+    }
+
+    /// On a backup, how many of the log's blocks should have arrived. It should pull those that it lacks.
+    pub fn due_blocks(&self) -> u64 {
+        match &self.role {
+            Role::Backup(backup) => backup.target.blocks.min(backup.sent.unwrap_or(u64::MAX)),
+            _ => 0,
         }
     }
 
@@ -386,6 +394,9 @@ impl Node {
             ) if view == primary.view => {
                 primary.on_prepare_ok(common, from, received, progress);
             }
+            (Message::Sent { view, blocks }, Role::Backup(backup)) if view == backup.view => {
+                backup.sent = backup.sent.max(Some(blocks));
+            }
             (Message::Resign { view }, _) if view == common.hard_state.view => {
                 self.election_timer.expire(common)
             }
@@ -435,6 +446,7 @@ impl Node {
             return false;
         }
         backup.target = backup.target.max(head);
+        backup.sent = backup.sent.map(|sent| sent.max(head.blocks));
         self.election_timer.on_primary_message(&self.common);
         self.on_commit(view, commit);
         true
@@ -675,7 +687,7 @@ impl Node {
             self.refuse(view);
         } else if !matches!(&self.role, Role::Backup(backup) if backup.view == view) {
             let backup = Backup::follow(&mut self.common, view, start, counted);
-            self.take_role(Role::Backup(backup));
+            self.take_role(Role::Backup(Box::new(backup)));
         }
     }
 

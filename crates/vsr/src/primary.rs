@@ -38,6 +38,8 @@ pub(crate) struct Primary {
     /// in this view when that heartbeat arrived.
     round: u64,
     round_began: Instant,
+    /// When the backups that lag are next told how much has been sent.
+    sent_due_at: Instant,
     /// The value of [`is_isolated`](Self::is_isolated) that was sent in the last heartbeat.
     isolated: bool,
     reads: VecDeque<WaitingRead>,
@@ -114,6 +116,7 @@ impl Primary {
             quorum_rtt: QuorumRtt::new(common),
             round: 0,
             round_began: common.now,
+            sent_due_at: common.now,
             isolated: false,
             reads: VecDeque::new(),
             progressed_at: common.now,
@@ -229,10 +232,22 @@ impl Primary {
                     isolated,
                 },
             );
+            self.mark_sent(common, head.blocks);
         }
         self.time_round(common);
         self.grant_reads(common, log_state);
         Ok(())
+    }
+
+    /// Tells the backups that lack some of the log that they should have it, at most once in a
+    /// heartbeat period.
+    fn mark_sent(&mut self, common: &mut Common, blocks: u64) {
+        let lagging = common.peers().minus(self.backups_with(common, blocks));
+        if common.now >= self.sent_due_at && !lagging.is_empty() {
+            self.sent_due_at = common.now + common.timing.heartbeat;
+            let view = self.view;
+            common.broadcast(lagging, Message::Sent { view, blocks });
+        }
     }
 
     /// Panics if the primary's state is inconsistent.

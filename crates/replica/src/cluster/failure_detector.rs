@@ -18,6 +18,8 @@
 //!   out to be false alarms.
 //! - **Longer, when every replica stalls.** The next primary would be no better than the last, so
 //!   an *extra timeout* is added. Stalls of only a minority add nothing.
+//! - **Longer, when views keep failing,** whatever the cause. Each view change leaves a backlog that
+//!   makes the next one more likely.
 //!
 //! Each replica learns from the silences that it sees, and gossips the result as
 //! [`WantedTimeouts`], so that all use the same wait. Safety never depends on this module. See
@@ -39,6 +41,10 @@ pub(crate) struct FailureDetector {
     peers: [Peer; PEERS],
     /// The active view, and when it became active.
     view: Option<(View, Instant)>,
+    /// The last view that was active, and when it first was.
+    latest_view: Option<(View, Instant)>,
+    /// The recent views that another replaced soon after they began.
+    short_views: Silences,
     /// When this replica was last the primary.
     led_at: Instant,
     /// The most recent time T such that, since T, this replica has heard from enough peers to make
@@ -130,6 +136,13 @@ impl FailureDetector {
         if self.view.map(|(view, _)| view) != active_view {
             self.view = active_view.map(|view| (view, cx.now));
         }
+        if let Some(view) = active_view
+            && self.latest_view.is_none_or(|(latest, _)| latest != view)
+            && let Some((_, began)) = self.latest_view.replace((view, cx.now))
+            && cx.now - began < cx.tuning.new_view_period()
+        {
+            self.short_views.0.push((cx.now, cx.now - began));
+        }
         match active_view.map(|view| cx.quorums.owner(view)) {
             Some(primary) if primary == cx.me => self.led_at = cx.now,
             Some(primary) => self.peers[primary.index()].followed_at = cx.now,
@@ -194,6 +207,7 @@ impl FailureDetector {
             .for_each(|peer| peer.stalls.forget_old(cx));
         self.primary_silences.forget_old(cx);
         self.majority_silences.forget_old(cx);
+        self.short_views.forget_old(cx);
         let own = self.wanted(cx, round_trip.unwrap_or_default());
 
         let recent = self.peers.iter().filter_map(|peer| peer.wanted);
@@ -238,7 +252,11 @@ impl FailureDetector {
         let back_off = |silences: &Silences| {
             (silences.nth_longest(FALSE_ALARMS_TO_BACK_OFF) * 2).min(cx.tuning.timeout)
         };
-        let as_observer = for_stalls.max(back_off(&self.primary_silences));
+        // The second short view ends early suspicion, and each later one adds a timeout.
+        let for_short_views = cx.tuning.timeout * self.short_views.0.len().saturating_sub(1) as u32;
+        let as_observer = for_stalls
+            .max(for_short_views)
+            .max(back_off(&self.primary_silences));
         let as_primary =
             (round_trip * VIEW_CHANGE_ROUND_TRIPS).max(back_off(&self.majority_silences));
         WantedTimeouts {

@@ -10,6 +10,7 @@
 mod clearance;
 mod finding;
 mod gossip;
+mod link;
 mod version;
 
 use std::collections::BTreeMap;
@@ -38,6 +39,7 @@ pub(crate) use gossip::{
 use crate::levels::LevelClaim;
 use crate::{Founding, Rejection};
 
+pub use link::LinkClass;
 pub use version::WireVersion;
 
 /// A message from one replica to another.
@@ -198,6 +200,7 @@ impl Body {
     /// The oldest wire version that this build speaks, and that has this kind of message.
     fn since(&self) -> WireVersion {
         match self {
+            Self::Protocol(mendlog_vsr::Message::Sent { .. }) => WireVersion::FINALITY,
             Self::ForwardChecked { .. } => WireVersion::FINALITY,
             Self::Clearance { .. } => WireVersion::FINALITY,
             Self::Protocol(_)
@@ -413,12 +416,6 @@ impl Message {
             Body::TreeRoot(tree) => tree.signature.map(|_| (tree.size, tree.root)),
             _ => None,
         }
-    }
-
-    /// Whether the message carries blocks for catching up or repair. Such messages should use a
-    /// separate connection, so that they do not delay commits.
-    pub fn is_bulk(&self) -> bool {
-        matches!(self.body, Body::Pulled { .. } | Body::Blocks(_))
     }
 
     /// A short name, for traces, metrics and tests.

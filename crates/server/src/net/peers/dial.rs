@@ -6,16 +6,18 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use mendlog_base::ReplicaId;
 use mendlog_replica::{Message, WireVersion};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter};
 use tokio::net::TcpStream;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
 use super::hello::{self, HelloError};
 use super::outbox::Outbox;
-use super::{Class, DENY_LIST, PeerLinks, enable_keepalive, frame};
+use super::socket::{Bbr, enable_keepalive};
+use super::{Class, DENY_LIST, PeerLinks, frame};
 use crate::config::{
     PEER_CONNECT_TIMEOUT, PEER_FIRST_BACKOFF, PEER_MAX_BACKOFF, PEER_TIMEOUT, PEER_WARN_AFTER,
     PEER_WRITE_BUFFER,
@@ -31,6 +33,8 @@ pub struct Link {
     /// Signaled when the peer connects to this replica. The peer is then known to be up, so the
     /// dialer skips its back-off.
     pub seen: Notify,
+    /// The wire version of the connection, while there is one.
+    pub wire: watch::Sender<Option<WireVersion>>,
 }
 
 impl Link {
@@ -40,6 +44,7 @@ impl Link {
             address: address.into(),
             outbox: Outbox::new(meter),
             seen: Notify::new(),
+            wire: watch::Sender::new(None),
         }
     }
 }
@@ -51,8 +56,14 @@ pub async fn maintain(peer_links: Arc<PeerLinks>, peer: ReplicaId, class: Class)
     let mut down_since = Instant::now();
     let mut logged_as_outage = None;
     loop {
+        if class == Class::Control {
+            let mut live = peer_links.links[&(peer, Class::Live)].wire.subscribe();
+            let has_control_link = live.wait_for(|&wire| wire >= Some(WireVersion::FINALITY));
+            has_control_link.await.ok();
+        }
         match dial(&peer_links, link, peer, class).await {
-            Ok((transport, grant, wire)) => {
+            Ok((transport, grant, wire, bbr)) => {
+                link.wire.send_replace(Some(wire));
                 if logged_as_outage.take().is_some() {
                     tracing::info!(event = "PeerReached", %peer, address = link.address, "reached a peer again");
                 }
@@ -60,7 +71,9 @@ pub async fn maintain(peer_links: Arc<PeerLinks>, peer: ReplicaId, class: Class)
                     biased;
                     () = grant.withdrawn() => None,
                     ended = send(transport, &link.outbox, wire) => ended.err(),
+                    Some(ended) = OptionFuture::from(bbr.map(Bbr::keep_from_pausing)) => ended.err(),
                 };
+                link.wire.send_replace(None);
                 tracing::debug!(%peer, ?class, ?error, "a link closed");
                 backoff = PEER_FIRST_BACKOFF;
                 down_since = Instant::now();
@@ -70,7 +83,7 @@ pub async fn maintain(peer_links: Arc<PeerLinks>, peer: ReplicaId, class: Class)
                 let is_outage = matches!(error, HelloError::Io(_));
                 let is_brief = is_outage && down_since.elapsed() < PEER_WARN_AFTER;
                 // Log once when the peer becomes unreachable, and once more if the cause turns out
-                // to be a configuration error. Log only for the live link, since the bulk link
+                // to be a configuration error. Log only for the live link, since the others
                 // would repeat the same warning.
                 if class == Class::Live && !is_brief && logged_as_outage != Some(is_outage) {
                     logged_as_outage = Some(is_outage);
@@ -88,10 +101,11 @@ async fn dial(
     link: &Link,
     peer: ReplicaId,
     class: Class,
-) -> Result<(impl Transport, ConnectionGrant, WireVersion), HelloError> {
+) -> Result<(impl Transport, ConnectionGrant, WireVersion, Option<Bbr>), HelloError> {
     let socket = connect_again_when_seen(|| connect(&link.address), &link.seen).await?;
     socket.set_nodelay(true)?;
     enable_keepalive(&socket)?;
+    let bbr = Bbr::enable(&socket);
     let greet = async {
         let (mut transport, grant) = peer_links.security.connect_peer(socket, peer).await?;
         let wire = hello::offer(&mut transport, peer_links.speaker, peer, class).await?;
@@ -104,7 +118,7 @@ async fn dial(
             let frame = frame(&mut Vec::new(), DENY_LIST, |it| it.extend(list.as_bytes()));
             transport.write_all(&frame).await?;
         }
-        Ok((transport, grant, wire))
+        Ok((transport, grant, wire, bbr))
     };
     timeout(PEER_TIMEOUT, greet)
         .await

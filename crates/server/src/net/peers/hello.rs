@@ -152,7 +152,7 @@ pub async fn answer(
     speaker: Speaker,
 ) -> Result<(ReplicaId, Class), HelloError> {
     let hello = Hello::read(transport).await?;
-    let class = [Class::Live, Class::Bulk]
+    let class = Class::ALL
         .get(usize::from(hello.class))
         .ok_or(HelloError::Garbage)?;
     let answer = Hello::new(speaker, hello.from, hello.class);

@@ -17,10 +17,8 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 use super::hello::{self, HelloError};
-use super::{
-    CONSOLE_SAMPLE, Class, LATE_MESSAGE, LENGTH_SIZE, MESSAGE, PeerLinks, Runtimes,
-    enable_keepalive,
-};
+use super::socket::enable_keepalive;
+use super::{CONSOLE_SAMPLE, Class, LATE_MESSAGE, LENGTH_SIZE, MESSAGE, PeerLinks, Runtimes};
 use crate::config::{
     CONNECTIONS_PER_LINK, PEER_HANDSHAKE_QUEUE, PEER_INBOX_BYTES, PEER_READ_BUFFER,
 };
@@ -136,7 +134,13 @@ impl Listener {
                 }
             }
         }
-        if class == Class::Live && self.open.lock()[&(peer, class)].have_all_ended() {
+        // Wait for both links to end, or a last heartbeat could arrive after the news.
+        let open = self.open.lock();
+        let has_ended = |class| {
+            open.get(&(peer, class))
+                .is_none_or(Connections::have_all_ended)
+        };
+        if class != Class::Bulk && has_ended(Class::Live) && has_ended(Class::Control) {
             self.inbox.send(Input::Disconnected(peer));
         }
     }

@@ -1,9 +1,9 @@
 //! The TCP links between replicas, which carry the replication protocol's messages.
 //!
 //! Each replica dials every other, and sends only on the connections that it dialed. An address is
-//! only a way to reach a peer: the [`hello`] establishes identity. There are two connections to
-//! each peer, on separate threads, so that a megabyte of state transfer is never queued ahead of a
-//! `PrepareOk`.
+//! only a way to reach a peer: the [`hello`] establishes identity. There is one connection to
+//! each peer for each [`Class`], so that an ack never waits behind a batch, nor a batch behind a
+//! state transfer. A peer of wire version 11 has no control link, and gets those messages on the live one.
 //!
 //! The protocol retransmits whatever matters, so a link simply drops messages when its queue is
 //! full or its peer is down. After the hello, a connection carries frames: a four-byte big-endian
@@ -14,23 +14,21 @@ mod dial;
 mod hello;
 mod listen;
 mod outbox;
+mod socket;
 
 use std::collections::BTreeMap;
-use std::io;
 use std::mem::take;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use mendlog_base::{ReplicaId, ReplicaSet};
-use mendlog_replica::{Config, Message, WireVersion};
-use rustix::net::sockopt;
-use tokio::net::{TcpListener, TcpStream};
+use mendlog_replica::{Config, LinkClass as Class, Message, WireVersion};
+use tokio::net::TcpListener;
 use tokio::runtime;
 use tokio::sync::mpsc;
 
 use crate::Security;
-use crate::config::{PEER_ENCODE_QUEUE, PEER_TIMEOUT};
+use crate::config::PEER_ENCODE_QUEUE;
 use crate::inbox::Handle;
 use crate::metrics::{Metrics, QueueName};
 use dial::Link;
@@ -46,14 +44,6 @@ const DENY_LIST: u8 = 2;
 /// Wire version 11 sends some kinds of message in this frame. It means the same as [`MESSAGE`].
 const LATE_MESSAGE: u8 = 3;
 
-/// Which of the two links to a peer: `Live` for latency-sensitive messages, and `Bulk` for repair,
-/// state transfer and console samples.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Class {
-    Live = 0,
-    Bulk = 1,
-}
-
 /// Receives the console samples that peers send.
 pub type SampleHandler = Box<dyn Fn(ReplicaId, &[u8]) + Send + Sync>;
 
@@ -66,9 +56,20 @@ struct PeerLinks {
     links: BTreeMap<(ReplicaId, Class), Link>,
 }
 
+impl PeerLinks {
+    /// The link that carries messages of `class` to `peer`.
+    fn carrying(&self, peer: ReplicaId, class: Class) -> Option<&Link> {
+        let link = self.links.get(&(peer, class))?;
+        if class == Class::Control && link.wire.borrow().is_none() {
+            return self.links.get(&(peer, Class::Live));
+        }
+        Some(link)
+    }
+}
+
 /// The single-threaded runtimes on which peers' connections run.
 pub struct Runtimes {
-    /// Runs the live links. The driver shares this thread.
+    /// Runs the live and control links. The driver shares this thread.
     pub live: runtime::Handle,
     /// Runs the bulk links.
     pub bulk: runtime::Handle,
@@ -78,10 +79,9 @@ pub struct Runtimes {
 
 impl Runtimes {
     fn of(&self, class: Class) -> &runtime::Handle {
-        if class == Class::Live {
-            &self.live
-        } else {
-            &self.bulk
+        match class {
+            Class::Live | Class::Control => &self.live,
+            Class::Bulk => &self.bulk,
         }
     }
 }
@@ -90,7 +90,7 @@ impl Runtimes {
 type Batch = Vec<(ReplicaSet, Message)>;
 
 /// The driver's handle for sending to peers. It collects the messages from one poll of the replica,
-/// and hands them to each class's thread in one step.
+/// and hands them to each link's thread in one step.
 pub struct Links {
     peer_links: Arc<PeerLinks>,
     batches: [(Batch, mpsc::Sender<Batch>); 2],
@@ -113,15 +113,14 @@ impl Links {
         metrics: Arc<Metrics>,
         on_sample: SampleHandler,
     ) -> Self {
-        let classes = [Class::Live, Class::Bulk];
-        let link = |peer: ReplicaId, class| {
-            let name = QueueName::Outbox(peer, if class == Class::Live { "live" } else { "bulk" });
+        let link = |peer: ReplicaId, class: Class| {
+            let name = QueueName::Outbox(peer, class.label());
             Link::new(&addresses[peer.index()], metrics.queues.meter(name))
         };
         let links = ReplicaSet::all(config.cluster.replicas)
             .without(config.me)
             .iter()
-            .flat_map(|peer| classes.map(|class| ((peer, class), link(peer, class))))
+            .flat_map(|peer| Class::ALL.map(|class| ((peer, class), link(peer, class))))
             .collect();
         let peer_links = Arc::new(PeerLinks {
             speaker: Speaker {
@@ -139,11 +138,11 @@ impl Links {
                 .of(class)
                 .spawn(dial::maintain(peer_links.clone(), peer, class));
         }
-        let batches = classes.map(|class| {
+        let batches = [Class::Live, Class::Bulk].map(|class| {
             let (sender, batches) = mpsc::channel(PEER_ENCODE_QUEUE);
             runtimes
                 .of(class)
-                .spawn(encode(peer_links.clone(), class, batches));
+                .spawn(encode(peer_links.clone(), batches));
             (Batch::new(), sender)
         });
         runtimes.handshakes.clone().spawn(listen::accept(
@@ -187,12 +186,8 @@ impl Links {
 
     /// Queues a message for the replicas in `to`. Nothing is sent until [`Self::flush`].
     pub fn push(&mut self, to: ReplicaSet, message: Message) {
-        let class = if message.is_bulk() {
-            Class::Bulk
-        } else {
-            Class::Live
-        };
-        self.batches[class as usize].0.push((to, message));
+        let is_bulk = message.link() == Class::Bulk;
+        self.batches[usize::from(is_bulk)].0.push((to, message));
     }
 
     /// Hands the queued messages to the links' threads. The messages are dropped if a thread is too
@@ -209,7 +204,7 @@ impl Links {
 }
 
 /// Encodes each message into a frame once, and pushes that to the outbox of every recipient.
-async fn encode(peer_links: Arc<PeerLinks>, class: Class, mut batches: mpsc::Receiver<Batch>) {
+async fn encode(peer_links: Arc<PeerLinks>, mut batches: mpsc::Receiver<Batch>) {
     let mut buffer = Vec::new();
     while let Some(batch) = batches.recv().await {
         for (to, message) in batch {
@@ -218,7 +213,7 @@ async fn encode(peer_links: Arc<PeerLinks>, class: Class, mut batches: mpsc::Rec
             });
             for link in to
                 .iter()
-                .filter_map(|peer| peer_links.links.get(&(peer, class)))
+                .filter_map(|peer| peer_links.carrying(peer, message.link()))
             {
                 link.outbox.push(frame.clone(), message.since());
             }
@@ -234,13 +229,4 @@ fn frame(buffer: &mut Vec<u8>, kind: u8, fill: impl FnOnce(&mut Vec<u8>)) -> Byt
     let length = (buffer.len() - LENGTH_SIZE) as u32;
     buffer[..LENGTH_SIZE].copy_from_slice(&length.to_be_bytes());
     Bytes::copy_from_slice(buffer)
-}
-
-/// Sets TCP keep-alive and a user timeout, so that the kernel detects a vanished peer even on an
-/// idle connection.
-fn enable_keepalive(socket: &TcpStream) -> io::Result<()> {
-    sockopt::set_tcp_user_timeout(socket, PEER_TIMEOUT.as_millis() as u32)?;
-    sockopt::set_socket_keepalive(socket, true)?;
-    sockopt::set_tcp_keepidle(socket, Duration::from_secs(1))?;
-    Ok(sockopt::set_tcp_keepintvl(socket, Duration::from_secs(1))?)
 }
