@@ -33,6 +33,11 @@ impl Rng {
         self.0.u128(1..)
     }
 
+    /// Returns a version 4 UUID. Unlike random bits, it can never read as a version 7 with an old date.
+    pub fn uuid_v4(&mut self) -> u128 {
+        self.uuid() & !(0xf << 76 | 0b11 << 62) | (4 << 76 | 0b10 << 62)
+    }
+
     /// Returns a uniformly distributed number in `range`.
     pub fn within(&mut self, range: RangeInclusive<u64>) -> u64 {
         self.0.u64(range)

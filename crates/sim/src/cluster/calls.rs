@@ -51,7 +51,7 @@ impl Cluster {
         let name = |operation| match operation {
             Operation::Transfer(transfer) if transfer.id == TransferId::NIL => {
                 Operation::Transfer(Transfer {
-                    id: TransferId(self.world.rng.uuid()),
+                    id: TransferId(self.world.rng.uuid_v4()),
                     ..transfer
                 })
             }
