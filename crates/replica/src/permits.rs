@@ -151,6 +151,11 @@ impl Permits {
         self.halt.as_ref()
     }
 
+    /// Whether writes are halted because too few reachable replicas have room.
+    pub fn is_cluster_full(&self) -> bool {
+        self.halt == Some(Blocked::DisksFull)
+    }
+
     /// The reason to report to the operator, if anything is blocked.
     pub fn blocked(&self) -> Option<&Blocked> {
         self.payments.as_ref().and(self.reads.as_ref()).err()

@@ -20,7 +20,7 @@
 //! also serve as a handshake: a process is *verified* once it has echoed this replica's boot ID,
 //! and all other messages from an unverified process are dropped.
 //!
-//! [`Founder`] only decides. `replica/standby.rs` applies its decisions, and keeps the rest of the
+//! [`Founder`] only decides. `replica/life_cycle.rs` applies its decisions, and keeps the rest of the
 //! replica idle until it may run.
 
 use mendlog_base::{Instant, Level, ReplicaId, ReplicaSet};

@@ -4,22 +4,38 @@
 //! |---|---|---|
 //! | Is this disk of the cluster's ledger? | [`Founder`] | The peers' announcements, and the expected founding |
 //! | Are all our disks old, or has a restore replaced us? | `start` | The archive's stores, at a cold start |
+//! | Is this peer's log ours? | `divergence`, `parting` | Hashes of the two logs at the same block |
+//! | Was a disk last used in a copy of the cluster? | `environment`, `lineage` | Where it has run, and the cold starts that it has seen |
+//! | Are all the blocks on this disk our log's? | `unknown_log` | What was there when its superblock was lost |
 
+mod divergence;
+mod environment;
+mod forks;
+mod lineage;
+mod parting;
 mod start;
 mod stores;
+mod unknown_log;
 
 use mendlog_base::{Head, Level, ReplicaId, Timestamp, View};
+use mendlog_datadir::superblock::UsedBlocks;
 use mendlog_ledger::Control;
-use mendlog_vsr::BootId;
+use mendlog_store::LedgerId;
+use mendlog_vsr::{BootId, Lineage};
 
+pub(crate) use divergence::{Check, Divergence, Inclusion, OwnLog};
+pub(crate) use environment::Environments;
+use lineage::Lineages;
 use start::Start;
 pub(crate) use start::StartFacts;
 pub(crate) use stores::Recorded;
+use unknown_log::UnknownLogNote;
 
 use crate::cluster::founder::{self, Founder};
 use crate::context::Context;
 use crate::message::{Body, Verdict};
 use crate::permits::Permit;
+use crate::superblock_writer::SuperblockWriter;
 use crate::{Decision, Message, StopReason};
 use mendlog_datadir::Membership;
 
@@ -27,14 +43,31 @@ use mendlog_datadir::Membership;
 pub(crate) struct Fencing {
     founder: Founder,
     start: Start,
+    divergence: Divergence,
+    environments: Environments,
+    lineages: Lineages,
+    unknown_log: UnknownLogNote,
 }
 
 impl Fencing {
-    /// The state of a new process. `halted_at` is the halt that its superblock records.
-    pub fn new(founder: Founder, halted_at: Option<u64>) -> Self {
+    /// Reads the notes of a disk that holds `ledger`, and whose log has `used` blocks.
+    pub fn open(
+        cx: &Context,
+        founder: Founder,
+        environments: Environments,
+        ledger: LedgerId,
+        superblock: &SuperblockWriter,
+        used: UsedBlocks,
+        has_archive: bool,
+    ) -> Self {
+        let state = superblock.state();
         Self {
             founder,
-            start: Start::new(halted_at),
+            start: Start::new(state.continued_from),
+            divergence: Divergence::open(cx, state, has_archive),
+            environments,
+            lineages: Lineages::open(cx, ledger, superblock.durable().reported().0),
+            unknown_log: UnknownLogNote::open(cx, ledger, state, used),
         }
     }
 
@@ -48,8 +81,8 @@ impl Fencing {
         self.founder.observe(cx, from, message);
     }
 
-    /// On standby, decides whether to join a founding or to stop. See [`Founder::poll`].
-    pub fn poll_standby(
+    /// Decides whether to join a founding or to stop. See [`Founder::poll`].
+    pub fn poll_joining(
         &mut self,
         cx: &mut Context,
         recorded: Membership,
@@ -60,12 +93,16 @@ impl Fencing {
 
     /// Why a running replica must stop, if the cluster has turned out to be another.
     pub fn reason_to_stop(&mut self, cx: &mut Context) -> Option<StopReason> {
-        self.founder.reason_to_stop(cx)
+        let foreign = self.founder.reason_to_stop(cx);
+        foreign.or_else(|| self.divergence.reason_to_stop(cx))
     }
 
-    /// Records what an accepted message says about clearance.
+    /// Records what an accepted message says about clearance, environments and lineages.
     pub fn hear(&mut self, cx: &mut Context, from: ReplicaId, message: &Message) {
+        self.lineages.hear(from, message);
         match &message.body {
+            Body::Environment(claim) => self.environments.on_claim(cx, from, message.boot, **claim),
+            Body::Testimony(testimony) => self.lineages.on_testimony(from, message.boot, testimony),
             Body::Clearance { changes, account } => {
                 self.start
                     .on_clearance(cx, from, message.boot, *changes, (**account).clone())
@@ -77,8 +114,18 @@ impl Fencing {
         }
     }
 
-    /// Records that this replica has begun to install a view, which is not cleared yet.
-    pub fn on_view(&mut self, cx: &Context, view: View, start: Head, voters: Vec<BootId>) {
+    /// Records that this replica has begun to install a view, which is not cleared yet. Only its
+    /// primary has `chosen` a lineage.
+    pub fn on_view(
+        &mut self,
+        cx: &Context,
+        view: View,
+        start: Head,
+        voters: Vec<BootId>,
+        chosen: Option<Lineage>,
+    ) {
+        self.lineages.on_view(view, chosen);
+        self.divergence.parting.on_view(start);
         self.start.on_view(cx, view, start, voters);
     }
 

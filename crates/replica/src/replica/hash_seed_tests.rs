@@ -32,6 +32,6 @@ fn the_hash_tables_are_seeded_with_a_secret_and_not_from_the_boot_id() {
     mendlog_offline::format(&*disk, &config.cluster, config.me, None, 1).unwrap();
     for boot in [1, 2] {
         let replica = Replica::open(config.clone(), disk.clone(), boot, Now::default()).unwrap();
-        assert_eq!(replica.applier.seed(), config.hash_seed.0);
+        assert_eq!(replica.support.apply.applier().seed(), config.hash_seed.0);
     }
 }

@@ -1,12 +1,15 @@
 //! Gathers the facts from which [`Permits`] are decided, and routes the operator's decisions.
 
 use mendlog_archive::BucketId;
-use mendlog_base::{Head, Level, Timestamp};
+use mendlog_base::{Head, Level};
 use mendlog_state::StateMachine;
 
-use super::{Replica, stalemate};
+use super::Replica;
+use super::stalemate;
+use super::upkeep::Standing;
 use crate::archive::Subject;
 use crate::fencing::{Recorded, StartFacts};
+use crate::message::Gossip;
 use crate::permits::{Facts, Permit, Permits};
 use crate::{Blocked, Decision, Role, Wait, WaitKind};
 
@@ -14,120 +17,146 @@ impl Replica {
     /// Decides afresh what may be served.
     pub(super) fn update_permits(&mut self) {
         let cx = &self.cx;
-        let halt = self.reason_to_halt();
-        self.permits = Permits::decide(Facts {
+        let halt = self.support.cluster.reason_to_halt(
+            &self.cx,
+            self.replication.log(),
+            self.support.upkeep.repairer(),
+        );
+        self.support.permits = Permits::decide(Facts {
             is_loss_acceptable: halt.is_some()
-                && self.epoch_of_local_loss().is_some()
-                && !self.health.must_not_grow(cx),
+                && self
+                    .support
+                    .upkeep
+                    .epoch_of_local_loss(&self.support.apply)
+                    .is_some()
+                && !self.support.cluster.health().must_not_grow(cx),
             halt,
             clearance: self.clearance(),
-            has_archive_loss: self.archive_loss_halts(),
-            has_room_for_controls: self.health.has_room_for_controls(cx),
-            is_caught_up: self.node.is_caught_up(),
-            is_commit_confirmed: self.commit_recorder.is_confirmed(cx, &self.log),
-            is_anchored: self.log.is_anchored(),
+            has_archive_loss: self
+                .support
+                .cluster
+                .archive_loss_halts(&self.cx, self.support.upkeep.archiver()),
+            has_room_for_controls: self.support.cluster.health().has_room_for_controls(cx),
+            is_caught_up: self.replication.node().is_caught_up(),
+            is_commit_confirmed: self.replication.is_commit_confirmed(cx),
+            is_anchored: self.replication.log().is_anchored(),
         });
     }
 
     /// Whether the cluster is cleared to serve.
     fn clearance(&self) -> Permit {
         self.wait().map_or_else(
-            || self.fencing.clearance(),
+            || self.support.fencing.clearance(),
             |wait| Err(Blocked::Waiting(wait)),
         )
     }
 
     /// The doubt that keeps this replica from serving, if any part of it has one.
     fn wait(&self) -> Option<Wait> {
-        self.stalemate().and_then(stalemate::wait).or_else(|| {
-            let start = self.start_to_lead()?;
-            self.time_note.wait(self.earliest_time()?, start.time)
-        })
+        self.replication
+            .stalemate(&self.cx, &self.support.cluster)
+            .and_then(stalemate::wait)
+            .or_else(|| {
+                let start = self.start_to_lead()?;
+                self.support.cluster.time_note().wait(
+                    self.support
+                        .cluster
+                        .earliest_time(&self.cx, self.replication.log())?,
+                    start.time,
+                )
+            })
     }
 
     /// The log of the uncleared view that this replica leads. Only the primary judges the clocks,
     /// since a backup may merely have been away from a cluster that kept running.
     fn start_to_lead(&self) -> Option<Head> {
-        self.fencing
+        self.support
+            .fencing
             .uncleared_start()
-            .filter(|_| self.sequencer.is_some())
-    }
-
-    /// The lower bound on the time, once enough clocks have been read.
-    fn earliest_time(&self) -> Option<Timestamp> {
-        let reachable = self.peers.detector.reachable(&self.cx);
-        let time = self.clocks.time(&self.cx, reachable, self.log.head().time);
-        time.map(|it| it.earliest)
+            .filter(|_| self.replication.leadership().is_some())
     }
 
     /// Passes the operator's decision to the part that waits for it. Returns false if none does.
     pub(super) fn end_wait(&mut self, decision: &Decision) -> bool {
-        if self.fencing.end_wait(decision) {
+        if self.support.fencing.end_wait(decision) {
             return true;
         }
         let is_awaited = self.wait().is_some_and(|wait| wait.decision == *decision);
         if is_awaited && decision.kind == WaitKind::Log {
-            self.candidacy.accept();
+            self.replication.accept_log();
         }
-        if is_awaited
-            && decision.kind == WaitKind::Time
-            && let Some(earliest) = self.earliest_time()
-        {
-            self.time_note.accept(earliest);
+        if is_awaited && decision.kind == WaitKind::Time {
+            self.support
+                .cluster
+                .accept_time(&self.cx, self.replication.log());
         }
         is_awaited
     }
 
     /// Lets [`Fencing`](crate::fencing::Fencing) clear the view, or work out what it waits for.
     pub(super) fn poll_fencing(&mut self) {
-        self.archiver.keep_asking(self.fencing.owed_answers());
-        if self.fencing.is_cleared() && !self.fencing.owed_answers().is_empty() {
-            self.fencing
-                .on_late_answers(&self.archiver.verdicts(Subject::RunningLog));
+        self.support
+            .upkeep
+            .keep_asking(self.support.fencing.owed_answers());
+        if self.support.fencing.is_cleared() && !self.support.fencing.owed_answers().is_empty() {
+            self.support
+                .fencing
+                .on_late_answers(&self.support.upkeep.archiver().verdicts(Subject::RunningLog));
         }
-        if self.fencing.is_revoked() && self.sequencer.is_some() {
-            self.node.resign(crate::Reason::ForkedLog);
-            self.run_protocol_effects();
-            self.cx.wake = self.cx.now;
-        }
-        let facts = self.fencing.uncleared_start().map(|start| StartFacts {
-            is_anchored: self.log.is_anchored()
-                || self.active.is_some_and(|it| self.is_prefix_of(it)),
-            head: self.log.head(),
-            commit: self.log.commit(),
-            answers: self
-                .start_to_check()
-                .map_or(Vec::new(), |it| self.archiver.verdicts(Subject::Start(it))),
-            recorded: self.recorded_stores(start),
-            has_other_wait: self.wait().is_some()
-                || self.start_to_lead().is_some() && self.earliest_time().is_none(),
-        });
+        self.replication
+            .resign_if_revoked(&mut self.cx, &mut self.support);
+        self.requests.follow(self.replication.leadership());
+        let facts = self
+            .support
+            .fencing
+            .uncleared_start()
+            .map(|start| StartFacts {
+                is_anchored: self.replication.log().is_anchored()
+                    || self.support.cluster.active().is_some_and(|it| {
+                        self.replication.is_prefix_of(&self.cx, &self.support, it)
+                    }),
+                head: self.replication.log().head(),
+                commit: self.replication.log().commit(),
+                answers: self.start_to_check().map_or(Vec::new(), |it| {
+                    self.support.upkeep.archiver().verdicts(Subject::Start(it))
+                }),
+                recorded: self.recorded_stores(start),
+                has_other_wait: self.wait().is_some()
+                    || self.start_to_lead().is_some()
+                        && self
+                            .support
+                            .cluster
+                            .earliest_time(&self.cx, self.replication.log())
+                            .is_none(),
+            });
         let was_uncleared = facts.is_some();
-        self.fencing
-            .poll(&mut self.cx, self.node.is_caught_up(), facts);
-        if was_uncleared && self.fencing.is_cleared() {
+        self.support
+            .fencing
+            .poll(&mut self.cx, self.replication.node().is_caught_up(), facts);
+        if was_uncleared && self.support.fencing.is_cleared() {
             // The archive has already been polled, and may now write.
             self.cx.wake = self.cx.now;
         }
     }
 
     /// The log to compare the stores with, if any. No store knows anything of a rehearsal's log.
-    pub(super) fn start_to_check(&self) -> Option<Head> {
+    fn start_to_check(&self) -> Option<Head> {
         let is_rehearsal = self.cx.founding.is_some_and(|it| it.is_rehearsal());
-        self.fencing.uncleared_start().filter(|_| !is_rehearsal)
+        self.support
+            .fencing
+            .uncleared_start()
+            .filter(|_| !is_rehearsal)
     }
 
     /// The state machine, once it has applied the starting log of a view that is not cleared. A
     /// halted cluster may be unable to apply it all until it has logged a control, so there less will
     /// do, provided that the settings name a store.
-    pub(super) fn state_at_start(&self) -> Option<&StateMachine> {
-        let start = self.fencing.uncleared_start()?;
-        let may_be_stuck = self.permits.halt().is_some() && self.archiver.is_configured();
-        let is_enough = self.applier.applied()?.blocks >= start.blocks || may_be_stuck;
-        self.applier
-            .checkpoints
-            .state_machine()
-            .filter(|_| is_enough)
+    fn state_at_start(&self) -> Option<&StateMachine> {
+        let start = self.support.fencing.uncleared_start()?;
+        let may_be_stuck =
+            self.support.permits.halt().is_some() && self.support.upkeep.archiver().is_configured();
+        let is_enough = self.support.apply.applied()?.blocks >= start.blocks || may_be_stuck;
+        self.support.apply.state_machine().filter(|_| is_enough)
     }
 
     fn recorded_stores(&self, start: Head) -> Option<Recorded> {
@@ -141,23 +170,36 @@ impl Replica {
         })
     }
 
-    /// The role to show operators. A process counts as recovering until it has served or has a wait,
-    /// so that nobody takes it for one that can stand in for another.
-    pub(super) fn shown_role(&self) -> Role {
-        if self.fencing.has_served() || self.permits.wait().is_some() {
-            self.role()
-        } else {
-            Role::Recovering
+    /// What the archiver must know about whether this replica may serve.
+    pub(super) fn standing(&self) -> Standing {
+        Standing {
+            is_cleared: self.support.fencing.is_cleared(),
+            start_to_check: self.start_to_check(),
+            can_judge_start: self.state_at_start().is_some(),
+            can_be_spared: self.can_be_spared(),
         }
     }
 
-    /// The role to gossip. Peers take a process that offers an earlier level for one of the previous
-    /// release, and infer from its role whether it has served.
-    pub(super) fn gossiped_role(&self) -> Role {
-        if self.fencing.has_served() || self.cx.offered >= Level::FINALITY {
-            self.role()
-        } else {
-            Role::Recovering
-        }
+    /// Whether this replica is a sound backup, and a majority serves without counting it. Its state
+    /// machine may then be closed for a while.
+    fn can_be_spared(&self) -> bool {
+        let is_serving = |gossip: &Gossip| {
+            matches!(gossip.role, Role::Primary | Role::Backup)
+                && !gossip.alarms.full
+                && !gossip.alarms.archive_lost
+        };
+        let serving = self
+            .support
+            .cluster
+            .peers()
+            .gossip(&self.cx)
+            .filter(|it| is_serving(it.1));
+        self.support.cluster.active().is_some()
+            && self.replication.leadership().is_none()
+            && self.support.permits.halt().is_none()
+            && !self.support.cluster.alarms().full
+            && !self.support.cluster.alarms().archive_lost
+            && self.support.apply.applier().can_suspend()
+            && serving.count() >= self.cx.quorums.majority()
     }
 }

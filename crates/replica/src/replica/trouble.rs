@@ -3,9 +3,11 @@
 
 use mendlog_base::{Position, ReplicaSet};
 use mendlog_store::{BLOCK_SIZE, BlockRef};
-use mendlog_vsr::{Stalemate, TrustLevel};
+use mendlog_vsr::TrustLevel;
 
-use super::{Replica, stalemate};
+use super::Replica;
+use super::life_cycle::Stage;
+use super::stalemate;
 use crate::cluster::acks::AckFailure;
 use crate::message::Alarms;
 use crate::request::{WindowRoom, undated_ids_notice};
@@ -30,36 +32,44 @@ const PRIMARY_UNHEARD: &str = "this replica does not hear the primary, and the o
 impl Replica {
     /// The text for the status's `trouble` field, or `None` if nothing is wrong.
     pub(super) fn trouble(&self) -> Option<String> {
-        if let Some(reason) = self.stopped {
+        if let Some(reason) = self.stage.stopped() {
             return Some(format!(
                 "this replica has stopped: {reason}; {}",
                 reason.advice()
             ));
         }
-        if let Some(unreadable) = &self.unreadable {
+        if let Stage::Opening(unreadable) = &self.stage {
             return Some(unreadable.trouble());
         }
-        let loaders = self.awaited_loaders();
-        let awaited = self.repairer.summary().awaiting_archive;
+        let loaders = self.support.cluster.awaited_loaders(&self.cx);
+        let awaited = self.support.upkeep.repairer().summary().awaiting_archive;
         let why = match self.why_halted() {
             Some(why) => why,
-            None if let Some(block) = awaited.or(self.reload_actions.awaiting_archive) => {
+            None if let Some(block) =
+                awaited.or(self.support.apply.reload_actions().awaiting_archive) =>
+            {
                 let what = self.describe(block, None);
                 return Some(format!(
                     "no replica in reach has an intact copy of {what}, and the archive is not answering; whatever \
                      needs it waits until the archive does"
                 ));
             }
-            None if self.health.is_full(&self.cx) => return Some(OWN_DISK_FULL.into()),
+            None if self.support.cluster.health().is_full(&self.cx) => {
+                return Some(OWN_DISK_FULL.into());
+            }
             None if let Some(why) = self.why_unchecked() => return Some(why),
-            None if let Some(stalemate) = self.stalemate() => stalemate::describe(stalemate),
-            None if let Some(failure) = self.acks.failure(&self.cx) => {
+            None if let Some(stalemate) =
+                self.replication.stalemate(&self.cx, &self.support.cluster) =>
+            {
+                stalemate::describe(stalemate)
+            }
+            None if let Some(failure) = self.support.cluster.acks().failure(&self.cx) => {
                 return Some(match failure {
                     AckFailure::DiskStalled => DISK_STALLED.into(),
                     AckFailure::Unheard => UNHEARD.into(),
                 });
             }
-            None if self.active.is_some() && self.is_closed() => CLOSED.into(),
+            None if self.support.cluster.active().is_some() && self.is_closed() => CLOSED.into(),
             None if !loaders.is_empty() && self.cx.now - self.cx.started > self.cx.tuning.grace => {
                 format!(
                     "replicas {loaders:?} are loading the ledger; the first to finish will lead"
@@ -68,13 +78,14 @@ impl Replica {
             None if self.misses_the_primary() => return Some(PRIMARY_UNHEARD.into()),
             None if let Some(why) = self.why_no_view() => {
                 let keep_log = self
+                    .support
                     .fencing
                     .founder()
                     .has_only_a_log()
                     .then_some(SUPERBLOCK_LOST);
                 let last_resort = self.may_need_recovery().then_some(LAST_RESORT);
-                let runbook =
-                    (!self.fencing.founder().hears_every_peer(&self.cx)).then_some(GONE_FOR_GOOD);
+                let runbook = (!self.support.fencing.founder().hears_every_peer(&self.cx))
+                    .then_some(GONE_FOR_GOOD);
                 let parts = [Some(why.as_str()), keep_log, last_resort.or(runbook)];
                 parts.into_iter().flatten().collect::<Vec<_>>().join("; ")
             }
@@ -85,38 +96,41 @@ impl Replica {
 
     /// What the operator must put right, although this replica may still serve.
     pub(super) fn warnings(&self) -> Vec<String> {
-        let warnings = [self.clocks.step_warning(), self.archiver.warning()];
+        let warnings = [
+            self.support.cluster.clocks().step_warning(),
+            self.support.upkeep.archiver().warning(),
+        ];
         warnings.into_iter().flatten().collect()
     }
 
     /// What the operator must know about the ledger, which makes no restart less safe.
     pub(super) fn notices(&self) -> Vec<String> {
-        let reachable = self.peers.detector.reachable(&self.cx);
-        let logged = self.log.head().time;
-        let clocks = self.clocks.lead_warning(&self.cx, reachable, logged);
-        let state_machine = self.applier.checkpoints.state_machine();
+        let reachable = self.support.cluster.peers().detector.reachable(&self.cx);
+        let logged = self.replication.log().head().time;
+        let clocks = self
+            .support
+            .cluster
+            .clocks()
+            .lead_warning(&self.cx, reachable, logged);
+        let state_machine = self.support.apply.state_machine();
         let room = state_machine.and_then(|it| WindowRoom::of(it, &self.cx));
         let id_window = room.and_then(|room| room.warning());
-        let undated = undated_ids_notice(&self.undated_ids());
+        let undated = undated_ids_notice(
+            &self
+                .support
+                .apply
+                .undated_ids(self.support.upkeep.archiver()),
+        );
         clocks.into_iter().chain(id_window).chain(undated).collect()
-    }
-
-    /// The doubt that keeps a view from forming, once an ordinary view change would have ended.
-    pub(super) fn stalemate(&self) -> Option<&Stalemate> {
-        let cx = &self.cx;
-        let is_overdue = cx.now - self.active_since >= cx.tuning.normal_view_change();
-        self.candidacy
-            .stalemate(cx)
-            .filter(|_| self.active.is_none() && is_overdue)
     }
 
     /// Why this replica cannot take part, if its peers cannot compare its log with theirs (rule 17).
     fn why_unchecked(&self) -> Option<String> {
         let cx = &self.cx;
-        let unsure = self.divergence.unsure_peers(cx);
-        let is_stuck = match self.active {
-            Some(_) => self.puller.is_starved(cx),
-            None => cx.now - self.active_since >= cx.tuning.normal_view_change(),
+        let unsure = self.support.fencing.divergence().unsure_peers(cx);
+        let is_stuck = match self.support.cluster.active() {
+            Some(_) => self.replication.puller().is_starved(cx),
+            None => cx.now - self.support.cluster.active_since() >= cx.tuning.normal_view_change(),
         };
         (is_stuck && !unsure.is_empty()).then(|| {
             format!(
@@ -130,16 +144,27 @@ impl Replica {
     /// Whether `mendlog recover` may be the only way to a view: no replica is left to start, and some
     /// disk has lost something. It can give up payments, so it is not mentioned otherwise.
     fn may_need_recovery(&self) -> bool {
-        self.fencing.founder().hears_every_peer(&self.cx) && self.has_some_disk_lost_anything()
+        self.support.fencing.founder().hears_every_peer(&self.cx)
+            && self.has_some_disk_lost_anything()
     }
 
     /// Whether this replica or one in reach has lost its state or part of its log.
     fn has_some_disk_lost_anything(&self) -> bool {
-        let mut peers = self.peers.gossip(&self.cx);
-        self.fencing.founder().has_only_a_log()
-            || self.fencing.founder().hears_blank_and_member(&self.cx)
-            || self.cx.founding.is_some() && !self.node.trust_level().is_sound()
-            || self.repairer.summary().unobtainable.is_some()
+        let mut peers = self.support.cluster.peers().gossip(&self.cx);
+        self.support.fencing.founder().has_only_a_log()
+            || self
+                .support
+                .fencing
+                .founder()
+                .hears_blank_and_member(&self.cx)
+            || self.cx.founding.is_some() && !self.replication.node().trust_level().is_sound()
+            || self
+                .support
+                .upkeep
+                .repairer()
+                .summary()
+                .unobtainable
+                .is_some()
             || self.damaged_blocks() > 0
             || peers.any(|(_, it)| !it.trust_level.is_sound() || it.damaged_blocks > 0)
     }
@@ -147,7 +172,7 @@ impl Replica {
     /// Whether this replica is in no view only because it cannot hear the primary of a majority.
     fn misses_the_primary(&self) -> bool {
         let count = |role| {
-            let gossip = self.peers.gossip(&self.cx);
+            let gossip = self.support.cluster.peers().gossip(&self.cx);
             gossip.filter(|(_, it)| it.role == role).count()
         };
         count(Role::Primary) == 0
@@ -157,24 +182,30 @@ impl Replica {
     }
 
     fn is_closed(&self) -> bool {
-        self.applier
-            .checkpoints
+        self.support
+            .apply
             .state_machine()
             .is_some_and(|state_machine| state_machine.stats().closed)
     }
 
     /// The status text for whatever blocks payments, unless it passes in moments.
     fn why_halted(&self) -> Option<String> {
-        // The superblock records a lost entry, so that is known even on standby.
-        let recorded = self.repairer.summary().loss.map(|_| &Blocked::EntryLost);
-        let halt = match recorded.or(self.permits.blocked())? {
+        // The superblock records a lost entry, so that is known even while joining.
+        let recorded = self
+            .support
+            .upkeep
+            .repairer()
+            .summary()
+            .loss
+            .map(|_| &Blocked::EntryLost);
+        let halt = match recorded.or(self.support.permits.blocked())? {
             Blocked::EntryLost => self.why_entry_lost(),
             Blocked::ArchiveLost => self.why_archive_lost(),
             Blocked::LogFull => {
                 "the log has used all its positions; carry the balances over to a new ledger".into()
             }
             Blocked::DisksFull => {
-                let full = self.alarmed(|alarms| alarms.full);
+                let full = self.support.cluster.alarmed(&self.cx, |alarms| alarms.full);
                 let needed = self.cx.quorums.majority();
                 format!(
                     "the disks of replicas {full:?} are full; they resume when {needed} replicas have room"
@@ -183,21 +214,21 @@ impl Replica {
             Blocked::Waiting(wait) => return Some(wait.to_string()),
             Blocked::Starting | Blocked::Unconfirmed => return None,
         };
-        Some(match self.permits.wait() {
+        Some(match self.support.permits.wait() {
             Some(wait) => format!("{halt}; also, {wait}"),
             None => halt,
         })
     }
 
     fn why_entry_lost(&self) -> String {
-        let Some((loss, position)) = self.repairer.summary().loss else {
-            let reporters = self.alarmed(|alarms| alarms.lost);
+        let Some((loss, position)) = self.support.upkeep.repairer().summary().loss else {
+            let reporters = self.support.cluster.alarmed(&self.cx, |alarms| alarms.lost);
             return format!(
                 "replicas {reporters:?} can get no intact copy of a committed entry; their status says which"
             );
         };
         let what = self.describe(loss.block, position);
-        let or_accept = self.epoch_of_local_loss().map_or(String::new(), |epoch| {
+        let or_accept = self.support.upkeep.epoch_of_local_loss(&self.support.apply).map_or(String::new(), |epoch| {
             format!(
                 "; no store has it either, so if there is no copy, run `mendlog archive accept-loss --epochs {}`",
                 epoch.number + 1
@@ -207,8 +238,16 @@ impl Replica {
     }
 
     fn why_archive_lost(&self) -> String {
-        let Some(loss) = self.archiver.loss(&self.applier.checkpoints) else {
-            let reporters = self.alarmed(|alarms| alarms.archive_lost);
+        let Some(loss) = self
+            .support
+            .upkeep
+            .archiver()
+            .loss(self.support.apply.checkpoints())
+        else {
+            let reporters = self
+                .support
+                .cluster
+                .alarmed(&self.cx, |alarms| alarms.archive_lost);
             return format!(
                 "replicas {reporters:?} have found entries to be missing from the archive or from the disks; their \
                  status says which; first check that --archive names the right stores"
@@ -226,30 +265,41 @@ impl Replica {
     /// cold start could still be under way.
     fn why_no_view(&self) -> Option<String> {
         let cx = &self.cx;
-        if self.active.is_some() || cx.now - self.active_since < cx.tuning.normal_view_change() {
+        if self.support.cluster.active().is_some()
+            || cx.now - self.support.cluster.active_since() < cx.tuning.normal_view_change()
+        {
             return None;
         }
         if let Some(why) = self
+            .support
             .fencing
             .founder()
-            .obstacle(cx, self.node.hard_state().lost_state)
+            .obstacle(cx, self.replication.node().hard_state().lost_state)
         {
             return Some(why);
         }
-        let diverged = self.divergence.peers(cx);
+        let diverged = self.support.fencing.divergence().peers(cx);
         if !diverged.is_empty() {
             return Some(format!(
                 "replicas {diverged:?} have committed other entries than this one, and are ignored; check which disks \
                  are mounted, erase none of them, and start the others"
             ));
         }
-        let reachable = self.peers.detector.reachable(cx).with(cx.me);
+        let reachable = self
+            .support
+            .cluster
+            .peers()
+            .detector
+            .reachable(cx)
+            .with(cx.me);
         let needed = cx.quorums.majority();
         Some(if reachable.len() < needed {
             format!(
                 "only replicas {reachable:?} are in touch, and it takes {needed}; start or reconnect the others"
             )
-        } else if let Some((block, position)) = self.repairer.summary().unobtainable {
+        } else if let Some((block, position)) =
+            self.support.upkeep.repairer().summary().unobtainable
+        {
             let what = self.describe(block, position);
             format!(
                 "{what} may have been acknowledged, and no replica in reach has an intact copy; {BRING_BACK}"
@@ -279,12 +329,21 @@ impl Replica {
         let is_rebuilding = |trust_level, alarms: Alarms| {
             trust_level != TrustLevel::CaughtUp && alarms.fetching.is_some()
         };
-        let mut in_touch = self.peers.detector.reachable(cx).with(cx.me);
+        let mut in_touch = self
+            .support
+            .cluster
+            .peers()
+            .detector
+            .reachable(cx)
+            .with(cx.me);
         let mut rebuilding = ReplicaSet::NONE;
-        if is_rebuilding(self.node.trust_level(), self.alarms) {
+        if is_rebuilding(
+            self.replication.node().trust_level(),
+            self.support.cluster.alarms(),
+        ) {
             rebuilding.insert(cx.me);
         }
-        for (peer, gossip) in self.peers.gossip(cx) {
+        for (peer, gossip) in self.support.cluster.peers().gossip(cx) {
             // The primary may hear replicas that this one does not.
             in_touch = in_touch.iter().chain(gossip.hears.iter()).collect();
             if is_rebuilding(gossip.trust_level, gossip.alarms) {
@@ -303,33 +362,12 @@ impl Replica {
 
     /// Says that the view is not cleared to serve, once that has lasted too long to be routine.
     fn why_not_cleared(&self) -> Option<String> {
-        let has_lasted = self.cx.now - self.active_since > crate::config::START_CHECK_PATIENCE;
-        (self.active.is_some() && has_lasted && !self.fencing.is_cleared()).then(|| {
+        let has_lasted =
+            self.cx.now - self.support.cluster.active_since() > crate::config::START_CHECK_PATIENCE;
+        (self.support.cluster.active().is_some() && has_lasted && !self.support.fencing.is_cleared()).then(|| {
             "the primary has not yet cleared the cluster to serve; it must first replay its log, and hear from \
-             a majority; its status says if it waits for anything else"
-                .into()
+             a majority; its status says if it waits for anything else".into()
         })
-    }
-
-    /// The replicas that are still loading their state machines, and will campaign when they
-    /// finish. The set is empty if a view is active or no majority is reachable.
-    pub(super) fn awaited_loaders(&self) -> ReplicaSet {
-        if self.active.is_some() || !self.peers.detector.has_majority(&self.cx) {
-            return ReplicaSet::NONE;
-        }
-        self.alarmed(|alarms| alarms.loading)
-    }
-
-    /// The replicas, including this one, that have raised the alarm that `alarm` selects.
-    pub(super) fn alarmed(&self, alarm: fn(&Alarms) -> bool) -> ReplicaSet {
-        let peers = self
-            .peers
-            .gossip(&self.cx)
-            .filter(|(_, gossip)| alarm(&gossip.alarms));
-        peers
-            .map(|(peer, _)| peer)
-            .chain(alarm(&self.alarms).then_some(self.cx.me))
-            .collect()
     }
 
     /// Describes a block, and optionally an entry in it, with the file and byte offset where it is

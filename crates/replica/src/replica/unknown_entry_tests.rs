@@ -41,11 +41,16 @@ fn run_for_a_second(replica: &mut Replica) {
 
 /// Logs one entry as a primary would, and lets it commit.
 fn log(replica: &mut Replica, payload: &[u8]) {
-    let head = replica.log.head();
+    let head = replica.replication.log().head();
     let view = replica.status().view;
     let mut writer = BatchWriter::new(replica.cx.store.ledger(), head, view, head.time, 1);
     writer.push(&[payload]);
-    assert!(replica.log.accept(&mut replica.cx, &writer.finish()));
+    assert!(
+        replica
+            .replication
+            .log_mut()
+            .accept(&mut replica.cx, &writer.finish())
+    );
     run_for_a_second(replica);
 }
 

@@ -26,7 +26,6 @@ use mendlog_datadir::superblock::{Recovered, recover};
 use mendlog_store::{Disk, superblock};
 use mendlog_vsr::{HardState, TrustLevel};
 
-use super::Replica;
 use crate::cluster::failure_detector::is_recent;
 use crate::config::{
     UNREADABLE_MAX_ATTEMPT, UNREADABLE_RETRY_PERIOD, UNREADABLE_TIMEOUT, UNREADABLE_TURN,
@@ -34,7 +33,7 @@ use crate::config::{
 use crate::context::Context;
 use crate::job::{Finished, Payload};
 use crate::message::Body;
-use crate::{Config, Event, Lane, Message, Now, OpenError, StopReason};
+use crate::{Config, Event, Lane, Message, OpenError};
 
 /// The state of a replica that is waiting at startup for its disk to become readable.
 pub(super) struct Unreadable {
@@ -169,8 +168,13 @@ impl Unreadable {
             || cx.quorums.trust_without_others(trust_levels)
     }
 
+    /// The settings and the disk that the replica was opened with.
+    pub fn start_with(&self) -> (Config, Arc<dyn Disk>) {
+        (self.config.clone(), self.disk.clone())
+    }
+
     /// Returns the state to start with, or `None` if the disk must be read again.
-    fn conclude(
+    pub fn conclude(
         &mut self,
         cx: &mut Context,
         attempt: Attempt,
@@ -201,47 +205,5 @@ impl Unreadable {
         self.attempted_at = cx.now;
         self.retry_at = Some(cx.now + UNREADABLE_RETRY_PERIOD);
         Ok(None)
-    }
-}
-
-impl Replica {
-    /// Handles the result of an attempt to read the disk. If the attempt succeeded, this idle
-    /// placeholder replica is replaced with a real one. Replacing it is safe because no other job
-    /// can be running: no other module has been polled yet.
-    pub(super) fn on_recovered(&mut self, now: Now, attempt: Attempt) {
-        let Some(unreadable) = &mut self.unreadable else {
-            return;
-        };
-        match unreadable.conclude(&mut self.cx, attempt) {
-            Ok(None) => {}
-            Ok(Some(found)) => {
-                let config = unreadable.config.clone();
-                let disk = unreadable.disk.clone();
-                let mut started = Self::boot(
-                    config,
-                    disk,
-                    found,
-                    self.cx.boot.0,
-                    Now {
-                        instant: self.cx.now,
-                        ..now
-                    },
-                );
-                started.cx.effects.splice(..0, self.cx.effects.drain(..));
-                if self.retiring {
-                    started.retire(now);
-                }
-                *self = started;
-            }
-            Err(OpenError::Level { required, offered }) => self.stop(StopReason::LevelNotOffered {
-                level: required,
-                offered,
-            }),
-            Err(OpenError::Superseded(by)) => self.stop(StopReason::Superseded(by)),
-            Err(error) => {
-                self.cx.event(Event::Unreadable(error.to_string()));
-                self.stop(StopReason::WrongDirectory);
-            }
-        }
     }
 }

@@ -153,7 +153,7 @@ struct Peer {
 }
 
 /// Compares this replica's committed log with each peer's.
-pub(super) struct Divergence {
+pub(crate) struct Divergence {
     peers: [Peer; ReplicaId::LIMIT as usize],
     /// How many blocks the disk showed to be committed when this replica started.
     found_commit: u64,

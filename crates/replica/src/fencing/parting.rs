@@ -36,7 +36,7 @@ struct Landmarks {
 }
 
 /// The hashes that outlast pruning.
-pub(super) struct PartingHashes {
+pub(crate) struct PartingHashes {
     /// Whether this replica has an archive to prune to, and keeps notes.
     is_enabled: bool,
     /// Each peer's last known commit point, in blocks.

@@ -18,9 +18,9 @@ use mendlog_vsr::{
 
 use wait_note::WaitNote;
 
-use super::divergence::{Check, Divergence, Inclusion, OwnLog};
 use crate::cluster::failure_detector::is_recent;
 use crate::context::Context;
+use crate::fencing::{Check, Divergence, Inclusion, OwnLog};
 use crate::log::{Fetch, FetchResult};
 use crate::message::Testimony;
 use crate::repair::Repairer;

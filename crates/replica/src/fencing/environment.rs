@@ -31,7 +31,7 @@ struct Heard {
 }
 
 /// What this replica knows of where it and its peers run, and have run.
-pub(super) struct Environments {
+pub(crate) struct Environments {
     /// The digest of this process's environment.
     current: u64,
     /// The contents of the note, which include this replica's own.

@@ -1,0 +1,183 @@
+//! Builds a [`Replica`] and its owners from what is on its disk.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use mendlog_datadir::superblock::{Recovered, Superblock, recover};
+use mendlog_store::superblock::{DirectoryId, Doubt, Writer};
+use mendlog_store::{Disk, Store};
+use mendlog_vsr::{BootId, Quorums};
+
+use super::Replica;
+use super::apply::Apply;
+use super::cluster::Cluster;
+use super::life_cycle::Stage;
+use super::replication::Replication;
+use super::requests::Requests;
+use super::support::Support;
+use super::unreadable::Unreadable;
+use super::upkeep::Upkeep;
+use crate::archive::Archiver;
+use crate::cluster::founder::Founder;
+use crate::context::Context;
+use crate::fencing::{Environments, Fencing};
+use crate::levels::Levels;
+use crate::log::Log;
+use crate::permits::Permits;
+use crate::superblock_writer::SuperblockWriter;
+use crate::{Config, Counters, Event, Now, OpenError, PruneReason};
+
+impl Replica {
+    /// Starts a replica on a disk. This call blocks briefly to read the superblock, and all other
+    /// I/O is done in jobs. If the disk is blank, the replica rebuilds from its peers. If the disk
+    /// is unreadable, the replica keeps retrying it.
+    ///
+    /// `seed` must be freshly random, as it becomes the boot ID.
+    pub fn open(
+        config: Config,
+        disk: Arc<dyn Disk>,
+        seed: u64,
+        now: Now,
+    ) -> Result<Self, OpenError> {
+        config
+            .tuning
+            .validate()
+            .map_err(|it| OpenError::Tuning(it.to_string()))?;
+        let cause = match recover(&disk, &config.startup()) {
+            Ok(Recovered {
+                obstacle: Some(cause),
+                ..
+            }) => cause,
+            Ok(found) => return Ok(Self::boot(config, disk, found, seed, now)),
+            Err(OpenError::Io(error)) => error.to_string(),
+            Err(error) => return Err(error),
+        };
+        let mut replica = Self::boot(
+            config.clone(),
+            disk.clone(),
+            Recovered::unknown(),
+            seed,
+            now,
+        );
+        replica.cx.effects.clear();
+        let unreadable = Unreadable::new(&mut replica.cx, config, disk, cause);
+        replica.stage = Stage::Opening(Box::new(unreadable));
+        Ok(replica)
+    }
+
+    /// Builds a replica from what was found on its disk.
+    pub(super) fn boot(
+        config: Config,
+        disk: Arc<dyn Disk>,
+        mut found: Recovered,
+        seed: u64,
+        now: Now,
+    ) -> Self {
+        let Config {
+            cluster,
+            me,
+            expected_founding,
+            environment,
+            uptime,
+            tuning,
+            archive,
+            key_seed,
+            hash_seed,
+            receipt_key,
+            offered,
+        } = config;
+        let archiver = Archiver::new(archive, cluster.clone());
+        found.doubt_pruning(|epoch| {
+            archiver.is_configured() && now.wall - epoch.end.time >= archiver.keep()
+        });
+        let Recovered {
+            has_superblock,
+            state,
+            reading,
+            used,
+            logged,
+            remnants,
+            absent,
+            ..
+        } = found;
+        let membership = state.critical.membership;
+        let store = Store::new(
+            disk,
+            membership.ledger(),
+            cluster.geometry,
+            tuning.cache_blocks,
+        );
+        store.set_floor(state.critical.floor);
+        let mut cx = Context {
+            me,
+            boot: BootId(seed),
+            founding: membership.founding(),
+            offered,
+            levels: Levels::new(offered, state.critical.levels, state.head),
+            quorums: Quorums::of(cluster.replicas),
+            tuning,
+            window_capacities: Default::default(),
+            window_reservations: Default::default(),
+            key_seed,
+            hash_seed,
+            store,
+            now: now.instant,
+            wake: now.instant,
+            started: now.instant,
+            counters: Counters::default(),
+            steps: 0,
+            effects: Vec::new(),
+            loopback: Default::default(),
+        };
+        let writer = Writer::resume(&reading, DirectoryId(seed));
+        let mut superblock_writer =
+            SuperblockWriter::new(Superblock { cluster, me, state }, writer, now.instant);
+        if has_superblock {
+            superblock_writer.note_damage(&mut cx, &reading);
+        }
+        if state.critical.hard_state.lost_state {
+            cx.event(Event::Empty);
+        } else if reading.doubt == Doubt::Growth {
+            cx.event(Event::SuperblockRebuilt);
+        }
+        if let Some(epoch) = absent.map(|it| it.epoch) {
+            cx.event(Event::Pruned {
+                through: epoch.end.position,
+                epochs: epoch.number + 1,
+                reason: PruneReason::Absent,
+            });
+        }
+        let ledger = (membership.founding()).map_or(logged.ledger(), |it| it.ledger);
+        let environments = Environments::open(&cx, environment, ledger, state.last_move);
+        let founder = Founder::new(membership, logged, expected_founding);
+        let cluster = Cluster::open(&cx, now, uptime);
+        let log = Log::open(&mut cx, superblock_writer.state(), used);
+        let upkeep = Upkeep::new(&mut cx, superblock_writer.state(), archiver);
+        let requests = Requests::open(&cx);
+        let has_archive = upkeep.archiver().is_configured();
+        let fencing = Fencing::open(
+            &cx,
+            founder,
+            environments,
+            ledger,
+            &superblock_writer,
+            used,
+            has_archive,
+        );
+        let apply = Apply::new(&cx, &superblock_writer.state().critical, &log, receipt_key);
+        Self {
+            stage: Stage::Joining,
+            deferred: VecDeque::new(),
+            replication: Replication::open(&cx, superblock_writer, log, ledger, remnants),
+            requests,
+            support: Support {
+                cluster,
+                apply,
+                upkeep,
+                fencing,
+                permits: Permits::NONE,
+            },
+            cx,
+        }
+    }
+}

@@ -1,0 +1,329 @@
+//! [`Requests`], the owner of clients' calls from their arrival to their replies. `writes` has the
+//! primary's part, and `reads` has queries and feeds.
+
+mod reads;
+mod writes;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use mendlog_base::{ReplicaId, View};
+use mendlog_ledger::Denials;
+use mendlog_store::NoteKind;
+use mendlog_vsr::Node;
+
+use super::apply::Apply;
+use super::replication::{Leadership, Replication};
+use super::support::Support;
+use crate::apply::{Applied, Need};
+use crate::budget::Budget;
+use crate::context::Context;
+use crate::job::Finished;
+use crate::message::Body;
+use crate::request::{
+    CallSource, DivisionNote, Frontend, NO_ARCHIVE, QueryScheduler, Sequencer, TailReader,
+    WindowRoom,
+};
+use crate::{Call, FlowStatus, Unavailability};
+
+/// Owns the frontend, the primary's sequencer and the queries.
+pub(super) struct Requests {
+    frontend: Frontend,
+    /// Present only while this replica is the primary.
+    sequencer: Option<Sequencer>,
+    queries: QueryScheduler,
+    tail_reader: TailReader,
+    division_note: DivisionNote,
+}
+
+impl Requests {
+    /// Starts with no calls, and reads how the ID window was last divided.
+    pub fn open(cx: &Context) -> Self {
+        Self {
+            frontend: Frontend::default(),
+            sequencer: None,
+            queries: QueryScheduler::default(),
+            tail_reader: TailReader::default(),
+            division_note: DivisionNote::open(cx),
+        }
+    }
+
+    /// The banks and certificates that the log denies, as far as this replica has applied it.
+    pub fn denials(&self) -> &Arc<Denials> {
+        self.frontend.denials()
+    }
+
+    /// Whether no call is waiting here.
+    pub fn is_empty(&self) -> bool {
+        self.frontend.is_empty()
+    }
+
+    /// Whether this replica is a primary with more requests than it can sequence.
+    pub fn is_saturated(&self) -> bool {
+        self.sequencer.as_ref().is_some_and(|it| it.is_saturated())
+    }
+
+    /// On the primary, the longest commit since the last call.
+    pub fn take_worst_latency(&mut self) -> Option<Duration> {
+        self.sequencer.as_mut().map(|it| it.take_worst_latency())
+    }
+
+    /// Keeps a sequencer for exactly the view that this replica leads. Call it whenever the protocol
+    /// has run.
+    pub fn follow(&mut self, leadership: Option<Leadership>) {
+        if self.sequenced_view() != leadership.map(|it| it.view) {
+            self.sequencer = leadership.map(|it| Sequencer::new(it.view, it.was_overdue));
+        }
+    }
+
+    fn sequenced_view(&self) -> Option<View> {
+        self.sequencer.as_ref().map(|it| it.view())
+    }
+
+    /// Takes a client's write, read or call for the tail of the log.
+    pub fn on_call(
+        &mut self,
+        cx: &mut Context,
+        replication: &mut Replication,
+        support: &Support,
+        source: CallSource,
+        call: Call,
+    ) {
+        match call {
+            Call::Write(request) => {
+                let state_machine = support.apply.state_machine().filter(|_| {
+                    replication.node().is_caught_up() && support.permits.forwarding.is_ok()
+                });
+                if let Some(retry) =
+                    self.frontend
+                        .write(cx, source, request, state_machine, replication.node_mut())
+                {
+                    self.queries.submit(cx, retry);
+                }
+            }
+            Call::Read(caller, query) => {
+                self.frontend
+                    .read(cx, source, caller, query, replication.node_mut())
+            }
+            Call::Tail(after) => self.tail_reader.request(cx, source.token, after),
+            _ => unreachable!("a call went to the wrong owner"),
+        }
+    }
+
+    /// Handles forwarded writes, their answers, or news of the ID window.
+    pub fn on_message(
+        &mut self,
+        cx: &mut Context,
+        replication: &Replication,
+        support: &Support,
+        from: ReplicaId,
+        body: Body,
+    ) {
+        let current = support
+            .apply
+            .state_machine()
+            .filter(|_| replication.node().is_caught_up());
+        match body {
+            Body::Forward { frontend, requests } => {
+                self.on_forward(cx, current, from, frontend, 0, requests)
+            }
+            Body::ForwardChecked {
+                frontend,
+                revision,
+                requests,
+            } => self.on_forward(cx, current, from, frontend, revision, requests),
+            Body::Answer { frontend, answers } if frontend == cx.boot => {
+                let can_look_up = from != cx.me && current.is_some();
+                for (call, answer) in answers {
+                    if !can_look_up || answer != Err(NO_ARCHIVE) {
+                        self.frontend.on_answer(cx, from, call, answer);
+                    } else if let Some(retry) = self.frontend.look_up_instead(cx, call, NO_ARCHIVE)
+                    {
+                        self.queries.submit(cx, retry);
+                    }
+                }
+            }
+            Body::BatchSlots {
+                frontend,
+                head,
+                slots,
+            } if frontend == cx.boot => self.frontend.on_batch_slots(head, slots),
+            Body::WindowCapacity { entries } => cx.window_capacities[from.index()] = Some(entries),
+            Body::WindowDivision { entries, division } => {
+                if let Some(state_machine) = support.apply.state_machine() {
+                    WindowRoom::adopt(state_machine, cx, entries, division);
+                }
+            }
+            // These are addressed to this replica's previous process.
+            Body::Answer { .. } | Body::BatchSlots { .. } => {}
+            _ => unreachable!("a message went to the wrong owner"),
+        }
+    }
+
+    /// Handles the result of one of this owner's jobs.
+    pub fn on_finished(&mut self, cx: &mut Context, support: &mut Support, finished: Finished) {
+        let applier = support.apply.applier();
+        let repairer = support.upkeep.repairer_mut();
+        match finished {
+            Finished::NoteWritten(NoteKind::Division, result) => {
+                self.division_note.on_written(cx, result)
+            }
+            Finished::LookupResult(generation, finished) => {
+                let checkpoints =
+                    (generation == applier.generation()).then_some(&applier.checkpoints);
+                let missing = self.queries.on_results(
+                    cx,
+                    finished.unpack(),
+                    checkpoints,
+                    repairer,
+                    &mut self.frontend,
+                );
+                if let Some(block) = missing.first() {
+                    support
+                        .upkeep
+                        .suspect_archive(&applier.checkpoints, block.address);
+                }
+            }
+            Finished::TailRead(generation, token, read) => {
+                let read = (generation == applier.generation()).then_some(read);
+                if let Some(Err(damage)) = read {
+                    applier.checkpoints.report(cx, repairer, damage);
+                }
+                self.tail_reader.on_read(cx, token, read);
+            }
+            Finished::Screened(view, known) => {
+                if let Some(sequencer) = self.sequencer.as_mut().filter(|it| it.view() == view) {
+                    sequencer.on_screened(cx, known);
+                }
+            }
+            Finished::Expiries(view, found) => {
+                if let Some(sequencer) = self
+                    .sequencer
+                    .as_mut()
+                    .filter(|sequencer| sequencer.view() == view)
+                {
+                    sequencer.on_expiries(cx, found);
+                }
+            }
+            _ => unreachable!("a result went to the wrong owner"),
+        }
+    }
+
+    /// Answers the writes in batches that have just been applied.
+    pub fn on_applied(&mut self, cx: &mut Context, node: &Node, applied: Vec<Applied>) {
+        if node.is_caught_up() {
+            self.frontend.on_applied(cx, &applied);
+        }
+        if let Some(sequencer) = &mut self.sequencer {
+            sequencer.on_applied(cx, applied, &mut self.queries);
+        }
+    }
+
+    /// Ends the calls of whoever the log has come to deny.
+    pub fn enforce_denials(&mut self, cx: &mut Context, apply: &Apply) {
+        if let Some(state_machine) = apply.state_machine() {
+            self.frontend.enforce(cx, state_machine.denials());
+        }
+        if let Some(sequencer) = &mut self.sequencer {
+            sequencer.note_denials(cx, self.frontend.denials().revision());
+        }
+    }
+
+    /// Advances clients' calls: forwards writes, forms and applies batches, and runs reads.
+    pub fn poll(&mut self, cx: &mut Context, replication: &mut Replication, support: &mut Support) {
+        let cause = unavailability(cx, replication.node(), support);
+        let refusal = support.permits.refusal();
+        self.frontend.expire(cx, refusal, cause, false);
+        if let Some(view) = replication.node().active_view()
+            && support.permits.forwarding.is_ok()
+        {
+            self.frontend.forward(cx, view, refusal);
+        }
+        self.deliver_loopback(cx, replication, support);
+        self.admit_holds(cx, replication, support);
+        self.seal_batches(cx, replication, support);
+        self.answer_refused(cx, replication, support);
+        let durable = replication.superblock_writer().durable().head;
+        let need = if self.sequencer.is_some() || self.frontend.expects_results() {
+            Need::Answers
+        } else {
+            Need::ToKeepUp { durable }
+        };
+        support.apply.poll_state_machine(
+            cx,
+            replication.log_mut(),
+            support.upkeep.repairer(),
+            need,
+        );
+        self.poll_reads(cx, replication, support);
+        self.deliver_loopback(cx, replication, support);
+    }
+
+    /// Times out the calls of a replica that is not running, or rejects them if it `has_stopped`.
+    pub fn poll_idle(&mut self, cx: &mut Context, apply: &Apply, has_stopped: bool) {
+        self.frontend
+            .expire(cx, None, Unavailability::Standby, has_stopped);
+        self.tail_reader
+            .poll(cx, None, apply.applier().generation());
+    }
+
+    /// Delivers the messages that the frontend and the sequencer of one replica send each other.
+    fn deliver_loopback(&mut self, cx: &mut Context, replication: &Replication, support: &Support) {
+        while let Some(body) = cx.loopback.pop_front() {
+            self.on_message(cx, replication, support, cx.me, body);
+        }
+    }
+
+    /// The state of the queues, for operators.
+    pub fn flow_status(&self, cx: &Context, budget: &Budget) -> FlowStatus {
+        let sequencer = self.sequencer.as_ref();
+        let (window_used, window_limit) = sequencer
+            .map(|sequencer| sequencer.window_status(cx))
+            .unwrap_or_default();
+        let [point_reads, scans, old_reads] = self.queries.queue_status(cx.now);
+        FlowStatus {
+            point_reads,
+            scans,
+            old_reads,
+            background_share: budget.share(),
+            admission: self.frontend.queue_status(cx.now),
+            admission_limit: self.frontend.admission_limit(cx) as u64,
+            sequencer: sequencer
+                .map(|sequencer| sequencer.queue_status(cx.now))
+                .unwrap_or_default(),
+            window_used: window_used as u64,
+            window_limit: window_limit as u64,
+        }
+    }
+
+    /// Panics unless the sequencer agrees with the protocol and the log.
+    pub fn check_invariants(&self, replication: &Replication) {
+        assert_eq!(
+            self.sequenced_view(),
+            replication.leadership().map(|it| it.view),
+            "only a primary has a sequencer, and only for its own view"
+        );
+        if let Some(sequencer) = &self.sequencer {
+            sequencer.check_invariants(replication.log().head());
+        }
+    }
+}
+
+/// The reason to give for a call that times out now.
+fn unavailability(cx: &Context, node: &Node, support: &Support) -> Unavailability {
+    if node.active_view().is_some() {
+        return if support.apply.applied().is_some() {
+            Unavailability::Deadline
+        } else {
+            Unavailability::Reloading
+        };
+    }
+    // `CutOff` tells callers to try another replica. Report it only if the replicas that this
+    // one cannot hear are a majority, and so may be serving. Do not report it until this
+    // replica has caught up after a restart, since it may not have had time to hear any peer.
+    if node.is_caught_up() && support.cluster.peers().detector.is_cut_off(cx) {
+        Unavailability::CutOff
+    } else {
+        Unavailability::NoPrimary
+    }
+}

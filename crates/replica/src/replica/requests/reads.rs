@@ -1,0 +1,95 @@
+//! Starts the queries and the reads of the log's tail that may now run.
+
+use std::collections::BTreeSet;
+
+use mendlog_state::Query;
+use mendlog_vsr::RoleInfo;
+
+use super::Requests;
+use crate::context::Context;
+use crate::replica::replication::Replication;
+use crate::replica::support::Support;
+use crate::request::{Capacity, Lookup};
+use crate::{CallToken, Rejection, Unavailability};
+
+impl Requests {
+    /// Rejects these reads instead of running them, since their callers have gone.
+    pub fn cancel_reads(&mut self, tokens: &BTreeSet<CallToken>) {
+        self.frontend.cancel(tokens);
+    }
+
+    /// Interrupts the queries that used the state machine that has just been closed.
+    pub fn forget_state_machine(&mut self, cx: &mut Context) {
+        self.queries.abandon(cx, &mut self.frontend);
+    }
+
+    /// Runs the reads whose read index has been applied.
+    pub(super) fn poll_reads(
+        &mut self,
+        cx: &mut Context,
+        replication: &Replication,
+        support: &mut Support,
+    ) {
+        let applied = support
+            .apply
+            .applied()
+            .filter(|_| support.permits.reads.is_ok());
+        self.tail_reader.poll(
+            cx,
+            support.apply.state_machine().zip(applied),
+            support.apply.applier().generation(),
+        );
+        let readable = support.apply.state_machine().zip(applied);
+        while let Some(read) = self
+            .frontend
+            .next_ready_read(cx, replication.node(), readable)
+        {
+            match read {
+                // The server keeps the list of restores for as long as it runs, so it must not get
+                // one that is about to grow.
+                Lookup::Query(call, _, Query::Restores)
+                    if support.apply.has_unlogged_recovery(cx, replication.node()) =>
+                {
+                    let rejection = Rejection::Unavailable(Unavailability::Reloading);
+                    self.frontend.answer(cx, call, Err(rejection));
+                }
+                _ => self.queries.submit(cx, read),
+            }
+        }
+        self.reject_reads_without_room(cx, replication, support);
+        if let Some(state_machine) = support.apply.state_machine() {
+            let capacity = Capacity {
+                scan_jobs: support.upkeep.budget().scan_jobs(),
+                archive: support.upkeep.archiver().reads().cloned(),
+                hold: support.permits.lookup_refusal(),
+            };
+            self.queries.poll(
+                cx,
+                state_machine,
+                support.apply.applier().generation(),
+                support.upkeep.repairer(),
+                &mut self.frontend,
+                capacity,
+            );
+            support.upkeep.observe_scans(self.queries.running_scans());
+        }
+    }
+
+    /// Rejects the reads that this replica cannot answer until its disk has room.
+    fn reject_reads_without_room(
+        &mut self,
+        cx: &mut Context,
+        replication: &Replication,
+        support: &Support,
+    ) {
+        let RoleInfo::Backup { target, .. } = replication.node().role_info() else {
+            return;
+        };
+        if replication.has_stopped_copying(cx, support, target) {
+            // A state transfer cannot finish either.
+            let has_checkpoint = support.apply.checkpoints().has_whole_checkpoint();
+            let reach = has_checkpoint.then(|| replication.log().head());
+            self.frontend.reject_reads_beyond(cx, reach);
+        }
+    }
+}
