@@ -7,7 +7,7 @@ use std::time::Duration;
 use mendlog_base::{Head, Timestamp, View};
 use mendlog_ledger::{BankId, Caller};
 use mendlog_sim::Setup;
-use mendlog_state::{Checkpoint, Manifest, StateMachine, seal};
+use mendlog_state::{Checkpoint, Handles, Manifest, StateMachine, seal};
 use mendlog_store::{BODY_SIZE, Batch, Block, Fault, MemoryDisk, Store, Table, TableWriter};
 
 use crate::Input;
@@ -109,7 +109,7 @@ fn rewrite(input: &mut Input, store: &Store, table: Table) -> Table {
 /// A state machine on an in-memory disk, with the log that has been applied to it.
 struct Harness {
     store: Store,
-    state_machine: StateMachine,
+    state_machine: Handles,
     head: Head,
     requests: u64,
     manifest: Option<Manifest>,
@@ -137,7 +137,7 @@ impl Harness {
 
     fn seal(&self) -> Batch {
         let now: Timestamp = self.head.time + Duration::from_millis(400);
-        let expiries = self.state_machine.expiries(now);
+        let expiries = self.state_machine.reader.expiries(now);
         seal(
             LEDGER,
             self.head,
@@ -151,6 +151,7 @@ impl Harness {
     /// Whether every entry of a batch is of a known kind.
     fn knows(&self, batch: &Batch) -> bool {
         self.state_machine
+            .reader
             .resolve(batch.clone())
             .expect("the disk is sound")
             .unknown_entry()
@@ -168,8 +169,9 @@ impl Harness {
         self.head = batch.head();
         self.requests += 1;
         self.state_machine
-            .apply(&self.state_machine.resolve(batch)?)?;
-        while let Some(mut task) = self.state_machine.next_maintenance_task() {
+            .writer
+            .apply(&self.state_machine.reader.resolve(batch)?)?;
+        while let Some(mut task) = self.state_machine.maintainer.next_task() {
             self.manifest = task.work.finish()?.or(self.manifest.take());
         }
         Ok(())
@@ -181,15 +183,17 @@ impl Harness {
         let mut results = Vec::new();
         for caller in [Caller::Operator, Caller::Bank(BankId(1))] {
             results.extend(
-                sample::queries().map(|query| self.state_machine.query(caller, &query).map(drop)),
+                sample::queries()
+                    .map(|query| self.state_machine.reader.query(caller, &query).map(drop)),
             );
         }
         results.extend((0..self.requests).map(|nth| {
             self.state_machine
+                .reader
                 .look_up_retry(&sample::request(nth))
                 .map(drop)
         }));
-        self.state_machine.state_hash().finish()?;
+        self.state_machine.reader.state_hash().finish()?;
         Ok(results.into_iter().collect::<Result<(), _>>()?)
     }
 }

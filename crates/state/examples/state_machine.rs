@@ -17,7 +17,7 @@ use mendlog_ledger::{
     Account, AccountId, BankId, Caller, ClientId, Currency, MAX_ITEMS, Operation, Reference,
     Request, RequestId, Transfer, TransferId, TransferKind,
 };
-use mendlog_state::{Manifest, Query, StateMachine, seal};
+use mendlog_state::{Handles, Manifest, Query, StateMachine, seal};
 use mendlog_store::{BLOCK_SIZE, FileName, Geometry, LedgerId, MemoryDisk, Store, Table};
 use parking_lot::Mutex;
 
@@ -25,7 +25,7 @@ const CLIENTS: u64 = 900;
 
 struct Bench {
     store: Store,
-    state_machine: StateMachine,
+    state_machine: Handles,
     head: Head,
     requests: u64,
     checkpoint: Arc<Mutex<Option<Manifest>>>,
@@ -85,7 +85,11 @@ fn main() {
         before: None,
         limit: MAX_ITEMS,
     };
-    bench.state_machine.query(Caller::Operator, &query).unwrap();
+    bench
+        .state_machine
+        .reader
+        .query(Caller::Operator, &query)
+        .unwrap();
     println!("the busiest account's statement: {:.1?}", start.elapsed());
 
     let Some(manifest) = bench.checkpoint.lock().clone() else {
@@ -130,8 +134,12 @@ impl Bench {
             ))
             .unwrap();
         self.head = batch.head();
-        let resolved = timed(resolving, || self.state_machine.resolve(batch).unwrap());
-        timed(applying, || self.state_machine.apply(&resolved).unwrap());
+        let resolved = timed(resolving, || {
+            self.state_machine.reader.resolve(batch).unwrap()
+        });
+        timed(applying, || {
+            self.state_machine.writer.apply(&resolved).unwrap()
+        });
         while self.start_maintenance() >= 3 {
             std::thread::sleep(Duration::from_millis(1));
         }
@@ -139,9 +147,9 @@ impl Bench {
 
     /// Starts every maintenance task that is ready, and returns the backlog.
     fn start_maintenance(&self) -> usize {
-        while let Some(mut task) = self.state_machine.next_maintenance_task() {
+        while let Some(mut task) = self.state_machine.maintainer.next_task() {
             let store = self.store.clone();
-            let state_machine = self.state_machine.clone();
+            let state_machine = self.state_machine.reader.clone();
             let checkpoint = self.checkpoint.clone();
             std::thread::spawn(move || {
                 let Some(manifest) = task.work.finish().unwrap() else {
@@ -155,7 +163,7 @@ impl Bench {
                 }
             });
         }
-        self.state_machine.backlog()
+        self.state_machine.reader.backlog()
     }
 
     fn report(&mut self, what: &str, count: u64) {
@@ -176,7 +184,7 @@ impl Bench {
     /// Returns the bytes that the written segments take (log, outcomes and index), and their number
     /// of entries.
     fn bytes_kept(&self) -> (u64, u64) {
-        let (segments, runs) = self.state_machine.tables();
+        let (segments, runs) = self.state_machine.reader.tables();
         let end = segments.last().map_or(Head::GENESIS, |segment| segment.end);
         let merged = |inner: &&Table| {
             runs.iter().any(|run| {

@@ -8,7 +8,7 @@
 //!
 //! [`seal`] encodes requests into a batch of log blocks. The batch is
 //! [resolved](StateMachine::resolve), which looks its IDs up on disk, and then
-//! [applied](StateMachine::apply) in memory. The outcomes go into the open segment, which becomes a
+//! [applied](Writer::apply) in memory. The outcomes go into the open segment, which becomes a
 //! [`SegmentIndex`] when it is full. Background [`MaintenanceTask`]s flush finished segments and
 //! account tables, compact the index's runs, and write [`Checkpoint`]s.
 
@@ -59,8 +59,8 @@ pub use query::{
 pub use receipt_tree::{SignedHead, TreeHead};
 pub use segment_index::SegmentIndex;
 pub use state_machine::{
-    HoldCounts, KnownDuplicates, MAX_SEARCH_ENTRIES, MaintenanceKind, MaintenanceTask, Receipt,
-    RequestResult, Resolved, RetryLookup, SearchProgress, SearchStep, StateMachine, Stats,
-    WindowUse,
+    Handles, HoldCounts, KnownDuplicates, MAX_SEARCH_ENTRIES, Maintainer, MaintenanceKind,
+    MaintenanceTask, Published, Receipt, RequestResult, Resolved, RetryLookup, SearchProgress,
+    SearchStep, StateMachine, Stats, WindowUse, Writer,
 };
 pub use work::{BoxedWork, Work};

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use mendlog_base::{Hash, Head, Position};
 use mendlog_datadir::{EpochReplay, ReplayFailure};
-use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex, StateMachine};
+use mendlog_state::{Checkpoint, Epoch, Handles, Manifest, SegmentIndex, StateMachine};
 use mendlog_store::{
     Address, Batch, Block, Disk, Fault, FileName, Store, Table, TableKind, TableName,
 };
@@ -49,7 +49,7 @@ pub struct Replay<'a> {
     check: &'a ArchiveCheck,
     /// A block store on the scratch disk, which reads any block that it lacks from the archive.
     store: Store,
-    state: StateMachine,
+    state: Handles,
     applied: Head,
     /// Blocks of a batch whose end has yet to be read.
     unapplied: Vec<Block>,
@@ -171,7 +171,8 @@ impl<'a> Replay<'a> {
             for table in segments.iter().map(|it| it.table).chain([epoch.table]) {
                 uploaded += replay.upload_lacking(table)?;
             }
-            if let Some(run) = lost_run.take_if(|run| replay.state.tables().1.contains(run)) {
+            if let Some(run) = lost_run.take_if(|run| replay.state.reader.tables().1.contains(run))
+            {
                 uploaded += replay.upload_lacking(run)?;
             }
             replay.store.set_floor(epoch.floor_after());
@@ -198,7 +199,7 @@ impl<'a> Replay<'a> {
             self.apply(blocks)?;
             self.remove_tables(|name| {
                 !matches!(name.kind, TableKind::SegmentIndex | TableKind::Epoch)
-                    && !self.state.needs(name)
+                    && !self.state.reader.needs(name)
             })?;
             let done = self.applied.blocks - epoch.start.blocks;
             host.progress(
@@ -254,6 +255,7 @@ impl<'a> Replay<'a> {
         }
         let (position, state_hash) = self
             .state
+            .reader
             .state_hash()
             .finish()
             .map_err(|it| explain(source, it))?;
@@ -273,15 +275,20 @@ impl<'a> Replay<'a> {
             if !batch.follows(self.applied) {
                 return Err(RestoreError::Diverged(batch.stamp().first));
             }
-            let resolved = self.state.resolve(batch).map_err(|it| source.explain(it))?;
+            let resolved = self
+                .state
+                .reader
+                .resolve(batch)
+                .map_err(|it| source.explain(it))?;
             if let Some(position) = resolved.unknown_entry() {
                 return Err(RestoreError::UnknownEntry(position));
             }
             self.state
+                .writer
                 .apply(&resolved)
                 .map_err(|it| source.explain(it))?;
             self.applied = resolved.batch().head();
-            while let Some(mut task) = self.state.next_maintenance_task() {
+            while let Some(mut task) = self.state.maintainer.next_task() {
                 let manifest = task.work.finish().map_err(|it| explain(source, it))?;
                 self.checkpoint = manifest.map(|it| it.checkpoint).or(self.checkpoint);
             }
@@ -293,7 +300,7 @@ impl<'a> Replay<'a> {
 
     /// Fails unless the segment index that the replay has just written equals the `archived` one.
     fn compare(&self, archived: SegmentIndex) -> Result<(), RestoreError> {
-        let (segments, _) = self.state.tables();
+        let (segments, _) = self.state.reader.tables();
         if segments.last() == Some(&archived) {
             Ok(())
         } else {
@@ -305,7 +312,9 @@ impl<'a> Replay<'a> {
     /// not grow with the log. Segment indexes are always deleted, since applying the log never
     /// reads them.
     fn remove_unneeded(&self) -> Result<(), RestoreError> {
-        self.remove_tables(|name| name.kind == TableKind::SegmentIndex || !self.state.needs(name))
+        self.remove_tables(|name| {
+            name.kind == TableKind::SegmentIndex || !self.state.reader.needs(name)
+        })
     }
 
     fn remove_tables(&self, is_unneeded: impl Fn(TableName) -> bool) -> Result<(), RestoreError> {

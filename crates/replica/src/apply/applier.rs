@@ -7,7 +7,7 @@ use std::io;
 
 use mendlog_base::{Hash, Head, Instant, Position};
 use mendlog_datadir::superblock::Critical;
-use mendlog_state::{Manifest, StateMachine};
+use mendlog_state::{Handles, Manifest, StateMachine};
 use mendlog_store::{Address, BlockRef, FileName, PruneFloor, TableName};
 
 use super::file_gc::FileGc;
@@ -69,10 +69,10 @@ enum Stage {
 /// A checkpoint that is being loaded.
 struct Opening {
     /// The unfinished parts of the load, by part number. The parts run in parallel.
-    parts: BTreeMap<usize, Stepper<Option<StateMachine>>>,
+    parts: BTreeMap<usize, Stepper<Option<Handles>>>,
     /// The loaded state machine, returned by the part that finished last. It waits here until the
     /// results of the other parts' jobs have arrived too.
-    result: Option<StateMachine>,
+    result: Option<Handles>,
 }
 
 struct Open {
@@ -326,7 +326,7 @@ impl Applier {
     pub fn poll_receipt_tree(&mut self, cx: &mut Context, repairer: &Repairer) {
         if let Stage::Open(open) = &mut self.stage {
             open.maintenance
-                .poll_receipt_tree(cx, &open.state_machine, self.generation, repairer);
+                .poll_receipt_tree(cx, self.generation, repairer);
         }
     }
 
@@ -408,15 +408,20 @@ impl Applier {
                     opening.parts.remove(&number);
                     opening.result = opening.result.take().or(result);
                 }
-                if let Some(state_machine) = opening.result.take_if(|_| opening.parts.is_empty()) {
-                    self.open(state_machine, log.commit());
+                if let Some(handles) = opening.result.take_if(|_| opening.parts.is_empty()) {
+                    self.open(handles, log.commit());
                 }
             }
             (StateMachineFinished::ApplyPipeline(progress), Stage::Open(open)) => {
+                if let Some((published, reader)) =
+                    progress.published().zip(checkpoints.state_machine.as_mut())
+                {
+                    reader.advance(published);
+                }
                 let applied = open
                     .pipeline
                     .on_progress(cx, progress, checkpoints, repairer);
-                open.maintenance.collect(&open.state_machine);
+                open.maintenance.collect();
                 return applied;
             }
             (StateMachineFinished::MaintenanceTask(number, stepped), Stage::Open(open)) => {
@@ -487,10 +492,9 @@ impl Applier {
     /// blocks when it next rereads the local disk.
     pub fn write_again(&mut self, cx: &mut Context, account_table: TableName) {
         if let Stage::Open(open) = &mut self.stage
-            && let Some(task) = open.state_machine.write_again(account_table)
+            && open.maintenance.write_again(account_table)
         {
             cx.event(Event::Rewriting(FileName::Table(account_table)));
-            open.maintenance.add(task);
             cx.wake = cx.now;
         }
     }
@@ -573,9 +577,14 @@ impl Applier {
 
     /// Starts the apply pipeline and the maintenance tasks for a state machine that has just been
     /// loaded.
-    fn open(&mut self, state_machine: StateMachine, commit: Head) {
+    fn open(&mut self, handles: Handles, commit: Head) {
+        let Handles {
+            writer,
+            reader: state_machine,
+            maintainer,
+        } = handles;
         if !self.is_recomputing() {
-            state_machine.skip_checkpoint_before(Position(
+            maintainer.skip_checkpoint_before(Position(
                 commit.position.0.saturating_sub(SHORT_REPLAY_ENTRIES),
             ));
         }
@@ -583,9 +592,8 @@ impl Applier {
             .checkpoints
             .current
             .map_or(Head::GENESIS, |checkpoint| checkpoint.head);
-        let pipeline = ApplyPipeline::new(state_machine.clone(), self.generation, applied);
-        let mut maintenance = MaintenanceRunner::default();
-        maintenance.collect(&state_machine);
+        let pipeline = ApplyPipeline::new(state_machine.clone(), writer, self.generation, applied);
+        let maintenance = MaintenanceRunner::new(maintainer);
         self.checkpoints.state_machine = Some(state_machine.clone());
         self.stage = Stage::Open(Box::new(Open {
             state_machine,

@@ -7,8 +7,8 @@
 
 use std::collections::BTreeMap;
 
-use mendlog_state::{MaintenanceKind, MaintenanceTask, Manifest, StateMachine};
-use mendlog_store::BLOCK_SIZE;
+use mendlog_state::{Maintainer, MaintenanceKind, MaintenanceTask, Manifest, StateMachine};
+use mendlog_store::{BLOCK_SIZE, TableName};
 
 use super::stepper::Stepper;
 use super::{CheckpointSet, StateMachineFinished, Stepped};
@@ -19,8 +19,8 @@ use crate::job::Generation;
 use crate::repair::Repairer;
 
 /// The maintenance tasks that are running, by number.
-#[derive(Default)]
 pub(super) struct MaintenanceRunner {
+    maintainer: Maintainer,
     running: BTreeMap<u64, (MaintenanceKind, Stepper<Option<Manifest>>)>,
     numbered: u64,
     /// The number of the task that ran the last step. Tasks are stepped round-robin from there.
@@ -28,20 +28,38 @@ pub(super) struct MaintenanceRunner {
 }
 
 impl MaintenanceRunner {
+    /// Creates a runner with the tasks that `maintainer` already has.
+    pub fn new(maintainer: Maintainer) -> Self {
+        let mut runner = Self {
+            maintainer,
+            running: BTreeMap::new(),
+            numbered: 0,
+            last: 0,
+        };
+        runner.collect();
+        runner
+    }
+
     /// How many tasks are running.
     pub fn count(&self) -> usize {
         self.running.len()
     }
 
     /// Adds to the running tasks any new ones that the state machine has for them.
-    pub fn collect(&mut self, state_machine: &StateMachine) {
-        while let Some(task) = state_machine.next_maintenance_task() {
+    pub fn collect(&mut self) {
+        while let Some(task) = self.maintainer.next_task() {
             self.add(task);
         }
     }
 
+    /// Starts to rewrite a lost account table. Returns false if no such table has been written.
+    pub fn write_again(&mut self, account_table: TableName) -> bool {
+        let task = self.maintainer.write_again(account_table);
+        task.map(|task| self.add(task)).is_some()
+    }
+
     /// Adds a task to the running ones. Its first step starts at a later poll.
-    pub fn add(&mut self, task: MaintenanceTask) {
+    fn add(&mut self, task: MaintenanceTask) {
         self.numbered += 1;
         self.running
             .insert(self.numbered, (task.kind, Stepper::new(task.work)));
@@ -144,11 +162,10 @@ impl MaintenanceRunner {
     pub fn poll_receipt_tree(
         &mut self,
         cx: &mut Context,
-        state_machine: &StateMachine,
         generation: Generation,
         repairer: &Repairer,
     ) {
-        if let Some(task) = state_machine.next_tree_task() {
+        if let Some(task) = self.maintainer.next_tree_task() {
             self.add(task);
         }
         for (&number, (kind, stepper)) in &mut self.running {
@@ -176,7 +193,7 @@ impl MaintenanceRunner {
                 .1
                 .on_stepped(cx, stepped, checkpoints, repairer)?;
         self.running.remove(&number);
-        self.collect(checkpoints.state_machine()?);
+        self.collect();
         output
     }
 }

@@ -27,7 +27,7 @@ use std::ops::Range;
 use mendlog_base::{Hash, Head, Position};
 use mendlog_datadir::superblock::{Critical, Gap};
 use mendlog_datadir::walk::Walked;
-use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex, StateMachine};
+use mendlog_state::{Checkpoint, Epoch, Handles, Manifest, SegmentIndex, StateMachine};
 use mendlog_store::{Address, Damage, PruneFloor, Store, Table, TableKind, TableName};
 
 pub(crate) use applier::Applier;
@@ -493,7 +493,7 @@ fn tail_range(log: &Log, indexes: Range<u64>) -> ScanRange {
 pub(crate) enum StateMachineFinished {
     LogChecked(Walked<Hash>),
     Manifests(Result<Box<Manifests>, Box<Unread>>),
-    Opening(usize, Stepped<Option<StateMachine>>),
+    Opening(usize, Stepped<Option<Handles>>),
     ApplyPipeline(Progress),
     MaintenanceTask(u64, Stepped<Option<Manifest>>),
     Hashing(Stepped<(Position, Hash)>),

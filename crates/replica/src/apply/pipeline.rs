@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use mendlog_base::{Hash, Head, Position};
-use mendlog_state::{RequestResult, Resolved, StateMachine};
+use mendlog_state::{Published, RequestResult, Resolved, StateMachine, Writer};
 use mendlog_store::{Batch, BlockRef, Damage, MAX_BATCH_BLOCKS};
 
 use super::{CheckpointSet, StateMachineFinished};
@@ -26,6 +26,7 @@ use crate::{Effect, Job, Lane};
 /// The batches on their way from the log to the state machine.
 pub(super) struct ApplyPipeline {
     state_machine: StateMachine,
+    writer: Arc<Writer>,
     generation: Generation,
     applied: Head,
     /// The batches after `applied`, in order.
@@ -77,7 +78,15 @@ pub(crate) struct Progress(Step, Option<Damage>);
 impl Progress {
     /// Whether the job applied batches, as opposed to loading or resolving them.
     pub fn has_applied(&self) -> bool {
-        matches!(self.0, Step::Applied(_))
+        matches!(self.0, Step::Applied(..))
+    }
+
+    /// The summary of the ledger after the batches that the job applied.
+    pub fn published(&self) -> Option<Arc<Published>> {
+        match &self.0 {
+            Step::Applied(_, published) => Some(published.clone()),
+            Step::Loaded(_) | Step::Resolved(_) => None,
+        }
     }
 }
 
@@ -86,14 +95,20 @@ enum Step {
     /// For each batch: the index of its first block, its hash, and the resolved batch. The resolved
     /// batch is `None` if a damaged block stopped the look-ups.
     Resolved(Vec<(u64, Hash, Option<Resolved>)>),
-    Applied(Vec<Applied>),
+    Applied(Vec<Applied>, Arc<Published>),
 }
 
 impl ApplyPipeline {
     /// A pipeline for a state machine that has applied the log up to `applied`.
-    pub fn new(state_machine: StateMachine, generation: Generation, applied: Head) -> Self {
+    pub fn new(
+        state_machine: StateMachine,
+        writer: Writer,
+        generation: Generation,
+        applied: Head,
+    ) -> Self {
         Self {
             state_machine,
+            writer: Arc::new(writer),
             generation,
             applied,
             slots: VecDeque::new(),
@@ -180,7 +195,7 @@ impl ApplyPipeline {
                     }
                 }
             }
-            Step::Applied(applied) => {
+            Step::Applied(applied, _) => {
                 self.applying = false;
                 self.slots.drain(..applied.len());
                 self.applied = applied.last().map_or(self.applied, |&(head, _)| head);
@@ -329,19 +344,19 @@ impl ApplyPipeline {
         }
         self.applying = true;
         let mut job = apply_job(
-            self.state_machine.clone(),
+            self.writer.clone(),
             self.generation,
             batches.clone(),
             wants_results,
         );
         if blocks <= MAX_INLINE_JOB_BLOCKS {
-            let state_machine = self.state_machine.clone();
+            let writer = self.writer.clone();
             let generation = self.generation;
             job = job.with_inline(move || {
                 let apply = |resolved| {
                     Some(applied(
                         resolved,
-                        state_machine.try_apply(resolved)?,
+                        writer.try_apply(resolved)?,
                         wants_results,
                     ))
                 };
@@ -349,7 +364,8 @@ impl ApplyPipeline {
                 // If any batch was applied here, return a result even though some may remain: they
                 // go in the next job. Returning `None` would make the host run the whole job on
                 // another thread, which would apply the same batches again.
-                (!done.is_empty()).then(|| finished(generation, Step::Applied(done), None))
+                (!done.is_empty())
+                    .then(|| finished(generation, Step::Applied(done, writer.published()), None))
             });
         }
         cx.effects.push(Effect::Run(job));
@@ -374,7 +390,7 @@ fn resolve_job(state_machine: StateMachine, generation: Generation, batches: Vec
 }
 
 fn apply_job(
-    state_machine: StateMachine,
+    writer: Arc<Writer>,
     generation: Generation,
     batches: Vec<Arc<Resolved>>,
     wants_results: bool,
@@ -382,14 +398,14 @@ fn apply_job(
     Job::new(Lane::Apply, "apply", move || {
         let mut done = Vec::new();
         let result = batches.iter().try_for_each(|resolved| {
-            done.push(applied(
-                resolved,
-                state_machine.apply(resolved)?,
-                wants_results,
-            ));
+            done.push(applied(resolved, writer.apply(resolved)?, wants_results));
             Ok(())
         });
-        finished(generation, Step::Applied(done), result.err())
+        finished(
+            generation,
+            Step::Applied(done, writer.published()),
+            result.err(),
+        )
     })
 }
 

@@ -111,7 +111,7 @@ mod tests {
     fn a_callers_unfinished_statements_do_not_push_out_its_search() {
         let disk = Arc::new(MemoryDisk::default());
         let store = Store::new(disk, LedgerId(7), Geometry::default(), 0);
-        let state_machine = StateMachine::open(&store, None, 1).finish().unwrap();
+        let state_machine = StateMachine::open(&store, None, 1).finish().unwrap().reader;
         let caller = Caller::Operator;
         let search = Query::TransfersDuring {
             sender: None,

@@ -13,13 +13,14 @@ use mendlog_ledger::{
     Caller, Clients, Control, Link, Operation, Outcome, Posting, Side, TrackedBy,
 };
 use mendlog_store::Damage;
-use parking_lot::RwLockWriteGuard;
+use parking_lot::{Mutex, RwLockWriteGuard};
 
+use super::decode::{Decoded, Group};
 use super::id_window::WindowUse;
 use super::late_claims::LateClaims;
-use super::resolve::{Decoded, Group, IdSearchResult};
+use super::resolve::IdSearchResult;
 use super::snapshot::{CheckpointMark, Scan};
-use super::{State, Stats};
+use super::{Shared, State};
 use super::{account_table, id_window};
 use crate::annotations::{AnnotationKey, Annotations, Closing};
 use crate::bank_index::Recipients;
@@ -28,12 +29,8 @@ use crate::client_table::Flush;
 use crate::index::Key;
 use crate::open_segment::OpenSegment;
 use crate::outcome::OutcomeRecord;
-use crate::{Resolved, StateMachine};
+use crate::{Published, Resolved, StateMachine};
 
-/// The size of the first segment, in blocks. Each segment is twice as large as the previous one, up
-/// to the geometry's limit. So even a small ledger has segments, runs and checkpoints, and bugs in
-/// that code show up early instead of only at scale.
-const FIRST_SEGMENT_BLOCKS: u64 = 64;
 /// The memory budget for caching the newest index runs, in bytes per account in the ledger. The
 /// cache is worthwhile because retries, duplicates and look-ups usually concern recent IDs, and a
 /// duplicate that misses the cache costs a disk read on every replica. The budget fits within the
@@ -80,7 +77,28 @@ struct Results {
     segment_start: Position,
 }
 
-impl StateMachine {
+/// The handle that applies the log to a state machine.
+pub struct Writer {
+    shared: Arc<Shared>,
+    /// Repeats a batch's search if that has become invalid.
+    reader: StateMachine,
+    published: Mutex<Arc<Published>>,
+}
+
+impl Writer {
+    pub(super) fn new(reader: StateMachine) -> Self {
+        Self {
+            shared: reader.shared.clone(),
+            published: Mutex::new(reader.published.clone()),
+            reader,
+        }
+    }
+
+    /// Returns the summary of the ledger after the last batch applied.
+    pub fn published(&self) -> Arc<Published> {
+        self.published.lock().clone()
+    }
+
     /// Applies the next committed batch, and returns a result for each of its requests. Calls must
     /// not overlap.
     ///
@@ -91,8 +109,9 @@ impl StateMachine {
             None,
             "an entry of an unknown kind cannot be applied"
         );
-        let (catalog, search_result) =
-            self.with_catalog(|catalog| Ok((catalog.clone(), self.refresh(catalog, batch)?)))?;
+        let (catalog, search_result) = self
+            .reader
+            .with_catalog(|catalog| Ok((catalog.clone(), self.refresh(catalog, batch)?)))?;
         Ok(self.execute(&catalog, &batch.decoded, search_result, None))
     }
 
@@ -101,7 +120,7 @@ impl StateMachine {
     /// snapshot, or end a segment. It also declines any operation other than a transfer, because
     /// opening an account can fault in a huge page, which takes milliseconds.
     pub fn try_apply(&self, batch: &Resolved) -> Option<Vec<RequestResult>> {
-        let catalog = self.catalog();
+        let catalog = self.reader.catalog();
         let is_quick = batch.unknown_entry().is_none()
             && self.is_current(&catalog, &batch.search_result)
             && !self.ends_segment(catalog.open(), batch.batch().head())
@@ -117,7 +136,10 @@ impl StateMachine {
         // is safe because only applying takes the write lock, and batches are applied one at a
         // time.
         let search_result = self.refresh(&catalog, batch).ok()?;
-        let locks = (self.0.state.try_write()?, self.0.clients.try_write()?);
+        let locks = (
+            self.shared.state.try_write()?,
+            self.shared.clients.try_write()?,
+        );
         Some(self.execute(&catalog, &batch.decoded, search_result, Some(locks)))
     }
 
@@ -140,7 +162,11 @@ impl StateMachine {
         );
         let late = match &locks {
             Some((state, _)) => LateClaims::take(&state.ledger, decoded, &mut search_result),
-            None => LateClaims::take(&self.0.state.read().ledger, decoded, &mut search_result),
+            None => LateClaims::take(
+                &self.shared.state.read().ledger,
+                decoded,
+                &mut search_result,
+            ),
         };
         open.claim(&search_result.claims, |lost| {
             search_result.taken[decoded.offset(lost)] = true
@@ -149,9 +175,9 @@ impl StateMachine {
         // Readers get the applied position under the state lock. So the batch's index keys,
         // outcomes and annotations must all be stored before this lock is released.
         let (state, clients) = locks.unzip();
-        let mut state = state.unwrap_or_else(|| self.0.state.write());
+        let mut state = state.unwrap_or_else(|| self.shared.state.write());
         let mut results = self.run(&mut state, catalog, decoded, &mut search_result, late);
-        let clients = clients.unwrap_or_else(|| self.0.clients.write());
+        let clients = clients.unwrap_or_else(|| self.shared.clients.write());
         Self::note_requests(clients, decoded, &search_result, &mut results);
         open.claim(&results.keys, |_| {});
         open.keep(&results.kept);
@@ -161,7 +187,7 @@ impl StateMachine {
         if state.level >= Level::RECEIPTS
             && let Some(key) = state.ledger.key()
         {
-            let tree = &mut self.0.maintenance.lock().tree;
+            let tree = &mut self.shared.maintenance.lock().tree;
             tree.push(
                 parent,
                 &decoded.batch,
@@ -171,11 +197,13 @@ impl StateMachine {
                 state.level,
             );
         }
-        self.0.change_trackers.note_changes(&decoded.operations);
+        self.shared
+            .change_trackers
+            .note_changes(&decoded.operations);
         state.position = head.position;
         let horizon = state.ledger.window().horizon.epochs;
         if horizon != catalog.horizon_epochs {
-            self.0.maintenance.lock().move_horizon(horizon);
+            self.shared.maintenance.lock().move_horizon(horizon);
         }
         let ends_segment = self.ends_segment(open, head);
         if ends_segment {
@@ -184,20 +212,19 @@ impl StateMachine {
             // computed before or after the flush.
             self.flush_clients_if_due(open.number + 1, horizon);
         }
-        if ends_segment || horizon != catalog.horizon_epochs {
-            let window_use = WindowUse::of(&state.ledger, head.position);
-            self.0.published.lock().window_use = Arc::new(window_use);
-        }
-        let stats = Stats::at(&state.ledger, state.archive, state.level);
-        let mut published = self.0.published.lock();
-        published.limits.clone_from(state.ledger.limits());
-        published.denials.clone_from(state.ledger.denials());
-        drop(published);
-        let account_tables = account_table::count(&state.ledger, self.0.store.geometry());
+        let window_use = if ends_segment || horizon != catalog.horizon_epochs {
+            Arc::new(WindowUse::of(&state.ledger, head.position))
+        } else {
+            self.published.lock().window_use.clone()
+        };
+        *self.published.lock() = Arc::new(Published::of(&state, window_use));
+        let account_tables = account_table::count(&state.ledger, self.shared.store.geometry());
         drop(state);
 
-        *self.0.stats.lock() = stats;
-        self.0.maintenance.lock().account_tables_full = account_tables;
+        self.shared
+            .maintenance
+            .lock()
+            .note_full_account_tables(account_tables);
         if ends_segment {
             self.end_segment(open.number + 1, head, account_tables);
         }
@@ -206,13 +233,7 @@ impl StateMachine {
 
     /// Whether the open segment is full once it reaches `head`.
     fn ends_segment(&self, open: &OpenSegment, head: Head) -> bool {
-        head.blocks - open.start.blocks >= self.segment_blocks(open)
-    }
-
-    /// How many blocks fill the open segment.
-    pub(super) fn segment_blocks(&self, open: &OpenSegment) -> u64 {
-        let limit = u64::from(self.0.store.geometry().segment_blocks);
-        limit.min(FIRST_SEGMENT_BLOCKS << open.number.min(32))
+        head.blocks - open.start.blocks >= self.shared.segment_blocks(open)
     }
 
     /// Whether the search that was made when the batch was resolved is still valid, and covers
@@ -220,7 +241,7 @@ impl StateMachine {
     /// search becomes invalid when the start of the ID window moves, when the client table is
     /// flushed, or when a state transfer replaces the state machine.
     fn is_current(&self, catalog: &Catalog, search_result: &IdSearchResult) -> bool {
-        search_result.state_machine.as_ptr() == Arc::as_ptr(&self.0)
+        search_result.state_machine.as_ptr() == Arc::as_ptr(&self.shared)
             && search_result.segments >= catalog.written()
             && search_result.horizon == catalog.horizon_epochs
             && search_result.clients_flushed_through == catalog.clients.flushed_through()
@@ -241,7 +262,7 @@ impl StateMachine {
         let mut search_result = if usable {
             search_result.clone()
         } else {
-            self.search(catalog, decoded)?
+            self.reader.search(catalog, decoded)?
         };
         let unsearched =
             &catalog.open_segments[(search_result.segments - catalog.written()) as usize..];
@@ -255,12 +276,12 @@ impl StateMachine {
         let known = search_result.repeated.clone();
         // The search has already read the client tables on disk, so only the in-memory client table
         // and the newest segments are left to check.
-        let unsure = Self::mark_used(
-            self.0.clients.read(),
+        let unsure = StateMachine::mark_used(
+            self.shared.clients.read(),
             &decoded.groups,
             &mut search_result.repeated,
         );
-        Self::mark_spilled(&unsure, &mut search_result.repeated, |keys| {
+        StateMachine::mark_spilled(&unsure, &mut search_result.repeated, |keys| {
             look_up(unsearched, keys)
         })?;
         if search_result.repeated != known {
@@ -295,7 +316,7 @@ impl StateMachine {
             level,
             ..
         } = state;
-        let gap = u64::from(self.0.store.geometry().skip_key_gap);
+        let gap = u64::from(self.shared.store.geometry().skip_key_gap);
         let mut results = Results {
             request_results: Vec::with_capacity(decoded.groups.len()),
             records: vec![OutcomeRecord::PLACEHOLDER; decoded.entries()],
@@ -345,7 +366,6 @@ impl StateMachine {
                         *is_refused |= !Arc::make_mut(stores).apply(control);
                     }
                 }
-                self.0.published.lock().stores = stores.clone();
             }
             // The request that a restore logs has no seed and a public client ID, so the ledger's
             // secret key must not be derived from that request.
@@ -406,14 +426,14 @@ impl StateMachine {
     /// too many clients are in memory. The flushed rows are queued to be written to the client
     /// tables on disk.
     fn flush_clients_if_due(&self, segments: u32, horizon: u32) {
-        let epoch_segments = self.0.store.geometry().epoch_segments();
+        let epoch_segments = self.shared.store.geometry().epoch_segments();
         // Hold the lock until the flushed rows are in the catalog. Otherwise a reader could find a
         // client neither in memory nor in the catalog.
-        let mut clients = self.0.clients.write();
+        let mut clients = self.shared.clients.write();
         if segments.is_multiple_of(epoch_segments) || clients.is_crowded() {
             let epoch = (segments - 1) / epoch_segments;
             let flush = Flush::new(segments, epoch, clients.flush(epoch, horizon));
-            self.0.maintenance.lock().add_client_flush(flush);
+            self.shared.maintenance.lock().add_client_flush(flush);
         }
     }
 
@@ -421,12 +441,12 @@ impl StateMachine {
     /// [`admit_checkpoint`](super::maintenance::Maintenance::admit_checkpoint) does not skip it. A
     /// checkpoint is always due at the end of an epoch.
     fn end_segment(&self, segments: u32, head: Head, account_tables: u32) {
-        let mut state = self.0.state.write();
-        let now = CheckpointMark::new(head, &state.ledger, &self.0.clients.read());
-        self.0
+        let mut state = self.shared.state.write();
+        let now = CheckpointMark::new(head, &state.ledger, &self.shared.clients.read());
+        self.shared
             .store
             .keep_fresh_runs(state.ledger.account_count() * FRESH_RUN_BYTES);
-        let ends_epoch = segments.is_multiple_of(self.0.store.geometry().epoch_segments());
+        let ends_epoch = segments.is_multiple_of(self.shared.store.geometry().epoch_segments());
         let due = ends_epoch || now.is_due_after(state.last_due);
         if due {
             state.last_due = now;
@@ -439,13 +459,13 @@ impl StateMachine {
 
         let scan = (due
             && self
-                .0
+                .shared
                 .maintenance
                 .lock()
                 .admit_checkpoint(head.position, ends_epoch))
-        .then(|| Scan::begin(&self.0, account_tables));
-        let next = OpenSegment::new(segments, head, cycle, self.0.seed);
-        self.0
+        .then(|| Scan::begin(&self.shared, account_tables));
+        let next = OpenSegment::new(segments, head, cycle, self.shared.seed);
+        self.shared
             .maintenance
             .lock()
             .begin_segment(next, scan, archive, stores, level);
@@ -511,7 +531,7 @@ mod tests {
     use mendlog_store::{Geometry, LedgerId, MemoryDisk, Store};
 
     use super::*;
-    use crate::seal;
+    use crate::{Handles, seal};
 
     #[test]
     fn attempts_give_up_while_a_lock_is_held_and_leave_the_transfer_id_unused() {
@@ -521,7 +541,11 @@ mod tests {
             Geometry::default(),
             0,
         );
-        let state_machine = StateMachine::open(&store, None, 1).finish().unwrap();
+        let Handles {
+            writer,
+            reader: state_machine,
+            ..
+        } = StateMachine::open(&store, None, 1).finish().unwrap();
         let transfer = Transfer {
             id: TransferId(1),
             kind: TransferKind::Immediate,
@@ -547,17 +571,17 @@ mod tests {
             &[],
         );
 
-        let applying = state_machine.0.clients.write();
+        let applying = state_machine.shared.clients.write();
         assert!(state_machine.try_resolve(batch.clone()).is_none());
         drop(applying);
         let resolved = state_machine.try_resolve(batch).unwrap();
 
-        state_machine.with_ledger(|_| assert_eq!(state_machine.try_apply(&resolved), None));
-        let resolving = state_machine.0.clients.read();
-        assert_eq!(state_machine.try_apply(&resolved), None);
+        state_machine.with_ledger(|_| assert_eq!(writer.try_apply(&resolved), None));
+        let resolving = state_machine.shared.clients.read();
+        assert_eq!(writer.try_apply(&resolved), None);
         drop(resolving);
 
-        let [RequestResult::Ran(receipt)] = &state_machine.try_apply(&resolved).unwrap()[..] else {
+        let [RequestResult::Ran(receipt)] = &writer.try_apply(&resolved).unwrap()[..] else {
             panic!("it is new")
         };
         assert_ne!(receipt.outcomes[0], Outcome::DuplicateId);

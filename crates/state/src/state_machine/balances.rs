@@ -69,7 +69,7 @@ impl StateMachine {
         let mut ids = asked.to_vec();
         ids.sort_unstable();
         ids.dedup();
-        let tracker = self.0.change_trackers.add();
+        let tracker = self.shared.change_trackers.add();
         let mut states = Vec::with_capacity(ids.len());
         for ids in ids.chunks(ITEMS_PER_TURN) {
             self.with_ledger(|ledger| states.extend(ids.iter().map(|&id| state(ledger, id))));

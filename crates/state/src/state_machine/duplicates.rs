@@ -41,7 +41,7 @@ impl StateMachine {
         if keys.is_empty() {
             return 0;
         }
-        stride * index::count_reads(&self.0.store, self.catalog().live_runs(), &keys)
+        stride * index::count_reads(&self.shared.store, self.catalog().live_runs(), &keys)
     }
 
     /// Looks up a request's IDs before it is logged. Keep the result until the request is applied.
@@ -50,14 +50,17 @@ impl StateMachine {
         keys.sort_unstable();
         keys.dedup();
         let known = self.with_catalog(|catalog| {
-            let found = catalog.look_up_finished(&self.0.store, &keys)?;
+            let found = catalog.look_up_finished(&self.shared.store, &keys)?;
             let owners = keys.iter().zip(found);
             Ok(Arc::new(KnownDuplicates {
                 horizon_epochs: catalog.horizon_epochs,
                 owners: owners.filter_map(|(&key, at)| Some((key, at?))).collect(),
             }))
         })?;
-        self.0.known_duplicates.lock().push(Arc::downgrade(&known));
+        self.shared
+            .known_duplicates
+            .lock()
+            .push(Arc::downgrade(&known));
         Ok(known)
     }
 
@@ -67,19 +70,19 @@ impl StateMachine {
         catalog: &Catalog,
         keys: &[Key],
     ) -> Result<Vec<Option<Position>>, Damage> {
-        let mut lists = self.0.known_duplicates.lock();
+        let mut lists = self.shared.known_duplicates.lock();
         lists.retain(|list| list.strong_count() > 0);
         let mut known: Vec<_> = lists.iter().filter_map(Weak::upgrade).collect();
         drop(lists);
         known.retain(|list| list.horizon_epochs == catalog.horizon_epochs);
         if known.is_empty() {
-            return catalog.look_up_finished(&self.0.store, keys);
+            return catalog.look_up_finished(&self.shared.store, keys);
         }
         let owner = |&key| known.iter().find_map(|list| list.owner(key));
         let mut owners: Vec<_> = keys.iter().map(owner).collect();
         let unknown = keys.iter().zip(&owners).filter(|(_, it)| it.is_none());
         let unknown: Vec<_> = unknown.map(|(&key, _)| key).collect();
-        let found = catalog.look_up_finished(&self.0.store, &unknown)?;
+        let found = catalog.look_up_finished(&self.shared.store, &unknown)?;
         for (owner, found) in owners.iter_mut().filter(|it| it.is_none()).zip(found) {
             *owner = found;
         }

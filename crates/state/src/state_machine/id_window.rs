@@ -38,22 +38,16 @@ impl WindowUse {
 }
 
 impl StateMachine {
-    /// Returns how full the ID window was when the last segment ended, or when the window last
-    /// moved if that was later. It does not block.
-    pub fn window_use(&self) -> Arc<WindowUse> {
-        self.0.published.lock().window_use.clone()
-    }
-
     /// Returns each sender's count of undated IDs, if it has any. It does not block: while a batch
     /// is being applied, it repeats its previous answer.
     pub fn undated_ids(&self) -> Arc<[UndatedIds]> {
-        let (position, last) = self.0.published.lock().undated_ids.clone();
-        let state = self.0.state.try_read();
+        let (position, last) = self.shared.counts.lock().undated_ids.clone();
+        let state = self.shared.state.try_read();
         let Some(state) = state.filter(|state| state.position != position) else {
             return last;
         };
         let counts: Arc<[UndatedIds]> = state.ledger.undated_ids().collect();
-        self.0.published.lock().undated_ids = (state.position, counts.clone());
+        self.shared.counts.lock().undated_ids = (state.position, counts.clone());
         counts
     }
 
@@ -69,7 +63,7 @@ impl StateMachine {
     /// of the ID window, or `None` if the start may not advance yet. This does no I/O.
     pub fn next_horizon(&self, position: Position, time: Timestamp) -> Option<Horizon> {
         let stats = self.stats();
-        let geometry = self.0.store.geometry();
+        let geometry = self.shared.store.geometry();
         let candidates = stats.window.horizon.epochs + 1..=forgettable(stats.archive, geometry);
         if candidates.is_empty() {
             return None;

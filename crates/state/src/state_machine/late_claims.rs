@@ -11,7 +11,8 @@ use std::collections::{BTreeSet, VecDeque};
 use mendlog_base::Position;
 use mendlog_ledger::{Caller, Ledger, Operation};
 
-use super::resolve::{Decoded, Group, IdSearchResult};
+use super::decode::{Decoded, Group};
+use super::resolve::IdSearchResult;
 use crate::index::Key;
 use crate::open_segment::OpenSegment;
 

@@ -7,26 +7,16 @@
 use std::sync::Arc;
 
 use mendlog_base::Position;
-use mendlog_ledger::{
-    BankId, Caller, Denials, Ledger, Limit, Limits, RequestId, Seen, StoreSet, UndatedIds,
-};
+use mendlog_ledger::{BankId, Caller, Ledger, Limit, RequestId, Seen, UndatedIds};
 
-use crate::{BankLimits, LimitValue, StateMachine, WindowUse};
+use crate::{BankLimits, LimitValue, StateMachine};
 
 /// Each bank that has holds open, in order, and how many it has.
 pub type HoldCounts = Arc<[(BankId, u64)]>;
 
-/// Copies of parts of the ledger, for callers that cannot wait for its lock.
+/// Counts for each bank, which take too long to compute after every batch.
 #[derive(Default)]
-pub(crate) struct Published {
-    /// The limits as of the last batch applied.
-    pub limits: Arc<Limits>,
-    /// The denials as of the last batch applied.
-    pub denials: Arc<Denials>,
-    /// The archive's stores as of the last batch applied.
-    pub stores: Arc<StoreSet>,
-    /// See [`StateMachine::window_use`].
-    pub window_use: Arc<WindowUse>,
+pub(crate) struct BankCounts {
     /// The hold counts that [`StateMachine::hold_counts`] last computed, and the log position at
     /// which it computed them.
     pub hold_counts: (Position, HoldCounts),
@@ -35,27 +25,12 @@ pub(crate) struct Published {
 }
 
 impl StateMachine {
-    /// Returns the archive's stores as of the last batch applied. It does not block.
-    pub fn stores(&self) -> Arc<StoreSet> {
-        self.0.published.lock().stores.clone()
-    }
-
-    /// Returns the denials as of the last batch applied. It does not block.
-    pub fn denials(&self) -> Arc<Denials> {
-        self.0.published.lock().denials.clone()
-    }
-
-    /// Returns the limits as of the last batch applied. It does not block.
-    pub fn limits(&self) -> Arc<Limits> {
-        self.0.published.lock().limits.clone()
-    }
-
     /// Returns how many holds each bank has open. It does not block: while a batch is being
     /// applied, it repeats its previous answer.
     pub fn hold_counts(&self) -> HoldCounts {
-        let (position, last) = self.0.published.lock().hold_counts.clone();
+        let (position, last) = self.shared.counts.lock().hold_counts.clone();
         let Some(state) = self
-            .0
+            .shared
             .state
             .try_read()
             .filter(|state| state.position != position)
@@ -67,7 +42,7 @@ impl StateMachine {
             .hold_counts_by_bank()
             .map(|(bank, n)| (bank, n as u64))
             .collect();
-        self.0.published.lock().hold_counts = (state.position, counts.clone());
+        self.shared.counts.lock().hold_counts = (state.position, counts.clone());
         counts
     }
 
@@ -75,7 +50,7 @@ impl StateMachine {
     /// it may wrongly return false if the client table is locked, or if the client is no longer in
     /// memory.
     pub fn knows_client(&self, id: RequestId) -> bool {
-        self.0
+        self.shared
             .clients
             .try_read()
             .is_some_and(|clients| clients.contains(id.caller, id.client))
@@ -84,7 +59,7 @@ impl StateMachine {
     /// Returns true if it is certain that no request with this ID has been applied. It does not
     /// block. If it returns false, only [`StateMachine::look_up_retry`] can give a definite answer.
     pub fn has_never_run(&self, id: RequestId) -> bool {
-        self.0
+        self.shared
             .clients
             .try_read()
             .is_some_and(|clients| clients.check(id) == Seen::New)

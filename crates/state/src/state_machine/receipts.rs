@@ -25,18 +25,18 @@ impl StateMachine {
 
     /// Asks for a tree head that covers all that has been applied. A maintenance task computes it.
     pub fn request_tree_head(&self) {
-        self.0.maintenance.lock().tree.request_head();
+        self.shared.maintenance.lock().tree.request_head();
     }
 
     /// Takes the tree heads that are waiting to be signed, oldest first. This does not block.
     pub fn take_tree_heads(&self) -> Vec<TreeHead> {
-        self.0.maintenance.lock().tree.take_heads()
+        self.shared.maintenance.lock().tree.take_heads()
     }
 
     /// Makes a signed head available to queries, in place of any with the same position. The head
     /// must have come from this state machine's [`take_tree_heads`](Self::take_tree_heads).
     pub fn add_signed_head(&self, signed: SignedHead) {
-        let heads = &mut *self.0.signed_heads.lock();
+        let heads = &mut *self.shared.signed_heads.lock();
         heads.insert(signed.head.position, Arc::new(signed));
         if heads.len() > SIGNED_HEADS {
             heads.pop_first();
@@ -45,7 +45,7 @@ impl StateMachine {
 
     /// The last position that a signed head covers, or 0. This does not block.
     pub fn signed_position(&self) -> Position {
-        let heads = self.0.signed_heads.lock();
+        let heads = self.shared.signed_heads.lock();
         heads.keys().next_back().copied().unwrap_or_default()
     }
 
@@ -131,7 +131,7 @@ impl StateMachine {
     }
 
     fn why_no_tree(&self) -> NoProof {
-        if self.stats().level < Level::RECEIPTS {
+        if self.shared.state.read().level < Level::RECEIPTS {
             NoProof::LevelTooLow
         } else {
             NoProof::NoTree
@@ -139,12 +139,12 @@ impl StateMachine {
     }
 
     fn tree_start(&self) -> Option<TreeStart> {
-        self.0.maintenance.lock().tree.start()
+        self.shared.maintenance.lock().tree.start()
     }
 
     /// Of the signed heads that cover `position`, returns the newest with the most signatures.
     fn signed_head_covering(&self, position: Position) -> Option<Arc<SignedHead>> {
-        let heads = self.0.signed_heads.lock();
+        let heads = self.shared.signed_heads.lock();
         let covering = heads.range(position..).map(|(_, signed)| signed);
         covering.max_by_key(|signed| signed.signatures).cloned()
     }

@@ -3,7 +3,7 @@
 //!
 //! A sender's transfer ID is used up by the first entry that carries it, whether that entry was
 //! accepted or refused. So searching the finished segments for duplicates does not depend on any
-//! balance, and many batches can be resolved in parallel. [`apply`](StateMachine::apply), which
+//! balance, and many batches can be resolved in parallel. [`apply`](crate::Writer::apply), which
 //! takes one batch at a time, only has to search the segments that were not yet finished when the
 //! batch was resolved.
 //!
@@ -11,20 +11,19 @@
 //! If either has changed by the time the batch is applied, `apply` repeats the search.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::{Arc, Weak};
 
-use mendlog_base::{Level, Position};
-use mendlog_ledger::{Caller, Clients, KeySeed, Operation, RequestId, Seen, Transfer, TransferId};
+use mendlog_base::Position;
+use mendlog_ledger::{Caller, Clients, Operation, RequestId, Seen, TransferId};
 use mendlog_store::{Batch, Damage};
 use parking_lot::RwLockReadGuard;
 
 use super::Shared;
+use super::decode::{Decoded, Group};
 use crate::StateMachine;
 use crate::catalog::Catalog;
 use crate::client_table::ClientHistory;
 use crate::index::Key;
-use crate::payload::{Label, payloads};
 
 /// A decoded batch whose IDs have already been looked up on disk.
 pub struct Resolved {
@@ -44,27 +43,6 @@ impl Resolved {
     pub fn unknown_entry(&self) -> Option<Position> {
         self.decoded.unknown_entry
     }
-}
-
-/// A batch, decoded into requests and operations.
-pub(crate) struct Decoded {
-    pub batch: Batch,
-    /// The batch's requests and expiries, in order. A malformed entry is in no group, and becomes a
-    /// placeholder.
-    pub groups: Vec<Group>,
-    pub operations: Vec<Operation>,
-    pub unknown_entry: Option<Position>,
-    /// The first seed for the ledger's secret key that is logged in the batch, if any.
-    pub key_seed: Option<KeySeed>,
-}
-
-/// A group of operations that are applied together: one client request, or one entry that the
-/// primary logged on its own initiative, such as an expiry.
-pub(crate) struct Group {
-    pub request: Option<RequestId>,
-    pub first: Position,
-    /// The indexes of the group's operations in [`Decoded::operations`].
-    pub operations: Range<usize>,
 }
 
 /// A request that the in-memory client table cannot classify as new or repeated, so that the disk
@@ -118,14 +96,14 @@ impl StateMachine {
         let catalog = self.catalog();
         let look_up = |keys: &[Key]| {
             catalog
-                .look_up_finished_cached(&self.0.store, keys)
+                .look_up_finished_cached(&self.shared.store, keys)
                 .ok_or(())
         };
         let search_result = self
             .search_with(
                 &catalog,
                 &decoded,
-                self.0.clients.try_read()?,
+                self.shared.clients.try_read()?,
                 look_up,
                 |_| Err(()),
             )
@@ -143,8 +121,14 @@ impl StateMachine {
         decoded: &Decoded,
     ) -> Result<IdSearchResult, Damage> {
         let look_up = |keys: &[Key]| self.look_up_unknown(catalog, keys);
-        let history = |id| catalog.clients.history(&self.0.store, id);
-        self.search_with(catalog, decoded, self.0.clients.read(), look_up, history)
+        let history = |id| catalog.clients.history(&self.shared.store, id);
+        self.search_with(
+            catalog,
+            decoded,
+            self.shared.clients.read(),
+            look_up,
+            history,
+        )
     }
 
     /// Searches for the batch's request IDs and transfer IDs. `look_up` searches the ID index, and
@@ -193,7 +177,7 @@ impl StateMachine {
             );
         }
         let taken = vec![false; decoded.entries()];
-        let state_machine = Arc::downgrade(&self.0);
+        let state_machine = Arc::downgrade(&self.shared);
         let segments = catalog.open().number;
         let mut search_result = IdSearchResult {
             state_machine,
@@ -282,113 +266,5 @@ pub(crate) fn claim_of(sender: Caller, operation: &Operation) -> Option<Key> {
             Some(Key::transfer(sender, transfer.id))
         }
         _ => None,
-    }
-}
-
-impl Decoded {
-    fn new(batch: Batch) -> Self {
-        let entries = (batch.head().position - batch.stamp().first + 1) as usize;
-        let mut groups = Vec::<Group>::new();
-        let mut operations = Vec::with_capacity(entries);
-        // `group` is the request being decoded, if all its entries so far are valid. `expected` is
-        // the label that the next entry must have.
-        let mut group = None::<Group>;
-        let mut expected = None::<Label>;
-        let mut unknown_entry = None;
-        let mut key_seed = None;
-        for payload in batch.blocks().iter().flat_map(payloads) {
-            if let Some(&seed) = payload.key_seed {
-                key_seed.get_or_insert(KeySeed(seed));
-            }
-            let label = payload.label;
-            if label.is_none_or(|label| label.index == 0) {
-                let request = label.map(|label| label.request);
-                let start = operations.len();
-                group = Some(Group {
-                    request,
-                    first: payload.position,
-                    operations: start..start,
-                });
-            } else if label != expected {
-                group = None;
-            }
-            expected = label.and_then(Label::next);
-            // An entry that raises the ledger to a level that this build does not implement can be
-            // decoded, but must be treated as an entry of an unknown kind.
-            let operation = Operation::decode(payload.operation)
-                .filter(|it| it.raises_level().is_none_or(|level| level <= Level::NEWEST));
-            match (&mut group, operation) {
-                (Some(group), Some(operation))
-                    if is_cluster_written(&operation) == label.is_none() =>
-                {
-                    operations.push(operation);
-                    group.operations.end += 1;
-                }
-                _ => {
-                    group = None;
-                    unknown_entry =
-                        unknown_entry.or(payload.is_of_unknown_kind().then_some(payload.position));
-                }
-            }
-            if expected.is_none() {
-                groups.extend(group.take());
-            }
-        }
-        Self {
-            batch,
-            groups,
-            operations,
-            unknown_entry,
-            key_seed,
-        }
-    }
-
-    /// Marks each group that has the same request ID as an earlier one in this batch.
-    fn mark_inner_repeats(&self, repeated: &mut [bool]) {
-        let named = self
-            .groups
-            .iter()
-            .enumerate()
-            .filter_map(|(nth, group)| Some((group.request?, nth)));
-        let mut names: Vec<_> = named.collect();
-        names.sort_unstable_by_key(|&(id, nth)| (id.number, id, nth));
-        names
-            .array_windows()
-            .for_each(|[(before, _), (id, nth)]| repeated[*nth] |= id == before);
-    }
-
-    /// The position, sender and ID of each transfer in the batch's requests, in order. Expiries are
-    /// left out, since they belong to no request.
-    pub fn transfer_ids(&self) -> impl Iterator<Item = (Position, Caller, TransferId)> {
-        self.groups.iter().flat_map(|group| {
-            let operations = self.operations[group.operations.clone()].iter().zip(0..);
-            operations.filter_map(|(operation, nth)| {
-                Some((
-                    group.first + nth,
-                    group.request?.caller,
-                    operation.as_transfer()?.id,
-                ))
-            })
-        })
-    }
-
-    /// Returns the number of entries in the batch.
-    pub fn entries(&self) -> usize {
-        self.offset(self.batch.head().position) + 1
-    }
-
-    /// How many of the batch's entries come before `position`.
-    pub fn offset(&self, position: Position) -> usize {
-        (position - self.batch.stamp().first) as usize
-    }
-}
-
-/// Whether an operation is logged outside any request: an expiry, or one of the cluster's own
-/// controls.
-fn is_cluster_written(operation: &Operation) -> bool {
-    match operation {
-        Operation::Transfer(Transfer { id, .. }) => *id == TransferId::NIL,
-        Operation::Control(control) => control.is_cluster_written(),
-        Operation::Account(_) => false,
     }
 }

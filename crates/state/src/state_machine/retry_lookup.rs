@@ -39,7 +39,7 @@ impl StateMachine {
     pub fn look_up_retry(&self, request: &Request) -> Result<RetryLookup, Damage> {
         // Check the client table before reading the applied position. Any request that the table
         // reports as used is then at or below that position, so the search will cover it.
-        let seen = self.0.clients.read().check(request.id());
+        let seen = self.shared.clients.read().check(request.id());
         if seen == Seen::New {
             return Ok(RetryLookup::NeverRan);
         }
@@ -157,7 +157,8 @@ mod tests {
             Geometry::default(),
             0,
         );
-        let state_machine = StateMachine::open(&store, None, 1).finish().unwrap();
+        let handles = StateMachine::open(&store, None, 1).finish().unwrap();
+        let state_machine = handles.reader;
         let account = Account {
             id: AccountId(1),
             bank: BankId(1),
@@ -187,19 +188,20 @@ mod tests {
                     .collect::<Vec<_>>(),
             )
             .unwrap();
-        state_machine
+        handles
+            .writer
             .apply(&state_machine.resolve(batch).unwrap())
             .unwrap();
         let applied = state_machine.position();
 
         // Recreate the state in the middle of `apply`: the position has not advanced yet, and the
         // look-up must wait for the client table's lock.
-        let clients = state_machine.0.clients.write();
-        state_machine.0.state.write().position = Position(0);
+        let clients = state_machine.shared.clients.write();
+        state_machine.shared.state.write().position = Position(0);
         let found = std::thread::scope(|scope| {
             let look_up = scope.spawn(|| state_machine.look_up_retry(&request));
             std::thread::sleep(Duration::from_millis(200));
-            state_machine.0.state.write().position = applied;
+            state_machine.shared.state.write().position = applied;
             drop(clients);
             look_up.join().unwrap()
         });

@@ -191,7 +191,10 @@ impl StateMachine {
         };
         let Query::TransfersDuring { sender, ids, times } = query else {
             step.memo = Some(progress.memo.clone().unwrap_or_default());
-            let remembering = Self(self.0.clone(), self.1.clone(), step.memo.clone());
+            let remembering = Self {
+                memo: step.memo.clone(),
+                ..self.clone()
+            };
             return (step, remembering.query(caller, query).map(Some));
         };
         let search = Search {

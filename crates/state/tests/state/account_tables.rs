@@ -48,9 +48,8 @@ fn a_manifest_waits_for_its_own_account_tables_and_lists_no_later_one() {
     });
     rig.commit(&[request(1, 1, (1..=4).map(account))]);
     rig.commit(&[request(1, 2, (5..=9).map(account))]);
-    rig.maintenance.extend(std::iter::from_fn(|| {
-        rig.state_machine.next_maintenance_task()
-    }));
+    rig.maintenance
+        .extend(std::iter::from_fn(|| rig.maintainer.next_task()));
     let nth = rig
         .maintenance
         .iter()

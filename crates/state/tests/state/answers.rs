@@ -128,7 +128,9 @@ fn a_late_retry_that_reaches_the_log_is_not_looked_up_transfer_by_transfer() {
         rig.commit(&large);
         rig.finish_maintenance();
         let retry = rig.seal(&large);
-        assert!(rig.reads_during(|| rig.replay(&retry).unwrap()) < 5);
+        let before = rig.disk.blocks_read();
+        rig.replay(&retry).unwrap();
+        assert!(rig.disk.blocks_read() - before < 5);
     }
 }
 
@@ -339,6 +341,7 @@ fn thousands_of_accounts_are_read_at_one_position_while_batches_are_applied() {
     });
     let batches = sealed.collect::<Vec<_>>();
     let state_machine = rig.state_machine.clone();
+    let writer = &rig.writer;
     let query = Query::Accounts((1..=ACCOUNTS).map(AccountId).collect());
     std::thread::scope(|scope| {
         let applier = scope.spawn(|| {
@@ -348,7 +351,7 @@ fn thousands_of_accounts_are_read_at_one_position_while_batches_are_applied() {
                 .collect();
             resolved
                 .iter()
-                .for_each(|batch| drop(state_machine.apply(batch).unwrap()));
+                .for_each(|batch| drop(writer.apply(batch).unwrap()));
         });
         while !applier.is_finished() {
             let answer = state_machine.query(Caller::Operator, &query).unwrap();

@@ -56,8 +56,7 @@ fn a_replay_skips_one_checkpoint_and_no_more() {
     let mut rig = Rig::after(&mut Traffic::new(4), 30);
     let mut all = std::mem::take(&mut rig.checkpoints);
     let batches = rig.reopen(None, 1).unwrap();
-    rig.state_machine
-        .skip_checkpoint_before(rig.head().position);
+    rig.maintainer.skip_checkpoint_before(rig.head().position);
     for batch in batches {
         rig.replay(&batch).unwrap();
         rig.finish_maintenance();
@@ -172,9 +171,8 @@ fn the_backlog_counts_unwritten_segments_and_clears_without_more_batches() {
         rig.state_machine.backlog()
     });
     assert_eq!(backlogs, [0, 1, 2, 3]);
-    rig.maintenance.extend(std::iter::from_fn(|| {
-        rig.state_machine.next_maintenance_task()
-    }));
+    rig.maintenance
+        .extend(std::iter::from_fn(|| rig.maintainer.next_task()));
     // The first four maintenance tasks write the first two segments, with two tasks for each
     // segment. They may finish in any order, so run them in reverse.
     let kinds: Vec<_> = rig.maintenance.iter().map(|it| it.kind).collect();

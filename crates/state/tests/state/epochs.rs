@@ -18,8 +18,7 @@ fn a_replica_that_lags_skips_other_checkpoints_but_no_base_checkpoint() {
     assert!(epochs.len() > 4);
 
     for batch in rig.reopen(None, 2).unwrap() {
-        rig.state_machine
-            .skip_checkpoint_before(rig.head().position);
+        rig.maintainer.skip_checkpoint_before(rig.head().position);
         rig.replay(&batch).unwrap();
     }
     rig.finish_maintenance();

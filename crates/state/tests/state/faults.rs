@@ -208,7 +208,7 @@ fn a_committed_entry_that_makes_no_sense_only_holds_its_place() {
             };
             garbled[(position - batch.stamp().first) as usize].clear();
         };
-        let request_results = rig.state_machine.apply(&resolved).unwrap();
+        let request_results = rig.writer.apply(&resolved).unwrap();
         rig.append(resolved.batch().clone(), request_results);
         rig.finish_maintenance();
     }

@@ -97,9 +97,9 @@ fn banks_that_catch_up_together_share_their_reads_of_a_log_that_is_larger_than_t
     let store = Store::new(disk, LedgerId(7), Geometry::default(), CACHE_BLOCKS);
     let checkpoint = rig.checkpoints.values().last().copied();
     let manifest = checkpoint.map(|checkpoint| Manifest::read(&store, checkpoint).unwrap());
-    rig.state_machine = StateMachine::open(&store, manifest, 1).finish().unwrap();
-    let unapplied = rig
-        .log
+    rig.adopt(StateMachine::open(&store, manifest, 1).finish().unwrap());
+    let log = rig.log.clone();
+    let unapplied = log
         .iter()
         .filter(|(batch, _)| checkpoint.is_none_or(|it| batch.start() >= it.head.blocks));
     unapplied.for_each(|(batch, _)| rig.replay(batch).unwrap());

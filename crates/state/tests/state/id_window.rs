@@ -277,7 +277,7 @@ fn a_batch_that_was_resolved_before_the_horizon_moved_is_judged_by_the_new_one()
     let early = archived.rig.state_machine.resolve(batch).unwrap();
 
     archived.rig.replay(&moving).unwrap();
-    let results = archived.rig.state_machine.apply(&early).unwrap();
+    let results = archived.rig.writer.apply(&early).unwrap();
     let [RequestResult::Repeated, RequestResult::Ran(reuse)] = &results[..] else {
         panic!("{results:?}");
     };
@@ -304,9 +304,9 @@ fn a_batch_that_was_resolved_before_its_client_left_memory_does_not_make_it_a_st
     let early = archived.rig.state_machine.resolve(second).unwrap();
     for batch in before {
         let resolved = archived.rig.state_machine.resolve(batch).unwrap();
-        archived.rig.state_machine.apply(&resolved).unwrap();
+        archived.rig.writer.apply(&resolved).unwrap();
     }
-    archived.rig.state_machine.apply(&early).unwrap();
+    archived.rig.writer.apply(&early).unwrap();
 
     assert_eq!(archived.send(&first), None);
 }

@@ -9,10 +9,10 @@ use crate::traffic::Traffic;
 
 /// Applies a batch with `try_apply` if possible, and otherwise with `apply`. Returns whether
 /// `try_apply` succeeded.
-fn apply_either_way(rig: &Rig, resolved: &Resolved) -> bool {
+fn apply_either_way(rig: &mut Rig, resolved: &Resolved) -> bool {
     let mut request_results = None;
     assert_eq!(
-        rig.reads_during(|| request_results = rig.state_machine.try_apply(resolved)),
+        rig.reads_during(|| request_results = rig.writer.try_apply(resolved)),
         0
     );
     let (_, expected) = rig
@@ -49,7 +49,7 @@ fn attempts_never_read_the_disk_and_either_agree_with_the_model_or_change_nothin
         if traffic.rng.bool() {
             rig.finish_maintenance();
         }
-        applied_inline += usize::from(apply_either_way(&rig, &resolved));
+        applied_inline += usize::from(apply_either_way(&mut rig, &resolved));
         rig.spot_check(&mut traffic);
     }
     assert!(
@@ -77,7 +77,7 @@ fn a_batch_that_was_resolved_before_a_segment_was_written_is_not_searched_again_
         .map(|batch| rig.state_machine.resolve(batch).unwrap())
         .collect();
     for resolved in &all {
-        apply_either_way(&rig, resolved);
+        apply_either_way(&mut rig, resolved);
         rig.finish_maintenance();
     }
 }

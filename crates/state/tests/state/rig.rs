@@ -9,8 +9,8 @@ use fastrand::Rng;
 use mendlog_base::{Hash, Head, Level, Position, View};
 use mendlog_ledger::{Caller, Request};
 use mendlog_state::{
-    Checkpoint, Found, MaintenanceTask, Manifest, Query, RequestResult, Resolved, StateMachine,
-    seal,
+    Checkpoint, Found, Handles, Maintainer, MaintenanceTask, Manifest, Query, RequestResult,
+    Resolved, StateMachine, Writer, seal,
 };
 use mendlog_store::{Batch, Damage, Disk, Fault, FileName, Geometry, LedgerId, MemoryDisk, Store};
 
@@ -33,6 +33,8 @@ pub struct Rig {
     /// The store has no cache, so that every read reaches the disk.
     pub store: Store,
     pub state_machine: StateMachine,
+    pub writer: Writer,
+    pub maintainer: Maintainer,
     pub model: Model,
     /// Every batch that was sealed, with the results that the model expects.
     pub log: Vec<(Batch, Vec<RequestResult>)>,
@@ -48,12 +50,14 @@ impl Rig {
     pub fn at_level(geometry: Geometry, level: Level) -> Self {
         let disk = Arc::new(MemoryDisk::default());
         let store = Store::new(disk.clone(), LedgerId(7).founded_at(level), geometry, 0);
-        let state_machine = StateMachine::open(&store, None, 1).finish().unwrap();
+        let handles = StateMachine::open(&store, None, 1).finish().unwrap();
         let (log, checkpoints, maintenance) = Default::default();
         Self {
             disk,
             store,
-            state_machine,
+            state_machine: handles.reader,
+            writer: handles.writer,
+            maintainer: handles.maintainer,
             model: Model::new(level),
             log,
             checkpoints,
@@ -110,17 +114,18 @@ impl Rig {
         self.log.push((batch, request_results));
     }
 
-    pub fn apply(&self, resolved: &Resolved) -> Result<(), Damage> {
+    pub fn apply(&mut self, resolved: &Resolved) -> Result<(), Damage> {
         let (_, expected) = self
             .log
             .iter()
             .rfind(|(batch, _)| batch.head() == resolved.batch().head())
             .unwrap();
-        assert_eq!(self.state_machine.apply(resolved)?, *expected);
+        assert_eq!(self.writer.apply(resolved)?, *expected);
+        self.state_machine.advance(self.writer.published());
         Ok(())
     }
 
-    pub fn replay(&self, batch: &Batch) -> Result<(), Damage> {
+    pub fn replay(&mut self, batch: &Batch) -> Result<(), Damage> {
         self.apply(&self.state_machine.resolve(batch.clone())?)
     }
 
@@ -131,9 +136,8 @@ impl Rig {
 
     /// Runs one step of a randomly chosen maintenance task. Returns false if there is none.
     pub fn step_task(&mut self, rng: &mut Rng) -> Result<bool, Fault> {
-        self.maintenance.extend(std::iter::from_fn(|| {
-            self.state_machine.next_maintenance_task()
-        }));
+        self.maintenance
+            .extend(std::iter::from_fn(|| self.maintainer.next_task()));
         let Some(nth) = rng.choice(0..self.maintenance.len()) else {
             return Ok(false);
         };
@@ -178,12 +182,19 @@ impl Rig {
         let manifest = checkpoint
             .map(|checkpoint| Manifest::read(&self.store, checkpoint))
             .transpose()?;
-        self.state_machine = StateMachine::open(&self.store, manifest, seed).finish()?;
+        self.adopt(StateMachine::open(&self.store, manifest, seed).finish()?);
         self.maintenance.clear();
         let batches = self.log.iter().map(|(batch, _)| batch.clone());
         Ok(batches
             .filter(|batch| checkpoint.is_none_or(|it| batch.start() >= it.head.blocks))
             .collect())
+    }
+
+    /// Replaces the state machine.
+    pub fn adopt(&mut self, handles: Handles) {
+        self.state_machine = handles.reader;
+        self.writer = handles.writer;
+        self.maintainer = handles.maintainer;
     }
 
     pub fn state_hash(&self) -> (Position, Hash) {

@@ -1,0 +1,139 @@
+//! The summary of the ledger that the replica's event loop reads, in place of the ledger itself.
+//!
+//! The job that applies batches returns a new summary with its results. So the event loop takes no
+//! lock to read it, and never sees the effects of a batch before it has that batch's results.
+
+use std::sync::Arc;
+
+use mendlog_base::{Level, Position, Timestamp};
+use mendlog_ledger::{Denials, Ledger, Limits, StoreSet, WindowState};
+
+use super::State;
+use crate::{ArchiveMarks, StateMachine, WindowUse};
+
+/// An immutable summary of the ledger at one position.
+pub struct Published {
+    position: Position,
+    stats: Stats,
+    limits: Arc<Limits>,
+    denials: Arc<Denials>,
+    stores: Arc<StoreSet>,
+    pub(super) window_use: Arc<WindowUse>,
+}
+
+impl Published {
+    pub(super) fn of(state: &State, window_use: Arc<WindowUse>) -> Self {
+        Self {
+            position: state.position,
+            stats: Stats::at(&state.ledger, state.archive, state.level),
+            limits: state.ledger.limits().clone(),
+            denials: state.ledger.denials().clone(),
+            stores: state.stores.clone(),
+            window_use,
+        }
+    }
+}
+
+impl StateMachine {
+    /// Gives this handle a newer summary, from [`Writer::published`](crate::Writer::published).
+    /// Earlier clones of the handle keep the summary that they have.
+    pub fn advance(&mut self, published: Arc<Published>) {
+        assert!(
+            published.position >= self.published.position,
+            "summaries arrive in log order"
+        );
+        self.published = published;
+    }
+
+    /// Returns the statistics in this handle's summary.
+    pub fn stats(&self) -> Stats {
+        self.published.stats.clone()
+    }
+
+    /// Returns the archive's stores in this handle's summary.
+    pub fn stores(&self) -> Arc<StoreSet> {
+        self.published.stores.clone()
+    }
+
+    /// Returns the denials in this handle's summary.
+    pub fn denials(&self) -> Arc<Denials> {
+        self.published.denials.clone()
+    }
+
+    /// Returns the limits in this handle's summary.
+    pub fn limits(&self) -> Arc<Limits> {
+        self.published.limits.clone()
+    }
+
+    /// Returns how full the ID window was when the last segment ended, or when the window last
+    /// moved if that was later.
+    pub fn window_use(&self) -> Arc<WindowUse> {
+        self.published.window_use.clone()
+    }
+}
+
+/// Statistics about the ledger at one position.
+#[derive(Clone, Debug, Default)]
+pub struct Stats {
+    /// The number of accounts.
+    pub accounts: u64,
+    /// The number of open holds.
+    pub open_holds: u64,
+    /// The bytes of memory used by the accounts.
+    pub account_bytes: u64,
+    /// The bytes of memory used by the open holds.
+    pub hold_bytes: u64,
+    /// The earliest deadline of any open hold.
+    pub next_deadline: Option<Timestamp>,
+    /// The log's current incarnation. Each restore from the archive begins a new incarnation, and a
+    /// log that has never been restored has incarnation 0.
+    pub incarnation: u64,
+    /// See [`Restores::last_restores`](mendlog_ledger::Restores::last_restores).
+    pub last_restores: [u64; 2],
+    /// See [`Restores::unlogged_ancestor`](mendlog_ledger::Restores::unlogged_ancestor).
+    pub unlogged_ancestor: Option<u64>,
+    /// See [`Restores::passed_over`](mendlog_ledger::Restores::passed_over).
+    pub passed_over: Vec<u64>,
+    /// The position of the last `Restored` entry.
+    pub restored_at: Option<Position>,
+    /// Whether the ledger has been restored and the operator has not yet reopened it for writes.
+    pub closed: bool,
+    /// The archive's progress, as recorded in the log.
+    pub archive: ArchiveMarks,
+    /// The ID window's minimum size and its current start.
+    pub window: WindowState,
+    /// Whether the ledger has derived its secret key. Until then, the primary logs a
+    /// [`KeySeed`](mendlog_ledger::KeySeed) with the operator's requests.
+    pub has_key: bool,
+    /// The level whose rules the next batch is applied under.
+    pub level: Level,
+    /// Whether the ledger is below level 3, and a raise to that level could stop no bank.
+    pub is_ready_for_safeguards: bool,
+}
+
+impl Stats {
+    /// Collects the statistics from the ledger.
+    fn at(ledger: &Ledger, archive: ArchiveMarks, level: Level) -> Self {
+        let accounts = ledger.account_count() as u64;
+        let open_holds = ledger.hold_count() as u64;
+        Self {
+            accounts,
+            open_holds,
+            account_bytes: ledger.account_bytes() as u64,
+            hold_bytes: ledger.hold_bytes() as u64,
+            next_deadline: ledger.next_deadline(),
+            incarnation: ledger.restores().incarnation(),
+            last_restores: ledger.restores().last_restores(),
+            unlogged_ancestor: ledger.restores().unlogged_ancestor(),
+            passed_over: ledger.restores().passed_over(),
+            restored_at: ledger.restores().restored_at(),
+            closed: ledger.restores().is_closed(),
+            archive,
+            window: ledger.window(),
+            has_key: ledger.key().is_some(),
+            is_ready_for_safeguards: level < Level::SAFEGUARDS
+                && !ledger.has_caps_or_own_accounts(),
+            level,
+        }
+    }
+}
