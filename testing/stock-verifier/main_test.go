@@ -220,7 +220,7 @@ func TestARealCluster(t *testing.T) {
 	}
 	var plan struct{ Token string }
 	must(t, json.NewDecoder(strings.NewReader(c.run(restore...))).Decode(&plan))
-	c.run(append(restore, "--confirm", plan.Token)...)
+	c.run(append(restore, "--confirm", plan.Token, "--gone", "0,1,2,3,4,5")...)
 	must(t, os.WriteFile(filepath.Join(home, "second", "replicas"), []byte("6\n"), 0o600))
 	c = startCluster(t, filepath.Join(home, "second"), 11000)
 	c.run("open")

@@ -55,7 +55,7 @@ class Cluster:
             run("certs", "--dir", self.home / "certs", *names)
         if restore is not None:
             token = json.loads(run("restore", *restore, "--json"))["token"]
-            run("restore", *restore, "--confirm", token, "--data", *self.directories())
+            run("restore", *restore, "--confirm", token, "--gone", "0,1,2,3,4,5", "--data", *self.directories())
 
         self.processes = []
         for replica, address in enumerate(self.addresses):

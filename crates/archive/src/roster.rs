@@ -14,6 +14,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::Hash;
+use mendlog_store::LedgerId;
 
 use crate::bucket::list_all;
 use crate::key::{self, Prefix};
@@ -60,6 +61,14 @@ impl Roster {
         origins.filter_map(Prefix::parse).map(|it| it.0.incarnation)
     }
 
+    /// The ledger's incarnation in each key, whatever the kind of object.
+    pub fn named(&self, ledger: LedgerId) -> impl Iterator<Item = u64> {
+        let owners = self.keys.iter().filter_map(|key| owner(key));
+        owners
+            .filter(move |it| it.ledger == ledger)
+            .map(|it| it.incarnation)
+    }
+
     /// Answers each listed roll call that has no answer yet.
     pub fn answer_calls(&self, archive: &Archive) -> Result<(), Outage> {
         let is_call = |key: &&String| {
@@ -94,11 +103,12 @@ impl Roster {
         metadata::write(archive.bucket(), &key, addresses).map(drop)
     }
 
-    /// Reads every intact record of a replica's addresses, of any incarnation.
-    pub fn addresses(&self, bucket: &dyn Bucket) -> Result<Vec<Addresses>, Outage> {
+    /// Reads every intact record of a replica's addresses, each with the incarnation that made it.
+    pub fn addresses(&self, bucket: &dyn Bucket) -> Result<Vec<(u64, Addresses)>, Outage> {
         let mut found = Vec::new();
         for key in self.keys.iter().filter(|key| key.contains(AT)) {
-            found.extend(MetadataError::allow_lost(metadata::read(bucket, key))?);
+            let addresses = MetadataError::allow_lost(metadata::read(bucket, key))?;
+            found.extend(owner(key).map(|it| it.incarnation).zip(addresses));
         }
         Ok(found)
     }
@@ -109,6 +119,12 @@ impl Roster {
         }
         metadata::write(archive.bucket(), &key, &archive.prefix().incarnation).map(drop)
     }
+}
+
+/// The incarnation whose origin's key a roster's key begins with.
+fn owner(key: &str) -> Option<Prefix> {
+    let end = key.match_indices('-').nth(1).map_or(key.len(), |it| it.0);
+    Some(Prefix::parse(&key[..end])?.0)
 }
 
 impl Archive {

@@ -19,7 +19,7 @@ use crate::read_store::Prefix;
 use crate::sources::{CheckError, KeptLog, Sources};
 
 /// How many parts of the log are read at once while following it (128 MiB).
-const WINDOW_PARTS: u64 = 32;
+pub(crate) const WINDOW_PARTS: u64 = 32;
 /// The size of the cache of table blocks (64 MiB).
 const CACHE_BLOCKS: usize = 16_384;
 /// How many segments' hashes are kept in memory (100 MiB).
@@ -55,6 +55,15 @@ pub(crate) struct Kept {
 impl Kept {
     /// Opens the sources, and follows the log back to a checkpoint or to its start.
     pub fn follow(sources: &Sources, log: &KeptLog) -> Result<Self, CheckError> {
+        Self::follow_and(sources, log, |_| {})
+    }
+
+    /// Like [`follow`](Self::follow), but calls `visit` with each block that it passes.
+    pub fn follow_and(
+        sources: &Sources,
+        log: &KeptLog,
+        mut visit: impl FnMut(&LogBlock),
+    ) -> Result<Self, CheckError> {
         let pool = Arc::new(Pool::open(sources, log)?);
         let no_disk = Arc::new(MemoryDisk::default());
         let tables = Store::new(no_disk, sources.ledger, sources.geometry, 0);
@@ -87,7 +96,10 @@ impl Kept {
             }
             kept.tail.push(expected);
             let block = expected.map(|it| copies.get(index, it)).transpose()?;
-            expected = block.flatten().map(|it| it.block().parent());
+            expected = block
+                .flatten()
+                .inspect(&mut visit)
+                .map(|it| it.block().parent());
             if expected.is_none() {
                 match kept.holes.last_mut() {
                     Some(hole) if hole.start == index + 1 => hole.start = index,
@@ -96,6 +108,11 @@ impl Kept {
             }
         }
         Ok(kept)
+    }
+
+    /// The checkpoint to which the log was followed.
+    pub fn base(&self) -> Option<&Manifest> {
+        self.base.as_ref()
     }
 
     /// The ranges of blocks through which the log could not be followed.

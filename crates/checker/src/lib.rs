@@ -13,6 +13,7 @@
 //! | `pool` | Taking a block by its hash from whichever source has it |
 //! | `kept` | The kept log's hashes, derived from its head |
 //! | `disk_losses`, `store_losses` | Comparing one source with those hashes |
+//! | `names`, `census` | The clusters and stores that the sources name, and which of them were not read |
 //! | `list` | The result, and its token |
 //! | `record` | Which losses the log records as deliberate |
 //!
@@ -20,9 +21,11 @@
 
 #![warn(missing_docs)]
 
+mod census;
 mod disk_losses;
 mod kept;
 mod list;
+mod names;
 mod pool;
 mod read_disk;
 mod read_store;
@@ -32,8 +35,10 @@ mod store_losses;
 
 use mendlog_base::View;
 
+pub use census::{Census, EarlierPlan, Facts, NamedCluster, Unknown, UsedDisk};
 use kept::Kept;
 pub use list::{Entries, Loss, LossKind, LossList, MalformedToken, Token};
+pub use names::named_incarnations;
 pub use record::Review;
 pub use sources::{CheckError, KeptLog, SourceDisk, Sources};
 

@@ -28,7 +28,7 @@ const INDEX_DIGITS: usize = 13;
 /// How many calls to one store may be in flight.
 const CONCURRENT_CALLS: usize = 128;
 /// How often a read is made before its blocks count as damaged.
-const READ_ATTEMPTS: usize = 3;
+pub(crate) const READ_ATTEMPTS: usize = 3;
 
 /// The keys of one incarnation in one store.
 pub(crate) struct Prefix {
@@ -101,7 +101,7 @@ impl Prefix {
         if outage.cause == OutageCause::Unreadable {
             return Ok(());
         }
-        Err(failure(self.archive.bucket(), outage))
+        Err(CheckError::of_store(self.archive.bucket())(outage))
     }
 
     fn read_markers(&self, directory: &str) -> Result<Vec<Marker>, CheckError> {
@@ -271,7 +271,7 @@ fn list(
     limit: usize,
 ) -> Result<Vec<String>, CheckError> {
     let keys = bucket.list(directory, after, limit);
-    let keys = keys.map_err(|it| failure(bucket, it.into_outage()))?;
+    let keys = keys.map_err(|it| CheckError::of_store(bucket)(it.into_outage()))?;
     if keys
         .iter()
         .all(|it| it.starts_with(directory) && **it > *after)
@@ -280,12 +280,7 @@ fn list(
     }
     let cause = OutageCause::Unreliable;
     let outage = Outage::new(cause, "it lists keys that were not asked for");
-    Err(failure(bucket, outage))
-}
-
-fn failure(bucket: &dyn Bucket, outage: Outage) -> CheckError {
-    let name = bucket.name().to_owned();
-    CheckError::Store { name, outage }
+    Err(CheckError::of_store(bucket)(outage))
 }
 
 /// Parses the name of an epoch marker or of a read-back statement, which also names a replica.

@@ -66,6 +66,13 @@ pub enum CheckError {
 }
 
 impl CheckError {
+    pub(crate) fn of_store(store: &dyn Bucket) -> impl Fn(Outage) -> Self {
+        |outage| Self::Store {
+            name: store.name().to_owned(),
+            outage,
+        }
+    }
+
     pub(crate) fn of_disk(name: &str) -> impl Fn(io::Error) -> Self {
         |error| Self::Disk {
             name: name.to_owned(),

@@ -261,13 +261,9 @@ pub fn explain(error: RestoreError) -> Error {
         RestoreError::UnreadStore(name) => failure
             .help("nothing was changed; give it with --archive, and check that it is mounted")
             .help(format!("only if it is gone for good, add --gone '{name}'")),
-        RestoreError::NotStopped(replicas) => {
-            let numbers: Vec<_> = replicas.iter().map(|it| it.to_string()).collect();
-            failure
-                .help("nothing was changed; if they are running behind a firewall, there would be two ledgers")
-                .help("a disk does not count while its replica's address cannot be reached, since it may be a snapshot")
-                .help(format!("stop them and give their disks, or, once you know that they will never run again, add --gone {}", numbers.join(",")))
-        }
+        RestoreError::NotStopped(..) => failure
+            .help("nothing was changed; if they are running behind a firewall, there would be two ledgers")
+            .help("a disk may be a snapshot, so it does not count if it is only salvaged, or if its replica's address cannot be reached"),
         RestoreError::BeyondEnd(_) => failure.help("give an earlier position, or the other store, or disks with --salvage"),
         RestoreError::Missing(_) => failure.help("give every store and every disk that you have, or choose an earlier point"),
         RestoreError::Overtaken(incarnation) => failure.help(format!(
@@ -280,7 +276,7 @@ pub fn explain(error: RestoreError) -> Error {
             .help("if no replica of the restored cluster has ever been started, add --never-started")
             .help("if one has, start this replica on an empty directory, and it rebuilds from its peers")
             .help("if no view then forms, stop the replicas and run `mendlog recover`"),
-        RestoreError::StalePlan(_) => failure
+        RestoreError::StalePlan(_) | RestoreError::UnlistedCluster(_) => failure
             .help("nothing was changed; the old cluster has probably run since, so stop it")
             .help("to make a new plan, leave out --confirm, and give `restore` empty directories"),
         RestoreError::UnknownEntry(_) | RestoreError::NewerLevel(_) => failure.help("run the version of mendlog that the replicas run"),

@@ -35,6 +35,11 @@ fn incarnation(cluster: &Cluster, restore: &str) -> Value {
     serde_json::from_str::<Value>(&plan).unwrap()["incarnation"].clone()
 }
 
+/// The command, with the confirmation of its plan.
+fn confirmed(cluster: &Cluster, restore: &str) -> String {
+    format!("{restore} --confirm {}", incarnation(cluster, restore))
+}
+
 #[tokio::test]
 async fn a_restore_does_not_stop_an_idle_cluster() {
     let archive = tempfile::tempdir().unwrap();
@@ -181,8 +186,9 @@ async fn a_restore_asks_the_configured_peers_of_a_release_that_records_no_addres
 async fn a_restore_that_was_cut_short_is_not_finished_unasked_or_after_more_payments() {
     let mut cluster = running(&[]).await;
     cluster.stop([0]);
-    let restore = "restore --salvage 0 --data new";
-    cluster.run(&format!("{restore} --yes")).assert_ok();
+    let restore = "restore --salvage 0 --gone 0 --data new";
+    let confirmed = confirmed(&cluster, restore);
+    cluster.run(&confirmed).assert_ok();
     // Leave only the marker, without the flag that says that the restore has finished.
     for entry in cluster.root().join("new").read_dir().unwrap() {
         let path = entry.unwrap().path();
@@ -199,7 +205,7 @@ async fn a_restore_that_was_cut_short_is_not_finished_unasked_or_after_more_paym
     cluster.start([0]).settle().await;
     pay(&cluster, 1).await;
     cluster.stop([0]);
-    let again = cluster.run(&format!("{restore} --yes"));
+    let again = cluster.run(&confirmed);
     again.assert_fails(1, "have changed since this plan");
 }
 
@@ -207,7 +213,10 @@ async fn a_restore_that_was_cut_short_is_not_finished_unasked_or_after_more_paym
 async fn without_an_archive_only_the_operators_word_fills_some_of_the_directories() {
     let mut cluster = running(&[]).await;
     cluster.stop([0]);
-    let restore = "restore --salvage 0 --replicas 3 --data new --replica 1 --yes";
+    let restore = &confirmed(
+        &cluster,
+        "restore --salvage 0 --gone 0 --replicas 3 --data new --replica 1",
+    );
 
     cluster.run(restore).assert_fails(1, "--never-started");
     assert!(!cluster.root().join("new").exists());
@@ -228,7 +237,8 @@ async fn a_restore_of_many_files_to_six_directories_needs_few_descriptors() {
     limited.current_dir(cluster.root());
     limited.args(["-c", "ulimit -n 256 && exec \"$@\"", "sh"]);
     limited.arg(BINARY);
-    limited.args("restore --salvage 0 --replicas 6 --yes --data a b c d e f".split(' '));
+    let restore = "restore --salvage 0 --gone 0 --replicas 6 --data a b c d e f";
+    limited.args(confirmed(&cluster, restore).split(' '));
     Ran::of(&mut limited).assert_ok();
 }
 
@@ -405,8 +415,7 @@ async fn a_disk_does_not_show_that_a_replica_which_cannot_be_reached_has_stopped
 }
 
 #[tokio::test]
-#[should_panic(expected = "the real store is not listed")]
-async fn known_bug_h15_a_plan_from_a_copy_of_a_store_lists_the_real_one() {
+async fn a_plan_from_a_copy_of_a_store_lists_the_real_one() {
     let archive = tempfile::tempdir().unwrap();
     let (cluster, _) = stopped_with_archive(archive.path()).await;
     let copy = cluster.root().join("copy");
@@ -422,8 +431,7 @@ async fn known_bug_h15_a_plan_from_a_copy_of_a_store_lists_the_real_one() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the restored cluster was taken for stopped")]
-async fn known_bug_h16_an_earlier_clusters_addresses_do_not_show_that_a_later_one_has_stopped() {
+async fn an_earlier_clusters_addresses_do_not_show_that_a_later_one_has_stopped() {
     let archive = tempfile::tempdir().unwrap();
     let (cluster, flag) = stopped_with_archive(archive.path()).await;
     let confirm = |flags: &str| {
@@ -441,5 +449,31 @@ async fn known_bug_h16_an_earlier_clusters_addresses_do_not_show_that_a_later_on
         Some(0),
         "the restored cluster was taken for stopped"
     );
-    undo.assert_fails(1, "--gone 0");
+    let gone = undo.stderr.rsplit("add ").next().unwrap().trim().to_owned();
+    undo.assert_fails(1, "--gone 0@");
+    let undo = "--salvage 0 --from-incarnation 0 --data new";
+    confirm(&format!("{undo} --gone 0")).assert_fails(1, "--gone 0@");
+    confirm(&format!("{undo} {gone}")).assert_ok();
+}
+
+#[tokio::test]
+async fn without_an_archive_a_snapshot_does_not_show_that_its_replica_has_stopped() {
+    let mut cluster = running(&[]).await;
+    let snapshot = cluster.stop([0]).root().join("snapshot");
+    Ran::of(
+        Command::new("cp")
+            .arg("-aT")
+            .arg(cluster.data(0))
+            .arg(snapshot),
+    )
+    .assert_ok();
+    cluster.start([0]).settle().await;
+
+    let restore = cluster.run(&confirmed(
+        &cluster,
+        "restore --salvage snapshot --data new --addresses 127.0.0.1:0",
+    ));
+
+    restore.assert_fails(1, "--gone 0");
+    assert!(!cluster.root().join("new").exists());
 }

@@ -1,8 +1,6 @@
 //! What a person must know of a plan that no block shows, and so is not on the checker's list.
 
 use mendlog_base::Head;
-use mendlog_store::FileName;
-use mendlog_vsr::Quorums;
 
 use super::choice::Chosen;
 use super::pool::Pool;
@@ -54,16 +52,6 @@ pub(super) fn find(
         });
         add(!is_settled && archive.has_record_of_fork()?, caution);
     }
-    for disk in &pool.disks {
-        for file in disk.survey.disk.list()? {
-            if let FileName::Superseded(by) = file {
-                add(
-                    !pool.foundings.contains(&pool.founding(by)),
-                    Caution::ReplacedDisks(by),
-                );
-            }
-        }
-    }
     for plan in pool
         .plans
         .iter()
@@ -75,30 +63,6 @@ pub(super) fn find(
             Caution::UnusedRestore(plan.founding.incarnation),
         );
     }
-    // A recovery uploads no block, so its cluster can take payments and leave none in a store.
-    // Earlier disks would then seem to stand for its replicas.
-    let has_disks = !pool.replicas(|it| it.evidence.is_used()).is_empty();
-    for plan in pool.plans.iter().filter(|it| it.is_in_place()) {
-        let generation = plan.founding.generation();
-        let is_its_disk = |it: &Survey| {
-            let step = plan.step(it.replica());
-            it.evidence.latest_generation() >= generation
-                || settings.is_in_place
-                    && step.is_some_and(|step| step.fingerprint == it.evidence.fingerprint())
-        };
-        let is_read =
-            pool.replicas(is_its_disk).len() >= Quorums::of(plan.cluster.replicas).witnesses();
-        add(
-            has_disks && generation > chosen.newest_generation && !is_read,
-            Caution::UnreadRecovery(plan.founding.incarnation),
-        );
-    }
-
-    let has_all = chosen.witnesses.len() == usize::from(pool.cluster.replicas);
-    add(
-        pool.sources.buckets.is_empty() && !has_all,
-        Caution::NoArchive,
-    );
     let saved = pool.replicas(|it| it.is_saved && it.evidence.is_used());
     add(!saved.is_empty(), Caution::SavedSurveys(saved));
     let has_end = |it: &Survey| it.evidence.last().blocks >= kept.blocks;

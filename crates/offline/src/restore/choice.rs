@@ -4,8 +4,6 @@
 //! incarnation, with the disks' best tail. If any source has committed entries on another branch,
 //! and no earlier plan gave those up, it lists the branches, and the operator names one.
 
-use std::collections::BTreeSet;
-
 use mendlog_base::{Head, Position, ReplicaSet, Timestamp};
 use mendlog_checker::{KeptLog, Loss, LossKind, LossList};
 use mendlog_datadir::Founding;
@@ -31,10 +29,6 @@ pub(super) struct Chosen {
     pub tip: Head,
     /// The incarnation whose log it is.
     pub incarnation: u64,
-    /// The generation of the newest cluster that can have taken payments, whichever log is kept.
-    pub newest_generation: u64,
-    /// The incarnations whose clusters nothing has replaced, and which may have taken payments last.
-    pub unreplaced: BTreeSet<u64>,
     /// The checkpoint that `chain` starts from.
     pub base: Option<Checkpoint>,
     /// The log from `base` to `tip`, or to some point beyond the target.
@@ -53,13 +47,6 @@ pub(super) struct Chosen {
     pub list: LossList,
     /// Whether only a person can say that this is the right log.
     is_disputed: bool,
-}
-
-impl Chosen {
-    /// Whether several clusters may have been running at once, as after a restore at each of two sites.
-    pub fn has_twins(&self) -> bool {
-        self.unreplaced.len() > 1
-    }
 }
 
 /// What a choice is made from.
@@ -99,65 +86,6 @@ impl Chooser<'_> {
             rebuilt: Vec::new(),
         };
         self.read(named, tail)
-    }
-
-    /// The last checkpoint and the later controls of each log whose end is not kept: the newest, if
-    /// it is cut short or undone, and any that the operator has passed over by naming a branch. Its
-    /// last entries may be in a store that the kept log does not record.
-    pub fn rivals(
-        &self,
-        chosen: &Chosen,
-    ) -> Result<Vec<(Option<Checkpoint>, Controls)>, RestoreError> {
-        let newest = self.claims.iter().map(Claim::rank).max();
-        let is_rival = |it: &&Claim| {
-            let is_read = chosen.prefixes.includes(it.head) == Some(true)
-                && it.head.blocks <= chosen.chain.end().blocks;
-            !is_read
-                && (self.settings.branch.is_some()
-                    || Some(it.rank()) == newest
-                    || chosen.has_twins() && chosen.unreplaced.contains(&it.incarnation))
-        };
-        let is_base = |it| Ok(self.pool.source.manifest(it)?.is_some());
-        let mut heads: Vec<Head> = self
-            .claims
-            .iter()
-            .filter(is_rival)
-            .map(|it| it.head)
-            .collect();
-        heads.sort_by_key(|it| it.hash);
-        heads.dedup();
-        let mut checkpoints = self.walk.checkpoints.to_vec();
-        checkpoints.sort_by_key(|it| it.head.blocks);
-        let read = |head: Head| {
-            let mut controls = Vec::new();
-            let mut base = self.walk_back(head, &mut controls, is_base)?.base;
-            // A hole hides the way to a checkpoint, but the newest one still names the stores.
-            for &other in checkpoints.iter().rev() {
-                if base.is_none() && other.head.blocks <= head.blocks && is_base(other)? {
-                    base = Some(other);
-                }
-            }
-            Ok((base, controls))
-        };
-        heads.into_iter().map(read).collect()
-    }
-
-    /// See [`Chosen::unreplaced`]. `prefixes` says which claims the chosen log includes.
-    fn unreplaced(&self, newest: u64, prefixes: &Prefixes) -> Result<BTreeSet<u64>, RestoreError> {
-        let mut found = BTreeSet::new();
-        for claim in &self.claims {
-            let is_own = self.pool.founding(claim.incarnation).generation() == claim.generation;
-            let is_ancestor = prefixes.includes(claim.head) != Some(false);
-            if is_own
-                && (claim.generation == newest
-                    || claim.is_archived
-                        && !is_ancestor
-                        && !self.pool.is_superseded(claim.incarnation)?)
-            {
-                found.insert(claim.incarnation);
-            }
-        }
-        Ok(found)
     }
 
     /// The claims of the incarnation that the operator has named, or else all.
@@ -290,15 +218,11 @@ impl Chooser<'_> {
             .claims
             .iter()
             .filter(|it| prefixes.includes(it.head) == Some(true));
-        let generations = self.claims.iter().map(|it| it.generation);
-        let newest_generation = generations.max().unwrap_or(0);
         Ok(Chosen {
             is_disputed: tail.is_in_doubt
                 || dissenters.iter().any(objects)
                 || list.losses.iter().any(in_store),
             wanted: tail.head,
-            newest_generation,
-            unreplaced: self.unreplaced(newest_generation, &prefixes)?,
             incarnation: claim.incarnation,
             witnesses: if tip == tail.head {
                 witnesses

@@ -1,13 +1,14 @@
-//! What must hold before a plan changes anything: every store is accounted for, the old cluster
+//! What must hold before a plan changes anything: every store is accounted for, every old cluster
 //! has stopped, and the sources hold nothing new.
 //!
 //! An old cluster that is running goes on acknowledging payments until it next reaches a store, and
 //! the new ledger would lack them.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use mendlog_archive::{Addresses, Archive, MetadataError, Roster};
-use mendlog_base::{Hash, ReplicaSet};
+use mendlog_base::{Hash, ReplicaId, ReplicaSet};
 use mendlog_checker::{Loss, LossKind};
 use mendlog_ledger::StoreName;
 use mendlog_vsr::Quorums;
@@ -16,6 +17,9 @@ use super::contents::Contents;
 use super::pool::Pool;
 use super::source::Sources;
 use super::{Plan, RestoreError, unless_missing};
+
+/// A replica of some incarnation.
+pub type OldReplica = (u64, ReplicaId);
 
 impl Plan {
     /// Fails unless each of the ledger's stores was read, or is declared gone.
@@ -26,42 +30,55 @@ impl Plan {
                 .iter()
                 .any(|it| StoreName::of(it) == StoreName::of(name))
         };
-        // A stored plan may be resumed with fewer stores than it read, though perhaps by other URLs.
-        let report = self.report();
+        // A stored plan may be resumed with other stores than it read.
+        let census = &self.report().census;
         let given = sources.without_unused_stores()?.buckets;
-        let is_left_out = |name: &&String| {
-            given.len() < report.stores.len() && given.iter().all(|it| it.name() != *name)
-        };
-        let mut unread = report
-            .unread_stores
-            .iter()
-            .chain(report.stores.iter().filter(is_left_out));
+        let is_left_out = |name: &&String| given.iter().all(|it| it.name() != *name);
+        let left_out = census.stores.iter().filter(is_left_out);
+        let mut unread = census.unread_stores.iter().chain(left_out);
         match unread.find(|it| !is_declared(it)) {
             Some(name) => Err(RestoreError::UnreadStore(name.clone())),
             None => Ok(()),
         }
     }
 
-    /// Fails unless a majority of the old replicas have stopped. Half are not enough, since the other
-    /// half could go on with one that starts on an empty disk. `stopped` are those that were shown
-    /// to be, or are declared gone. A replica whose own disk was read counts too.
-    pub fn expect_stopped(&self, stopped: ReplicaSet) -> Result<(), RestoreError> {
-        self.expect_stopped_despite(stopped, ReplicaSet::NONE)
+    /// The replicas whose disks or saved surveys a recovery in place is given, each with whether this
+    /// process holds the disk itself. A salvaged disk is not among them: it may be a snapshot of a
+    /// replica that runs on.
+    pub fn taken_over(
+        &self,
+        sources: &Sources,
+    ) -> Result<BTreeMap<OldReplica, bool>, RestoreError> {
+        let mut found = BTreeMap::new();
+        for survey in sources.surveys.iter().filter(|it| it.evidence.is_used()) {
+            for incarnation in survey.incarnations()? {
+                found.insert((incarnation, survey.replica()), !survey.is_saved);
+            }
+        }
+        Ok(found)
     }
 
-    /// Like [`expect_stopped`](Self::expect_stopped), but no disk counts for a replica whose machine
-    /// is `unreachable`. That disk may be a snapshot, and the replica may still be running.
-    pub fn expect_stopped_despite(
+    /// Fails unless a majority of each cluster on the list have stopped. Half are not enough, since the
+    /// other half could go on with one that starts on an empty disk.
+    ///
+    /// `has_stopped` gives what a replica's own addresses or the operator say of it. If they say
+    /// nothing, it counts only if this process is taking over its disk.
+    pub fn expect_stopped(
         &self,
-        stopped: ReplicaSet,
-        unreachable: ReplicaSet,
+        sources: &Sources,
+        has_stopped: impl Fn(OldReplica) -> Option<bool>,
     ) -> Result<(), RestoreError> {
-        let report = self.report();
-        let locked = report.locked.minus(unreachable);
-        let quorums = Quorums::of(report.old_replicas);
-        let unknown = quorums.everyone().minus(stopped).minus(locked);
-        if quorums.everyone().len() - unknown.len() < quorums.majority() {
-            return Err(RestoreError::NotStopped(unknown));
+        let held = self.taken_over(sources)?;
+        for cluster in &self.report().census.clusters {
+            let may_run = |&replica: &ReplicaId| {
+                let it = (cluster.incarnation, replica);
+                has_stopped(it).or(held.get(&it).copied()) != Some(true)
+            };
+            let quorums = Quorums::of(cluster.replicas);
+            let unknown: ReplicaSet = quorums.everyone().iter().filter(may_run).collect();
+            if quorums.everyone().len() - unknown.len() < quorums.majority() {
+                return Err(RestoreError::NotStopped(cluster.incarnation, unknown));
+            }
         }
         Ok(())
     }
@@ -98,7 +115,14 @@ impl Plan {
                 return Err(RestoreError::StalePlan(Box::new(loss)));
             }
         }
-        Ok(())
+        // Publishing would mark an earlier incarnation as replaced, and refuses any other.
+        let is_unlisted = |&named: &u64| {
+            pool.founding(named).generation() < self.founding.generation()
+                && self.report().census.incarnations().all(|it| it != named)
+        };
+        let named = mendlog_checker::named_incarnations(&pool.for_checker())?;
+        let unlisted = named.into_iter().find(is_unlisted);
+        unlisted.map_or(Ok(()), |it| Err(RestoreError::UnlistedCluster(it)))
     }
 
     /// Runs [`expect_current`](Self::expect_current) if a published plan is given a store that it has
@@ -160,9 +184,9 @@ impl RollCall {
         Ok(Self { archives, number })
     }
 
-    /// Where the ledger's replicas have said that they listen. The caller should ask there too,
+    /// Where each incarnation's replicas have said that they listen. The caller should ask there too,
     /// since a replica that can no longer write to the archive cannot answer the request.
-    pub fn addresses(&self) -> Result<Vec<Addresses>, RestoreError> {
+    pub fn addresses(&self) -> Result<Vec<(u64, Addresses)>, RestoreError> {
         let mut found = Vec::new();
         for bucket in self.archives.iter().map(|it| it.bucket()) {
             found.extend(Roster::read(bucket)?.addresses(bucket)?);

@@ -93,16 +93,6 @@ impl Plan {
         self.report().steps.iter().map(|it| it.replica).collect()
     }
 
-    /// The members whose superblocks are the old cluster's. Any other may be on a new machine.
-    pub fn surviving_members(&self) -> ReplicaSet {
-        let steps = self
-            .report()
-            .steps
-            .iter()
-            .filter(|it| it.metadata.state.head.blocks > 0);
-        steps.map(|it| it.replica).collect()
-    }
-
     /// The members that get the whole of the kept log. No view forms without one of them.
     pub fn holders(&self) -> ReplicaSet {
         let holders = self.report().steps.iter().filter(|it| it.is_holder);

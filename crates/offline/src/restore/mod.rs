@@ -57,10 +57,10 @@ use mendlog_store::Address;
 use parking_lot::Mutex;
 
 pub use chain::Target;
-pub use fence::RollCall;
+pub use fence::{OldReplica, RollCall};
 pub use in_place::{Applied, Member};
 pub use install::{Destination, Installed};
-pub use mendlog_checker::{Loss, LossKind, Token};
+pub use mendlog_checker::{Census, Loss, LossKind, NamedCluster, Token, Unknown};
 pub use metadata::{Assignment, SuperblockStatus};
 pub use plan::{Plan, SalvageReport, Settings};
 pub use replay::{Replay, Replayed, recompute_epoch};
@@ -217,9 +217,14 @@ pub enum RestoreError {
         "the store {0} was not given, or is empty, and it may hold entries that this plan lacks"
     )]
     UnreadStore(String),
-    /// These replicas of the old cluster may be running, and are enough to take payments.
-    #[error("nothing shows that replicas {0:?} of the old cluster have stopped")]
-    NotStopped(ReplicaSet),
+    /// These replicas of this incarnation may be running, and are enough to take payments.
+    #[error("nothing shows that replicas {1:?} of incarnation {0} have stopped")]
+    NotStopped(u64, ReplicaSet),
+    /// The sources now name this incarnation, which the plan does not list.
+    #[error(
+        "the sources have changed since this plan was made, and it does not list incarnation {0}"
+    )]
+    UnlistedCluster(u64),
     /// The log ends at this position, which is before the position that was asked for.
     #[error("the log that can be restored ends at position {0}")]
     BeyondEnd(Position),

@@ -104,14 +104,16 @@ impl Plan {
         text.parse() == Ok(self.report().token) || text.parse() == Ok(self.founding.incarnation)
     }
 
+    /// The incarnation whose log is kept, as [`Settings::from`] names it.
+    pub fn kept_incarnation(&self) -> u64 {
+        self.report().census.clusters[0].incarnation
+    }
+
     /// Whether this plan keeps the log that `settings` name, if they name one, and as much of it.
     pub fn keeps_named_log(&self, settings: &Settings) -> bool {
         let is_same_log = match (settings.branch, settings.from) {
             (None, None) => return true,
-            (None, Some(from)) => {
-                let entry = self.new_blocks().filter_map(restored_entry).last();
-                entry.is_some_and(|it| it.parent == from)
-            }
+            (None, Some(from)) => self.kept_incarnation() == from,
             // A log that was cut short is itself on the list, but only from the cut on.
             (Some(branch), _) => {
                 let is_cut = self.target != Target::End || self.stranded_blocks > 0;

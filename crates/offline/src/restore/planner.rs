@@ -1,9 +1,9 @@
 //! Makes a [`Plan`]: chooses a log, cuts it, lists what that gives up, and adds the `Restored` entry.
 
-use mendlog_base::{Hash, Head, Level, Position, ReplicaSet};
-use mendlog_checker::{KeptLog, Loss, LossKind, LossList, Token};
+use mendlog_base::{Hash, Head, Level, ReplicaId, ReplicaSet};
+use mendlog_checker::{Census, KeptLog, LossList, Token};
 use mendlog_datadir::Founding;
-use mendlog_ledger::{Control, CursorLimits, IncarnationFlags, Operation, Restored, StoreSet};
+use mendlog_ledger::{Control, CursorLimits, IncarnationFlags, Operation, Restored};
 use mendlog_state::Checkpoint;
 use mendlog_store::Batch;
 use mendlog_vsr::Quorums;
@@ -15,8 +15,8 @@ use super::pool::{Pool, PooledDisk};
 use super::source::{Source, Sources};
 use super::walk::Walk;
 use super::{
-    DiskReport, Host, Plan, Report, RestoreError, SalvageReport, Settings, Survey, Target,
-    cautions, entry, in_place,
+    DiskReport, Host, Plan, Report, RestoreError, SalvageReport, Settings, Target, cautions, entry,
+    in_place,
 };
 
 impl Plan {
@@ -58,7 +58,7 @@ impl Plan {
         let mut chain = chosen.chain.clone();
         let partial = chain.cut(&pool.source, target)?;
         let kept = partial.as_ref().map_or(chain.end(), Batch::head);
-        let (level, stores) = state_at(pool, chosen.base, &chosen.controls, kept)?;
+        let level = level_at(pool, chosen.base, &chosen.controls, kept)?;
 
         // The chosen log's incarnation may never have reached the archive.
         let owners = archived
@@ -101,14 +101,7 @@ impl Plan {
             new_batches: partial.into_iter().collect(),
             report: None,
         };
-        let mut unread_stores = pool.unread_stores(sources, &stores)?;
-        for (base, controls) in chooser.rivals(&chosen)? {
-            let (_, stores) = state_at(pool, base, &controls, kept)?;
-            unread_stores.extend(pool.unread_stores(sources, &stores)?);
-        }
-        unread_stores.sort();
-        unread_stores.dedup();
-        let report = plan.list_losses(pool, settings, &chosen, unread_stores, host)?;
+        let report = plan.list_losses(pool, sources, settings, &chosen, host)?;
         plan.add_entry(pool, settings, walk, &chosen, report)?;
         pool.source.expect_all_opened()?;
         Ok(plan)
@@ -118,69 +111,39 @@ impl Plan {
     fn list_losses(
         &self,
         pool: &Pool,
+        given: &Sources,
         settings: &Settings,
         chosen: &Chosen,
-        unread_stores: Vec<String>,
         host: &dyn Host,
     ) -> Result<Report, RestoreError> {
-        let mut losses = chosen.list.losses.clone();
-        if self.kept != chosen.tip {
-            let blocks = chosen.rebuilt.iter().chain(self.new_blocks());
-            let log = KeptLog {
-                head: self.kept,
-                blocks: blocks.map(|it| it.block().clone()).collect(),
-                ..KeptLog::default()
-            };
-            losses = mendlog_checker::check(&pool.for_checker(), &log)?.losses;
-        }
-        // A disk from before the newest cluster does not stand for that cluster's replica. Nor
-        // does one disk stand for the replicas of two clusters.
-        let is_current = |it: &Survey| {
-            it.evidence.is_used()
-                && it.evidence.latest_generation() >= chosen.newest_generation
-                && !chosen.has_twins()
+        let sources = pool.for_checker();
+        let blocks = chosen.rebuilt.iter().chain(self.new_blocks());
+        let mut log = KeptLog {
+            head: self.kept,
+            blocks: blocks.map(|it| it.block().clone()).collect(),
+            ..KeptLog::default()
         };
-        // A restore may have changed the number of replicas since those disks ran.
-        let current = pool.replicas(is_current);
-        let newest = pool.plans.iter().filter(|it| {
-            let is_newest = it.founding.generation() == chosen.newest_generation
-                || chosen.unreplaced.contains(&it.founding.incarnation);
-            current.is_empty() && !it.is_rehearsal && is_newest
-        });
-        let old_replicas = newest.map(|it| it.cluster.replicas).max();
-        let old_replicas = old_replicas.unwrap_or(pool.cluster.replicas);
-        let witnesses = chosen.witnesses.iter().filter(|&it| current.contains(it));
-        let witnesses: ReplicaSet = witnesses.collect();
-        let everyone = Quorums::of(old_replicas).everyone();
-        let used = pool.replicas(|it| it.evidence.is_used());
-        let unread = everyone.minus(current);
-        let unread = unread.iter().map(|it| match used.contains(it) {
-            true if chosen.has_twins() => format!("replica {it} of another incarnation"),
-            true => format!("replica {it} of the newest incarnation"),
-            false => format!("replica {it}"),
-        });
-        losses.extend(unread.chain(unread_stores.clone()).map(|source| Loss {
-            kind: LossKind::Gone,
-            id: Hash::of(source.as_bytes()),
-            source,
-            incarnation: None,
-            blocks: 0..0,
-            entries: None,
-        }));
+        let mut losses = match self.kept == chosen.tip {
+            true => chosen.list.losses.clone(),
+            false => mendlog_checker::check(&sources, &log)?.losses,
+        };
+        log.blocks.extend(pool.source.spliced_rows());
+        let facts = pool.facts(given, chosen.incarnation)?;
+        let census = Census::take(&sources, &log, &losses, &facts)?;
+        losses.extend(census.unread());
+        // A disk says nothing of another cluster. To name an incarnation is to say that there is one.
+        let is_witness = |replica: &ReplicaId| {
+            settings.from.is_none() && census.clusters.iter().all(|it| it.read.contains(*replica))
+        };
+        let witnesses: ReplicaSet = chosen.witnesses.iter().filter(is_witness).collect();
 
-        let mut stores: Vec<String> = pool
-            .sources
-            .buckets
-            .iter()
-            .map(|it| it.name().into())
-            .collect();
-        stores.sort();
         let claimed = chosen.claims.iter().map(|it| it.head);
         // A store that holds two logs claims only the longer, but both were committed.
         let is_archived_branch = settings.branch.is_some() && pool.has_in_a_store(chosen.tip)?;
         // `mendlog open` compares the log with the stores, which a store that was not read needs.
-        let stays_open =
-            settings.is_in_place && unread_stores.is_empty() && entry::is_open(pool, self.kept)?;
+        let stays_open = settings.is_in_place
+            && census.unread_stores.is_empty()
+            && entry::is_open(pool, self.kept)?;
         Ok(Report {
             token: Token(Hash::ZERO),
             losses,
@@ -190,16 +153,13 @@ impl Plan {
                 .iter()
                 .map(|it| describe(it, witnesses))
                 .collect(),
-            stores,
-            unread_stores,
-            old_replicas,
+            census,
             committed: match chosen.tip == chosen.wanted && !is_archived_branch {
                 true => claimed.fold(Head::GENESIS, Head::max),
                 false => chosen.tip,
             },
             witnesses,
             leaves_closed: !stays_open,
-            locked: pool.replicas(|it| !it.is_saved && is_current(it)),
             steps: match settings.is_in_place {
                 true => in_place::steps(&pool.sources.surveys, chosen)?,
                 false => Vec::new(),
@@ -326,36 +286,18 @@ fn describe(disk: &PooledDisk, witnesses: ReplicaSet) -> DiskReport {
     }
 }
 
-/// A log's level at `kept`, and its stores at the end of `controls`.
-fn state_at(
+/// A log's level at `kept`.
+fn level_at(
     pool: &Pool,
     base: Option<Checkpoint>,
     controls: &Controls,
     kept: Head,
-) -> Result<(Level, StoreSet), RestoreError> {
-    let manifest = base
-        .map(|it| pool.source.manifest(it))
-        .transpose()?
-        .flatten();
-    let mut level = manifest
-        .as_ref()
-        .map_or(pool.ledger.founding_level(), |it| it.level);
-    let mut stores = manifest.map_or_else(StoreSet::default, |it| (*it.stores).clone());
-    for &(position, control) in controls.iter().rev() {
-        // A new incarnation may have written to the old one's stores before it could record them.
-        if !matches!(control, Control::Restored(_)) || records_stores_after(controls, position) {
-            stores.apply(&control);
-        }
-        if position <= kept.position {
-            level = level.max(Operation::Control(control).raises_level().unwrap_or(level));
-        }
-    }
-    Ok((level, stores))
-}
-
-fn records_stores_after(controls: &Controls, position: Position) -> bool {
-    let mut later = controls.iter().filter(|it| it.0 > position);
-    later.any(|it| matches!(it.1, Control::RecordStore { .. }))
+) -> Result<Level, RestoreError> {
+    let manifest = base.map(|it| pool.source.manifest(it)).transpose()?;
+    let level = (manifest.flatten()).map_or(pool.ledger.founding_level(), |it| it.level);
+    let within = controls.iter().filter(|it| it.0 <= kept.position);
+    let raises = within.filter_map(|it| Operation::Control(it.1).raises_level());
+    Ok(raises.fold(level, Level::max))
 }
 
 /// The hash of the parent incarnation's block in which the kept log ends. It differs from

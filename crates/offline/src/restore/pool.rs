@@ -4,10 +4,9 @@ use std::collections::BTreeSet;
 
 use mendlog_archive::{Archive, Identity, MetadataError};
 use mendlog_base::{Head, ReplicaId, ReplicaSet};
-use mendlog_checker::SourceDisk;
+use mendlog_checker::{EarlierPlan, Facts, SourceDisk, UsedDisk};
 use mendlog_datadir::superblock::checkpoints_on_disk;
 use mendlog_datadir::{Cluster, Founding};
-use mendlog_ledger::{StoreName, StoreSet};
 use mendlog_state::Checkpoint;
 use mendlog_store::{Address, BlockRef, LedgerId, LogBlock};
 
@@ -186,35 +185,37 @@ impl Pool {
         on_disks.chain(named).max().unwrap_or(0) + 1
     }
 
-    /// The names of the stores that the log records, or the operator gave, and that were not read.
-    pub fn unread_stores(
-        &self,
-        given: &Sources,
-        recorded: &StoreSet,
-    ) -> Result<Vec<String>, RestoreError> {
-        let mut read = Vec::new();
-        for bucket in &self.sources.buckets {
-            let id = Identity::read_any_copy(&**bucket)?.map(|it| it.bucket.0);
-            read.push((StoreName::of(bucket.name()), id));
-        }
-        let named = given.buckets.iter().map(|it| it.name());
-        let named = named.chain(given.gone.iter().map(String::as_str));
-        let mut unread: BTreeSet<StoreName> = named.map(StoreName::of).collect();
-        unread.retain(|name| read.iter().all(|it| it.0 != *name));
-
-        // A store that began as a copy of another has its ID, so each answers for one record only.
-        let mut records: Vec<_> = recorded.required().collect();
-        records.sort_by_key(|record| read.iter().all(|it| it.0 != record.name));
-        for record in records {
-            let fits = |&(name, id): &(StoreName, Option<u64>)| {
-                id.map_or(name == record.name, |it| it == record.id)
-            };
-            match read.iter().position(fits) {
-                Some(nth) => _ = read.remove(nth),
-                None => _ = unread.insert(record.name),
+    /// What the superblocks and the earlier plans say, for the checker's census.
+    pub fn facts(&self, given: &Sources, incarnation: u64) -> Result<Facts, RestoreError> {
+        let mut plans = self.plans.clone();
+        let mut disks = Vec::new();
+        for PooledDisk {
+            survey, replica, ..
+        } in &self.disks
+        {
+            plans.extend(Plan::on_disk(&*survey.disk)?);
+            if let Some(replica) = replica.filter(|_| survey.evidence.is_used()) {
+                disks.push(UsedDisk {
+                    replica,
+                    replicas: survey.cluster().replicas,
+                    incarnations: survey.incarnations()?,
+                });
             }
         }
-        Ok(unread.iter().map(StoreName::to_string).collect())
+        plans.retain(|it| !it.is_rehearsal);
+        let earlier = |plan: Plan| EarlierPlan {
+            incarnation: plan.founding.incarnation,
+            replicas: plan.cluster.replicas,
+            list: plan.report.map(|it| (it.losses, it.census)),
+        };
+        let stores = given.buckets.iter().map(|it| it.name().to_owned());
+        Ok(Facts {
+            incarnation,
+            replicas: self.cluster.replicas,
+            disks,
+            plans: plans.into_iter().map(earlier).collect(),
+            stores: stores.chain(given.gone.clone()).collect(),
+        })
     }
 
     /// The checkpoints whose manifests are on the disks.
@@ -269,19 +270,6 @@ impl Pool {
             .source
             .read_archived(BlockRef { address, hash })?
             .is_some())
-    }
-
-    /// Whether some store says that a later incarnation has replaced this one.
-    pub fn is_superseded(&self, incarnation: u64) -> Result<bool, RestoreError> {
-        for (_, archive) in self.archives().filter(|it| it.0.incarnation == incarnation) {
-            if MetadataError::allow_lost(archive.superseded_by())?
-                .flatten()
-                .is_some()
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     /// The end of each committed log that a disk or a store holds.

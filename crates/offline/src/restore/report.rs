@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, Head, Position, ReplicaId, ReplicaSet, View};
-use mendlog_checker::{Loss, LossKind, Token};
+use mendlog_checker::{Census, Loss, LossKind, Token, Unknown};
 use mendlog_vsr::Quorums;
 
 use super::metadata::{Metadata, SuperblockStatus};
@@ -19,12 +19,8 @@ pub struct Report {
     pub cautions: Vec<Caution>,
     /// The disks that were read.
     pub disks: Vec<DiskReport>,
-    /// The stores that were read.
-    pub stores: Vec<String>,
-    /// The ledger's other stores, which the operator must declare gone.
-    pub unread_stores: Vec<String>,
-    /// How many replicas the old cluster had.
-    pub old_replicas: u8,
+    /// The clusters and stores that the sources name, and what no source can show.
+    pub census: Census,
     /// The furthest point of the chosen log that some source knows to be committed.
     pub committed: Head,
     /// The disks whose superblocks show that their replicas acknowledged nothing beyond the chosen
@@ -32,8 +28,6 @@ pub struct Report {
     pub witnesses: ReplicaSet,
     /// Whether the new ledger takes no payments until the operator opens it.
     pub leaves_closed: bool,
-    /// The replicas whose own disks were read here, and which are therefore stopped.
-    pub(super) locked: ReplicaSet,
     /// What a recovery in place does to each of its disks. It is empty for a restore.
     pub(super) steps: Vec<Step>,
     /// The blocks at the end of the kept log that were put together from damaged copies.
@@ -80,11 +74,6 @@ pub enum Caution {
         "a copy of the cluster has written to the archive as incarnation {0}, so check in a rehearsal that this plan keeps the real log"
     )]
     RecordedFork(u64),
-    /// A disk records that this incarnation replaced its cluster, and no source knows of that one.
-    #[error(
-        "a restore has replaced the cluster of these disks with incarnation {0}, whose entries this plan lacks and which it cannot stop; give that cluster's stores, or its disks"
-    )]
-    ReplacedDisks(u64),
     /// An operator who ran the same command on six machines would make six successive restores.
     #[error(
         "incarnation {0} is itself a restore, and has logged nothing since; to go on with that one and not replace it, run this command with --confirm {0}"
@@ -100,17 +89,6 @@ pub enum Caution {
         "only replicas {0:?} have the last entries, and their `environment` files are missing, so they may be from a copy of the cluster"
     )]
     UnknownEnvironment(ReplicaSet),
-    /// The disks name no store, but one may have been added since they last ran.
-    #[error(
-        "no store was read; if the ledger has an archive, give --archive, since it may hold entries that these disks lack"
-    )]
-    NoArchive,
-    /// A recovery in place has begun this incarnation, and too few of its disks were read to show
-    /// whether it has run.
-    #[error(
-        "a recovery began incarnation {0}, and no source has its entries; if its replicas were ever started, give their disks, or all that they logged is given up"
-    )]
-    UnreadRecovery(u64),
 }
 
 /// What a plan does to one disk.
@@ -131,9 +109,7 @@ impl Report {
     /// How many witnesses may be old copies of their disks, with every acknowledged entry still in the
     /// chosen log. It is `None` if the witnesses are too few to include one of every majority.
     pub fn old_disks_tolerated(&self) -> Option<usize> {
-        self.witnesses
-            .len()
-            .checked_sub(Quorums::of(self.old_replicas).witnesses())
+        self.witnesses.len().checked_sub(self.quorums().witnesses())
     }
 
     /// The losses in the sources that were read.
@@ -142,12 +118,20 @@ impl Report {
     }
 
     /// Whether only a person may confirm the plan. A script may if the replicas themselves could have
-    /// started from these sources: nothing is given up, a majority are witnesses, and either every
-    /// disk was read or the archive confirms those that were.
+    /// started from these sources: nothing is given up, a majority of the only cluster are witnesses,
+    /// every store was read, and nothing is unknown that a cold start would know.
     pub fn may_lose_entries(&self) -> bool {
-        let has_majority = self.witnesses.len() >= Quorums::of(self.old_replicas).cold_start();
-        let has_archive = !self.stores.is_empty() && self.unread_stores.is_empty();
-        let keeps_all = self.losses.is_empty() || has_archive && self.given_up().next().is_none();
+        let has_majority = self.witnesses.len() >= self.quorums().cold_start();
+        let is_ever_known = |it: &Unknown| !matches!(it, Unknown::Copies | Unknown::OtherCluster);
+        let keeps_all = self.given_up().next().is_none()
+            && self.census.clusters.len() == 1
+            && self.census.unread_stores.is_empty()
+            && !self.census.unknowns.iter().any(is_ever_known);
         !(has_majority && keeps_all && self.cautions.is_empty())
+    }
+
+    /// The quorums of the cluster whose log is kept.
+    fn quorums(&self) -> Quorums {
+        Quorums::of(self.census.clusters[0].replicas)
     }
 }

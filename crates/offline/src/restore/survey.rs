@@ -169,6 +169,17 @@ impl Survey {
         self.evidence.current.founding()
     }
 
+    /// The incarnation that the disk last ran in, and any that has begun to take it over since.
+    pub(super) fn incarnations(&self) -> io::Result<Vec<u64>> {
+        let own = self.evidence.metadata.founding().map(|it| it.incarnation);
+        let own = own.or((self.evidence.latest_generation() == 0).then_some(0));
+        let later = self.disk.list()?.into_iter().filter_map(|file| match file {
+            FileName::Recovery(it) if Some(it) > own => Some(it),
+            _ => None,
+        });
+        Ok(own.into_iter().chain(later).collect())
+    }
+
     /// The highest level that the disk's superblock shows, if that names a founding.
     pub fn level(&self) -> Option<Level> {
         let levels = self.evidence.current.state.critical.levels;

@@ -68,9 +68,13 @@ impl Cluster {
             .map(|it| self.disk_image(it.0))
             .collect();
         let mut sources = self.restore_sources(&images);
-        sources
-            .buckets
-            .retain(|it| plan.report().stores.iter().any(|name| name == it.name()));
+        sources.buckets.retain(|it| {
+            plan.report()
+                .census
+                .stores
+                .iter()
+                .any(|name| name == it.name())
+        });
         self.apply_recovery_from(plan, &sources, replica)
     }
 

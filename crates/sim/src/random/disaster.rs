@@ -283,8 +283,8 @@ impl Nemesis {
         let began = start_after_disaster(cluster).world.now();
         let serve = |cluster: &mut Cluster| {
             if plan.report().leaves_closed {
-                let has_reason =
-                    plan.founding.generation() > 1 || !plan.report().unread_stores.is_empty();
+                let has_reason = plan.founding.generation() > 1
+                    || !plan.report().census.unread_stores.is_empty();
                 assert!(has_reason, "a first recovery closed the ledger");
                 cluster.open(plan);
             }

@@ -365,7 +365,8 @@ fn check(plan: &Plan, lost: &[LogBlock], given: &Gathered, right: &Gathered) -> 
             continue;
         }
         let mut losses = report.losses.iter();
-        if !losses.any(|it| it.kind == LossKind::Gone && it.source == *name) {
+        let is_named = |it: &Loss| it.source.split(" of incarnation ").next() == Some(name);
+        if !losses.any(|it| it.kind == LossKind::Gone && is_named(it)) {
             return Err(format!("{name} was not read, and is not listed"));
         }
         if is_store && plan.expect_stores_declared(&given.sources).is_ok() {

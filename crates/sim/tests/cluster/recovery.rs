@@ -577,8 +577,7 @@ fn a_recovery_that_is_interrupted_at_any_write_comes_out_the_same_when_run_again
             let facts = |plan: &Plan| {
                 (
                     plan.kept,
-                    plan.report().old_disks_tolerated(),
-                    plan.report().witnesses,
+                    plan.salvage,
                     ALL.map(|it| dropped_before_any_plan(plan, it)),
                 )
             };
@@ -586,6 +585,14 @@ fn a_recovery_that_is_interrupted_at_any_write_comes_out_the_same_when_run_again
                 facts(&again),
                 facts(&plan),
                 "replica {victim}, after {calls} calls"
+            );
+            // A disk that the first plan has not reached may be a copy of one that it has.
+            let marker = FileName::Recovery(plan.founding.incarnation);
+            let has_marker = |&it: &u8| cluster.disk_image(it).medium.list().contains(&marker);
+            let is_witness = |it: &u8| has_marker(it) || !has_marker(&A);
+            assert_eq!(
+                again.report().witnesses,
+                replicas([E, F].into_iter().filter(is_witness))
             );
             for it in ALL {
                 cluster.apply_recovery(&again, it).unwrap();
@@ -676,9 +683,12 @@ fn a_plan_that_has_led_to_no_view_can_be_replaced_when_a_better_disk_turns_up() 
     }
 
     let plan = cluster.recover(ALL);
+    // F shows where the first cluster's log ended, but says nothing of the hasty plan's.
+    assert!(plan.salvage.unwrap().is_complete);
+    assert_eq!(plan.report().witnesses, replicas([C, D]));
     assert_eq!(
-        (plan.report().old_disks_tolerated(), plan.report().witnesses),
-        (PROVEN_BY_THREE, replicas([C, D, F]))
+        plan.report().census.clusters[1].incarnation,
+        hasty.founding.incarnation
     );
     cluster.start(ALL).assert_serves().assert_holds(paid);
 }
@@ -1522,8 +1532,8 @@ fn saved_surveys_show_neither_where_the_log_ended_nor_that_a_replica_has_stopped
             .contains(&Caution::SavedSurveys(replicas([E, F])))
     );
     assert!(matches!(
-        plan.expect_stopped(replicas([])),
-        Err(RestoreError::NotStopped(_))
+        plan.expect_stopped(&sources, |_| None),
+        Err(RestoreError::NotStopped(..))
     ));
 }
 
@@ -2002,8 +2012,7 @@ fn known_bug_h35_one_log_needs_no_branch_although_its_last_commit_is_damaged() {
 }
 
 #[test]
-#[should_panic(expected = "the store is not listed")]
-fn known_bug_h36_a_store_is_required_although_the_disks_are_from_just_after_a_recovery() {
+fn a_store_is_required_although_the_disks_are_from_just_after_a_recovery() {
     let setup = Setup {
         buckets: 1,
         ..Setup::of(6).tiny()

@@ -68,7 +68,7 @@ fn told_of(sources: &Sources, settings: &Settings) -> Told {
         Target::Time(time) if it.entries.is_some_and(|it| it.time <= time) => true,
         _ => it.blocks.start < plan.kept.blocks,
     };
-    let told = match report.cautions.iter().find(|it| **it != Caution::NoArchive) {
+    let told = match report.cautions.first() {
         Some(&caution) => Told::Caution(caution),
         None if report.given_up().any(is_wanted) => Told::GivesUp,
         None => Told::Nothing,
@@ -120,9 +120,10 @@ fn assert_loses_nothing(cluster: &Cluster, salvaged: &[Image]) {
     let (plan, _) = assess(cluster, Target::End, salvaged);
     let report = plan.report();
     assert!(
-        report.witnesses.len() == 6 && !report.may_lose_entries(),
+        report.witnesses.len() == 6 && report.losses.is_empty() && report.cautions.is_empty(),
         "{report:?}"
     );
+    assert_eq!(report.may_lose_entries(), !plan.has_archive);
 }
 
 fn is_intact(cluster: &Cluster) -> bool {
@@ -280,8 +281,11 @@ fn a_script_may_confirm_only_a_plan_from_a_majority_of_the_disks_and_the_rest_ar
         assert_eq!(report.losses.len(), 6 - count);
         assert_eq!(report.old_disks_tolerated(), count.checked_sub(3));
         assert_eq!(report.may_lose_entries(), count < 4);
-        assert_eq!(plan.expect_stopped(replicas([])).is_ok(), count >= 4);
-        assert_eq!(plan.expect_stopped(replicas([E, F])).is_ok(), count >= 2);
+        // A salvaged disk may be a snapshot, so it shows no replica to have stopped.
+        let sources = cluster.restore_sources(&old[..count]);
+        let gone_from =
+            |first| plan.expect_stopped(&sources, |it| (it.1.0 >= first).then_some(true));
+        assert!(gone_from(D).is_err() && gone_from(C).is_ok());
     }
 }
 

@@ -2,9 +2,9 @@
 
 use mendlog_archive::OutageCause;
 use mendlog_offline::restore::{
-    Caution, History, LossKind, Plan, RestoreError, Sequential, Settings, Target,
+    History, LossKind, Plan, RestoreError, Sequential, Settings, Sources, Target, Unknown,
 };
-use mendlog_sim::{Cluster, Image, Setup, replicas, seconds, transfer};
+use mendlog_sim::{Cluster, Image, Setup, seconds, transfer};
 use mendlog_store::{Disk, FileName};
 
 use crate::fixtures::*;
@@ -23,6 +23,25 @@ fn with_buckets(buckets: u8) -> Cluster {
 
 fn plan(cluster: &Cluster, settings: &Settings, disks: &[Image]) -> Result<Plan, RestoreError> {
     Plan::new(&cluster.restore_sources(disks), settings, &Sequential)
+}
+
+/// Asserts that a plan lists all six replicas of a cluster, has no witness, and needs four of them stopped.
+#[track_caller]
+pub fn assert_lists_and_fences(plan: &Plan, incarnation: u64) {
+    let report = plan.report();
+    let unread = report.losses.iter().filter(|it| it.kind == LossKind::Gone);
+    let own = unread.filter(|it| {
+        it.source
+            .ends_with(&format!(" of incarnation {incarnation}"))
+    });
+    assert_eq!(own.count(), 6, "{report:?}");
+    assert!(report.witnesses.is_empty() && report.may_lose_entries());
+    let stopped_to = |last| {
+        plan.expect_stopped(&Sources::default(), |it| {
+            Some(it.0 != incarnation || it.1.0 <= last)
+        })
+    };
+    assert!(stopped_to(C).is_err() && stopped_to(D).is_ok());
 }
 
 /// Makes a payment that reaches only the second store, and then destroys the disks.
@@ -77,11 +96,7 @@ fn undoing_a_restore_to_more_replicas_lists_and_fences_them_all() {
 
     let undone = plan(&cluster, &undo, &old).unwrap();
 
-    let losses = undone.report().losses.iter();
-    assert_eq!(losses.filter(|it| it.kind == LossKind::Gone).count(), 6);
-    assert_eq!(undone.report().old_disks_tolerated(), None);
-    assert!(undone.expect_stopped(replicas([A, B, C])).is_err());
-    undone.expect_stopped(replicas([A, B, C, D])).unwrap();
+    assert_lists_and_fences(&undone, grown.founding.incarnation);
 }
 
 #[test]
@@ -184,11 +199,7 @@ fn the_disks_of_one_of_two_restored_clusters_do_not_stand_for_the_others() {
 
     let joined = plan(&cluster, &keep_ours, &ALL.map(|it| cluster.disk_image(it))).unwrap();
 
-    let losses = joined.report().losses.iter();
-    assert_eq!(losses.filter(|it| it.kind == LossKind::Gone).count(), 6);
-    assert_eq!(joined.report().old_disks_tolerated(), None);
-    assert!(joined.expect_stopped(replicas([A, B, C])).is_err());
-    joined.expect_stopped(replicas([A, B, C, D])).unwrap();
+    assert_lists_and_fences(&joined, theirs.0.founding.incarnation);
 }
 
 #[test]
@@ -226,7 +237,7 @@ fn plan_from_pruned_disks() -> (Plan, mendlog_base::Position) {
 fn a_plan_that_a_hole_cuts_short_lists_the_stores_that_the_rest_of_the_log_records() {
     let (plan, _) = plan_from_pruned_disks();
 
-    assert_eq!(plan.report().unread_stores, ["sim://0"]);
+    assert_eq!(plan.report().census.unread_stores, ["sim://0"]);
 }
 
 #[test]
@@ -264,8 +275,7 @@ fn keeping(incarnation: u64) -> Settings {
 }
 
 #[test]
-#[should_panic(expected = "the undo needs no token")]
-fn known_bug_h14_an_undo_without_an_archive_needs_the_token() {
+fn an_undo_without_an_archive_needs_the_token() {
     let mut cluster = Cluster::led_by(A, Setup::of(6));
     cluster.commit(transfer(1, 2, 1));
     let old = cluster.settle().destroy_all_disks();
@@ -274,17 +284,20 @@ fn known_bug_h14_an_undo_without_an_archive_needs_the_token() {
     cluster.start(ALL).open(&mistaken);
     cluster.commit(transfer(1, 2, 100));
 
-    let undone = plan(cluster.stop(ALL), &keeping(0), &old).unwrap();
+    cluster.stop(ALL);
+    for settings in [keeping(0), Settings::default()] {
+        let undone = plan(&cluster, &settings, &old).unwrap();
 
-    assert!(
-        undone.report().may_lose_entries(),
-        "the undo needs no token"
-    );
+        assert!(
+            undone.report().may_lose_entries(),
+            "the undo needs no token"
+        );
+        assert!(undone.report().census.unknowns.contains(&Unknown::NoStore));
+    }
 }
 
 #[test]
-#[should_panic(expected = "the plan names another incarnation")]
-fn known_bug_h17_a_plan_names_the_incarnation_whose_log_it_keeps() {
+fn a_plan_names_the_incarnation_whose_log_it_keeps() {
     let setup = Setup {
         buckets: 1,
         ..Setup::of(6).tiny()
@@ -302,14 +315,14 @@ fn known_bug_h17_a_plan_names_the_incarnation_whose_log_it_keeps() {
 
     assert_eq!(restored.kept.position, paid);
     assert_eq!(
-        restored.parent, recovered.founding.incarnation,
+        restored.kept_incarnation(),
+        recovered.founding.incarnation,
         "the plan names another incarnation"
     );
 }
 
 #[test]
-#[should_panic(expected = "the first recovery is not mentioned")]
-fn known_bug_h18_a_recovery_from_copies_made_before_another_warns_of_that_one() {
+fn a_recovery_from_copies_made_before_another_lists_that_one() {
     let mut cluster = with_buckets(1);
     let copies = cluster.stop(ALL).recovery_sources(ALL).unwrap();
     let first = cluster.recover(ALL);
@@ -318,9 +331,66 @@ fn known_bug_h18_a_recovery_from_copies_made_before_another_warns_of_that_one() 
     let second = Cluster::plan_in_place(&copies, None).unwrap();
 
     assert!(second.founding.generation() > first.founding.generation());
-    let caution = Caution::UnreadRecovery(first.founding.incarnation);
-    assert!(
-        second.report().cautions.contains(&caution),
-        "the first recovery is not mentioned"
-    );
+    assert_lists_and_fences(&second, first.founding.incarnation);
+}
+
+fn with_only_store(nth: usize, mut sources: Sources) -> Sources {
+    sources.buckets = vec![sources.buckets.remove(nth)];
+    sources
+}
+
+/// Publishes a recovery in place to the second store alone. Its cluster uploads nothing.
+fn recover_at_the_other_site(cluster: &mut Cluster) -> u64 {
+    let sources = with_only_store(1, cluster.stop(ALL).recovery_sources(ALL).unwrap());
+    let theirs = Cluster::plan_in_place(&sources, None).unwrap();
+    cluster.apply_recovery_from(&theirs, &sources, A).unwrap();
+    cluster.destroy_all_disks();
+    theirs.founding.incarnation
+}
+
+fn restore_from_the_first_store(cluster: &mut Cluster, whom: &[u8]) -> Plan {
+    let sources = with_only_store(0, cluster.restore_sources([]));
+    let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+    (cluster.carry_out_restore(&plan, &sources, whom.to_vec(), History::Recent)).unwrap();
+    plan
+}
+
+#[test]
+fn a_recovery_at_another_site_is_listed_although_it_uploaded_nothing() {
+    let mut cluster = with_buckets(2);
+    let theirs = recover_at_the_other_site(&mut cluster);
+    let ours = restore_from_the_first_store(&mut cluster, &ALL);
+    let disks = ALL.map(|it| cluster.disk_image(it));
+
+    for settings in [keeping(ours.founding.incarnation), Settings::default()] {
+        assert_lists_and_fences(&plan(&cluster, &settings, &disks).unwrap(), theirs);
+    }
+}
+
+#[test]
+fn a_published_plan_marks_no_further_store_that_names_a_cluster_which_it_does_not_list() {
+    let mut cluster = with_buckets(2);
+    let theirs = recover_at_the_other_site(&mut cluster);
+    restore_from_the_first_store(&mut cluster, &[]);
+    let ours = restore_from_the_first_store(&mut cluster, &[A]);
+    let both = cluster.restore_sources([]);
+
+    let second = cluster.carry_out_restore(&ours, &both, [B], History::Recent);
+
+    assert!(matches!(second, Err(RestoreError::UnlistedCluster(it)) if it == theirs));
+}
+
+#[test]
+fn what_the_kept_logs_own_plan_accounted_for_is_not_listed_again() {
+    let mut cluster = with_buckets(2);
+    cluster.destroy_all_disks();
+    restore_from_the_first_store(&mut cluster, &[]);
+    let last = restore_from_the_first_store(&mut cluster, &ALL);
+    let disks = ALL.map(|it| cluster.disk_image(it));
+    let sources = with_only_store(0, cluster.restore_sources(&disks));
+
+    let next = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+
+    assert_eq!(next.kept, last.head());
+    assert_eq!(next.report().losses, []);
 }

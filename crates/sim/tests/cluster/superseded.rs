@@ -4,7 +4,7 @@ use mendlog_archive::OutageCause;
 use mendlog_base::Position;
 
 use mendlog_offline::restore::{
-    Caution, History, Plan, RestoreError, RollCall, Sequential, Settings, SurveyError, Target,
+    History, Plan, RestoreError, RollCall, Sequential, Settings, SurveyError, Target,
 };
 use mendlog_replica::{Call, OpenError, ROLL_CALL_WAIT, StopReason};
 use mendlog_sim::{Cluster, Fault, Files, Setup, millis, replicas, seconds, transfer};
@@ -125,6 +125,14 @@ fn a_superseded_disk_cannot_be_recovered_but_can_be_salvaged() {
     cluster.start(ALL).open(&plan).assert_serves();
 }
 
+#[track_caller]
+fn assert_lists_a_later_cluster(plan: &Plan) {
+    let [_, later] = plan.report().census.clusters[..] else {
+        panic!("{:?}", plan.report());
+    };
+    crate::restore_slips::assert_lists_and_fences(plan, later.incarnation);
+}
+
 #[test]
 fn a_salvage_without_the_archive_warns_that_its_disks_were_replaced() {
     let mut cluster = with_bucket();
@@ -134,8 +142,7 @@ fn a_salvage_without_the_archive_warns_that_its_disks_were_replaced() {
     sources.buckets.clear();
 
     let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
-    let warnings = &plan.report().cautions;
-    assert!(matches!(warnings[..], [Caution::ReplacedDisks(_)]));
+    assert_lists_a_later_cluster(&plan);
 }
 
 #[test]
@@ -148,8 +155,7 @@ fn a_salvage_with_a_store_that_missed_the_restore_warns_that_its_disks_were_repl
     let sources = cluster.restore_sources(&old);
 
     let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
-    let warnings = &plan.report().cautions;
-    assert!(matches!(warnings[..], [Caution::ReplacedDisks(_)]));
+    assert_lists_a_later_cluster(&plan);
 }
 
 /// Restores the cluster from its own disks alone, onto new ones.
@@ -404,9 +410,9 @@ fn a_recovery_that_reads_the_archive_refuses_disks_that_were_replaced() {
     // A plan that is made afterwards does not take these disks for the restored cluster's.
     let later = cluster
         .plan_recovery(ALL)
-        .and_then(|it| it.expect_stopped(replicas([])));
+        .and_then(|it| it.expect_stopped(&cluster.recovery_sources(ALL)?, |_| None));
     assert!(
-        matches!(later, Err(RestoreError::NotStopped(_))),
+        matches!(later, Err(RestoreError::NotStopped(..))),
         "{later:?}"
     );
 }
@@ -506,8 +512,9 @@ fn a_cluster_that_cannot_be_reached_and_cannot_write_is_not_taken_for_stopped() 
 
     assert!(!call.is_answered().unwrap() && plan.report().may_lose_entries());
     assert!(matches!(
-        plan.expect_stopped(replicas([A, B, C])),
-        Err(RestoreError::NotStopped(_))
+        plan.expect_stopped(&sources, |it| Some(it.1.0 <= C)),
+        Err(RestoreError::NotStopped(..))
     ));
-    plan.expect_stopped(replicas([A, B, C, D])).unwrap();
+    plan.expect_stopped(&sources, |it| Some(it.1.0 <= D))
+        .unwrap();
 }

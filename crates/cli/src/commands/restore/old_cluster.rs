@@ -11,9 +11,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use mendlog_archive::Addresses;
-use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_base::ReplicaId;
 use mendlog_client::api::GetStatusResponse;
 use mendlog_client::{Options, Replica, Tls};
+use mendlog_offline::restore::OldReplica;
 use mendlog_replica::Founding;
 use mendlog_server::{Listening, knock};
 
@@ -56,29 +57,37 @@ fn still_running(place: String) -> Error {
 }
 
 impl OldCluster {
-    /// The replicas that are shown to have stopped: every address that one has `recorded` refuses
-    /// connections or serves something else. For the replicas that stay `in_place`, `--peers` is as
-    /// good as a record. Also returns those with an address that cannot be reached.
-    /// Fails if a replica that `new` would replace is running.
+    /// Whether each replica with a `recorded` address has stopped: all that it recorded refuse
+    /// connections or serve something else. For a replica that stays `in_place`, `--peers` is as good
+    /// as a record. Fails if a replica that `new` would replace is running.
     pub fn stopped(
         &self,
         new: Founding,
-        mut recorded: Vec<Addresses>,
-        in_place: ReplicaSet,
-    ) -> Result<(ReplicaSet, ReplicaSet)> {
-        let (own, others): (Vec<_>, Vec<_>) = self
-            .configured()
-            .partition(|it| in_place.iter().any(|replica| replica.0 == it.replica));
-        recorded.extend(own);
-        let recorded_count = recorded.len();
-        recorded.extend(others);
+        mut recorded: Vec<(u64, Addresses)>,
+        in_place: impl IntoIterator<Item = OldReplica>,
+    ) -> Result<BTreeMap<OldReplica, bool>> {
+        for (incarnation, replica) in in_place {
+            let own = self.configured().nth(replica.index());
+            recorded.extend(own.map(|it| (incarnation, it)));
+        }
+        // The rest of `--peers` may be the new cluster's, so silence there shows nothing.
+        let all = recorded.iter().map(|it| it.1.clone());
+        let all: Vec<Addresses> = all.chain(self.configured()).collect();
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()?;
-        let stopped = runtime.block_on(self.ask_all(new, &recorded, recorded_count));
+        let found = runtime.block_on(self.ask_all(new, &all));
         // Do not wait for a look-up of a name that hangs.
         runtime.shutdown_background();
-        stopped
+
+        let found = found?;
+        let is_reached = |address: &String| found[address] != Listening::Unreachable;
+        let mut stopped = BTreeMap::new();
+        for (incarnation, it) in &recorded {
+            let entry = stopped.entry((*incarnation, ReplicaId(it.replica)));
+            *entry.or_insert(true) &= is_reached(&it.peer) || it.client.iter().any(is_reached);
+        }
+        Ok(stopped)
     }
 
     /// The addresses of `--peers`. Each is guessed to serve clients on this machine's port for them.
@@ -94,13 +103,12 @@ impl OldCluster {
         })
     }
 
-    /// The first `recorded` of `replicas` are known to be the old cluster's.
+    /// What listens at each address. Fails if that may be a replica that `new` would replace.
     async fn ask_all<'a>(
         &'a self,
         new: Founding,
         replicas: &'a [Addresses],
-        recorded: usize,
-    ) -> Result<(ReplicaSet, ReplicaSet)> {
+    ) -> Result<BTreeMap<&'a String, Listening>> {
         let clients = replicas.iter().filter_map(|it| it.client.as_ref());
         let clients: BTreeSet<&String> = clients.chain(&self.addresses).collect();
         let peers = replicas.iter().map(|it| &it.peer);
@@ -130,17 +138,7 @@ impl OldCluster {
         if let Some((&address, _)) = listeners.find(|it| !harmless.contains(it.0)) {
             return Err(still_running(format!("unless what listens at {address} is not one")).help("it did not say which ledger it holds; if that is another, or none, stop it, or give the operator's --tls-cert and --tls-key"));
         }
-
-        let is_unreachable = |address: &String| found[address] == Listening::Unreachable;
-        let is_unknown =
-            |it: &&Addresses| is_unreachable(&it.peer) && it.client.iter().all(is_unreachable);
-        let number =
-            |it: &Addresses| (it.replica < ReplicaId::LIMIT).then_some(ReplicaId(it.replica));
-        // The others may be the new cluster's, so silence there shows nothing.
-        let recorded = replicas[..recorded].iter();
-        let known: ReplicaSet = recorded.clone().filter_map(number).collect();
-        let unreachable = recorded.filter(is_unknown).filter_map(number).collect();
-        Ok((known.minus(unreachable), unreachable))
+        Ok(found)
     }
 
     /// The status of the replica at a client address, asked for with and without TLS.
@@ -204,10 +202,8 @@ mod tests {
             incarnation: 1,
         };
 
-        let stopped = old_cluster
-            .stopped(new, vec![recorded], ReplicaSet::NONE)
-            .ok();
+        let stopped = old_cluster.stopped(new, vec![(0, recorded)], []).ok();
 
-        assert_eq!(stopped, Some((ReplicaSet::NONE, ReplicaSet::all(1))));
+        assert_eq!(stopped, Some([((0, ReplicaId(0)), false)].into()));
     }
 }

@@ -6,9 +6,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use mendlog_archive::Identity;
-use mendlog_base::{Hash, ReplicaId, ReplicaSet};
+use mendlog_base::{Hash, ReplicaId};
 use mendlog_ledger::StoreName;
-use mendlog_offline::restore::{LossKind, Plan, RestoreError, RollCall, Settings, Sources, Token};
+use mendlog_offline::restore::{
+    LossKind, OldReplica, Plan, RestoreError, RollCall, Settings, Sources, Token,
+};
 use mendlog_replica::ROLL_CALL_WAIT;
 use mendlog_server::{ArchiveUrl, DirectoryError, FileDisk};
 use mendlog_store::Disk;
@@ -32,7 +34,8 @@ pub struct Planning {
     #[arg(long, value_name = "DIR", num_args = 1..)]
     pub salvage: Vec<PathBuf>,
     /// Stores, by URL, and old replicas, by number, that are gone for good. Whatever only they hold
-    /// is given up, and such a replica must never run again
+    /// is given up, and such a replica must never run again. Write NUMBER@INCARNATION for a replica
+    /// of another incarnation than the one whose log is kept
     #[arg(long, value_name = "NAME,..", value_delimiter = ',')]
     gone: Vec<String>,
     /// Where the sources hold different logs, keep the one that ends with this block. A run without
@@ -70,7 +73,7 @@ impl Planning {
     /// Opens the salvaged disks, the stores of `--archive`, and any other store that one of those disks
     /// or of `directories` last ran with.
     pub fn sources(&self, directories: &[PathBuf]) -> Result<Sources> {
-        let names = self.gone.iter().filter(|it| replica_number(it).is_none());
+        let names = self.gone.iter().filter(|it| old_replica(it, 0).is_none());
         let name_of = |text: &String| {
             text.parse::<ArchiveUrl>()
                 .map_or(text.clone(), |it| it.to_string())
@@ -216,13 +219,13 @@ impl Planning {
             ));
         }
         let addresses = call.addresses().map_err(explain)?;
-        let (stopped, unreachable) =
-            self.old_cluster
-                .stopped(plan.founding, addresses, plan.surviving_members())?;
-        let gone = self.gone.iter().filter_map(|it| replica_number(it));
-        let stopped: ReplicaSet = gone.chain(stopped.iter()).collect();
-        plan.expect_stopped_despite(stopped, unreachable)
-            .map_err(explain)?;
+        let in_place = plan.taken_over(sources).map_err(explain)?.into_keys();
+        let mut stopped = (self.old_cluster).stopped(plan.founding, addresses, in_place)?;
+        let kept = plan.kept_incarnation();
+        let gone = self.gone.iter().filter_map(|it| old_replica(it, kept));
+        stopped.extend(gone.map(|it| (it, true)));
+        plan.expect_stopped(sources, |it| stopped.get(&it).copied())
+            .map_err(|error| explain_running(error, kept))?;
         plan.expect_current(sources).map_err(explain)
     }
 
@@ -239,11 +242,29 @@ impl Planning {
     }
 }
 
-fn replica_number(name: &str) -> Option<ReplicaId> {
-    name.parse()
-        .ok()
-        .filter(|&it| it < ReplicaId::LIMIT)
-        .map(ReplicaId)
+/// Parses `NUMBER@INCARNATION`, or a bare number, which is of the incarnation whose log is `kept`.
+fn old_replica(name: &str, kept: u64) -> Option<OldReplica> {
+    let (number, incarnation) = match name.split_once('@') {
+        Some((number, incarnation)) => (number, incarnation.parse().ok()?),
+        None => (name, kept),
+    };
+    let number = number.parse().ok().filter(|&it| it < ReplicaId::LIMIT)?;
+    Some((incarnation, ReplicaId(number)))
+}
+
+/// Adds to a refusal the `--gone` that would end it.
+fn explain_running(error: RestoreError, kept: u64) -> Error {
+    let RestoreError::NotStopped(incarnation, replicas) = error else {
+        return explain(error);
+    };
+    let name = |it: ReplicaId| match incarnation == kept {
+        true => it.to_string(),
+        false => format!("{it}@{incarnation}"),
+    };
+    explain(error).help(format!(
+        "check on their machines that they have stopped and will never run again, and then add --gone {}",
+        Vec::from_iter(replicas.iter().map(name)).join(",")
+    ))
 }
 
 fn open_salvage(path: &Path) -> Result<Arc<dyn Disk>> {

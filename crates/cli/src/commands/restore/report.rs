@@ -50,6 +50,11 @@ pub fn describe(plan: &Plan) -> String {
         let lines: String = losses.map(|it| format!("\n  {it}")).collect();
         sections.extend((!lines.is_empty()).then(|| format!("{heading}{lines}")));
     }
+    let unknowns = report.census.unknowns.iter();
+    let unknowns: String = unknowns.map(|it| format!("\n  {it}")).collect();
+    sections.push(format!(
+        "NOT KNOWN. Any payment that this hides is given up too:{unknowns}"
+    ));
     sections.push(match report.old_disks_tolerated() {
         None => "ACKNOWLEDGED PAYMENTS MAY BE LOST that none of these sources holds: too few disks can show where the \
             log ended.\nCheck that the last entry's time is when the cluster stopped, and reconcile with the banks.".into(),
@@ -83,7 +88,7 @@ fn summary(plan: &Plan) -> String {
     } else {
         "must never be started again. With no archive, nothing can tell it to stop"
     };
-    let stores = &plan.report().stores;
+    let stores = &plan.report().census.stores;
     let mut rows = vec![
         ("New incarnation", plan.founding.incarnation.to_string()),
         (
@@ -129,7 +134,8 @@ fn summary(plan: &Plan) -> String {
         .collect();
     format!(
         "{kind} of ledger {}, from incarnation {}{rows}",
-        plan.founding.ledger, plan.parent
+        plan.founding.ledger,
+        plan.kept_incarnation()
     )
 }
 
@@ -160,7 +166,7 @@ pub fn to_json(plan: &Plan) -> Value {
     let warnings = warnings.chain(report.cautions.iter().map(ToString::to_string));
     json!({
         "ledger": plan.founding.ledger.to_string(),
-        "parent_incarnation": plan.parent,
+        "parent_incarnation": plan.kept_incarnation(),
         "incarnation": plan.founding.incarnation,
         "cluster": plan.cluster.name,
         "replicas": plan.cluster.replicas,
@@ -169,12 +175,13 @@ pub fn to_json(plan: &Plan) -> Value {
         "kept_position": plan.kept.position.0,
         "kept_time": time(plan.kept.time.0),
         "checkpoint_position": plan.base.map_or(0, |base| base.head.position.0),
-        "stores": report.stores,
+        "stores": report.census.stores,
         "disks": report.disks.iter().map(disk).collect::<Vec<_>>(),
         "witnesses": numbers(report.witnesses),
         "old_disks_tolerated": report.old_disks_tolerated(),
         "holders": numbers(plan.holders()),
         "given_up": report.losses.iter().map(loss).collect::<Vec<_>>(),
+        "not_known": report.census.unknowns.iter().map(ToString::to_string).collect::<Vec<_>>(),
         "warnings": warnings.collect::<Vec<_>>(),
         "keeps_all_that_these_sources_hold": report.given_up().next().is_none(),
         "may_lose_entries": report.may_lose_entries(),

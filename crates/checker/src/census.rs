@@ -1,0 +1,217 @@
+//! Which clusters and stores may hold more than the sources that were read.
+//!
+//! Every incarnation that any source names is a cluster that may have run, and every store that any
+//! source names may hold more. A name stays off the list on one of two proofs only: that very thing was
+//! read, or the kept log has already accounted for it.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_archive::Identity;
+use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_ledger::StoreName;
+
+use crate::list::Loss;
+use crate::names::Names;
+use crate::sources::{CheckError, KeptLog, Sources};
+
+/// What the caller has decoded from superblocks and stored plans. Leaving out a disk or a plan can only
+/// lengthen the list.
+pub struct Facts {
+    /// The incarnation whose log is kept.
+    pub incarnation: u64,
+    /// The size that is assumed for a cluster whose size no source gives.
+    pub replicas: u8,
+    /// The disks that a replica has used.
+    pub disks: Vec<UsedDisk>,
+    /// The plans in the stores and on the disks, whether or not they were finished.
+    pub plans: Vec<EarlierPlan>,
+    /// The stores that the operator has named, whether or not they were read.
+    pub stores: Vec<String>,
+}
+
+/// Whose a disk is.
+pub struct UsedDisk {
+    /// Its replica.
+    pub replica: ReplicaId,
+    /// The size of its cluster.
+    pub replicas: u8,
+    /// The incarnation that it last ran in, and any that has begun to take it over since.
+    pub incarnations: Vec<u64>,
+}
+
+/// A plan that an operator has confirmed.
+pub struct EarlierPlan {
+    /// The incarnation that it began.
+    pub incarnation: u64,
+    /// The size of its cluster.
+    pub replicas: u8,
+    /// Its list. An earlier release stored none.
+    pub list: Option<(Vec<Loss>, Census)>,
+}
+
+/// Every cluster and store that the sources name.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Census {
+    /// The clusters that may have run, beginning with the one whose log is kept.
+    pub clusters: Vec<NamedCluster>,
+    /// The incarnations that were accounted for when the kept log's began.
+    pub settled: BTreeSet<u64>,
+    /// The stores that were read.
+    pub stores: Vec<String>,
+    /// The other stores, which the operator must declare gone.
+    pub unread_stores: Vec<String>,
+    /// What no source can show.
+    pub unknowns: Vec<Unknown>,
+}
+
+/// A cluster that may have run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NamedCluster {
+    /// Its incarnation.
+    pub incarnation: u64,
+    /// Its size.
+    pub replicas: u8,
+    /// The replicas whose disks were read.
+    pub read: ReplicaSet,
+}
+
+/// A way in which payments may be given up although no source shows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Unknown {
+    /// A copy of a disk is just like the disk.
+    #[error(
+        "whether these disks are copies or snapshots, and their replicas have logged more since"
+    )]
+    Copies,
+    /// A plan leaves a trace only in the stores that it reads and the disks that it writes.
+    #[error(
+        "whether a cluster has run that left no trace here: one that was restored or recovered without these stores, or a replaced one that was started again"
+    )]
+    OtherCluster,
+    /// The plan reads no store, and so leaves no trace in one.
+    #[error(
+        "whether this ledger has been restored before, since no store was read. Nor will a later plan from these sources know of this one. If the ledger has an archive, give --archive"
+    )]
+    NoStore,
+    /// The kept log records no store.
+    #[error("whether the ledger has other stores, since the kept log records none")]
+    OtherStores,
+    /// No source has the list of the plan that began this incarnation.
+    #[error("which stores and clusters incarnation {0} knew of, since no source has its list")]
+    Plan(u64),
+}
+
+impl Census {
+    /// Counts what the sources name. `losses` is what [`check`](crate::check) found in them.
+    pub fn take(
+        sources: &Sources,
+        log: &KeptLog,
+        losses: &[Loss],
+        facts: &Facts,
+    ) -> Result<Self, CheckError> {
+        let accepted = facts.list_of(facts.incarnation);
+        let is_new = |loss: &&Loss| accepted.is_none_or(|it| !it.0.contains(loss));
+        let new_losses = Vec::from_iter(losses.iter().filter(is_new));
+        let mut names = Names::read(sources, log, &new_losses)?;
+        let on_disks = facts.disks.iter().flat_map(|it| &it.incarnations);
+        names.incarnations.extend(on_disks);
+        (names.incarnations).extend(facts.plans.iter().map(|it| it.incarnation));
+        names.add_stores(&facts.stores);
+
+        // Without its list, an incarnation is known to have replaced only the first cluster, and
+        // those that it marked.
+        let mut settled = accepted.map_or_else(
+            || BTreeSet::from_iter(names.superseded_by(facts.incarnation).chain([0])),
+            |it| it.1.incarnations().collect(),
+        );
+        // A cluster with entries that the list lacks may have run since.
+        let has_more = |named| new_losses.iter().any(|it| it.incarnation == Some(named));
+        settled.retain(|&it| it != facts.incarnation && !has_more(it));
+
+        let mut unknowns = vec![Unknown::OtherCluster];
+        let mut clusters: Vec<NamedCluster> = Vec::new();
+        let mut identities = Vec::new();
+        for store in &sources.stores {
+            let identity = Identity::read_any_copy(&**store);
+            identities.push(identity.map_err(CheckError::of_store(&**store))?);
+        }
+        let mut next = Some(facts.incarnation);
+        while let Some(incarnation) = next {
+            match facts.list_of(incarnation) {
+                Some((_, theirs)) => {
+                    names.add_stores(&theirs.stores);
+                    if incarnation != facts.incarnation {
+                        names.add_stores(&theirs.unread_stores);
+                        names.incarnations.extend(theirs.incarnations());
+                    }
+                }
+                None if incarnation == 0 => {}
+                None => unknowns.push(Unknown::Plan(incarnation)),
+            }
+            clusters.push(facts.cluster(incarnation, &identities));
+            let mut unsettled = names.incarnations.difference(&settled).copied();
+            next = unsettled.find(|&named| clusters.iter().all(|it| it.incarnation != named));
+        }
+
+        // A copy of a store has its ID, and a store that was emptied has its name.
+        for (store, identity) in sources.stores.iter().zip(&identities) {
+            let own = identity.as_ref().map(|it| it.bucket.0);
+            names.stores.retain(|&(name, id)| {
+                name != StoreName::of(store.name()) || id.zip(own).is_some_and(|it| it.0 != it.1)
+            });
+        }
+        unknowns.extend((!sources.disks.is_empty()).then_some(Unknown::Copies));
+        unknowns.extend(sources.stores.is_empty().then_some(Unknown::NoStore));
+        unknowns.extend((!names.records_a_store).then_some(Unknown::OtherStores));
+        let sorted = |names: BTreeSet<String>| Vec::from_iter(names);
+        Ok(Self {
+            clusters,
+            settled,
+            stores: sorted(sources.stores.iter().map(|it| it.name().into()).collect()),
+            unread_stores: sorted(names.stores.iter().map(|it| it.0.to_string()).collect()),
+            unknowns,
+        })
+    }
+
+    /// Every incarnation that is accounted for once this census is confirmed.
+    pub fn incarnations(&self) -> impl Iterator<Item = u64> {
+        let listed = self.clusters.iter().map(|it| it.incarnation);
+        listed.chain(self.settled.iter().copied())
+    }
+
+    /// An item for each replica and store that was not read.
+    pub fn unread(&self) -> Vec<Loss> {
+        let mut names = Vec::new();
+        for cluster in &self.clusters {
+            let unread = ReplicaSet::all(cluster.replicas).minus(cluster.read);
+            names.extend(unread.iter().map(|it| match cluster.incarnation {
+                0 if self.clusters.len() == 1 => format!("replica {it}"),
+                incarnation => format!("replica {it} of incarnation {incarnation}"),
+            }));
+        }
+        let names = names.iter().chain(&self.unread_stores);
+        names.map(|it| Loss::gone(it)).collect()
+    }
+}
+
+impl Facts {
+    fn list_of(&self, incarnation: u64) -> Option<&(Vec<Loss>, Census)> {
+        let mut own = self.plans.iter().filter(|it| it.incarnation == incarnation);
+        own.find_map(|it| it.list.as_ref())
+    }
+
+    fn cluster(&self, incarnation: u64, identities: &[Option<Identity>]) -> NamedCluster {
+        let disks = (self.disks.iter()).filter(|it| it.incarnations.contains(&incarnation));
+        let plans = self.plans.iter().filter(|it| it.incarnation == incarnation);
+        let sizes = plans.map(|it| it.replicas);
+        let size = sizes.chain(disks.clone().map(|it| it.replicas)).max();
+        let founders = identities.iter().flatten().filter(|_| incarnation == 0);
+        let size = size.or(founders.map(|it| it.replicas).max());
+        NamedCluster {
+            incarnation,
+            replicas: size.unwrap_or(self.replicas),
+            read: disks.map(|it| it.replica).collect(),
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! Collects the incarnations and stores that the sources name, in keys, files, checkpoints and entries.
+
+use std::collections::BTreeSet;
+
+use mendlog_archive::{Archive, MetadataError, Roster};
+use mendlog_ledger::{Control, Operation, StoreName, StoreRecord, StoreSet, StoreState};
+use mendlog_state::{Checkpoint, operations};
+use mendlog_store::{FileName, LogBlock};
+
+use crate::kept::{Kept, WINDOW_PARTS};
+use crate::list::Loss;
+use crate::read_disk::Found;
+use crate::read_store::{Prefix, READ_ATTEMPTS};
+use crate::sources::{CheckError, KeptLog, Sources};
+
+/// The bit that is set in the incarnation of a rehearsal, which takes no real payment.
+const REHEARSAL_BIT: u64 = 1 << 47;
+
+/// All that the sources name.
+#[derive(Default)]
+pub(crate) struct Names {
+    pub incarnations: BTreeSet<u64>,
+    /// Each store, with its ID if the source gives that.
+    pub stores: BTreeSet<(StoreName, Option<u64>)>,
+    /// Whether the kept log ends with a record of any store.
+    pub records_a_store: bool,
+    /// Each incarnation that a store calls superseded, and by which.
+    marks: Vec<(u64, u64)>,
+}
+
+/// The incarnations that the stores' rosters and the names of the disks' files show. It reads no log.
+pub fn named_incarnations(sources: &Sources) -> Result<BTreeSet<u64>, CheckError> {
+    let mut names = Names::default();
+    names.read_listings(sources)?;
+    Ok(names.incarnations)
+}
+
+impl Names {
+    /// Reads the kept log, which speaks for every source that it includes, and each source of `losses`.
+    pub fn read(sources: &Sources, log: &KeptLog, losses: &[&Loss]) -> Result<Self, CheckError> {
+        let mut names = Self::default();
+        let kept = names.read_kept(sources, log)?;
+        for (source, disk) in sources.disks.iter().zip(kept.disks()) {
+            if losses.iter().any(|it| it.source == source.name) {
+                let start = names.read_newest(disk.checkpoints.clone(), &kept)?;
+                disk.loose.iter().for_each(|it| names.add_block(it));
+                let read = disk.read_log(start..u64::MAX, |it| names.add_block(&it));
+                read.map_err(CheckError::of_disk(&source.name))?;
+            }
+        }
+        for prefix in kept.prefixes() {
+            names.add_incarnations([prefix.incarnation]);
+            let place = (prefix.store(), Some(prefix.incarnation));
+            if (losses.iter()).any(|it| (&*it.source, it.incarnation) == place) {
+                names.read_prefix(prefix, &kept)?;
+            }
+        }
+        names.read_listings(sources)?;
+        Ok(names)
+    }
+
+    /// The incarnations that some store says this one has replaced.
+    pub fn superseded_by(&self, incarnation: u64) -> impl Iterator<Item = u64> {
+        let marks = self.marks.iter().filter(move |it| it.1 == incarnation);
+        marks.map(|it| it.0)
+    }
+
+    /// Adds stores that are known only by their URLs.
+    pub fn add_stores(&mut self, urls: &[String]) {
+        (self.stores).extend(urls.iter().map(|it| (StoreName::of(it), None)));
+    }
+
+    fn add_incarnations(&mut self, named: impl IntoIterator<Item = u64>) {
+        (self.incarnations).extend(named.into_iter().filter(|it| it & REHEARSAL_BIT == 0));
+    }
+
+    fn add_records<'a>(&mut self, records: impl IntoIterator<Item = &'a StoreRecord>) {
+        let in_use = (records.into_iter()).filter(|it| it.state != StoreState::Dropped);
+        self.stores.extend(in_use.map(|it| (it.name, Some(it.id))));
+    }
+
+    fn add_control(&mut self, control: Control) {
+        match control {
+            Control::Restored(it) => self.add_incarnations([it.incarnation, it.parent]),
+            Control::RecordStore(it) => self.add_records(&it.record),
+            _ => {}
+        }
+    }
+
+    fn add_block(&mut self, found: &Found) {
+        if let Found::Intact(block) = found {
+            controls(block).for_each(|it| self.add_control(it));
+        }
+    }
+
+    fn read_listings(&mut self, sources: &Sources) -> Result<(), CheckError> {
+        for source in &sources.disks {
+            let files = source.disk.list();
+            for file in files.map_err(CheckError::of_disk(&source.name))? {
+                if let FileName::Recovery(named) | FileName::Superseded(named) = file {
+                    self.add_incarnations([named]);
+                }
+            }
+        }
+        // One listing may be stale.
+        for store in (0..READ_ATTEMPTS).flat_map(|_| &sources.stores) {
+            let roster = Roster::read(&**store).map_err(CheckError::of_store(&**store))?;
+            self.add_incarnations(roster.named(sources.ledger));
+            for old in roster.incarnations().iter().filter(|it| it.is_superseded) {
+                let old = old.incarnation;
+                let archive = Archive::new(store.clone(), sources.ledger, old, sources.geometry);
+                let by = MetadataError::allow_lost(archive.superseded_by());
+                let by = by.map_err(CheckError::of_store(&**store))?.flatten();
+                self.add_incarnations(by);
+                self.marks.extend(by.map(|it| (old, it)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Only the kept log's own entries can take a store off its record.
+    fn read_kept(&mut self, sources: &Sources, log: &KeptLog) -> Result<Kept, CheckError> {
+        let mut newest_first = Vec::new();
+        let kept = Kept::follow_and(sources, log, |block| {
+            newest_first.extend(Vec::from_iter(controls(block)).into_iter().rev());
+        })?;
+        let base = kept.base().map(|it| StoreSet::clone(&it.stores));
+        let mut recorded = base.unwrap_or_default();
+        for control in newest_first.into_iter().rev() {
+            // After a hole, the set refuses changes that the ledger accepted.
+            if !recorded.apply(&control) || matches!(control, Control::Restored(_)) {
+                self.add_control(control);
+            }
+        }
+        self.add_records(recorded.records());
+        self.records_a_store = !self.stores.is_empty();
+        Ok(kept)
+    }
+
+    /// Reads the newest of a source's checkpoints that can be read. Returns how many blocks it covers.
+    fn read_newest(&mut self, mut all: Vec<Checkpoint>, kept: &Kept) -> Result<u64, CheckError> {
+        all.sort_by_key(|it| it.head.blocks);
+        while let Some(checkpoint) = all.pop() {
+            if let Some(manifest) = kept.manifest(checkpoint)? {
+                self.add_records(manifest.stores.records());
+                return Ok(checkpoint.head.blocks);
+            }
+        }
+        Ok(0)
+    }
+
+    fn read_prefix(&mut self, prefix: &Prefix, kept: &Kept) -> Result<(), CheckError> {
+        let checkpoints = prefix.markers.iter().filter_map(|it| it.checkpoint);
+        let start = self.read_newest(checkpoints.collect(), kept)?;
+        let objects = prefix.objects_from(start / prefix.archive.part_blocks());
+        let mut objects = objects.collect::<Result<Vec<_>, _>>()?;
+        objects.retain(|it| it.blocks.end > start);
+        for wave in objects.chunks(WINDOW_PARTS as usize) {
+            let found = prefix.concurrently(wave, |it| {
+                prefix.read(it, it.blocks.start.max(start)..it.blocks.end)
+            })?;
+            found.iter().flatten().for_each(|it| self.add_block(it));
+        }
+        Ok(())
+    }
+}
+
+fn controls(block: &LogBlock) -> impl Iterator<Item = Control> {
+    operations(block).filter_map(|operation| match operation {
+        Operation::Control(control) => Some(control),
+        _ => None,
+    })
+}

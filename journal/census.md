@@ -1,0 +1,36 @@
+# Listing what a plan did not read
+
+## The problem
+
+Three reviews in a row found silent losses in `recover` and `restore`. None was a block that a plan had read: the checker catches those. Each was a cluster or a store that the planner
+had left off the list of unread sources. It built that list from the logs that it had seen, and then excused entries by generation, by an unchanged disk, or by a store's ID.
+Each review's fixes added an exception, and the next review found the gap between two of them (H13 to H16, H18, H36).
+
+## The decision
+
+The default is inverted, and has moved to the checker. Anything that any source names is listed, unless it was read or the kept log has accounted for it.
+[checker.md](../docs/design/checker.md#the-census) has the rule. A plan stores its census, and the next plan trusts only the census of the incarnation whose log it keeps.
+
+Deleted: `rivals`, `unreplaced`, `has_twins`, `newest_generation`, `unread_stores`, `records_stores_after`, `locked`, `old_replicas`, `surviving_members`, the cautions `ReplacedDisks`,
+`NoArchive` and `UnreadRecovery`, and the rule that let a stored plan be resumed with other URLs.
+
+## Options
+
+| Question | Chosen | Lost |
+|---|---|---|
+| What settles an earlier cluster? | The census of the kept log's own plan | Nothing ever: each plan would need `--gone` for all its ancestors. Any `superseded` object: the plan that wrote it may be the one being undone |
+| Does a disk show that its replica has stopped? | Only if a recovery takes it over | Always: a snapshot passed for a replica. Never: four copies can be started without `recover` anyway, so that would stop no second ledger |
+| Which cluster does `--gone 2` mean? | The kept log's. Others need `2@N` | All: the flags of a first restore, typed again for its undo, would vouch for the cluster that it made |
+| Is a disk that an abandoned recovery never reached a witness? | No | Yes, as before: that is H18 |
+| Does `--yes` remain? | Yes, where a cold start would serve | Removing it. See below |
+
+## What stays unknown
+
+A plan that reads no store leaves no trace in its sources. A later plan from the old disks and a store cannot know of it, and neither can a cold start. So every plan lists that there may be such a cluster, and
+a plan with no store says that later ones will not know of it. Marking the salvaged disks would not close this, since they may be copies or be mounted read-only.
+
+## Costs
+
+- A plan follows the kept log once more, which is at most about an epoch. This was not measured.
+- `--yes` needs level 4 and an archive. A restore without an archive needs `--gone` for a majority.
+- A store that the last plan read, and that has been dropped since, needs `--gone` once more.
