@@ -383,18 +383,18 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [H32](H32.md) | `recover` refuses a sound disk that stopped just after a checkpoint | fixed |
 | [H33](H33.md) | A full disk that has vouched for a view can panic after a restart | fixed |
 | [H35](H35.md) | `recover` can ask for `--branch` although there is one log | **open, untouched** |
-| [H36](H36.md) | A plan from disks of just after a recovery can omit a store that was left out | **open, untouched** |
+| [H36](H36.md) | A plan from disks of just after a recovery can omit a store that was left out | fixed |
 
 | Bug | Found by reviews of the planner and of cold starts | Status |
 |---|---|---|
 | [H10](H10.md) | A cursor from a fork of an earlier incarnation is accepted | **open, untouched** |
 | [H11](H11.md) | `archive verify` fails on a fork that was given up on purpose | **open, untouched** |
 | [H12](H12.md) | A restore from pruned disks keeps nothing without their store | **open, untouched** |
-| [H13](../results/2027-01-08-third-review-of-the-planner.md) | A restore that joins two sites ignores the other's recovery in place | **open.** Shown with real processes; a first scripted test did not reproduce it |
-| [H14](H14.md) | An undo without an archive silently loses the undone cluster's payments | **open, untouched** |
-| [H15](H15.md) | A restore takes a copy of a store for the store | **open, untouched** |
-| [H16](H16.md) | An earlier cluster's addresses pass for those of a running one | **open, untouched** |
-| [H17](H17.md) | A plan can show the wrong "from incarnation" | **open, untouched** |
-| [H18](H18.md) | A second recovery, from copies made before the first, gives no warning | **open, untouched** |
+| [H13](H13.md) | A restore that joins two sites ignores the other's recovery in place | fixed |
+| [H14](H14.md) | An undo without an archive silently loses the undone cluster's payments | fixed |
+| [H15](H15.md) | A restore takes a copy of a store for the store | fixed |
+| [H16](H16.md) | An earlier cluster's addresses pass for those of a running one | fixed |
+| [H17](H17.md) | A plan can show the wrong "from incarnation" | fixed |
+| [H18](H18.md) | A second recovery, from copies made before the first, gives no warning | fixed |
 | [H20](H20.md) | A restart ends a wait for a log, and loses the payments of a holder that is down | fixed |
 | [H21](H21.md) | A replica that missed a cold start can make the running cluster wait for a store | **open, untouched** |
