@@ -128,6 +128,8 @@ impl Replica {
     fn tick(&mut self, now: Now) {
         let due = self.cx.wake.max(self.cx.now);
         self.cx.now = self.cx.now.max(now.instant);
+        // The protocol goes first, since whether its view is active depends on the time.
+        self.replication.tick(&self.cx);
         let cluster = &mut self.support.cluster;
         cluster.tick(
             &self.cx,
@@ -135,7 +137,8 @@ impl Replica {
             due,
             self.replication.node().active_view(),
         );
-        self.replication.tick(&self.cx, cluster.peers());
+        self.replication
+            .adjust_suspicion_timeout(&self.cx, cluster.peers());
     }
 
     fn poll_archive_and_repair(&mut self) {

@@ -147,9 +147,13 @@ impl Replication {
         self.candidacy.accept();
     }
 
-    /// Gives the protocol the time, and the failure detector's latest suspicion timeout.
-    pub fn tick(&mut self, cx: &Context, peers: &Peers) {
+    /// Gives the protocol the time.
+    pub fn tick(&mut self, cx: &Context) {
         self.node.tick(cx.now);
+    }
+
+    /// Gives the protocol the failure detector's latest suspicion timeout.
+    pub fn adjust_suspicion_timeout(&mut self, cx: &Context, peers: &Peers) {
         self.node
             .set_suspicion_timeout(peers.detector.suspicion_timeout(cx));
     }
