@@ -8,18 +8,21 @@
 //! archive. An earlier release stored none. It only marked the earlier incarnations as superseded
 //! in each store that it read.
 
+mod forks;
+
 use std::collections::BTreeSet;
 use std::io;
 
 use borsh::BorshDeserialize;
 use mendlog_archive::MetadataError;
-use mendlog_base::{Hash, Level, Position, View};
+use mendlog_base::{Hash, Level, View};
 use mendlog_ledger::{Control, Operation};
 use mendlog_state::operations;
 
+use self::forks::Fork;
 use crate::kept::Kept;
-use crate::list::{self, Loss, LossKind, Token};
-use crate::sources::CheckError;
+use crate::list::{self, Loss, Token};
+use crate::sources::{CheckError, KeptLog, Sources};
 
 /// What the sources hold that a ledger in use lacks.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -28,9 +31,8 @@ pub struct Review {
     pub recorded: Vec<Loss>,
     /// The losses that nobody has accepted.
     pub unrecorded: Vec<Loss>,
-    /// For each of those that is another log in a store, its incarnation, and the first position at
-    /// which the kept log has a different entry.
-    pub forks: Vec<(u64, Position)>,
+    /// Where the logs in the stores fork from the ledger's, whether or not they were given up.
+    pub forks: Vec<Fork>,
 }
 
 impl Review {
@@ -45,21 +47,23 @@ impl Review {
             return Ok(Self::default());
         }
         let record = Record::read(kept, incarnation, first_view)?;
-        let (recorded, unrecorded): (_, Vec<_>) =
-            losses.into_iter().partition(|it| record.covers(it));
-        let mut forks = Vec::new();
-        for loss in unrecorded
-            .iter()
-            .filter(|it| it.kind == LossKind::Branch && it.blocks.start < kept.head.blocks)
-        {
-            let first = kept.block(loss.blocks.start)?;
-            forks.extend(loss.incarnation.zip(first.map(|it| it.stamp().first)));
-        }
+        let forks = forks::find(&losses, &[], kept)?;
+        let (recorded, unrecorded) = losses.into_iter().partition(|it| record.covers(it));
         Ok(Self {
             recorded,
             unrecorded,
             forks,
         })
+    }
+
+    /// The [`forks`](Self::forks) of a log that no cluster uses yet. `committed` are the losses that
+    /// a feed may have shown.
+    pub fn forks_among(
+        committed: &[Loss],
+        sources: &Sources,
+        log: &KeptLog,
+    ) -> Result<Vec<Fork>, CheckError> {
+        forks::find(committed, &sources.disks, &Kept::follow(sources, log)?)
     }
 
     /// The token that accepts the unrecorded losses. It does not change as the log grows.

@@ -120,8 +120,32 @@ impl Restores {
         }
     }
 
-    /// The last position that this log shares with an earlier incarnation's log, if known.
+    /// The last position through which a consumer in an earlier incarnation is known to have read
+    /// only this log's entries.
+    ///
+    /// Each later restore can lower it, since that restore may have found a fork that the earlier
+    /// ones did not know of. A consumer may have carried its cursor from that fork into any
+    /// incarnation in between.
     fn shared_with(&self, incarnation: u64) -> Option<Position> {
+        let first_limit = self.first_limit(incarnation)?;
+        let mut limit = Some(first_limit);
+        let mut previous = 0;
+        for fork in &self.forks {
+            if fork.incarnation == incarnation {
+                limit = Some(first_limit);
+            } else if fork.position > first_limit {
+                // The largest count stands for any larger one too.
+                let is_unbounded = fork.flags().unproven == u32::MAX;
+                let vouched_for = self.first_limit(previous).filter(|_| !is_unbounded);
+                limit = limit.min(vouched_for);
+            }
+            previous = fork.incarnation;
+        }
+        limit
+    }
+
+    /// The limit that an incarnation's cursors got from the first restore that knew of it.
+    fn first_limit(&self, incarnation: u64) -> Option<Position> {
         if let Some(&(_, limit)) = self.limits.iter().find(|it| it.0 == incarnation) {
             return Some(limit);
         }
@@ -140,7 +164,7 @@ impl Restores {
     }
 
     /// Applies the [`Restored`] entry at `position`, which closes the ledger.
-    pub(crate) fn restore(&mut self, position: Position, restored: Restored) {
+    pub fn restore(&mut self, position: Position, restored: Restored) {
         let previous = self.incarnation();
         let mut limits = Vec::new();
         if restored.cursors.unproven > 0 {
@@ -151,7 +175,7 @@ impl Restores {
         let abandoned = restored.cursors.abandoned.into_iter();
         limits.extend(abandoned.filter(|it| ![0, previous, restored.parent].contains(&it.0)));
         for (incarnation, limit) in limits {
-            if self.shared_with(incarnation).is_none() {
+            if self.first_limit(incarnation).is_none() {
                 self.limits.push((incarnation, limit));
             }
         }
@@ -272,6 +296,28 @@ mod tests {
             [0, 7].map(|it| accepted_through(&restored(&[]), it)),
             [1000, 0]
         );
+    }
+
+    #[test]
+    fn a_later_restores_doubt_reaches_the_cursors_of_every_earlier_incarnation() {
+        let doubting = |unproven, position| {
+            let flags = IncarnationFlags {
+                unproven,
+                is_unpublished: false,
+            };
+            flags.write(2 << 48, Position(position))
+        };
+        let second = doubting(10, 26);
+        let history = restored(&[(21, 7, 0), (26, second, 7), (41, 9, second)]);
+        assert_eq!(
+            [0, 7, second, 9].map(|it| accepted_through(&history, it)),
+            [15, 15, 40, 1000]
+        );
+
+        // The fork may be further back than the count can say.
+        let far = 1 << 40;
+        let history = restored(&[(21, 7, 0), (far, doubting(u32::MAX, far), 7)]);
+        assert_eq!([0, 7].map(|it| accepted_through(&history, it)), [0, 0]);
     }
 
     #[test]

@@ -150,6 +150,13 @@ async fn a_check_names_an_object_that_gives_a_read_error() {
 /// A closed ledger in whose store a fork of the restored log has turned up. Also returns the hash
 /// with which the restored log ends, and a position that the two logs fill differently.
 async fn restored_beside_a_fork() -> (Cluster, String, u64) {
+    let restored = restored_without_a_fork().await;
+    copy(&restored.0, "fork", "archive");
+    restored
+}
+
+/// The same, while the fork is still in the directory `fork`.
+async fn restored_without_a_fork() -> (Cluster, String, u64) {
     let mut cluster = Cluster::formatted_with(1, &["--geometry=tiny"]);
     cluster.add_flags([flag(&cluster, "archive")]);
     cluster.start([0]).settle().await;
@@ -180,7 +187,6 @@ async fn restored_beside_a_fork() -> (Cluster, String, u64) {
     restore_closed(&mut cluster, "");
     assert_eq!(balance(&cluster, 2), 3);
     uploaded(&cluster).await;
-    copy(&cluster, "fork", "archive");
     let hash = plan["kept"]["hash"].as_str().unwrap().to_owned();
     (cluster, hash, plan["kept_position"].as_u64().unwrap())
 }
@@ -222,13 +228,44 @@ async fn fork_of_an_earlier_incarnation_given_up() -> (Cluster, u64) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the cursor was accepted")]
-async fn known_bug_h10_a_cursor_from_a_fork_of_an_earlier_incarnation_is_refused() {
+async fn a_cursor_from_a_fork_of_an_earlier_incarnation_is_refused() {
     let (cluster, position) = fork_of_an_earlier_incarnation_given_up().await;
 
     let resumed = resume_feed(&cluster, position);
 
     assert_ne!(resumed.code, Some(0), "the cursor was accepted");
+    resume_feed(&cluster, 1).assert_ok();
+}
+
+/// Restores the running cluster's own log, and returns that cluster's incarnation and last position.
+async fn restore_newest(cluster: &mut Cluster) -> (u64, u64) {
+    uploaded(cluster).await;
+    let status = cluster.replica(0).status().await.unwrap();
+    let flags = format!("--from-incarnation {}", status.incarnation);
+    restore_closed(cluster.stop([0]), &flags);
+    (status.incarnation, status.commit_position)
+}
+
+#[tokio::test]
+async fn a_fork_from_two_restores_ago_keeps_the_ledger_closed_and_sends_feeds_back_once() {
+    let (mut cluster, _, position) = restored_without_a_fork().await;
+    cluster.run("open").assert_ok();
+    let (first, _) = restore_newest(&mut cluster).await;
+    assert_eq!(balance(&cluster, 2), 3);
+    uploaded(&cluster).await;
+    copy(&cluster, "fork", "archive");
+
+    let advice = format!("--from-incarnation {first}");
+    let refusal = cluster.run("open").assert_fails(1, &advice);
+    assert!(!refusal.stderr.contains("--confirm"), "{refusal:?}");
+    restore_and_open(&mut cluster, &advice);
+    assert_ne!(resume_feed(&cluster, position).code, Some(0));
+
+    let (third, end) = restore_newest(&mut cluster).await;
+    cluster.run("open").assert_ok();
+    assert_ne!(resume_feed(&cluster, position).code, Some(0));
+    let resume = format!("log --incarnation {third} --after {end} --limit 1");
+    cluster.run(&resume).assert_ok();
 }
 
 #[tokio::test]

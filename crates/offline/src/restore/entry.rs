@@ -3,17 +3,20 @@
 //! The entry makes the ledger refuse cursors and returns from the entries that were given up. It is
 //! on the disks before they start, so it comes first whichever replica leads.
 
+use std::collections::BTreeMap;
+
 use mendlog_base::{Head, Position};
+use mendlog_checker::{KeptLog, Loss, Review};
 use mendlog_datadir::Founding;
-use mendlog_ledger::{Control, IncarnationFlags, Operation, Request};
+use mendlog_ledger::{Control, IncarnationFlags, Operation, Request, Restored, Restores};
 use mendlog_state::operations;
 use mendlog_store::{Batch, FileName};
 
-use super::RestoreError;
 use super::choice::Chosen;
 use super::plan::restored_entry;
 use super::pool::Pool;
 use super::walk::Walk;
+use super::{RestoreError, Sequential};
 
 /// Whether the ledger is known to be open at the end of `kept`. A closed ledger logs only controls.
 pub(super) fn is_open(pool: &Pool, kept: Head) -> Result<bool, RestoreError> {
@@ -40,7 +43,8 @@ pub(super) fn is_open(pool: &Pool, kept: Head) -> Result<bool, RestoreError> {
     Ok(kept.blocks == 0 || pool.next_generation() == 1)
 }
 
-/// The last position that is vouched for by every earlier `Restored` entry that `kept` cuts off.
+/// The last position that comes before every fork, and that is vouched for by every earlier
+/// `Restored` entry that `kept` cuts off.
 ///
 /// Such an entry may have doubted some of the entries before it, and the new one must say the same.
 /// It can be in the log or in a stored plan, and its incarnation's number has the count as well.
@@ -49,22 +53,17 @@ pub(super) fn vouched_for_earlier(
     chosen: &Chosen,
     kept: Head,
 ) -> Result<Position, RestoreError> {
-    let logged = chosen
-        .controls
-        .iter()
-        .filter_map(|&(position, control)| match control {
-            Control::Restored(restored) => Some((position, restored)),
-            _ => None,
-        });
     let planned = pool.plans.iter().flat_map(|it| it.new_blocks());
     let planned = planned.filter_map(|it| Some((it.stamp().first, restored_entry(it)?)));
-    let cut_off = logged.chain(planned).filter(|it| it.0 > kept.position);
+    let cut_off = logged(chosen)
+        .chain(planned)
+        .filter(|it| it.0 > kept.position);
     let by_entries = cut_off.map(|(position, restored)| {
         let flags = IncarnationFlags::read(restored.incarnation, position);
         let unproven = u64::from(flags.unproven.max(restored.cursors.unproven));
         Position(position.0.saturating_sub(1 + unproven))
     });
-    let mut vouched_for = by_entries.fold(kept.position, Position::min);
+    let mut vouched_for = by_entries.fold(before_forks(pool, chosen, kept)?, Position::min);
 
     let mut others = pool.foundings.clone();
     for disk in &pool.disks {
@@ -84,6 +83,65 @@ pub(super) fn vouched_for_earlier(
         vouched_for = limit.map_or(vouched_for, |it| it.min(vouched_for));
     }
     Ok(vouched_for)
+}
+
+/// The last position of `kept` before any fork whose cursors the chosen log's restores accept.
+fn before_forks(pool: &Pool, chosen: &Chosen, kept: Head) -> Result<Position, RestoreError> {
+    // A store holds only what was committed, but a disk also holds what no feed has shown.
+    let is_committed = |loss: &Loss| {
+        let disks = pool.disks.iter().filter(|it| it.name == loss.source);
+        let metadata = disks.map(|it| &it.survey.evidence.metadata);
+        let mut commits = metadata.flat_map(|it| [it.commit(), it.vouched_commit]);
+        loss.incarnation.is_some()
+            || commits.any(|it| {
+                it.blocks > loss.blocks.start && chosen.prefixes.includes(it) == Some(false)
+            })
+    };
+    let mut losses = chosen.list.losses.clone();
+    losses.retain(|it| it.blocks.start < kept.blocks && is_committed(it));
+    if losses.is_empty() {
+        return Ok(kept.position);
+    }
+    let log = KeptLog {
+        head: chosen.tip,
+        blocks: chosen.rebuilt.iter().map(|it| it.block().clone()).collect(),
+        ..KeptLog::default()
+    };
+    let forks = Review::forks_among(&losses, &pool.for_checker(), &log)?;
+    if forks.is_empty() {
+        return Ok(kept.position);
+    }
+    let restores = restores_in(pool, chosen)?;
+    let accepted = forks.iter().filter(|it| it.is_accepted_by(&restores));
+    Ok(accepted.fold(kept.position, |least, it| least.min(it.shared_through())))
+}
+
+/// The restores in the chosen log, apart from those before its checkpoint that stored no plan.
+fn restores_in(pool: &Pool, chosen: &Chosen) -> Result<Restores, RestoreError> {
+    let walk = Walk {
+        source: &pool.source,
+        host: &Sequential,
+        checkpoints: chosen.base.as_slice(),
+    };
+    let ours = walk.compare(chosen.chain.end(), pool.plans.iter().map(|it| it.head()))?;
+    let plans = pool.plans.iter();
+    let included = plans.filter(|it| ours.includes(it.head()) == Some(true));
+    let planned = included.flat_map(|it| it.new_blocks());
+    let planned = planned.filter_map(|it| Some((it.stamp().first, restored_entry(it)?)));
+    let mut restores = Restores::default();
+    for (position, restored) in BTreeMap::from_iter(logged(chosen).chain(planned)) {
+        restores.restore(position, restored);
+    }
+    Ok(restores)
+}
+
+/// The `Restored` entries after the chosen log's checkpoint.
+fn logged(chosen: &Chosen) -> impl Iterator<Item = (Position, Restored)> {
+    let controls = chosen.controls.iter();
+    controls.filter_map(|&(position, control)| match control {
+        Control::Restored(restored) => Some((position, restored)),
+        _ => None,
+    })
 }
 
 /// For each earlier plan that the log which ends at `end` does not descend from, its incarnation and

@@ -154,14 +154,14 @@ impl OpenGate {
     }
 }
 
-/// Fails if a store has a fork of the log that was restored, and the ledger would accept a cursor from
+/// Fails if a store has a fork of any earlier incarnation, and the ledger would accept a cursor from
 /// it. No token can allow that, since only a plan's `Restored` entry makes a feed go back.
 fn expect_no_fork(review: &Review, restores: &Restores) -> Result<(), ConnectError> {
     let restored_at = restores.restored_at().unwrap_or_default();
     let parent = restores.incarnation_at(Position(restored_at.0.saturating_sub(1)));
-    let mut forks = review.forks.iter();
-    match forks.find(|it| it.0 == parent && restores.check_cursor(parent, it.1).is_ok()) {
-        Some((_, first)) => Err(ConnectError::failed_precondition(format!(
+    let accepted = review.forks.iter().filter(|it| it.is_accepted_by(restores));
+    match accepted.map(|it| it.position).min() {
+        Some(first) => Err(ConnectError::failed_precondition(format!(
             "{STAYS_CLOSED}, since a store has other entries than this log from position {first} \
              on, and feeds may have read them; stop this cluster, and restore again with every \
              store and --from-incarnation {parent}"
