@@ -387,7 +387,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 
 | Bug | Found by reviews of the planner and of cold starts | Status |
 |---|---|---|
-| [H10](H10.md) | A cursor from a fork of an earlier incarnation is accepted | **open, untouched** |
+| [H10](H10.md) | A cursor from a fork of an earlier incarnation is accepted | fixed |
 | [H11](H11.md) | `archive verify` fails on a fork that was given up on purpose | **open, untouched** |
 | [H12](H12.md) | A restore from pruned disks keeps nothing without their store | **open, untouched** |
 | [H13](H13.md) | A restore that joins two sites ignores the other's recovery in place | fixed |
