@@ -23,6 +23,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [log-choice.md](log-choice.md) | One rule for choosing a view's log, and the model that tests it |
 | [cold-start.md](cold-start.md) | Which starts wait for their stores, what counts as an answer, and `Permits` |
 | [replica-structure.md](replica-structure.md) | One place for timeouts, one failure detector, no import cycles, and invariants in release builds |
+| [state-machine-handles.md](state-machine-handles.md) | A writer, a reader and a maintainer, and a summary that needs no lock |
 | [one-way-to-mend.md](one-way-to-mend.md) | Repair, catch-up and recomputing as one mechanism |
 | [archive-upload.md](archive-upload.md) | Uploading to the archive without electing an uploader, and who reads it back |
 | [stores-in-the-log.md](stores-in-the-log.md) | Recording the stores, finding lost history, dropping a store, and downloading less |

@@ -7,79 +7,33 @@
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Few, Head, Level, Position};
-use mendlog_ledger::{
-    Caller, Clients, Control, Link, Operation, Outcome, Posting, Side, TrackedBy,
-};
+use mendlog_base::{Head, Level};
+use mendlog_ledger::{Caller, Clients, Control, Operation, Outcome, TrackedBy};
 use mendlog_store::Damage;
 use parking_lot::{Mutex, RwLockWriteGuard};
 
-use super::decode::{Decoded, Group};
+use super::decode::Decoded;
 use super::id_window::WindowUse;
 use super::late_claims::LateClaims;
 use super::resolve::IdSearchResult;
-use super::snapshot::{CheckpointMark, Scan};
+use super::results::{RequestResult, Results};
 use super::{Shared, State};
 use super::{account_table, id_window};
-use crate::annotations::{AnnotationKey, Annotations, Closing};
+use crate::annotations::Annotations;
 use crate::bank_index::Recipients;
 use crate::catalog::Catalog;
-use crate::client_table::Flush;
 use crate::index::Key;
 use crate::open_segment::OpenSegment;
 use crate::outcome::OutcomeRecord;
 use crate::{Published, Resolved, StateMachine};
 
-/// The memory budget for caching the newest index runs, in bytes per account in the ledger. The
-/// cache is worthwhile because retries, duplicates and look-ups usually concern recent IDs, and a
-/// duplicate that misses the cache costs a disk read on every replica. The budget fits within the
-/// overall target of 128 bytes per account, of which the account's record and indexes use 87.
-const FRESH_RUN_BYTES: usize = 16;
 /// The memory for a batch's operations is prefetched this many operations at a time, across small
 /// requests. For a request with at least this many operations, the ledger does its own prefetching.
 const PREFETCH_WINDOW: usize = 32;
 
-/// The answer to a write request: where its entries are in the log, and their outcomes. It is not a
-/// signed receipt, which is [`mendlog_receipt::Receipt`].
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Receipt {
-    /// The position of the request's first entry. The others follow it.
-    pub first: Position,
-    /// The outcome of each entry, in order.
-    pub outcomes: Few<Outcome, 8>,
-}
-
-/// The result of applying one request in a batch.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum RequestResult {
-    /// The request ran for the first time.
-    Ran(Receipt),
-    /// The request's ID had already been used, so its entries are placeholders with no effect.
-    /// [`StateMachine::look_up_retry`] finds the original answer.
-    Repeated,
-}
-
-/// The output of running a batch.
-struct Results {
-    request_results: Vec<RequestResult>,
-    records: Vec<OutcomeRecord>,
-    recipients: Vec<Recipients>,
-    /// The keys to add to the ID index, other than transfer IDs. There are three kinds: the skip
-    /// keys at which a page of a statement can start, the keys of entries that close holds from
-    /// earlier segments, and the IDs of requests that a retry could not find through their first
-    /// transfer's ID.
-    keys: Vec<(Key, Position)>,
-    /// The entries that own their transfer IDs for good.
-    kept: Vec<Position>,
-    annotations: Annotations,
-    /// The last position before the open segment.
-    segment_start: Position,
-}
-
 /// The handle that applies the log to a state machine.
 pub struct Writer {
-    shared: Arc<Shared>,
+    pub(super) shared: Arc<Shared>,
     /// Repeats a batch's search if that has become invalid.
     reader: StateMachine,
     published: Mutex<Arc<Published>>,
@@ -419,105 +373,6 @@ impl Writer {
             if clients.insert(id, flushed) == TrackedBy::IdIndex || !owns_first_id {
                 results.keys.push((Key::request(id), group.first));
             }
-        }
-    }
-
-    /// Flushes the in-memory client table if the segment that just ended also ends an epoch, or if
-    /// too many clients are in memory. The flushed rows are queued to be written to the client
-    /// tables on disk.
-    fn flush_clients_if_due(&self, segments: u32, horizon: u32) {
-        let epoch_segments = self.shared.store.geometry().epoch_segments();
-        // Hold the lock until the flushed rows are in the catalog. Otherwise a reader could find a
-        // client neither in memory nor in the catalog.
-        let mut clients = self.shared.clients.write();
-        if segments.is_multiple_of(epoch_segments) || clients.is_crowded() {
-            let epoch = (segments - 1) / epoch_segments;
-            let flush = Flush::new(segments, epoch, clients.flush(epoch, horizon));
-            self.shared.maintenance.lock().add_client_flush(flush);
-        }
-    }
-
-    /// Opens the next segment, and begins a checkpoint if one is due and
-    /// [`admit_checkpoint`](super::maintenance::Maintenance::admit_checkpoint) does not skip it. A
-    /// checkpoint is always due at the end of an epoch.
-    fn end_segment(&self, segments: u32, head: Head, account_tables: u32) {
-        let mut state = self.shared.state.write();
-        let now = CheckpointMark::new(head, &state.ledger, &self.shared.clients.read());
-        self.shared
-            .store
-            .keep_fresh_runs(state.ledger.account_count() * FRESH_RUN_BYTES);
-        let ends_epoch = segments.is_multiple_of(self.shared.store.geometry().epoch_segments());
-        let due = ends_epoch || now.is_due_after(state.last_due);
-        if due {
-            state.last_due = now;
-        }
-        let archive = state.archive;
-        let stores = state.stores.clone();
-        let level = state.level;
-        let cycle = state.ledger.open_cycle().number;
-        drop(state);
-
-        let scan = (due
-            && self
-                .shared
-                .maintenance
-                .lock()
-                .admit_checkpoint(head.position, ends_epoch))
-        .then(|| Scan::begin(&self.shared, account_tables));
-        let next = OpenSegment::new(segments, head, cycle, self.shared.seed);
-        self.shared
-            .maintenance
-            .lock()
-            .begin_segment(next, scan, archive, stores, level);
-    }
-}
-
-impl Results {
-    /// Records the results (postings) of one request or expiry: the outcome records, the index
-    /// keys, the annotations, and the request's receipt.
-    fn add(
-        &mut self,
-        group: &Group,
-        offset: usize,
-        operations: &[Operation],
-        postings: &[Posting],
-        skip_key_gap: u64,
-    ) {
-        for (nth, (operation, posting)) in operations.iter().zip(postings).enumerate() {
-            self.records[offset + nth] = OutcomeRecord::of(posting);
-            let Operation::Transfer(transfer) = operation else {
-                continue;
-            };
-            let position = group.first + nth as u64;
-            self.kept.extend(posting.keeps_id.then_some(position));
-            for (account, side, link) in [
-                (transfer.debit, Side::Debit, posting.debit),
-                (transfer.credit, Side::Credit, posting.credit),
-            ] {
-                if let Some(link) = link.filter(|link| link.ordinal.is_multiple_of(skip_key_gap)) {
-                    self.keys
-                        .push((Key::skip_key(account, link.ordinal), position));
-                    let key = AnnotationKey::balance(Link { position, side });
-                    self.annotations.balances.push((key, link.balance));
-                }
-            }
-            match posting.closed_hold {
-                Some(hold) if hold > self.segment_start => {
-                    self.annotations.closings.push(Closing {
-                        hold,
-                        closed_by: position,
-                    })
-                }
-                Some(hold) => self.keys.push((Key::closing(hold), position)),
-                None => {}
-            }
-        }
-        if group.request.is_some() {
-            let outcomes = postings.iter().map(|posting| posting.outcome).collect();
-            self.request_results.push(RequestResult::Ran(Receipt {
-                first: group.first,
-                outcomes,
-            }));
         }
     }
 }

@@ -31,8 +31,10 @@ mod published;
 mod queries;
 mod receipts;
 mod resolve;
+mod results;
 mod retry_lookup;
 mod search;
+mod segment_end;
 mod settlement;
 mod snapshot;
 
@@ -44,7 +46,7 @@ use mendlog_ledger::{Clients, Ledger, QueueId, RequestId, Seen, StoreSet, Transf
 use mendlog_store::{Damage, Flaw, Store};
 use parking_lot::{Mutex, RwLock};
 
-pub use self::apply::{Receipt, RequestResult, Writer};
+pub use self::apply::Writer;
 use self::balances::ChangeTrackers;
 pub use self::duplicates::KnownDuplicates;
 pub use self::id_window::WindowUse;
@@ -55,6 +57,7 @@ pub use self::maintenance::{Maintainer, MaintenanceKind, MaintenanceTask};
 pub use self::open::Handles;
 pub use self::published::{Published, Stats};
 pub use self::resolve::Resolved;
+pub use self::results::{Receipt, RequestResult};
 pub use self::retry_lookup::RetryLookup;
 pub use self::search::{MAX_SEARCH_ENTRIES, SearchProgress, SearchStep};
 use self::snapshot::{CheckpointMark, Scan};
