@@ -16,7 +16,7 @@ groups:
         for: 10s
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.cluster }} has started, and serves nothing because something is in doubt. `mendlog status` names the command that ends the wait."
+          summary: "{{ $labels.cluster }} serves nothing, or no holds, because something is in doubt. `mendlog status` names the command that ends the wait."
           runbook: docs/operations.md#a-start-that-waits
 
       - alert: MendlogUnreachable

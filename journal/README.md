@@ -37,6 +37,8 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [copies-on-the-wire.md](copies-on-the-wire.md) | Getting a batch to five backups without sending it five times |
 | [cluster-clock.md](cluster-clock.md) | How erring low expired holds early, and why the time is now two bounds |
 | [late-posts.md](late-posts.md) | Refusing a post after its hold's deadline, and clocks that are days fast at a start |
+| [leaps-of-time.md](leaps-of-time.md) | One rule for clocks that move on by over a day, at a start or later |
+| [readings-with-requests.md](readings-with-requests.md) | What holds and posts must wait for when the primary may have been suspended |
 | [simulator.md](simulator.md) | What makes a random run worth running |
 | [simulator-bugs.md](simulator-bugs.md) | The bugs that it found |
 | [review.md](review.md) | What a reading with fresh eyes found, and what fuzzing did |

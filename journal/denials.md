@@ -41,3 +41,5 @@ It stays, because it works without a quorum, and is how an operator keeps out a 
   That is as safe as the copy was, but a typo now keeps such a replica down. The list is still sent to peers of the level 3 release, which rely on it.
 - An unusable file at a start does lose `operator` and `replica-I` lines, which the copy kept. A replica also knows no logged denial until it has loaded its state, so until then a denied
   certificate can read its status, and a denied replica's certificate is kept off the peer port only by the file.
+- **A file in an unmarked encoding is refused whole,** by a running replica too. Every denial that was in force stays, and the status names the file and the cause. It used to say only that the file must be fixed
+  before a restart, which hid that a new line was not in force. It now says so. Refusing every bank meanwhile would let one editor's mistake stop all payments.

@@ -1,6 +1,6 @@
 # E19: with four replicas and two slow clocks, dated payments are refused and holds do not expire
 
-**Status:** open, partly fixed
+**Status:** fixed where the time can be known; otherwise the expiry waits, and the status says why
 
 **How it showed.** Four replicas started after three hours, with two clocks two hours slow. `mendlog pay` got `UNAVAILABLE`, and an overdue hold
 stayed open.
@@ -17,7 +17,7 @@ kernel's boot ID and uptime. A new process on the same kernel adds the time that
 If both have, or neither had written a note since it booted, the noted bound still holds, and a hold is late by little more than the replicas were down. The new kernel's uptime is not added, since the disk may
 have been moved to a machine that was up all along.
 
-**What remains cannot be fixed.**
+**What remains is a wait.** The primary's status says that a hold may be overdue, and names the two steps that settle it. No rule can do better:
 
 - *Time that no monotonic clock saw.* A hold of 90 minutes is placed, and all machines go off. Four return, with two clocks three hours on and two one hour on. Either three hours
   have passed and the hold is overdue, or one has and it is not due. Two clocks are wrong in both cases, and the disks, the monotonic clocks and all messages are the same.
@@ -31,7 +31,7 @@ have been moved to a machine that was up all along.
 `an_allowed_date_is_behind_every_horizon_that_passes_its_entry`, `a_hold_expires_on_time_after_four_processes_restart_with_two_slow_clocks`,
 `a_power_cut_with_two_slow_clocks_of_four_delays_a_hold_by_little_more_than_its_length`, `a_noted_time_that_the_corrected_clocks_contradict_is_dropped`,
 `the_uptime_of_another_machine_expires_no_hold`.
-The two cases of the proof are `known_bug_e19_a_hold_expires_on_time_after_a_power_cut_with_two_slow_clocks_of_four` and
+The two cases of the proof are `an_expiry_that_two_slow_clocks_of_four_put_in_doubt_waits_and_the_status_says_why` and
 `a_hold_does_not_expire_early_after_an_outage_with_two_fast_clocks_of_four`.
 
 **Cost.** Format: control 18, from level 3, and the note `time`, which earlier releases ignore. Its two blocks are written every 5 s while a hold is open, and otherwise every

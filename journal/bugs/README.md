@@ -283,7 +283,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [E16](E16.md) | An unreadable receipt key, or a typo in the deny list, keeps a replica down | fixed |
 | [E17](E17.md) | A disk that is mounted under a running replica is not noticed | fixed |
 | [E18](E18.md) | A wrong disk is blamed on the archive, and the advice is to restore | fixed |
-| [E19](E19.md) | With four replicas and two slow clocks, dated payments are refused and holds do not expire | **open, partly fixed** |
+| [E19](E19.md) | With four replicas and two slow clocks, dated payments are refused and holds do not expire | fixed where the time can be known; otherwise the expiry waits, and the status says why |
 | [E20](E20.md) | With a low limit on open files, all six replicas hang | fixed |
 | [E21](E21.md) | A long `--linger` makes every read depose the primary | fixed |
 | [E22](E22.md) | At the limit on threads, one request aborts replicas | fixed |
@@ -369,7 +369,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 |---|---|---|
 | [G10](G10.md) | A bank and the operator who run different files at once can both pay a shared ID | fixed |
 | [G11](G11.md) | An altered file is paid again if its first run left no visible marker | fixed |
-| [G12](G12.md) | Fast clocks that join a cold start late expire holds without a wait | **open, untouched** |
+| [G12](G12.md) | Fast clocks that join a cold start late expire holds without a wait | fixed |
 | [G20](G20.md) | A version 7 ID that was dated ahead below level 4 is paid twice by `pay` | fixed |
 | [G21](G21.md) | An ID that was dated over 15 hours ahead below level 4 can be paid again around that date | fixed |
 | [G22](G22.md) | A refused repeat hides its payment from `lookup` | fixed |

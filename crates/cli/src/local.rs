@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use futures::future::{join_all, select_all};
 use mendlog_client::api::{GetStatusResponse, Role};
 use mendlog_client::{Client, Options, Replica, Tls};
+use mendlog_replica::WaitKind;
 use mendlog_server::ArchiveUrl;
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 use tokio::process::{Child, Command};
@@ -333,11 +334,11 @@ impl LocalCluster {
             .filter(|(_, child)| child.is_some());
         let statuses = join_all(running.map(|(replica, _)| replica.status())).await;
         let statuses: Vec<_> = statuses.into_iter().collect::<Result<_, _>>().ok()?;
-        // These replicas share the user's own clock, so there is nobody better to ask.
-        let time = mendlog_replica::WaitKind::Time.label();
-        for status in statuses.iter().filter(|it| it.wait.kind == time) {
-            let replica = self.replicas.get(status.replica as usize)?;
-            replica.end_wait(time, "").await.ok()?;
+        if statuses
+            .iter()
+            .any(|it| it.wait.kind == WaitKind::Time.label())
+        {
+            accept_time(&self.replicas).await;
         }
         let primary = statuses
             .iter()
@@ -370,4 +371,11 @@ impl LocalCluster {
             .fold(error, Error::help)
             .help(format!("its log is {}", self.log(replica).display()))
     }
+}
+
+/// Ends any wait for a leap of the clocks. Local replicas share the user's own clock, so there is
+/// nobody better to ask.
+pub async fn accept_time(replicas: &[Replica]) {
+    let kind = WaitKind::Time.label();
+    join_all(replicas.iter().map(|it| it.end_wait(kind, ""))).await;
 }

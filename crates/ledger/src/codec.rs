@@ -58,11 +58,22 @@ const DROP_STORE: u8 = 31;
 const ACCEPT_DISKS: u8 = 35;
 const SET_ACCESS: u8 = 40;
 
-/// Whether `bytes` are the encoding of a hold. This is quicker than decoding them.
-pub(crate) fn is_hold(bytes: &[u8]) -> bool {
-    bytes
-        .first()
-        .is_some_and(|kind| kind & !TRANSFER_FLAGS == HOLD)
+/// A step in the life of a hold whose result depends on its entry's time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum HoldStep {
+    /// Placing it, which sets its deadline.
+    Place,
+    /// Posting it, which must come before that deadline.
+    Post,
+}
+
+/// The step of a hold that `bytes` encode, if any. This is quicker than decoding them.
+pub(crate) fn hold_step(bytes: &[u8]) -> Option<HoldStep> {
+    match bytes.first()? & !TRANSFER_FLAGS {
+        HOLD => Some(HoldStep::Place),
+        POST => Some(HoldStep::Post),
+        _ => None,
+    }
 }
 
 /// The size in bytes of the longest encoding of an [`Original`].

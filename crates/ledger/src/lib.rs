@@ -42,6 +42,7 @@ pub use banks::{BankPosition, BankState, Cycle, CycleStart, Totals};
 pub use certificate::CertificateSerial;
 pub use chunks::BadSnapshot;
 pub use clients::{Activity, ClientLimits, Clients, ClientsLoader, ClientsScan, Seen, TrackedBy};
+pub use codec::HoldStep;
 pub use control::{AccountRange, BankStatus, Control, CursorLimits, GaveUp, Restored};
 pub use denials::{Credentials, Denials, Subject};
 pub use expiry::QueueId;

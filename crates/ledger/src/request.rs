@@ -104,7 +104,12 @@ impl Request {
 
     /// Whether any of the request's transfers is a hold.
     pub fn has_holds(&self) -> bool {
-        self.items().any(crate::codec::is_hold)
+        self.first_hold_step() == Some(crate::HoldStep::Place)
+    }
+
+    /// The earliest step of a hold that any of the request's transfers takes.
+    pub fn first_hold_step(&self) -> Option<crate::HoldStep> {
+        self.items().filter_map(crate::codec::hold_step).min()
     }
 
     /// Whether any of the request's operations is a [`Control::SetAccess`].

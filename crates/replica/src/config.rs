@@ -817,10 +817,10 @@ pub(crate) const DATE_ALLOWANCE_MARGIN: Duration = Duration::from_secs(300);
 /// How often the lower bound is noted on the disk while any hold is open. After a power cut, the
 /// noted bound may be this old.
 pub(crate) const TIME_NOTE_PERIOD_WITH_HOLDS: Duration = Duration::from_secs(5);
-/// The longest outage that a cold start takes from the clocks without asking the operator.
-pub(crate) const MAX_UNCONFIRMED_OUTAGE: Duration = Duration::from_secs(24 * 3600);
 /// How often it is noted otherwise, when only the check of dates needs it.
 pub(crate) const TIME_NOTE_PERIOD: Duration = Duration::from_secs(600);
+/// The furthest that the clocks may move the cluster's time at once without the operator's word.
+pub(crate) const MAX_UNCONFIRMED_LEAP: Duration = Duration::from_secs(24 * 3600);
 /// Correct clocks are assumed to differ by less than this.
 pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_secs(1);
 /// A replica believes a larger forward step of its own clock only once other clocks confirm it. A

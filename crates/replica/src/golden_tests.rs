@@ -764,6 +764,10 @@ fn bodies() -> Vec<Body> {
         Body::ForwardChecked {
             frontend,
             revision: 3,
+            reading: Some(crate::message::ClockReading {
+                wall: Timestamp(4),
+                upper_bound: Some(Timestamp(5)),
+            }),
             requests: (1..).map(CallId).zip(requests()).take(1).collect(),
         },
         Body::Answer {
@@ -843,6 +847,11 @@ fn bodies() -> Vec<Body> {
             sample: Box::new(gossip().clock_sample),
             wants_reply: true,
         },
+        Body::ClockWithBound {
+            sample: Box::new(gossip().clock_sample),
+            upper_bound: Timestamp(1),
+        },
+        Body::AcceptedTime(Timestamp(1)),
         Body::WindowCapacity { entries: 1 },
         Body::BucketNews(
             BucketId(1),

@@ -13,7 +13,7 @@ use mendlog_server::Identity;
 use super::certs;
 use crate::archive::ArchiveFlags;
 use crate::error::{Context, Error, Result};
-use crate::local::{LocalCluster, Ports};
+use crate::local::{LocalCluster, Ports, accept_time};
 use crate::output::{print, table};
 use crate::signals;
 
@@ -27,6 +27,9 @@ const HTTP_PORTS_ABOVE: u16 = 200;
 /// How long a stopped replica stays down, which is long enough to watch the others continue without
 /// it.
 const RESTART_AFTER: Duration = Duration::from_secs(5);
+
+/// How often a leap of the clocks is accepted. A machine that sleeps for a weekend causes one.
+const ACCEPT_TIME_PERIOD: Duration = Duration::from_secs(5);
 
 /// Run a cluster on this machine until Ctrl-C
 ///
@@ -208,7 +211,15 @@ async fn serve(args: &Args, cluster: &mut LocalCluster) -> Result {
     cluster.start_all().await?;
     print(welcome(args, cluster))?;
     loop {
-        let replica = cluster.next_exit().await;
+        let Ok(replica) = tokio::time::timeout(ACCEPT_TIME_PERIOD, cluster.next_exit()).await
+        else {
+            // A paused replica must not keep the others from being restarted.
+            let accepting = accept_time(cluster.replicas());
+            tokio::time::timeout(ACCEPT_TIME_PERIOD / 5, accepting)
+                .await
+                .ok();
+            continue;
+        };
         print(format!(
             "Replica {replica} stopped. Starting it again in {RESTART_AFTER:?}."
         ))?;

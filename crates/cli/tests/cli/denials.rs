@@ -105,6 +105,55 @@ async fn a_line_of_the_file_is_logged_in_any_encoding_and_outlasts_the_file() {
 }
 
 #[tokio::test]
+async fn a_file_in_an_unmarked_encoding_is_named_in_the_status_and_lets_no_denied_bank_in() {
+    // Before level 4, only the file keeps a bank out.
+    for level in [3, 4] {
+        let mut cluster = Cluster::certified(1);
+        cluster.add_flags([format!("--max-level={level}")]);
+        let cluster = cluster.start_with_banks().await;
+        let status = async || cluster.replica(0).status().await.unwrap();
+        let wait_for_list = async |list: &[&str]| {
+            eventually(async || {
+                let status = status().await;
+                let is_applied = status.denied == list && status.warnings.is_empty();
+                is_applied.then_some(()).ok_or(format!("{status:?}"))
+            })
+            .await;
+        };
+        cluster.set_deny_list("bank-1\n");
+        wait_for_list(&["bank-1"]).await;
+
+        let text = "# Soci\u{e9}t\u{e9}\r\nbank-1\r\nbank-2\r\n";
+        let utf16 = |order: fn(u16) -> [u8; 2]| text.encode_utf16().flat_map(order).collect();
+        let latin: Vec<u8> = text.chars().map(|it| it as u8).collect();
+        for (bytes, cause) in [
+            (utf16(u16::to_le_bytes), "UTF-16 with no byte order mark"),
+            (latin, "line 1 is not valid UTF-8"),
+            (utf16(u16::to_be_bytes), "UTF-16 with no byte order mark"),
+        ] {
+            // A replica that read the file half written would take it for an empty list.
+            let draft = cluster.root().join("draft");
+            fs::write(&draft, bytes).unwrap();
+            fs::rename(draft, cluster.root().join("deny-list")).unwrap();
+            eventually(async || {
+                let warnings = status().await.warnings.concat();
+                let is_named = ["deny-list", cause, "not in force"]
+                    .iter()
+                    .all(|it| warnings.contains(it));
+                is_named.then_some(()).ok_or(warnings)
+            })
+            .await;
+            assert_eq!(status().await.denied, ["bank-1"]);
+        }
+        let answers = gets_through(&cluster, 0, "certs/bank-1", 1).await;
+        assert_eq!(answers, [false; 2]);
+
+        cluster.set_deny_list(text);
+        wait_for_list(&["bank-1", "bank-2"]).await;
+    }
+}
+
+#[tokio::test]
 async fn without_a_usable_file_a_replica_does_not_start_alone_or_before_level_4() {
     for (replicas, level) in [(1, 4), (3, 3)] {
         let mut cluster = Cluster::certified(replicas);

@@ -14,10 +14,14 @@
 //! bound could then move the log's time permanently into the future. So in that case holds wait,
 //! and other entries are stamped with the lower bound.
 //!
-//! The log's time never goes back, so a lower bound that is too late does lasting harm. Two rules
+//! The log's time never goes back, so a lower bound that is too late does lasting harm. Three rules
 //! guard against that. Only recent readings count, since different clocks may be wrong at different
-//! times. And a replica does not vouch for a large forward step of its own clock until other clocks
-//! confirm it, since one bad time source can step many clocks at once. See `docs/design/time.md`.
+//! times. A replica does not vouch for a large forward step of its own clock until other clocks
+//! confirm it, since one bad time source can step many clocks at once. And only the operator can
+//! confirm a [leap] of over a day. See `docs/design/time.md`.
+
+mod arrival;
+mod leap;
 
 use std::time::Duration;
 
@@ -27,6 +31,8 @@ use crate::config::{CLOCK_JUMP_THRESHOLD, MAX_CLOCK_SKEW, MAX_CLOCK_STEP, MAX_CL
 use crate::context::Context;
 use crate::message::{Body, ClockSample, Ping};
 use crate::{ClockBounds, Now, PeerClockStatus};
+
+pub(crate) use arrival::Arrival;
 
 const REPLICAS: usize = ReplicaId::LIMIT as usize;
 
@@ -40,6 +46,14 @@ pub(crate) struct Time {
     pub latest: Option<Timestamp>,
     /// The upper bound if it is known, however far it is above the lower bound.
     pub possible: Option<Timestamp>,
+}
+
+/// What a process knows of the time from the one before it.
+pub(crate) struct Recalled {
+    /// The lower bound that was last noted, or zero.
+    pub noted: Timestamp,
+    /// That bound, advanced to the present as far as the machine's uptime allows.
+    pub memory: Option<Now>,
 }
 
 /// This replica's own clocks, and its readings of each peer's.
@@ -57,6 +71,8 @@ pub(crate) struct Clocks {
     /// A lower bound and when it held, for the monotonic clock to advance. That clock can be wrong
     /// too, so the result counts only as a reading of this replica's own clock.
     memory: Option<Now>,
+    /// The latest time that some replica has served at, or that the operator has accepted.
+    accepted: Timestamp,
     peers: [PeerClock; REPLICAS],
 }
 
@@ -82,19 +98,22 @@ struct PeerClock {
     /// Upper bounds: the peer's wall time when it received a ping, and the local instant at which
     /// that ping was sent.
     at_most: [Option<Now>; 8],
+    /// The peer's own upper bound on the true time, and a local instant before it computed that.
+    upper_bound: Option<Now>,
     /// The last measured round trip and clock offset, which are used only for metrics.
     status: Option<PeerClockStatus>,
 }
 
 impl Clocks {
-    /// Starts with no readings of any peer. `memory` is what the last process remembered.
-    pub fn new(own: Now, memory: Option<Now>) -> Self {
+    /// Starts with no readings of any peer.
+    pub fn new(own: Now, recalled: Recalled) -> Self {
         Self {
             own,
             steady_since: own.instant,
             stepped: 0,
             proven: None,
-            memory,
+            memory: recalled.memory,
+            accepted: recalled.noted,
             peers: Default::default(),
         }
     }
@@ -115,8 +134,8 @@ impl Clocks {
     }
 
     /// Remembers the present lower bound, and accepts a step of the own clock that enough peers
-    /// confirm. Call it in every gossip period.
-    pub fn poll(&mut self, cx: &Context, reachable: ReplicaSet) {
+    /// confirm. Call it in every gossip period. `logged` is the timestamp at the end of the log.
+    pub fn poll(&mut self, cx: &mut Context, reachable: ReplicaSet, logged: Timestamp) {
         let wrong = cx.quorums.witnesses() - 1;
         let confirming = self
             .recent_peer_clocks(cx, reachable)
@@ -130,7 +149,11 @@ impl Clocks {
             if time.possible.is_some_and(contradicts) {
                 self.memory = None;
             }
-            self.remember(cx, time.earliest);
+            if self.is_leap(time.earliest, logged) {
+                cx.broadcast(cx.peers(), self.accepted_time());
+            } else {
+                self.remember(cx, time.earliest);
+            }
         }
     }
 
@@ -171,13 +194,19 @@ impl Clocks {
 
     /// Adopts a lower bound that a peer remembers. It is as sound as one of this replica's own,
     /// since the peer would use it as primary, and a delay only leaves it lower. It must not be
-    /// above the upper bound.
-    pub fn on_known_time(&mut self, cx: &Context, reachable: ReplicaSet, earliest: Timestamp) {
+    /// above the upper bound, or be a leap.
+    pub fn on_known_time(
+        &mut self,
+        cx: &Context,
+        reachable: ReplicaSet,
+        logged: Timestamp,
+        earliest: Timestamp,
+    ) {
         let upper = self
             .combine(cx, reachable, Timestamp(0))
             .and_then(|it| it.possible);
         let is_possible = upper.is_some_and(|upper| earliest - upper <= MAX_CLOCK_SKEW);
-        if Some(earliest) > self.proven && is_possible {
+        if Some(earliest) > self.proven && is_possible && !self.is_leap(earliest, logged) {
             self.remember(cx, earliest);
         }
     }
@@ -222,6 +251,26 @@ impl Clocks {
         })
     }
 
+    /// What to tell the operator if the hold that is due next, at `deadline`, stays open only because
+    /// the time is in doubt.
+    pub fn expiry_warning(
+        &self,
+        cx: &Context,
+        reachable: ReplicaSet,
+        logged: Timestamp,
+        deadline: Timestamp,
+    ) -> Option<String> {
+        let time = self.by_majority(cx, reachable, logged)?;
+        let possible = time.possible.filter(|_| time.latest.is_none())?;
+        (time.earliest < deadline && deadline <= possible).then(|| {
+            format!(
+                "a hold may be overdue, and waits because the clocks in reach disagree by {} s; \
+                 set them right, or bring back another replica",
+                (possible - time.earliest).as_secs()
+            )
+        })
+    }
+
     /// What this replica's own wall clock says, right or wrong.
     pub fn own_wall(&self) -> Timestamp {
         self.own.wall
@@ -246,33 +295,6 @@ impl Clocks {
             sample: Box::new(self.clock_sample(cx)),
             wants_reply,
         }
-    }
-
-    /// An upper bound on the time that rests only on readings taken after the instant `after`, or
-    /// `None` until there are enough of them. `time` is what all the readings give.
-    ///
-    /// This machine may have been suspended with both its clocks stopped, which nothing local
-    /// shows. Its earlier readings are then too low by the length of the pause.
-    pub fn latest_after(
-        &self,
-        cx: &Context,
-        reachable: ReplicaSet,
-        time: Time,
-        after: Instant,
-    ) -> Option<Timestamp> {
-        let read = |peer: ReplicaId| {
-            let readings = self.peers[peer.index()].at_most.iter().flatten();
-            let later = readings.filter(|reading| reading.instant > after);
-            later.map(|it| run_on(cx, it, u64::saturating_add)).min()
-        };
-        let mut clocks: Vec<_> = reachable.iter().filter_map(read).collect();
-        let have_all_answered = clocks.len() == reachable.len();
-        clocks.push(self.own.wall);
-        clocks.sort_unstable();
-        let latest = *clocks.get(cx.quorums.witnesses() - 1)?;
-        // The first answers may include a fast clock. Wait for more, rather than stamp late.
-        let is_settled = have_all_answered || latest - time.latest? <= CLOCK_JUMP_THRESHOLD;
-        (is_settled && latest - time.earliest <= MAX_CLOCK_UNCERTAINTY).then_some(latest)
     }
 
     /// Updates the bounds on a peer's clock from the sample in its gossip.
@@ -328,6 +350,12 @@ impl Clocks {
     /// The bounds on the time, or `None` until the clocks of a reachable majority are known.
     /// `logged` is the timestamp at the end of the log.
     pub fn time(&self, cx: &Context, reachable: ReplicaSet, logged: Timestamp) -> Option<Time> {
+        let time = self.by_majority(cx, reachable, logged)?;
+        Some(self.without_leap(time, logged))
+    }
+
+    /// Like [`Self::time`], but even a leap is believed.
+    fn by_majority(&self, cx: &Context, reachable: ReplicaSet, logged: Timestamp) -> Option<Time> {
         let is_known = |peer: &ReplicaId| self.peers[peer.index()].at_least[0].is_some();
         if reachable.iter().filter(is_known).count() + 1 < cx.quorums.majority() {
             return None;
@@ -421,6 +449,15 @@ fn seconds_ahead(time: Timestamp, reference: Timestamp) -> f64 {
     (time - reference).as_secs_f64() - (reference - time).as_secs_f64()
 }
 
+/// The lower bound that follows from `logged`, the timestamp at the end of the log.
+fn log_floor(logged: Timestamp) -> Timestamp {
+    Timestamp(
+        logged
+            .0
+            .saturating_sub(MAX_CLOCK_UNCERTAINTY.as_nanos() as u64),
+    )
+}
+
 /// Combines the bounds of several `clocks`, of which at most `wrong` are wrong, into bounds on the
 /// true time. `proven` is a lower bound that was found earlier.
 fn bound(
@@ -436,11 +473,7 @@ fn bound(
     // Leave out any clock that is far behind the log's last timestamp. That timestamp is never far
     // ahead of the true time, so such a clock must be wrong. But if more than `wrong` clocks are
     // that far behind, the timestamp is at fault instead, and all the clocks are kept.
-    let floor = Timestamp(
-        logged
-            .0
-            .saturating_sub(MAX_CLOCK_UNCERTAINTY.as_nanos() as u64),
-    );
+    let floor = log_floor(logged);
     let is_slow = |latest: &Timestamp| floor - *latest > MAX_CLOCK_SKEW;
     if !latest.get(wrong).is_some_and(is_slow) {
         clocks.retain(|clock| !clock.latest.as_ref().is_some_and(is_slow));

@@ -6,8 +6,8 @@
 //! much to add. A note that is old, missing or damaged only leaves the bound lower. The result is
 //! only this replica's [memory](Clocks::memory), which its peers' clocks must confirm.
 //!
-//! The note also shows when the cluster last ran. A cold start whose clocks are far beyond that
-//! waits, since one bad time source can mislead every machine, and the log's time never goes back.
+//! The note also shows when the cluster last ran, so that a leap of the clocks is still one after a
+//! restart.
 
 use std::io;
 
@@ -15,11 +15,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Instant, Timestamp};
 use mendlog_store::NoteKind;
 
-use super::clock::{Clocks, advance};
-use crate::config::{MAX_UNCONFIRMED_OUTAGE, TIME_NOTE_PERIOD, TIME_NOTE_PERIOD_WITH_HOLDS};
+use super::clock::{Clocks, Recalled, advance};
+use crate::config::{TIME_NOTE_PERIOD, TIME_NOTE_PERIOD_WITH_HOLDS};
 use crate::context::Context;
 use crate::note::Note;
-use crate::{Decision, Lane, Now, Uptime, Wait, WaitKind};
+use crate::{Lane, Now, Uptime};
 
 /// The contents of the `time` note.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -36,13 +36,11 @@ pub(crate) struct TimeNote {
     uptime: Option<Uptime>,
     /// When this process last changed the note.
     noted_at: Option<Instant>,
-    /// The latest time that the operator has confirmed to this process.
-    accepted: Timestamp,
 }
 
 impl TimeNote {
     /// Reads the note. Also returns the bound that it gives.
-    pub fn open(cx: &Context, uptime: Option<Uptime>) -> (Self, Option<Now>) {
+    pub fn open(cx: &Context, uptime: Option<Uptime>) -> (Self, Recalled) {
         let (note, contents) = if cx.founding.is_some() {
             let owner = (cx.me, cx.store.ledger());
             Note::read::<Contents>(cx.store.disk(), owner, NoteKind::Time)
@@ -51,7 +49,7 @@ impl TimeNote {
         };
         // A lone replica has no peers to confirm a memory.
         let recalled = contents.as_ref().filter(|_| !cx.peers().is_empty());
-        let recalled = recalled.map(|noted| {
+        let memory = recalled.map(|noted| {
             // Readings of different clocks say nothing about the time between them.
             let passed = match (noted.uptime, uptime) {
                 (Some((clock, then)), Some(own)) if clock == own.clock => {
@@ -69,40 +67,13 @@ impl TimeNote {
             contents: contents.unwrap_or_default(),
             uptime,
             noted_at: None,
-            accepted: Timestamp(0),
         };
-        (time_note, recalled)
-    }
-
-    /// The wait of a cold start whose lower bound on the time is `earliest`, if it must wait.
-    /// `logged` is the timestamp at the end of the log.
-    pub fn wait(&self, earliest: Timestamp, logged: Timestamp) -> Option<Wait> {
-        let outage = earliest - self.last_known(logged)?.max(self.accepted);
-        (outage > MAX_UNCONFIRMED_OUTAGE).then(|| Wait {
-            doubt: format!(
-                "by its clocks, the cluster has been stopped for {} hours; if they are fast, holds \
-                 would expire early, so correct them",
-                outage.as_secs() / 3600
-            ),
-            decision: Decision {
-                kind: WaitKind::Time,
-                subject: String::new(),
-            },
-        })
-    }
-
-    /// Takes the operator's word that the time has reached `earliest`.
-    pub fn accept(&mut self, earliest: Timestamp) {
-        self.accepted = earliest;
-    }
-
-    /// The last time at which this disk shows the cluster to have run, if it ever has.
-    fn last_known(&self, logged: Timestamp) -> Option<Timestamp> {
-        Some(self.contents.earliest.max(logged)).filter(|&it| it > Timestamp(0))
+        let noted = time_note.contents.earliest;
+        (time_note, Recalled { noted, memory })
     }
 
     /// Notes the present bound, if that is due. Call it in every gossip period, but only once the
-    /// cluster is cleared to serve. Otherwise a restart would end a [wait](Self::wait).
+    /// cluster is cleared to serve. A leap is never noted, or a restart would end its wait.
     pub fn poll(
         &mut self,
         cx: &mut Context,
@@ -110,16 +81,14 @@ impl TimeNote {
         logged: Timestamp,
         has_open_holds: bool,
     ) {
-        let follows_outage = self.noted_at.is_none()
-            && clocks
-                .memory(cx)
-                .zip(self.last_known(logged))
-                .is_some_and(|(now, known)| now - known > TIME_NOTE_PERIOD);
+        let bound = clocks.accepted_memory(cx, logged);
+        let on_disk = self.contents.earliest.max(logged);
+        let follows_gap = bound.is_some_and(|it| it - on_disk > TIME_NOTE_PERIOD);
         let is_due = match self.noted_at {
             Some(at) if has_open_holds => cx.now - at >= TIME_NOTE_PERIOD_WITH_HOLDS,
             at => has_open_holds || cx.now - at.unwrap_or(cx.started) >= TIME_NOTE_PERIOD,
         };
-        if let Some(earliest) = clocks.memory(cx).filter(|_| is_due || follows_outage) {
+        if let Some(earliest) = bound.filter(|_| is_due || follows_gap) {
             self.contents = Contents {
                 earliest,
                 uptime: self.uptime.map(|it| (it.clock, it.at(cx.now))),

@@ -32,8 +32,8 @@ pub(crate) use clearance::{Clearance, ElectionId, Verdict};
 pub(crate) use finding::Fact;
 pub(crate) use finding::Finding;
 pub(crate) use gossip::{
-    Alarms, ArchiveGossip, BucketGossip, BucketNews, ClockSample, Gossip, LogEnd, Ping,
-    WantedTimeouts,
+    Alarms, ArchiveGossip, BucketGossip, BucketNews, ClockReading, ClockSample, Gossip, LogEnd,
+    Ping, WantedTimeouts,
 };
 
 use crate::levels::LevelClaim;
@@ -72,10 +72,12 @@ pub(crate) enum Body {
         requests: Vec<(CallId, Request)>,
     } = 2,
     /// Like `Forward`, from a frontend that has checked these writes' callers against this revision
-    /// of the denials. `Forward` stands for revision 0.
+    /// of the denials. `Forward` stands for revision 0, with no reading.
     ForwardChecked {
         frontend: BootId,
         revision: u64,
+        /// What the frontend knew of the time, after all these writes had reached it.
+        reading: Option<ClockReading>,
         requests: Vec<(CallId, Request)>,
     } = 70,
     /// The primary's answers to forwarded writes. `frontend` is the boot ID of the process that
@@ -149,6 +151,14 @@ pub(crate) enum Body {
         /// Whether the receiver should send its own reading back at once.
         wants_reply: bool,
     } = 16,
+    /// The reply to `Clock` from a replica that has an upper bound on the true time.
+    ClockWithBound {
+        sample: Box<ClockSample>,
+        upper_bound: Timestamp,
+    } = 23,
+    /// The last time that the sender knows the cluster to have reached. It is sent while the clocks
+    /// show a leap, and in reply to one that is much earlier.
+    AcceptedTime(Timestamp) = 24,
 
     /// The most entries that the sender has memory for in the ID window.
     WindowCapacity { entries: u64 } = 17,
@@ -202,6 +212,7 @@ impl Body {
         match self {
             Self::Protocol(mendlog_vsr::Message::Sent { .. }) => WireVersion::FINALITY,
             Self::ForwardChecked { .. } => WireVersion::FINALITY,
+            Self::ClockWithBound { .. } | Self::AcceptedTime(_) => WireVersion::FINALITY,
             Self::Clearance { .. } => WireVersion::FINALITY,
             Self::Protocol(_)
             | Self::Gossip(_)
@@ -425,8 +436,7 @@ impl Message {
             Body::WithLineage(pair) => pair.0.kind(),
             Body::Testimony(_) => "testimony",
             Body::Gossip(_) => "gossip",
-            Body::Forward { .. } => "forward",
-            Body::ForwardChecked { .. } => "forward-checked",
+            Body::Forward { .. } | Body::ForwardChecked { .. } => "forward",
             Body::Answer { .. } => "answer",
             Body::BatchSlots { .. } => "batch-slots",
             Body::Prepare { .. } => "prepare",
@@ -448,7 +458,8 @@ impl Message {
             Body::TreeRoot(_) => "tree-root",
             Body::Archived { .. } => "archived",
             Body::KnownTime { .. } => "known-time",
-            Body::Clock { .. } => "clock",
+            Body::Clock { .. } | Body::ClockWithBound { .. } => "clock",
+            Body::AcceptedTime(_) => "accepted-time",
             Body::BucketNews(..) => "bucket-news",
             Body::WindowCapacity { .. } => "window-capacity",
             Body::WindowDivision { .. } => "window-division",

@@ -19,11 +19,11 @@ use crate::context::Context;
 use crate::fencing::Fencing;
 use crate::job::Finished;
 use crate::log::Log;
-use crate::message::{Alarms, Body};
+use crate::message::{Alarms, Body, ClockReading};
 use crate::permits::Permits;
 use crate::repair::Repairer;
 use crate::superblock_writer::SuperblockWriter;
-use crate::{Blocked, Message, Now, Role, Uptime};
+use crate::{Blocked, Message, Now, Role, Uptime, Wait};
 
 /// Owns the table of members, this replica's health and alarms, and the cluster clock.
 pub(super) struct Cluster {
@@ -72,11 +72,6 @@ impl Cluster {
     /// The cluster clock.
     pub fn clocks(&self) -> &Clocks {
         &self.clocks
-    }
-
-    /// What the disk remembers of the time.
-    pub fn time_note(&self) -> &TimeNote {
-        &self.time_note
     }
 
     /// The free space on this replica's disk.
@@ -139,7 +134,9 @@ impl Cluster {
     }
 
     /// Handles gossip or a reading of a clock.
-    pub fn on_message(&mut self, cx: &mut Context, from: ReplicaId, body: Body) {
+    pub fn on_message(&mut self, cx: &mut Context, log: &Log, from: ReplicaId, body: Body) {
+        let reachable = self.peers.detector.reachable(cx);
+        let logged = log.head().time;
         match body {
             Body::Gossip(gossip) => {
                 self.clocks.on_clock_sample(cx, from, gossip.clock_sample);
@@ -151,13 +148,19 @@ impl Cluster {
             } => {
                 self.clocks.on_clock_sample(cx, from, *sample);
                 if wants_reply {
-                    cx.send(from, self.clocks.message(cx, false));
+                    cx.send(from, self.clocks.reply(cx, reachable, logged));
                 }
             }
             Body::KnownTime { earliest } => {
-                self.clocks
-                    .on_known_time(cx, self.peers.detector.reachable(cx), earliest)
+                self.clocks.on_known_time(cx, reachable, logged, earliest)
             }
+            Body::ClockWithBound {
+                sample,
+                upper_bound,
+            } => self
+                .clocks
+                .on_clock_with_bound(cx, from, *sample, upper_bound),
+            Body::AcceptedTime(time) => self.clocks.on_accepted_time(cx, from, time),
             _ => unreachable!("a message went to the wrong owner"),
         }
     }
@@ -263,8 +266,9 @@ impl Cluster {
     }
 
     /// Ends a gossip period. On the primary, `latency` is the longest commit in it.
-    pub fn end_period(&mut self, cx: &Context, latency: Option<Duration>) {
-        self.clocks.poll(cx, self.peers.detector.reachable(cx));
+    pub fn end_period(&mut self, cx: &mut Context, log: &Log, latency: Option<Duration>) {
+        self.clocks
+            .poll(cx, self.peers.detector.reachable(cx), log.head().time);
         self.fitness.end_period(cx, latency);
     }
 
@@ -366,14 +370,29 @@ impl Cluster {
 
     /// Takes the operator's word that the clocks are right.
     pub fn accept_time(&mut self, cx: &Context, log: &Log) {
-        if let Some(earliest) = self.earliest_time(cx, log) {
-            self.time_note.accept(earliest);
-        }
+        let reachable = self.peers.detector.reachable(cx);
+        self.clocks.accept_leap(cx, reachable, log.head().time);
     }
 
-    /// Keeps the lower bound on the time up to date on the disk.
+    /// The wait that a leap of the clocks causes, if they show one.
+    pub fn time_wait(&self, cx: &Context, log: &Log) -> Option<Wait> {
+        let reachable = self.peers.detector.reachable(cx);
+        self.clocks.wait(cx, reachable, log.head().time)
+    }
+
+    /// The reading of the clocks that goes with forwarded writes.
+    pub fn clock_reading(&self, cx: &Context, log: &Log) -> ClockReading {
+        let reachable = self.peers.detector.reachable(cx);
+        self.clocks.reading(cx, reachable, log.head().time)
+    }
+
+    /// Keeps the last known time up to date, on the disk too.
     pub fn note_time(&mut self, cx: &mut Context, log: &Log, applier: &Applier, fencing: &Fencing) {
-        if fencing.is_cleared() && log.is_anchored() && !self.alarms.full {
+        if !fencing.is_cleared() || !log.is_anchored() {
+            return;
+        }
+        self.clocks.accept_present(cx, log.head().time);
+        if !self.alarms.full {
             let state_machine = applier.checkpoints.state_machine();
             let has_open_holds = state_machine.is_some_and(|it| it.stats().open_holds > 0);
             self.time_note

@@ -57,7 +57,12 @@ impl Replica {
             missing_blocks: self.missing_blocks(),
             trouble: self.trouble().unwrap_or_default(),
             blocked: self.support.permits.blocked().cloned(),
-            wait: self.support.permits.wait().cloned(),
+            wait: self
+                .support
+                .permits
+                .wait()
+                .cloned()
+                .or_else(|| self.time_wait()),
             warnings: self.warnings(),
             notices: self.notices(),
             maintenance: self.support.apply.applier().maintenance(),
@@ -118,7 +123,9 @@ impl Replica {
             .manifest()
             .filter(|_| checkpoints.has_whole_checkpoint());
         let own_latency = self.requests.take_worst_latency();
-        self.support.cluster.end_period(&self.cx, own_latency);
+        self.support
+            .cluster
+            .end_period(&mut self.cx, self.replication.log(), own_latency);
         let (log_view, head) = self.replication.superblock_writer().durable().reported();
         let gossip = Gossip {
             boot: self.cx.boot,

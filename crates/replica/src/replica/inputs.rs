@@ -128,8 +128,14 @@ impl Replica {
             | Body::WindowDivision { .. } => {
                 requests.on_message(cx, replication, support, from, body)
             }
-            Body::Gossip(_) | Body::Clock { .. } | Body::KnownTime { .. } => {
-                support.cluster.on_message(cx, from, body)
+            Body::Gossip(_)
+            | Body::Clock { .. }
+            | Body::ClockWithBound { .. }
+            | Body::KnownTime { .. }
+            | Body::AcceptedTime(_) => {
+                support
+                    .cluster
+                    .on_message(cx, replication.log(), from, body)
             }
             Body::TreeRoot(_) | Body::Archived { .. } => support.apply.on_message(cx, from, body),
             Body::BucketNews(..) | Body::RequestBlocks(_) | Body::Blocks(_) => {

@@ -56,19 +56,19 @@ impl Replica {
         self.replication
             .stalemate(&self.cx, &self.support.cluster)
             .and_then(stalemate::wait)
-            .or_else(|| {
-                let start = self.start_to_lead()?;
-                self.support.cluster.time_note().wait(
-                    self.support
-                        .cluster
-                        .earliest_time(&self.cx, self.replication.log())?,
-                    start.time,
-                )
-            })
+            .or_else(|| self.start_to_lead().and_then(|_| self.time_wait()))
     }
 
-    /// The log of the uncleared view that this replica leads. Only the primary judges the clocks,
-    /// since a backup may merely have been away from a cluster that kept running.
+    /// The wait for a leap of the clocks. Only the primary has it, since only it uses the time. It
+    /// keeps a view from being cleared, but does not stop one that has been.
+    pub(super) fn time_wait(&self) -> Option<Wait> {
+        self.replication.leadership()?;
+        self.support
+            .cluster
+            .time_wait(&self.cx, self.replication.log())
+    }
+
+    /// The log of the uncleared view that this replica leads.
     fn start_to_lead(&self) -> Option<Head> {
         self.support
             .fencing
@@ -81,7 +81,8 @@ impl Replica {
         if self.support.fencing.end_wait(decision) {
             return true;
         }
-        let is_awaited = self.wait().is_some_and(|wait| wait.decision == *decision);
+        let wait = self.wait().or_else(|| self.time_wait());
+        let is_awaited = wait.is_some_and(|wait| wait.decision == *decision);
         if is_awaited && decision.kind == WaitKind::Log {
             self.replication.accept_log();
         }

@@ -96,8 +96,12 @@ impl Replica {
 
     /// What the operator must put right, although this replica may still serve.
     pub(super) fn warnings(&self) -> Vec<String> {
+        let leap = self
+            .time_wait()
+            .filter(|_| self.support.fencing.is_cleared());
         let warnings = [
             self.support.cluster.clocks().step_warning(),
+            leap.map(|wait| wait.to_string()),
             self.support.upkeep.archiver().warning(),
         ];
         warnings.into_iter().flatten().collect()
@@ -121,7 +125,17 @@ impl Replica {
                 .apply
                 .undated_ids(self.support.upkeep.archiver()),
         );
-        clocks.into_iter().chain(id_window).chain(undated).collect()
+        let deadline = self
+            .replication
+            .leadership()
+            .and(state_machine)
+            .and_then(|it| it.stats().next_deadline);
+        let expiry = deadline.and_then(|deadline| {
+            let clocks = self.support.cluster.clocks();
+            clocks.expiry_warning(&self.cx, reachable, logged, deadline)
+        });
+        let notices = [clocks, expiry, id_window, undated];
+        notices.into_iter().flatten().collect()
     }
 
     /// Why this replica cannot take part, if its peers cannot compare its log with theirs (rule 17).

@@ -21,7 +21,7 @@ use super::{Lookup, Origin};
 use crate::apply::Applied;
 use crate::config::MAX_FORWARD_BYTES;
 use crate::context::Context;
-use crate::message::{Body, CallId, SlotList};
+use crate::message::{Body, CallId, ClockReading, SlotList};
 use crate::{CallToken, Effect, Overload, QueueStatus, Rejection, Reply, Unavailability};
 
 /// The open calls at this replica.
@@ -306,8 +306,14 @@ impl Frontend {
 
     /// Forwards admitted writes to this view's primary, and resends those that seem lost. A write
     /// that waits too long for admission is rejected: with `halt` if writes are halted, and
-    /// otherwise as overloaded.
-    pub fn forward(&mut self, cx: &mut Context, view: View, halt: Option<Rejection>) {
+    /// otherwise as overloaded. `read_clocks` gives the reading that goes with them.
+    pub fn forward(
+        &mut self,
+        cx: &mut Context,
+        view: View,
+        halt: Option<Rejection>,
+        read_clocks: impl FnOnce(&Context) -> ClockReading,
+    ) {
         if self.sent_in.replace(view) != Some(view) {
             self.restart_admission();
         }
@@ -323,7 +329,10 @@ impl Frontend {
         }
         if !outgoing.is_empty() {
             self.forward_at = cx.now + cx.tuning.forward_interval();
-            send(cx, view, self.denials.revision(), outgoing);
+            let is_wanted =
+                cx.levels.in_force() >= Level::FINALITY && cx.quorums.owner(view) != cx.me;
+            let reading = is_wanted.then(|| read_clocks(cx));
+            send(cx, view, self.denials.revision(), reading, outgoing);
         }
     }
 
@@ -492,7 +501,13 @@ impl Frontend {
 
 /// Sends writes to the primary of a view, in messages of a bounded size. Their callers have been
 /// checked against this `revision` of the denials.
-fn send(cx: &mut Context, view: View, revision: u64, mut requests: Vec<(CallId, Request)>) {
+fn send(
+    cx: &mut Context,
+    view: View,
+    revision: u64,
+    reading: Option<ClockReading>,
+    mut requests: Vec<(CallId, Request)>,
+) {
     while !requests.is_empty() {
         let mut total = 0;
         let fit = requests.iter().take_while(|(_, request)| {
@@ -502,11 +517,12 @@ fn send(cx: &mut Context, view: View, revision: u64, mut requests: Vec<(CallId, 
         });
         let rest = requests.split_off(fit.count());
         let frontend = cx.boot;
-        let body = match revision {
-            0 => Body::Forward { frontend, requests },
+        let body = match (revision, reading) {
+            (0, None) => Body::Forward { frontend, requests },
             _ => Body::ForwardChecked {
                 frontend,
                 revision,
+                reading,
                 requests,
             },
         };

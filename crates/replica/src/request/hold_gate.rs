@@ -1,97 +1,143 @@
-//! Keeps each request with a hold waiting on the primary until the peers' clocks have been read
-//! after its arrival.
+//! Keeps each request that places or posts a hold waiting on the primary, until other clocks have
+//! been read since it reached the cluster.
 //!
-//! A hold that is stamped too early expires too early. The primary's earlier readings prove nothing
-//! about the present if its machine has been suspended since, so it takes a round trip, as a read
-//! does. Requests wait here before the sequencer has any record of them, so dropping one is like
-//! losing its message. See `docs/design/time.md`.
+//! A hold that is stamped too early expires too early, and a post that is stamped too early can be
+//! accepted after its deadline. The primary's earlier readings prove nothing about the present if
+//! its machine has been suspended since. Requests wait here before the sequencer has any record of
+//! them, so dropping one is like losing its message. See `docs/design/time.md`.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use mendlog_base::{Instant, ReplicaId};
-use mendlog_ledger::Request;
+use mendlog_base::{Instant, Level, ReplicaId, ReplicaSet, Timestamp};
+use mendlog_ledger::{HoldStep, Request};
 use mendlog_state::StateMachine;
 use mendlog_vsr::BootId;
 
+use crate::cluster::clock::{Arrival, Clocks, Time};
 use crate::context::Context;
 use crate::message::CallId;
 
-/// The requests with holds from one `Forward` message.
+/// The requests from one `Forward` message that need the same readings.
 pub(crate) struct WaitingHolds {
-    pub arrived: Instant,
-    pub replica: ReplicaId,
+    pub arrival: Arrival,
     pub frontend: BootId,
     pub requests: Vec<(CallId, Request)>,
 }
 
-/// The requests that wait for readings of the clocks, oldest first.
+/// The requests that wait for readings of the clocks.
 #[derive(Default)]
 pub(crate) struct HoldGate {
-    waiting: VecDeque<WaitingHolds>,
+    /// Oldest first. Each queue needs different clocks, so one that waits for a distant site holds up
+    /// no other.
+    queues: BTreeMap<(HoldStep, ReplicaId), VecDeque<WaitingHolds>>,
     /// When the peers were last asked for their clocks.
     asked_at: Instant,
 }
 
 impl HoldGate {
-    /// Keeps the forwarded requests that have holds and have not run, and returns the others.
+    /// Keeps the forwarded requests that need the time and have not run, and returns the others.
     pub fn divert(
         &mut self,
         cx: &Context,
-        replica: ReplicaId,
+        arrival: Arrival,
         frontend: BootId,
-        mut requests: Vec<(CallId, Request)>,
+        requests: Vec<(CallId, Request)>,
         state_machine: Option<&StateMachine>,
     ) -> Vec<(CallId, Request)> {
         if cx.peers().is_empty() {
             return requests;
         }
-        let must_wait = |(_, request): &mut (CallId, Request)| {
-            request.has_holds() && !state_machine.is_some_and(|it| it.has_run(request.id()))
+        let are_posts_timed = cx.levels.in_force() >= Level::FINALITY;
+        let mut kept = BTreeMap::<_, Vec<_>>::new();
+        let keep_if_timed = |(call, request): (CallId, Request)| {
+            let step = request
+                .first_hold_step()
+                .filter(|&step| step == HoldStep::Place || are_posts_timed)
+                .filter(|_| !state_machine.is_some_and(|it| it.has_run(request.id())));
+            let Some(step) = step else {
+                return Some((call, request));
+            };
+            kept.entry(step).or_default().push((call, request));
+            None
         };
-        let holds: Vec<_> = requests.extract_if(.., must_wait).collect();
-        if !holds.is_empty() {
-            self.waiting.push_back(WaitingHolds {
-                arrived: cx.now,
-                replica,
+        let others = requests.into_iter().filter_map(keep_if_timed).collect();
+        for (step, requests) in kept {
+            let queue = self.queues.entry((step, arrival.from)).or_default();
+            queue.push_back(WaitingHolds {
+                arrival,
                 frontend,
-                requests: holds,
+                requests,
             });
         }
-        requests
+        others
     }
 
-    /// When the oldest waiting requests arrived.
-    pub fn oldest(&self) -> Option<Instant> {
-        self.waiting.front().map(|holds| holds.arrived)
+    /// Whether no request waits.
+    pub fn is_empty(&self) -> bool {
+        self.queues.values().all(VecDeque::is_empty)
     }
 
-    /// Removes the oldest waiting requests.
+    /// Removes some requests that have their readings. Also returns the earliest timestamp that they
+    /// may get.
+    pub fn pop_ready(
+        &mut self,
+        cx: &Context,
+        clocks: &Clocks,
+        reachable: ReplicaSet,
+        time: Time,
+    ) -> Option<(WaitingHolds, Timestamp)> {
+        self.queues.iter_mut().find_map(|((step, _), queue)| {
+            let arrival = queue.front()?.arrival;
+            let stamp = match step {
+                HoldStep::Place => clocks.stamp_for_hold(cx, reachable, time, arrival)?,
+                HoldStep::Post => clocks
+                    .covers_post(cx, reachable, time, arrival)
+                    .then_some(time.earliest)?,
+            };
+            Some((queue.pop_front()?, stamp))
+        })
+    }
+
+    /// Removes some requests that no reading can release while the bounds are `time`.
+    pub fn pop_doubted(&mut self, time: Time) -> Option<WaitingHolds> {
+        self.queues.iter_mut().find_map(|((step, _), queue)| {
+            let needed = match step {
+                HoldStep::Place => time.latest,
+                HoldStep::Post => time.possible,
+            };
+            queue.pop_front_if(|_| needed.is_none())
+        })
+    }
+
+    /// Removes some waiting requests.
     pub fn pop(&mut self) -> Option<WaitingHolds> {
-        self.waiting.pop_front()
+        self.queues.values_mut().find_map(VecDeque::pop_front)
     }
 
     /// Drops the requests that have waited too long. Their frontends will send them again.
     pub fn shed(&mut self, cx: &Context) {
-        let is_overdue = |holds: &mut WaitingHolds| cx.now - holds.arrived > cx.tuning.call_timeout;
-        while self.waiting.pop_front_if(is_overdue).is_some() {}
+        let is_overdue = |it: &mut WaitingHolds| cx.now - it.arrival.at > cx.tuning.call_timeout;
+        for queue in self.queues.values_mut() {
+            while queue.pop_front_if(is_overdue).is_some() {}
+        }
     }
 
     /// Whether to ask the peers for their clocks now. New requests share one round in each
     /// `linger`, and the question is repeated in case it was lost.
     pub fn should_ask(&mut self, cx: &mut Context) -> bool {
-        let Some(newest) = self.waiting.back() else {
+        if self.is_empty() {
             return false;
-        };
-        let due = if newest.arrived < self.asked_at {
-            self.asked_at + cx.tuning.heartbeat
-        } else {
+        }
+        let unasked = self.queues.values().filter_map(|queue| {
+            let first = queue.partition_point(|it| it.arrival.at < self.asked_at);
+            Some(queue.get(first)?.arrival.at)
+        });
+        let due = match unasked.min() {
+            None => self.asked_at + cx.tuning.heartbeat,
             // A reading counts only if it was asked for strictly after the arrival.
-            let first_unasked = self
-                .waiting
-                .partition_point(|it| it.arrived < self.asked_at);
-            let after_arrival = self.waiting[first_unasked].arrived + Duration::from_nanos(1);
-            after_arrival.max(self.asked_at + cx.tuning.linger.min(cx.tuning.heartbeat))
+            Some(arrived) => (arrived + Duration::from_nanos(1))
+                .max(self.asked_at + cx.tuning.linger.min(cx.tuning.heartbeat)),
         };
         if !cx.due(due) {
             return false;

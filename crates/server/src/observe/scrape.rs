@@ -194,7 +194,7 @@ fn replication(page: &mut Page, monitor: &Monitor, status: &Status) {
     );
     page.level(
         "waiting",
-        "1 while this replica serves nothing because something is in doubt; its status names the command that ends the wait",
+        "1 while this replica serves nothing, or no holds, because something is in doubt; its status names the command that ends the wait",
         status.wait.is_some(),
     );
     page.level(

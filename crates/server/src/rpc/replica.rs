@@ -57,7 +57,7 @@ impl api::ReplicaService for Replica {
             denied.truncate(mendlog_ledger::MAX_ITEMS);
             let unusable = self.shared.security.problem();
             let unusable =
-                unusable.map(|why| format!("{why}; fix it before this replica restarts"));
+                unusable.map(|why| format!("{why}; what it could not read is not in force, so fix it now, and before this replica restarts"));
             fresh.warnings.extend(unusable);
             fresh.warnings.extend(self.shared.directory.warning());
         }
@@ -124,7 +124,7 @@ impl api::ReplicaService for Replica {
 fn redact(status: &mut Status) {
     status.warnings.clear();
     status.notices.clear();
-    if status.wait.take().is_some() {
+    if status.wait.take().is_some() && status.blocked.is_some() {
         status.trouble = format!("writes are refused: {}", Unavailability::Waiting);
     }
     // One address may begin with another, so the longest must go first.

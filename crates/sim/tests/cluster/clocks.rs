@@ -480,19 +480,25 @@ fn three_clocks_that_are_wrong_from_the_start_put_the_time_in_doubt() {
 
 #[test]
 fn a_step_that_corrects_a_clock_is_believed_if_others_confirm_it_or_after_a_restart() {
-    let mut cluster = six();
-    cluster.jump_clock([E, F], -DAY).reboot([E, F]);
-    cluster.run_for(seconds(1)).jump_clock([E, F], DAY);
-    assert!(cluster.run_for(seconds(1)).status(F).warnings.is_empty());
+    for step in [DAY - 60, DAY + 60] {
+        let mut cluster = six();
+        cluster.jump_clock([E, F], -DAY).reboot([E, F]);
+        cluster.run_for(seconds(1)).jump_clock([E, F], DAY);
+        assert!(cluster.run_for(seconds(1)).status(F).warnings.is_empty());
 
-    let request = cluster.jump_clock(ALL, DAY).request(hold(1, 2, 100, 600));
-    assert_eq!(
-        cluster.ask(A, Call::Write(request.clone())),
-        Err(Rejection::Unavailable(Unavailability::ClockInDoubt))
-    );
-    cluster.reboot([E, F]).write(&request);
-    cluster.run_for(seconds(1));
-    assert_nothing_to_tell(&cluster);
+        let request = cluster.jump_clock(ALL, step).request(hold(1, 2, 100, 600));
+        assert_eq!(
+            cluster.ask(A, Call::Write(request.clone())),
+            Err(Rejection::Unavailable(Unavailability::ClockInDoubt))
+        );
+        cluster.reboot([E, F]);
+        if step > DAY {
+            cluster.end_wait(WaitKind::Time);
+        }
+        cluster.write(&request);
+        cluster.run_for(seconds(1));
+        assert_nothing_to_tell(&cluster);
+    }
 }
 
 #[test]
@@ -627,9 +633,8 @@ fn a_restarted_primary_learns_the_time_that_its_peers_remember() {
 }
 
 /// Places a hold for 90 minutes, and takes all six down for `hours`. A to D then start, with the
-/// clocks of A and B three hours on, and those of C and D one hour on. Returns whether the hold is
-/// still open ten seconds later.
-fn is_hold_open_after_outage(end: CrashKind, hours: i64) -> bool {
+/// clocks of A and B three hours on, and those of C and D one hour on. They run for ten seconds.
+fn after_outage(end: CrashKind, hours: i64) -> Cluster {
     let mut cluster = six();
     cluster
         .forbid_last_resorts()
@@ -641,6 +646,11 @@ fn is_hold_open_after_outage(end: CrashKind, hours: i64) -> bool {
     cluster.jump_clock([A, B], (3 - hours) * HOUR);
     cluster.jump_clock([C, D], (1 - hours) * HOUR);
     cluster.start([A, B, C, D]).run_for(seconds(10));
+    cluster
+}
+
+fn is_hold_open_after_outage(end: CrashKind, hours: i64) -> bool {
+    let mut cluster = after_outage(end, hours);
     let is_open = cluster.status(B).open_holds > 0;
     cluster.commit(transfer(1, 2, 1));
     cluster.assert_guarantees_hold();
@@ -656,12 +666,24 @@ fn a_hold_expires_on_time_after_four_processes_restart_with_two_slow_clocks() {
 }
 
 #[test]
-#[should_panic(expected = "the hold is overdue")]
-fn known_bug_e19_a_hold_expires_on_time_after_a_power_cut_with_two_slow_clocks_of_four() {
-    assert!(
-        !is_hold_open_after_outage(CrashKind::PowerCut, 3),
-        "the hold is overdue"
-    );
+fn an_expiry_that_two_slow_clocks_of_four_put_in_doubt_waits_and_the_status_says_why() {
+    let remedies: [fn(&mut Cluster) -> &mut Cluster; 2] = [
+        |cluster| cluster.start([E]),
+        |cluster| cluster.jump_clock([C], 2 * HOUR),
+    ];
+    for remedy in remedies {
+        let mut cluster = after_outage(CrashKind::PowerCut, 3);
+        let primary = cluster.primary();
+        let status = cluster.status(primary);
+        assert_eq!(status.open_holds, 1);
+        assert!(status.notices.concat().contains("a hold may be overdue"));
+
+        let status = remedy(&mut cluster).run_for(seconds(3)).status(primary);
+        assert_eq!(status.open_holds, 0, "the hold is overdue");
+        assert!(status.notices.is_empty());
+        cluster.commit(transfer(1, 2, 1));
+        cluster.assert_guarantees_hold();
+    }
 }
 
 /// After the power cut, nothing tells this case from the one above, so no rule can pass both.

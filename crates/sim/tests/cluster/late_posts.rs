@@ -3,7 +3,7 @@
 use mendlog_base::ReplicaId;
 use mendlog_ledger::{Outcome, Transfer, TransferKind};
 use mendlog_replica::{Call, Lane, Rejection, Unavailability};
-use mendlog_sim::{Cluster, CrashKind, Setup, hold, millis, seconds, transfer};
+use mendlog_sim::{Cluster, CrashKind, Messages, Setup, hold, millis, seconds, transfer};
 
 use crate::fixtures::*;
 
@@ -84,5 +84,42 @@ fn a_post_waits_only_while_its_deadline_lies_within_the_doubt_about_the_time() {
             Err(Rejection::Unavailable(Unavailability::ClockInDoubt))
         );
         assert_eq!(cluster.start([E]).write(&request).outcomes[0], outcome);
+    }
+}
+
+/// One site is down, so the primary cannot be replaced while its machine is suspended. Both its
+/// clocks stand still. When it wakes, a late post reaches it before any peer's gossip does.
+#[test]
+fn a_late_post_that_reaches_a_suspended_primary_as_it_wakes_is_refused() {
+    for (frontend, slow) in [(A, None), (B, None), (A, Some(B)), (B, Some(B))] {
+        let mut cluster = six();
+        let post = place(&mut cluster, 15);
+        cluster.stop([E, F]).run_for(seconds(1));
+        cluster.lose(Messages::of("gossip").to([A])).settle();
+        cluster.pause([A]).jump_clock(slow, -20);
+        cluster.run_for(seconds(20)).jump_clock([A], -20);
+        let request = cluster.request(post);
+        cluster
+            .world
+            .call(ReplicaId(frontend), Call::Write(request.clone()));
+        cluster.run_for(millis(1)).world.resume(ReplicaId(A), true);
+        cluster.run_for(millis(80)).heal().start([E]);
+
+        assert_eq!(cluster.write(&request).outcomes[0], Outcome::HoldNotOpen);
+        assert_eq!(cluster.balance(2), 0);
+    }
+}
+
+#[test]
+fn a_forwarded_post_waits_for_no_clock_and_the_primarys_own_for_one() {
+    for (frontend, silent) in [(C, vec![B, C, D, E, F]), (A, vec![C, D, E, F])] {
+        let mut cluster = six();
+        let post = place(&mut cluster, 15);
+        cluster.run_for(seconds(1));
+        cluster.lose(Messages::of("gossip").to([A]));
+        cluster.lose(Messages::of("clock").from(silent));
+        let token = cluster.submit(frontend, post);
+        assert!(cluster.run_for(millis(20)).is_answered(token));
+        assert_eq!(cluster.heal().balance(2), 100);
     }
 }

@@ -17,6 +17,7 @@ use super::replication::{Leadership, Replication};
 use super::support::Support;
 use crate::apply::{Applied, Need};
 use crate::budget::Budget;
+use crate::cluster::clock::Arrival;
 use crate::context::Context;
 use crate::job::Finished;
 use crate::message::Body;
@@ -123,15 +124,18 @@ impl Requests {
             .apply
             .state_machine()
             .filter(|_| replication.node().is_caught_up());
+        let at = cx.now;
+        let arrival = |reading| Arrival { at, from, reading };
         match body {
             Body::Forward { frontend, requests } => {
-                self.on_forward(cx, current, from, frontend, 0, requests)
+                self.on_forward(cx, current, arrival(None), frontend, 0, requests)
             }
             Body::ForwardChecked {
                 frontend,
                 revision,
+                reading,
                 requests,
-            } => self.on_forward(cx, current, from, frontend, revision, requests),
+            } => self.on_forward(cx, current, arrival(reading), frontend, revision, requests),
             Body::Answer { frontend, answers } if frontend == cx.boot => {
                 let can_look_up = from != cx.me && current.is_some();
                 for (call, answer) in answers {
@@ -237,7 +241,8 @@ impl Requests {
         if let Some(view) = replication.node().active_view()
             && support.permits.forwarding.is_ok()
         {
-            self.frontend.forward(cx, view, refusal);
+            let read_clocks = |cx: &Context| support.cluster.clock_reading(cx, replication.log());
+            self.frontend.forward(cx, view, refusal, read_clocks);
         }
         self.deliver_loopback(cx, replication, support);
         self.admit_holds(cx, replication, support);

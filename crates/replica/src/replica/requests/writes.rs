@@ -1,11 +1,12 @@
 //! The primary's part in a write, and the sharing of the ID window.
 
-use mendlog_base::{Head, ReplicaId};
+use mendlog_base::Head;
 use mendlog_ledger::Request;
 use mendlog_state::StateMachine;
 use mendlog_vsr::{BootId, RoleInfo};
 
 use super::Requests;
+use crate::cluster::clock::Arrival;
 use crate::context::Context;
 use crate::message::{Body, CallId};
 use crate::replica::apply::Apply;
@@ -21,7 +22,7 @@ impl Requests {
         &mut self,
         cx: &mut Context,
         state_machine: Option<&StateMachine>,
-        from: ReplicaId,
+        arrival: Arrival,
         frontend: BootId,
         revision: u64,
         requests: Vec<(CallId, Request)>,
@@ -36,8 +37,8 @@ impl Requests {
         }
         let requests = sequencer
             .hold_gate
-            .divert(cx, from, frontend, requests, state_machine);
-        for lookup in sequencer.admit(cx, from, frontend, requests, state_machine) {
+            .divert(cx, arrival, frontend, requests, state_machine);
+        for lookup in sequencer.admit(cx, arrival.from, frontend, requests, state_machine) {
             self.queries.submit(cx, lookup);
         }
     }

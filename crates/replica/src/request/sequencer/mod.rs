@@ -38,7 +38,7 @@ use intake::Intake;
 use stamper::Stamper;
 
 use super::batch_timer::DiskActivity;
-use super::hold_gate::HoldGate;
+use super::hold_gate::{HoldGate, WaitingHolds};
 use super::{Answers, Lookup, Origin, QueryScheduler};
 use crate::apply::Applied;
 use crate::cluster::clock::{Clocks, Time};
@@ -190,7 +190,7 @@ impl Sequencer {
         lookups
     }
 
-    /// Admits the requests with holds for which the clocks have been read, and asks for the readings
+    /// Admits the holds and posts for which the clocks have been read, and asks for the readings
     /// that the others need. `logged` is the timestamp at the end of the log. Returns
     /// look-ups, as [`Self::admit`] does.
     pub fn admit_holds(
@@ -203,49 +203,35 @@ impl Sequencer {
     ) -> Vec<Lookup> {
         let mut lookups = Vec::new();
         self.hold_gate.shed(cx);
+        if !self.hold_gate.is_empty()
+            && let Some(time) = clocks.time(cx, reachable, logged)
+        {
+            while let Some((ready, stamp)) = self.hold_gate.pop_ready(cx, clocks, reachable, time) {
+                self.stamper.advance(stamp);
+                let from = ready.arrival.from;
+                lookups.extend(self.admit(cx, from, ready.frontend, ready.requests, state_machine));
+            }
+            while let Some(rejection) = self.stamper.refusal()
+                && let Some(holds) = self.hold_gate.pop_doubted(time)
+            {
+                self.refuse_holds(holds, rejection);
+            }
+        }
         if self.hold_gate.should_ask(cx) {
             cx.broadcast(cx.peers(), clocks.message(cx, true));
-        }
-        let time = self
-            .hold_gate
-            .oldest()
-            .and_then(|_| clocks.time(cx, reachable, logged));
-        let Some(time) = time else {
-            return lookups;
-        };
-        while let Some(arrived) = self.hold_gate.oldest()
-            && let Some(latest) = clocks.latest_after(cx, reachable, time, arrived)
-            && time.latest.is_some()
-            && let Some(holds) = self.hold_gate.pop()
-        {
-            self.stamper.advance(latest);
-            lookups.extend(self.admit(
-                cx,
-                holds.replica,
-                holds.frontend,
-                holds.requests,
-                state_machine,
-            ));
-        }
-        if time.latest.is_none()
-            && let Some(rejection) = self.stamper.refusal()
-        {
-            self.refuse_holds(rejection);
         }
         lookups
     }
 
-    /// Rejects the requests that wait for readings of the clocks.
-    fn refuse_holds(&mut self, rejection: Rejection) {
-        while let Some(holds) = self.hold_gate.pop() {
-            for (call, request) in holds.requests {
-                let origin = Origin {
-                    replica: holds.replica,
-                    frontend: holds.frontend,
-                    call,
-                };
-                self.answerer.refuse(origin, request, rejection);
-            }
+    /// Rejects some requests that were waiting for readings of the clocks.
+    fn refuse_holds(&mut self, holds: WaitingHolds, rejection: Rejection) {
+        for (call, request) in holds.requests {
+            let origin = Origin {
+                replica: holds.arrival.from,
+                frontend: holds.frontend,
+                call,
+            };
+            self.answerer.refuse(origin, request, rejection);
         }
     }
 
@@ -291,7 +277,9 @@ impl Sequencer {
 
     /// Rejects every queued request.
     pub fn refuse(&mut self, cx: &mut Context, rejection: Rejection) {
-        self.refuse_holds(rejection);
+        while let Some(holds) = self.hold_gate.pop() {
+            self.refuse_holds(holds, rejection);
+        }
         let mut waiting = self.intake.drain(cx.now);
         waiting.extend(self.controls.take_raise());
         self.answerer.dismiss(cx, waiting, Some(rejection));
