@@ -9,7 +9,7 @@ use mendlog_base::{Instant, Level, ReplicaId, ReplicaSet};
 use mendlog_ledger::KeySeed;
 use mendlog_state::WindowUse;
 use mendlog_store::{DurableWrite, Store};
-use mendlog_vsr::{BootId, Quorums};
+use mendlog_vsr::{BootId, Membership, Quorums};
 
 use crate::job::{Finished, Purpose};
 use crate::levels::Levels;
@@ -38,6 +38,8 @@ pub(crate) struct Context {
     /// The highest level that this process offers to its peers.
     pub offered: Level,
     pub levels: Levels,
+    pub members: Membership,
+    /// The sizes of its quorums.
     pub quorums: Quorums,
     pub tuning: Tuning,
     /// How many entries each peer last said that it has memory for in the ID window. That of a peer
@@ -64,7 +66,7 @@ pub(crate) struct Context {
 impl Context {
     /// Every replica but this one.
     pub fn peers(&self) -> ReplicaSet {
-        self.quorums.everyone().without(self.me)
+        self.members.voters().without(self.me)
     }
 
     /// Whether the time `at` has come. If not, this also schedules a poll for `at`.

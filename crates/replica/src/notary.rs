@@ -135,7 +135,10 @@ impl Notary {
         if is_new {
             self.report_other_roots(cx, from, &checkpoint, head.position);
         }
-        if self.agreeing(&checkpoint).count() >= cx.quorums.majority() {
+        if cx
+            .members
+            .is_majority(self.agreeing(&checkpoint).map(|it| it.0).collect())
+        {
             self.sign(cx, &checkpoint);
         }
         let signed = self.gather(cx, checkpoint, head);
@@ -149,7 +152,7 @@ impl Notary {
     fn publish(&mut self, cx: &Context, state_machine: &StateMachine, signed: SignedHead) {
         let position = signed.head.position;
         let earlier = self.incomplete.remove(&position);
-        let is_complete = signed.signatures == cx.quorums.everyone().len();
+        let is_complete = signed.signatures == cx.members.voters().len();
         if is_complete || position <= state_machine.signed_position() {
             state_machine.add_signed_head(signed);
         } else {
@@ -334,7 +337,7 @@ fn key_name(cx: &Context, origin: Origin, replica: ReplicaId) -> KeyName {
     KeyName {
         origin,
         replica: replica.0,
-        replicas: cx.quorums.everyone().len() as u8,
+        replicas: cx.members.voters().len() as u8,
     }
 }
 

@@ -122,7 +122,7 @@ impl Backup {
                 .map_or(log_state.commit, |matched| matched.head)
                 .blocks;
             common.send(
-                common.quorums.owner(self.view),
+                common.members.primary_of(self.view),
                 Message::PrepareOk {
                     view: self.view,
                     received,
@@ -164,7 +164,7 @@ impl Backup {
         else {
             return Some(self.start);
         };
-        let proof = primary_head.filter(|_| agreeing.len() >= common.quorums.witnesses());
+        let proof = primary_head.filter(|_| common.members.is_witness_set(*agreeing));
         if proof.is_none() && retry_timer.fires(common) {
             common.broadcast(common.peers(), Message::Recovery { asker: common.boot });
         }

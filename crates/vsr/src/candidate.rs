@@ -83,7 +83,7 @@ impl Candidate {
     /// Starts a view change for the next view in which this replica would be the primary.
     pub fn campaign(common: &mut Common) -> Self {
         let view = common
-            .quorums
+            .members
             .next_view(common.seen.max(common.hard_state.view), common.me);
         common.set_view(view);
         Self {
@@ -250,7 +250,7 @@ impl Candidate {
         if !self.has_majority(common) {
             return Choice::TooFew;
         }
-        let all_heard = self.reports.len() == common.quorums.everyone().len();
+        let all_heard = self.reports.len() == common.members.voters().len();
         let evidence = Evidence {
             witnesses: &self.findings.witnesses(&self.reports),
             logs: &self.findings,
@@ -319,7 +319,10 @@ impl Candidate {
     }
 
     fn has_majority(&self, common: &Common) -> bool {
-        self.reports.len() >= common.quorums.majority() && self.reports.contains_key(&common.me)
+        common
+            .members
+            .is_majority(self.reports.keys().copied().collect())
+            && self.reports.contains_key(&common.me)
     }
 
     fn commit(&self) -> Head {

@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 
 use mendlog_base::{Head, ReplicaId};
 
-use crate::Quorums;
+use crate::Membership;
 
 /// How far one replica's current process has got in the primary's view.
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,30 +34,36 @@ struct CommitPoint {
 }
 
 /// Applies the commit rule. Returns `None` until a majority has acked `start`, the view's starting log.
-fn commit_point(quorums: Quorums, start: Head, replicas: &[Reached]) -> Option<CommitPoint> {
-    // A record counts only from a replica that has acked, since any other's may be of another log.
-    let counted = replicas.iter().filter(|it| it.ack.is_some());
-    let acks = counted.clone().filter_map(|it| it.ack);
-    let acked = reached_by_majority(quorums, acks.clone().map(|ack| ack.blocks))?;
-    let acked = acks.clone().find(|ack| ack.blocks == acked)?;
-    let recorded = if quorums.everyone().len() == 1 {
+fn commit_point(members: Membership, start: Head, replicas: &[Reached]) -> Option<CommitPoint> {
+    let acked = reached_by_majority(members, replicas, |it| Some(it.ack?.blocks))?;
+    let acked = replicas
+        .iter()
+        .find_map(|it| it.ack.filter(|ack| ack.blocks == acked))?;
+    let recorded = if members.voters().len() == 1 {
         // A lone replica has no peers whose disks could be mixed with a copy's.
         acked.blocks
     } else {
-        reached_by_majority(quorums, counted.map(|it| it.recorded))?
+        // A record counts only from a replica that has acked, since any other's may be of another log.
+        reached_by_majority(members, replicas, |it| it.ack.map(|_| it.recorded))?
     };
     (acked.blocks >= start.blocks).then_some(CommitPoint { acked, recorded })
 }
 
-fn reached_by_majority(quorums: Quorums, blocks: impl Iterator<Item = u64> + Clone) -> Option<u64> {
-    let is_reached =
-        |&least: &u64| blocks.clone().filter(|&it| it >= least).count() >= quorums.majority();
-    blocks.clone().filter(is_reached).max()
+fn reached_by_majority(
+    members: Membership,
+    replicas: &[Reached],
+    blocks: fn(&Reached) -> Option<u64>,
+) -> Option<u64> {
+    let is_reached = |&least: &u64| {
+        let has_it = |voter: &ReplicaId| blocks(&replicas[voter.index()]) >= Some(least);
+        members.is_majority(members.voters().iter().filter(has_it).collect())
+    };
+    replicas.iter().filter_map(blocks).filter(is_reached).max()
 }
 
 /// The acks and records that the primary of one view has heard of.
 pub(crate) struct CommitTracker {
-    quorums: Quorums,
+    members: Membership,
     start: Head,
     replicas: Vec<Reached>,
     /// The highest head that a majority has acked.
@@ -70,11 +76,11 @@ pub(crate) struct CommitTracker {
 
 impl CommitTracker {
     /// Begins a view whose log starts as `start`.
-    pub fn new(quorums: Quorums, start: Head) -> Self {
+    pub fn new(members: Membership, start: Head) -> Self {
         Self {
-            quorums,
+            members,
             start,
-            replicas: vec![Reached::default(); quorums.everyone().len()],
+            replicas: vec![Reached::default(); members.voters().len()],
             acked: None,
             unrecorded: VecDeque::new(),
             committed: None,
@@ -105,7 +111,7 @@ impl CommitTracker {
 
     /// Brings [`acked`](Self::acked) and [`committed`](Self::committed) up to date.
     pub fn advance(&mut self) {
-        let Some(point) = commit_point(self.quorums, self.start, &self.replicas) else {
+        let Some(point) = commit_point(self.members, self.start, &self.replicas) else {
             return;
         };
         if self.acked.is_none_or(|it| it.blocks < point.acked.blocks) {
@@ -160,7 +166,7 @@ mod tests {
                 ack: ack.map(head),
                 recorded,
             });
-            let point = commit_point(Quorums::of(6), head(1), &replicas);
+            let point = commit_point(Membership::of(6), head(1), &replicas);
             assert_eq!(point.map(|it| (it.acked.blocks, it.recorded)), expected);
         }
     }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
 use crate::{
-    BootId, HardState, Lineage, LogState, Message, Quorums, Reason, Remnant, Report, Stalemate,
-    Timing, TrustLevel, Vouched,
+    BootId, HardState, Lineage, LogState, Membership, Message, Quorums, Reason, Remnant, Report,
+    Stalemate, Timing, TrustLevel, Vouched,
 };
 
 /// An action for the caller to carry out. The caller must also keep flushing
@@ -83,6 +83,8 @@ pub enum Effect {
 pub(crate) struct Common {
     pub me: ReplicaId,
     pub boot: BootId,
+    pub members: Membership,
+    /// The sizes of its quorums.
     pub quorums: Quorums,
     pub timing: Timing,
     /// The protocol's own clock. It barely advances while this process is paused or starved of CPU,
@@ -116,7 +118,7 @@ pub(crate) struct Common {
 impl Common {
     /// Every replica but this one.
     pub fn peers(&self) -> ReplicaSet {
-        self.quorums.everyone().without(self.me)
+        self.members.voters().without(self.me)
     }
 
     /// Queues a message to one replica.

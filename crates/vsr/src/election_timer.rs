@@ -139,7 +139,8 @@ impl ElectionTimer {
             self.pre_vote_ok[peer.index()]
                 .is_some_and(|(_, commit)| is_too_far_behind(common, log_state, commit))
         };
-        if pre_voters.len() + 1 >= common.quorums.majority() && !pre_voters.iter().any(is_far_ahead)
+        if common.members.is_majority(pre_voters.with(common.me))
+            && !pre_voters.iter().any(is_far_ahead)
         {
             return true;
         }
@@ -182,8 +183,8 @@ impl ElectionTimer {
             return Instant(u64::MAX);
         }
         let turn = common
-            .quorums
-            .turn(common.quorums.owner(common.hard_state.view), common.me);
+            .members
+            .turn(common.members.primary_of(common.hard_state.view), common.me);
         // Let other replicas go first if this one has writes pending. A candidate must flush its
         // own promise, and pending writes may mean that this disk has hung.
         let is_unready =

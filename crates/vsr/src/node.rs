@@ -13,7 +13,7 @@ use crate::primary::Primary;
 use crate::read_index::ReadIndexRequests;
 use crate::voter::Voter;
 use crate::{
-    BootId, Effect, Fetched, Findings, HardState, LogState, Message, Quorums, ReadId, Reason,
+    BootId, Effect, Fetched, Findings, HardState, LogState, Membership, Message, ReadId, Reason,
     Remnant, Report, Timing,
 };
 
@@ -80,7 +80,7 @@ impl Node {
     /// does not count in quorums, until it has caught up (rule 1).
     pub fn new(
         me: ReplicaId,
-        quorums: Quorums,
+        members: Membership,
         timing: Timing,
         boot: BootId,
         hard_state: HardState,
@@ -91,7 +91,8 @@ impl Node {
         let common = Common {
             me,
             boot,
-            quorums,
+            members,
+            quorums: members.quorums(),
             timing,
             now,
             hard_state,
@@ -158,7 +159,7 @@ impl Node {
             Role::Candidate(_) => RoleInfo::Candidate,
             Role::Backup(backup) => RoleInfo::Backup {
                 view: backup.view,
-                primary: self.common.quorums.owner(backup.view),
+                primary: self.common.members.primary_of(backup.view),
                 target: backup.target,
             },
             Role::Primary(primary) => RoleInfo::Primary {
@@ -305,7 +306,7 @@ impl Node {
         message: Message,
         log_state: &LogState,
     ) -> Option<Message> {
-        let quorums = self.common.quorums;
+        let members = self.common.members;
         let common = &mut self.common;
         match (message, &mut self.role) {
             (Message::PreVote { asker, sent }, Role::Idle | Role::Voter(_) | Role::Backup(_))
@@ -330,7 +331,7 @@ impl Node {
                 self.election_timer
                     .on_pre_vote_ok(common, from, Instant(sent), view, commit);
             }
-            (Message::StartViewChange { asker, view }, _) if quorums.owner(view) == from => {
+            (Message::StartViewChange { asker, view }, _) if members.primary_of(view) == from => {
                 self.on_start_view_change(view, asker)
             }
             (Message::DoViewChange { view, report, .. }, Role::Candidate(candidate))
@@ -361,7 +362,7 @@ impl Node {
 
     /// Handles the messages of normal operation and of recovery.
     fn receive_in_view(&mut self, from: ReplicaId, message: Message, log_state: &LogState) {
-        let quorums = self.common.quorums;
+        let members = self.common.members;
         let common = &mut self.common;
         match (message, &mut self.role) {
             (
@@ -375,7 +376,7 @@ impl Node {
                     isolated,
                 },
                 _,
-            ) if quorums.owner(view) == from => {
+            ) if members.primary_of(view) == from => {
                 self.follow(view, start, &counted);
                 if let Role::Backup(backup) = &mut self.role
                     && backup.view == view
@@ -484,7 +485,7 @@ impl Node {
     /// Call when a peer's connection has closed. If that peer is the primary or candidate of the
     /// current view, the election timer expires at once.
     pub fn disconnected(&mut self, peer: ReplicaId) {
-        if self.common.quorums.owner(self.common.hard_state.view) == peer {
+        if self.common.members.primary_of(self.common.hard_state.view) == peer {
             self.election_timer.expire(&self.common);
         }
     }
@@ -571,7 +572,7 @@ impl Node {
             && let Some(read) = self.reads.next_request(&self.common, view)
         {
             self.common.send(
-                self.common.quorums.owner(view),
+                self.common.members.primary_of(view),
                 Message::ReadIndex {
                     asker: self.common.boot,
                     read,
@@ -712,7 +713,7 @@ impl Node {
     /// Tells the candidate or primary of `view` that this replica will not support that view.
     fn refuse(&mut self, view: View) {
         self.common.send(
-            self.common.quorums.owner(view),
+            self.common.members.primary_of(view),
             Message::Refuse {
                 view,
                 seen: self.common.hard_state.view,

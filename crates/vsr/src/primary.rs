@@ -112,7 +112,7 @@ impl Primary {
             commit,
             counted,
             peers: [peer; ReplicaId::LIMIT as usize],
-            commits: CommitTracker::new(common.quorums, start),
+            commits: CommitTracker::new(common.members, start),
             quorum_rtt: QuorumRtt::new(common),
             round: 0,
             round_began: common.now,
@@ -184,11 +184,10 @@ impl Primary {
         // Count the reachable replicas, including this one, that have caught up since their last
         // restart. A view with nothing to commit is healthy only if there are enough of them to
         // confirm a read.
-        let caught_up = self
-            .reachable(common)
-            .filter(|&(id, _)| self.commits.ack_of(id).is_some())
-            .count()
-            + 1;
+        let in_reach = self.in_reach(common, |_| true).iter();
+        let caught_up: ReplicaSet = in_reach
+            .filter(|&id| self.commits.ack_of(id).is_some())
+            .collect();
         let is_idle = self.established && common.caught_up && head == self.commit;
         let blocks_a_read = self
             .reads
@@ -198,7 +197,7 @@ impl Primary {
         // established or a read is waiting for a commit. In those cases reads are blocked too, and
         // another primary might do better.
         if log_state.halted && self.established && !blocks_a_read
-            || is_idle && caught_up >= common.quorums.witnesses()
+            || is_idle && common.members.is_witness_set(caught_up.with(common.me))
         {
             self.progressed_at = common.now;
         }
@@ -332,14 +331,9 @@ impl Primary {
 
     /// Updates the measured round trip to a majority.
     fn time_round(&mut self, common: &Common) {
-        let confirmations = |round| {
-            self.peers
-                .iter()
-                .filter(|peer| peer.confirmed_round >= round)
-                .count()
-        };
         self.quorum_rtt.observe(common, |round| {
-            confirmations(round) + 1 >= common.quorums.majority()
+            let confirming = select(&self.peers, common, |peer| peer.confirmed_round >= round);
+            common.members.is_majority(confirming.with(common.me))
         });
     }
 
@@ -389,12 +383,10 @@ impl Primary {
     /// view's majority. If that replica had been cloned, one copy could answer here while the other
     /// joined the later view. So a majority must also answer.
     fn has_read_quorum(&self, common: &Common, round: u64) -> bool {
-        let backups = || common.peers().iter().map(|peer| &self.peers[peer.index()]);
-        let caught_up = 1 + backups()
-            .filter(|peer| peer.confirmed_round >= round)
-            .count();
-        let answered = 1 + backups().filter(|peer| peer.answered >= round).count();
-        caught_up >= common.quorums.witnesses() && answered >= common.quorums.majority()
+        let caught_up = select(&self.peers, common, |peer| peer.confirmed_round >= round);
+        let answered = select(&self.peers, common, |peer| peer.answered >= round);
+        common.members.is_witness_set(caught_up.with(common.me))
+            && common.members.is_majority(answered.with(common.me))
     }
 
     /// Whether a backup may have recorded a later commit point than the primary has, by the
@@ -404,21 +396,19 @@ impl Primary {
     /// acked nothing beyond the primary's commit point. This check lets reads continue when full
     /// disks have left a batch uncommitted.
     fn backup_may_be_ahead(&self, common: &Common, round: u64) -> bool {
-        let short =
-            |peer: &&Peer| peer.confirmed_round >= round && peer.acked <= self.commit.blocks;
-        self.peers.iter().filter(short).count() < common.quorums.witnesses()
+        let short = |peer: &Peer| peer.confirmed_round >= round && peer.acked <= self.commit.blocks;
+        !common
+            .members
+            .is_witness_set(select(&self.peers, common, short))
     }
 
     /// Returns a reason to resign, if there is one (rule 15).
     fn check_progress(&self, common: &Common) -> Result<(), Reason> {
-        if self.reachable(common).count() + 1 < common.quorums.majority() {
+        if !common.members.is_majority(self.in_reach(common, |_| true)) {
             Err(Reason::QuorumLost)
-        } else if self
-            .reachable(common)
-            .filter(|(_, peer)| peer.counts)
-            .count()
-            + 1
-            < common.quorums.witnesses()
+        } else if !common
+            .members
+            .is_witness_set(self.in_reach(common, |peer| peer.counts))
         {
             Err(Reason::TooFewCaughtUp)
         } else if common.now - self.progressed_at > self.progress_timeout(common) {
@@ -430,8 +420,8 @@ impl Primary {
 
     /// Whether no majority is in reach without a backup that has yet to receive the committed log.
     pub fn awaits_catch_up(&self, common: &Common) -> bool {
-        let is_current = |(_, peer): &(ReplicaId, Peer)| peer.received >= self.commit.blocks;
-        self.reachable(common).filter(is_current).count() + 1 < common.quorums.majority()
+        let current = self.in_reach(common, |peer| peer.received >= self.commit.blocks);
+        !common.members.is_majority(current)
     }
 
     /// How long the view may go without progress.
@@ -457,10 +447,8 @@ impl Primary {
     /// links between the backups are fast, which is when a view change would help.
     fn is_isolated(&self, common: &Common) -> bool {
         common.suspicion_timeout.is_some_and(|timeout| {
-            let heard = self
-                .reachable(common)
-                .filter(|(_, peer)| common.now - peer.heard_at < timeout);
-            heard.count() + 1 < common.quorums.majority()
+            let heard = self.in_reach(common, |peer| common.now - peer.heard_at < timeout);
+            !common.members.is_majority(heard)
         })
     }
 
@@ -471,4 +459,16 @@ impl Primary {
         let peers = common.peers().iter().map(|id| (id, self.peers[id.index()]));
         peers.filter(move |(_, peer)| now - peer.heard_at < step_timeout)
     }
+
+    /// The primary, and those of its reachable backups that pass `test`.
+    fn in_reach(&self, common: &Common, test: impl Fn(&Peer) -> bool) -> ReplicaSet {
+        let backups = self.reachable(common).filter(|(_, peer)| test(peer));
+        backups.map(|(id, _)| id).chain([common.me]).collect()
+    }
+}
+
+/// The backups whose entries in `peers` pass `test`.
+fn select(peers: &[Peer], common: &Common, test: impl Fn(&Peer) -> bool) -> ReplicaSet {
+    let backups = common.peers().iter();
+    backups.filter(|id| test(&peers[id.index()])).collect()
 }

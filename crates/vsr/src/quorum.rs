@@ -1,4 +1,4 @@
-//! Quorum sizes, and which replica is the primary of each view.
+//! Quorum sizes.
 
 use mendlog_base::{ReplicaId, ReplicaSet, View};
 
@@ -69,23 +69,14 @@ impl Quorums {
         trust_levels.filter(|it| it.is_sound()).count() >= self.majority()
     }
 
+    /// See [`Membership::turn`](crate::Membership::turn).
+    pub fn turn(self, last: ReplicaId, replica: ReplicaId) -> u8 {
+        (replica.0 + self.replicas - 1 - last.0) % self.replicas
+    }
+
     /// A view's *owner*: the only replica that can be its candidate and its primary.
     pub fn owner(self, view: View) -> ReplicaId {
         ReplicaId((view.0 % u64::from(self.replicas)) as u8)
-    }
-
-    /// The lowest view above `view` in which `owner` would be the primary.
-    pub(crate) fn next_view(self, view: View, owner: ReplicaId) -> View {
-        View(
-            view.0
-                .saturating_add(1 + u64::from(self.turn(self.owner(view), owner))),
-        )
-    }
-
-    /// How many replicas come between `last` and `replica` in round-robin order. If `replica` is
-    /// `last` itself, all the others come before it.
-    pub fn turn(self, last: ReplicaId, replica: ReplicaId) -> u8 {
-        (replica.0 + self.replicas - 1 - last.0) % self.replicas
     }
 }
 
@@ -126,14 +117,5 @@ mod tests {
             &[Suspect, CaughtUp, CaughtUp, Empty, Empty, Empty],
             true
         ));
-    }
-
-    #[test]
-    fn a_replica_campaigns_for_the_next_view_that_it_owns() {
-        let next = |view, owner| Quorums::of(6).next_view(View(view), ReplicaId(owner)).0;
-        assert_eq!(
-            [next(0, 0), next(0, 1), next(7, 1), next(7, 0), next(7, 2)],
-            [6, 1, 13, 12, 8]
-        );
     }
 }

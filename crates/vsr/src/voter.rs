@@ -54,7 +54,7 @@ impl Voter {
                 view: self.view,
                 report,
             };
-            common.send(common.quorums.owner(self.view), message);
+            common.send(common.members.primary_of(self.view), message);
         }
     }
 
@@ -64,7 +64,7 @@ impl Voter {
         if let Some(report) = common.report(log_state).filter(|_| self.owes_report) {
             self.owes_report = false;
             common.send(
-                common.quorums.owner(self.view),
+                common.members.primary_of(self.view),
                 Message::DoViewChange {
                     asker: self.candidate,
                     view: self.view,

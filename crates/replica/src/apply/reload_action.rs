@@ -243,7 +243,10 @@ impl ReloadActions {
             ours.any(|own| own.head == other.head && own != *other)
         };
         let agreed = |other: &Checkpoint| {
-            theirs.clone().filter(|it| it == other).count() >= cx.quorums.majority()
+            let holders = peers
+                .gossip(cx)
+                .filter(|(_, it)| it.checkpoints.contains(&Some(*other)));
+            cx.members.is_majority(holders.map(|it| it.0).collect())
         };
         theirs
             .clone()
@@ -358,7 +361,7 @@ impl ReloadActions {
         });
         // Replicas take turns to recompute, each after a longer delay, with the primary last. The
         // delay also leaves time to copy the table from a peer that has just recomputed it.
-        let turn = u32::from(cx.quorums.turn(primary, cx.me));
+        let turn = u32::from(cx.members.turn(primary, cx.me));
         // While a peer is recomputing, wait for its result. But limit the wait if the local state
         // machine is not working anyway, since the cluster may need this replica before the peer
         // finishes.

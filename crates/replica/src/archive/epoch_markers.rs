@@ -35,7 +35,7 @@ pub(super) struct EpochMarkers {
 impl EpochMarkers {
     /// How many different replicas must read an epoch marker back for it to count as verified.
     pub fn readers_needed(cx: &Context) -> usize {
-        EPOCH_READERS.min(cx.quorums.everyone().len())
+        EPOCH_READERS.min(cx.members.voters().len())
     }
 
     /// Handles the result of listing the bucket's epoch markers that cover at least `from` epochs.

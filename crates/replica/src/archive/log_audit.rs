@@ -108,7 +108,14 @@ impl LogAudit {
         // A primary has every committed block. A backup may lag, so it waits for newer gossip.
         let is_settled = |since: Instant| {
             replica.is_trusted
-                && replica.peers.gossip(cx).count() + 1 >= cx.quorums.majority()
+                && cx.members.is_majority(
+                    replica
+                        .peers
+                        .gossip(cx)
+                        .map(|it| it.0)
+                        .chain([cx.me])
+                        .collect(),
+                )
                 && replica
                     .primary
                     .is_some_and(|it| it == cx.me || cx.now - since >= LOG_AHEAD_SETTLE)

@@ -551,7 +551,7 @@ impl Passes {
         let share = f64::from(epochs_covered) / f64::from(last + 1);
         self.scrub_at = cx.now
             + cx.tuning
-                .archive_scrub_rest(share, cx.quorums.everyone().len());
+                .archive_scrub_rest(share, cx.members.voters().len());
     }
 
     fn log_pass(
@@ -607,7 +607,7 @@ impl Passes {
                 Goal::Scrub => (
                     1,
                     &mut self.scrub_pacer,
-                    Some(ARCHIVE_SCRUB_RATE / cx.quorums.everyone().len() as f64),
+                    Some(ARCHIVE_SCRUB_RATE / cx.members.voters().len() as f64),
                 ),
                 _ if free_steps == 0 => continue,
                 _ if is_shared => (MAX_PASS_STEPS / 2, &mut *pacer, rate),

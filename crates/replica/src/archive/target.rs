@@ -531,7 +531,7 @@ impl Target {
         self.probe.is_for_news = std::mem::take(&mut self.probe.has_news);
         // The identity object needs no manifest, and a replica that has lost its manifest cannot
         // believe the bucket's "not found" without one.
-        let if_unused = if peers.uploaders() * 2 >= cx.quorums.everyone().len() {
+        let if_unused = if peers.uploaders() * 2 >= cx.members.voters().len() {
             IfUnused::Refuse
         } else if replica.is_trusted {
             IfUnused::Claim

@@ -143,7 +143,7 @@ impl FailureDetector {
         {
             self.short_views.0.push((cx.now, cx.now - began));
         }
-        match active_view.map(|view| cx.quorums.owner(view)) {
+        match active_view.map(|view| cx.members.primary_of(view)) {
             Some(primary) if primary == cx.me => self.led_at = cx.now,
             Some(primary) => self.peers[primary.index()].followed_at = cx.now,
             None => {}
@@ -289,7 +289,7 @@ impl FailureDetector {
 
     /// Whether this replica and its reachable peers are a majority.
     pub fn has_majority(&self, cx: &Context) -> bool {
-        self.reachable(cx).len() + 1 >= cx.quorums.majority()
+        cx.members.is_majority(self.reachable(cx).with(cx.me))
     }
 
     /// Whether this replica has lost contact with so many peers that those peers are a majority by
@@ -299,7 +299,7 @@ impl FailureDetector {
         // A process that has just resumed from a stall of its own has not read its peers' messages
         // yet, so their silence says nothing about the network.
         let has_listened = cx.now - self.resumed_at >= cx.tuning.gossip_overdue();
-        has_listened && heard.len() + 1 < cx.quorums.witnesses()
+        has_listened && !cx.members.is_witness_set(heard.with(cx.me))
     }
 
     /// The time since a peer's last message, if it has sent any.
@@ -375,7 +375,7 @@ impl FailureDetector {
     /// this replica's own links.
     pub fn suspects_own_links(&self, cx: &Context, since: Instant) -> bool {
         let timed_out = self.select(cx, |peer| peer.requests.timed_out_at > Some(since));
-        timed_out.len() >= cx.quorums.witnesses()
+        cx.members.is_witness_set(timed_out)
     }
 }
 

@@ -360,7 +360,7 @@ impl Founder {
             .chain([cx.me])
             .collect();
         let blank = reachable.minus(members);
-        let absent = cx.quorums.everyone().minus(reachable);
+        let absent = cx.members.voters().minus(reachable);
         if blank.is_empty() {
             return None;
         }
@@ -449,7 +449,7 @@ impl Founder {
         let verified = peers
             .iter()
             .filter(|peer| self.peers[peer.index()].is_claim_verified);
-        let may_join = verified.count() >= cx.quorums.witnesses() && !self.excludes(founding);
+        let may_join = cx.members.is_witness_set(verified.collect()) && !self.excludes(founding);
         may_join.then_some((founding, true))
     }
 

@@ -401,7 +401,9 @@ impl Divergence {
         let peers = self.claiming(cx, |claim| {
             claim.trust_level == TrustLevel::CaughtUp && claim.rank.1 < self.found_commit
         });
-        (peers.len() >= cx.quorums.witnesses()).then(|| self.stop_as_ahead_of(peers))
+        cx.members
+            .is_witness_set(peers)
+            .then(|| self.stop_as_ahead_of(peers))
     }
 
     /// A reason to stop if a majority has installed a later view than this disk, without what the
@@ -419,7 +421,7 @@ impl Divergence {
             claim.rank > self.found_rank && claim.rank.1 >= self.found_commit
         });
         let has_waited = cx.now - cx.started > cx.tuning.normal_view_change();
-        (has_waited && holders.is_empty() && peers.len() >= cx.quorums.majority())
+        (has_waited && holders.is_empty() && cx.members.is_majority(peers))
             .then(|| self.stop_as_ahead_of(peers))
     }
 
@@ -464,12 +466,12 @@ impl Divergence {
             .iter()
             .filter_map(|peer| self.peers[peer.index()].differs);
         let caught_up = self.claiming(cx, |claim| claim.trust_level == TrustLevel::CaughtUp);
-        let needed = if peers.iter().any(|peer| caught_up.contains(peer)) {
-            cx.quorums.witnesses()
+        let are_enough = if peers.iter().any(|peer| caught_up.contains(peer)) {
+            cx.members.is_witness_set(peers)
         } else {
-            cx.quorums.majority()
+            cx.members.is_majority(peers)
         };
-        let (block, _) = indexes.max().filter(|_| peers.len() >= needed)?;
+        let (block, _) = indexes.max().filter(|_| are_enough)?;
         Some(StopReason::Diverged { peers, block })
     }
 

@@ -14,7 +14,7 @@
 //! Nothing that clears a view is kept on a disk, since an old disk would bring it back. Only the halt
 //! after a contradiction is.
 
-use mendlog_base::{Head, Instant, ReplicaId, View};
+use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 use mendlog_vsr::BootId;
 
 use super::stores::{self, Awaited, Recorded};
@@ -349,15 +349,20 @@ impl Start {
     fn is_running(&self, cx: &Context, election: &Election, facts: &StartFacts) -> bool {
         let peers = self.peers.iter().flatten();
         let mut peers = peers.filter(|it| it.said.revocations == self.revocations);
-        let takes_part =
-            |peer: &&Peer| peer.is_in(election) || election.voters.contains(&peer.boot);
-        let others = peers
-            .clone()
-            .filter(|it| it.said.has_served)
-            .filter(takes_part);
+        let takes_part = |peer: &Peer| peer.is_in(election) || election.voters.contains(&peer.boot);
+        let others = self.select(cx, |it| {
+            it.said.revocations == self.revocations && it.said.has_served && takes_part(it)
+        });
         let counts = self.has_served && (facts.is_anchored || election.voters.contains(&cx.boot));
-        others.count() + usize::from(counts) >= cx.quorums.witnesses()
+        let served = if counts { others.with(cx.me) } else { others };
+        cx.members.is_witness_set(served)
             || peers.any(|it| it.is_in(election) && it.said.is_cleared)
+    }
+
+    /// The peers whose latest accounts pass `test`.
+    fn select(&self, cx: &Context, test: impl Fn(&Peer) -> bool) -> ReplicaSet {
+        let passes = |peer: &ReplicaId| self.peers[peer.index()].as_ref().is_some_and(&test);
+        cx.peers().iter().filter(passes).collect()
     }
 
     /// Works out what a cold start waits for. Returns whether this replica may clear it.
@@ -369,14 +374,17 @@ impl Start {
     ) -> bool {
         let start = election.start;
         let peers = self.peers.iter().flatten();
-        let members = peers.filter(|it| it.is_in(election) && is_recent(cx, it.heard_at));
+        let is_member = |it: &Peer| it.is_in(election) && is_recent(cx, it.heard_at);
+        let members = peers.filter(|it| is_member(it));
         let own = [&facts.answers[..]];
         let answers: Vec<_> = own
             .into_iter()
             .chain(members.map(|it| &it.said.stores[..]))
             .collect();
         // A minority may have been started without the archive, or may not know of a halt.
-        let has_majority = answers.len() >= cx.quorums.majority();
+        let has_majority = cx
+            .members
+            .is_majority(self.select(cx, is_member).with(cx.me));
         let unknown = Recorded {
             stores: Vec::new(),
             is_complete: false,
@@ -397,7 +405,7 @@ impl Start {
         if facts.has_other_wait || facts.recorded.is_none() || !has_majority {
             return false;
         }
-        let primary = cx.quorums.owner(election.id.view);
+        let primary = cx.members.primary_of(election.id.view);
         if primary != cx.me {
             // A primary of the previous release clears nothing, so its backups decide.
             return self.peers[primary.index()]

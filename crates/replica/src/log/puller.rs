@@ -140,7 +140,7 @@ impl LogPuller {
             Some(_) => return,
             None => {}
         }
-        let primary = cx.quorums.owner(view);
+        let primary = cx.members.primary_of(view);
         let far = target.blocks - from > cx.tuning.long_pull_blocks();
         // If this backup is far behind and its first pull from another backup has failed, ask the
         // primary next. If this backup went on making no progress, the primary might resign for

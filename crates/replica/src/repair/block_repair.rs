@@ -204,7 +204,7 @@ impl BlockRepair {
 
     /// Whether this replica and the peers that lack the block are a majority.
     fn majority_lacks_it(&self, cx: &Context) -> bool {
-        self.denied.len() + 1 >= cx.quorums.majority()
+        cx.members.is_majority(self.denied.with(cx.me))
     }
 
     /// Moves to the next step if no peer is left to ask, or if the pause between rounds is over.

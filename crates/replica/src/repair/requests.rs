@@ -310,11 +310,11 @@ impl BlockRequests {
             self.load(peer, kind) < MAX_BLOCK_REQUESTS_PER_PEER
                 || kind.skips_unresponsive && unresponsive.contains(peer)
         };
-        let last = ReplicaId((self.numbered % cx.quorums.everyone().len() as u64) as u8);
+        let last = ReplicaId((self.numbered % cx.members.voters().len() as u64) as u8);
         let free = untried
             .iter()
             .filter(|&peer| rank(peer) == best && is_free(peer));
-        free.min_by_key(|&peer| (self.load(peer, kind), cx.quorums.turn(last, peer)))
+        free.min_by_key(|&peer| (self.load(peer, kind), cx.members.turn(last, peer)))
     }
 
     /// How many requests of this urgency a peer has outstanding.

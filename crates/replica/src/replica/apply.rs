@@ -274,7 +274,7 @@ impl Apply {
         let checkpoints = &self.applier.checkpoints;
         repairer.retain(|block, _| !matches!(block.address, Address::Table(name, _) if !checkpoints.is_in_use(name)));
 
-        let primary = cx.quorums.owner(node.hard_state().view);
+        let primary = cx.members.primary_of(node.hard_state().view);
         let has_working_state_machine = cluster.has_working_state_machine(cx, &self.applier);
         let held = log.commit().min(log.flushed());
         let situation = Situation {

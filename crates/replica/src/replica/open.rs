@@ -6,7 +6,7 @@ use std::sync::Arc;
 use mendlog_datadir::superblock::{Recovered, Superblock, recover};
 use mendlog_store::superblock::{DirectoryId, Doubt, Writer};
 use mendlog_store::{Disk, Store};
-use mendlog_vsr::{BootId, Quorums};
+use mendlog_vsr::{BootId, Membership};
 
 use super::Replica;
 use super::apply::Apply;
@@ -108,13 +108,15 @@ impl Replica {
             tuning.cache_blocks,
         );
         store.set_floor(state.critical.floor);
+        let members = Membership::of(cluster.replicas);
         let mut cx = Context {
             me,
             boot: BootId(seed),
             founding: membership.founding(),
             offered,
             levels: Levels::new(offered, state.critical.levels, state.head),
-            quorums: Quorums::of(cluster.replicas),
+            members,
+            quorums: members.quorums(),
             tuning,
             window_capacities: Default::default(),
             window_reservations: Default::default(),

@@ -275,7 +275,7 @@ impl Upkeep {
             log,
             checkpoints: apply.checkpoints(),
             peers,
-            primary: node.active_view().map(|view| cx.quorums.owner(view)),
+            primary: node.active_view().map(|view| cx.members.primary_of(view)),
             is_trusted: node.is_caught_up() && log.is_proven_unforked() && standing.is_cleared,
             follows_lossy_recovery: crate::Founding::follows_loss(hard_state.view),
             has_whole_log: node.is_caught_up() && hard_state.log_view == hard_state.view,
@@ -297,7 +297,7 @@ impl Upkeep {
         apply: &mut Apply,
         peers: &mut Peers,
     ) {
-        let primary = node.active_view().map(|view| cx.quorums.owner(view));
+        let primary = node.active_view().map(|view| cx.members.primary_of(view));
         let buckets = self
             .archiver
             .buckets()

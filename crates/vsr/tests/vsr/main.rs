@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use mendlog_base::{Head, Instant, Position, ReplicaId, View};
 use mendlog_vsr::{
-    BootId, Durable, Effect, Examined, Fetched, HardState, LogState, Matched, Message, Node,
-    Progress, Quorums, Report, RoleInfo, Timing, TrustLevel,
+    BootId, Durable, Effect, Examined, Fetched, HardState, LogState, Matched, Membership, Message,
+    Node, Progress, Report, RoleInfo, Timing, TrustLevel,
 };
 
 const HEARTBEAT: u64 = 10;
@@ -98,7 +98,7 @@ impl Rig {
             may_lack_pruned_blocks: false,
             halted: false,
         };
-        let node = Node::new(ReplicaId(1), Quorums::of(6), timing, ME, hard_state, now);
+        let node = Node::new(ReplicaId(1), Membership::of(6), timing, ME, hard_state, now);
         Self {
             node,
             log_state,

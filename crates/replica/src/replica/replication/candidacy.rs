@@ -94,7 +94,7 @@ impl Candidacy {
     /// Keeps what a peer says of its log. Call it for forked peers too.
     pub fn on_testimony(&mut self, cx: &Context, from: ReplicaId, testimony: &Testimony) {
         if let Some(stalemate) = &testimony.stalemate {
-            let everyone = cx.quorums.everyone().len();
+            let everyone = cx.members.voters().len();
             if stalemate
                 .witnesses
                 .iter()
@@ -204,7 +204,7 @@ impl Candidacy {
                 && findings.lineages.contains_key(&report.boot.0)
                 && !heard.is_some_and(|it| it.0.report.boot == report.boot && is_recent(cx, it.1))
         };
-        let is_anyone_absent = voters.len() < cx.quorums.everyone().len();
+        let is_anyone_absent = voters.len() < cx.members.voters().len();
         if fetch.is_cold() && is_anyone_absent && voters.iter().any(owes_testimony) {
             return;
         }

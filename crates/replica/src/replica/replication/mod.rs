@@ -68,7 +68,7 @@ impl Replication {
         let mut replication = Self {
             node: Node::new(
                 cx.me,
-                cx.quorums,
+                cx.members,
                 cx.tuning.protocol_timing(),
                 cx.boot,
                 state.critical.hard_state,
@@ -268,7 +268,7 @@ impl Replication {
                 }
                 self.on_message(cx, support, from, Body::Protocol(message));
             }
-            Body::RecordCommit { view, commit } if from == cx.quorums.owner(view) => {
+            Body::RecordCommit { view, commit } if from == cx.members.primary_of(view) => {
                 self.commit_recorder.on_request(view, commit)
             }
             Body::Prepare {
@@ -276,7 +276,7 @@ impl Replication {
                 commit,
                 batch,
                 onward,
-            } if from == cx.quorums.owner(view) => {
+            } if from == cx.members.primary_of(view) => {
                 if self.node.on_prepare(view, batch.head(), commit) {
                     pass_on(cx, view, &batch, onward);
                     self.puller.offer(cx, batch);
@@ -289,7 +289,7 @@ impl Replication {
                 relay,
                 start,
                 head,
-            } if from == cx.quorums.owner(view) => {
+            } if from == cx.members.primary_of(view) => {
                 if cx.peers().contains(relay) && self.node.on_prepare(view, head, commit) {
                     self.puller.expected.add(cx, start, relay);
                     self.run_protocol_effects(cx, support);
@@ -379,7 +379,7 @@ impl Replication {
     /// Whether a hash has shown that the log of `view`, which this replica is in, extends its own
     /// committed log (rule 17).
     pub fn is_prefix_of(&self, cx: &Context, support: &Support, view: View) -> bool {
-        let primary = cx.quorums.owner(view);
+        let primary = cx.members.primary_of(view);
         let agrees = |(peer, gossip): (ReplicaId, &Gossip)| {
             peer == primary && support.fencing.includes_ours(cx, peer, gossip.boot)
         };

@@ -286,7 +286,7 @@ impl Replication {
         start: Head,
         installed: bool,
     ) {
-        let primary = cx.quorums.owner(view);
+        let primary = cx.members.primary_of(view);
         self.abandon_overflow(support.upkeep.repairer_mut());
         self.overflow.begin_view(view, start);
         self.commit_recorder.on_view(&self.log, start);
