@@ -113,7 +113,7 @@ impl Work for Build {
             } => {
                 let mut piece = Vec::with_capacity(memtable.len().min(STEP_PAIRS));
                 while *next_chunk < memtable.chunk_count() && piece.len() < STEP_PAIRS {
-                    piece.extend(memtable.chunk(*next_chunk));
+                    piece.extend(memtable.chunk(*next_chunk).map(|(pair, _)| pair));
                     *next_chunk += 1;
                 }
                 sorted.push(Source::in_memory(piece));

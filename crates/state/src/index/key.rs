@@ -10,8 +10,12 @@
 //! their keys are therefore adjacent, and have the same [`hash`](Key::hash). One filter probe and
 //! one leaf read are then enough to look the ID up, either for one bank or for all banks.
 
+use std::cmp::Ordering;
+
 use mendlog_base::{Hash, Position};
 use mendlog_ledger::{AccountId, BankId, Caller, RequestId, TransferId};
+
+use super::stamp::Stamp;
 
 /// The [`Key::kind`] of a transfer ID that a bank sent.
 const BANK_TRANSFER: u8 = 3;
@@ -20,20 +24,44 @@ const BANK_BITS: u64 = u32::MAX as u64;
 
 /// A key of the ID index. A key stands for a transfer ID, a request ID, an account's nth transfer
 /// (a *skip key*, from which a statement can start), or the entry that closed a hold.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug)]
 pub struct Key {
     pub(super) high: u64,
     pub(super) low: u64,
-    /// The kind of key: 0 for the operator's transfer ID, 1 for a request ID, 2 for a skip key or
-    /// the closing of a hold, and 3 for a bank's transfer ID.
-    pub(super) kind: u8,
+    /// The [kind](Self::kind) in the top two bits, and the [stamp](Self::stamp) below them.
+    kind_and_stamp: u64,
 }
+
+impl Ord for Key {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        (self.high, self.low, self.kind()).cmp(&(other.high, other.low, other.kind()))
+    }
+}
+
+impl PartialOrd for Key {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Key {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        self.high == other.high && self.low == other.low && self.kind() == other.kind()
+    }
+}
+
+impl Eq for Key {}
 
 impl Key {
     /// Returns the key of a transfer ID, in its sender's namespace.
+    #[inline]
     pub fn transfer(sender: Caller, id: TransferId) -> Self {
         match sender {
-            Caller::Operator => Self::scrambled(0, (id.0 >> 64) as u64, id.0 as u64),
+            Caller::Operator => Self::scrambled(0, (id.0 >> 64) as u64, id.0 as u64)
+                .stamped(Stamp::of_id(sender, id)),
             Caller::Bank(bank) => Self::bank_transfer(bank, id),
         }
     }
@@ -42,11 +70,47 @@ impl Key {
     /// compute an ID whose key equals the key of another bank's transfer.
     fn bank_transfer(bank: BankId, id: TransferId) -> Self {
         let bits = u128::from_be_bytes(Hash::from(blake3::hash(&id.0.to_be_bytes())).0);
+        Self::bank_transfer_with_hash(bank, id, bits)
+    }
+
+    /// Like [`Self::bank_transfer`], given the first 16 bytes of the ID's BLAKE3 hash, big-endian.
+    #[inline]
+    pub(crate) fn bank_transfer_with_hash(bank: BankId, id: TransferId, bits: u128) -> Self {
+        let low = bits as u64 ^ u64::from(bank.0);
+        Self::from_parts((bits >> 64) as u64, low, BANK_TRANSFER)
+            .stamped(Stamp::of_id(Caller::Bank(bank), id))
+    }
+
+    /// Returns a key as a run stores it. It has no stamp, so it can be compared, but a look-up with
+    /// it would miss a timely pair.
+    #[inline]
+    pub(super) fn from_parts(high: u64, low: u64, kind: u8) -> Self {
         Self {
-            high: (bits >> 64) as u64,
-            low: bits as u64 ^ u64::from(bank.0),
-            kind: BANK_TRANSFER,
+            high,
+            low,
+            kind_and_stamp: u64::from(kind) << 62,
         }
+    }
+
+    #[inline]
+    fn stamped(self, stamp: Stamp) -> Self {
+        Self {
+            kind_and_stamp: u64::from(self.kind()) << 62 | stamp.0,
+            ..self
+        }
+    }
+
+    /// The kind of key: 0 for the operator's transfer ID, 1 for a request ID, 2 for a skip key or
+    /// the closing of a hold, and 3 for a bank's transfer ID.
+    #[inline]
+    pub(super) fn kind(self) -> u8 {
+        (self.kind_and_stamp >> 62) as u8
+    }
+
+    /// What the key said about its age before it was scrambled. Comparisons ignore it.
+    #[inline]
+    pub(super) fn stamp(self) -> Stamp {
+        Stamp(self.kind_and_stamp & u64::MAX >> 2)
     }
 
     /// Returns the key of a request ID. The ID is longer than a key, so it is hashed with BLAKE3.
@@ -67,13 +131,13 @@ impl Key {
     /// is indexed only if the closing entry is in a later segment than the hold. It cannot collide
     /// with a skip key, because no account has the number 0.
     pub fn closing(hold: Position) -> Self {
-        Self::scrambled(2, 0, hold.0)
+        Self::scrambled(2, 0, hold.0).stamped(Stamp::of_closing(hold))
     }
 
     /// Whether the key stands for a transfer ID.
     #[inline]
     pub(super) fn is_transfer(self) -> bool {
-        matches!(self.kind, 0 | BANK_TRANSFER)
+        matches!(self.kind(), 0 | BANK_TRANSFER)
     }
 
     /// Scrambles the bits with three Feistel rounds, which are invertible whatever the round
@@ -81,11 +145,7 @@ impl Key {
     fn scrambled(kind: u8, high: u64, low: u64) -> Self {
         let high = high ^ mix(low);
         let low = low ^ mix(high);
-        Self {
-            high: high ^ mix(low),
-            low,
-            kind,
-        }
+        Self::from_parts(high ^ mix(low), low, kind)
     }
 
     /// Returns this key with all the bits that depend on the bank set to one. For a bank's transfer
@@ -93,7 +153,7 @@ impl Key {
     /// bound on their keys. Other kinds of key are unchanged.
     #[inline]
     fn without_bank(self) -> Self {
-        let low = if self.kind == BANK_TRANSFER {
+        let low = if self.kind() == BANK_TRANSFER {
             self.low | BANK_BITS
         } else {
             self.low
@@ -104,7 +164,7 @@ impl Key {
     /// Hashes the key. Without the seed, an attacker cannot choose keys that collide.
     #[inline]
     pub(super) fn hash(self, seed: u64) -> u64 {
-        let low = self.without_bank().low.wrapping_add(u64::from(self.kind));
+        let low = self.without_bank().low.wrapping_add(u64::from(self.kind()));
         fold(self.high ^ seed, low ^ seed.rotate_left(32) ^ ROOT_THREE)
     }
 }
@@ -122,7 +182,9 @@ impl AnyBankKey {
     /// Creates the search key for `id`.
     pub fn new(id: TransferId) -> Self {
         Self {
-            last: Key::bank_transfer(BankId(0), id).without_bank(),
+            last: Key::bank_transfer(BankId(0), id)
+                .without_bank()
+                .stamped(Stamp::of_any_sender(id)),
         }
     }
 
@@ -175,7 +237,7 @@ impl Pair {
     #[inline]
     pub(super) fn new(key: Key, position: Position) -> Self {
         let kind_and_position =
-            u64::from(key.kind) << 62 | position.0.min(Self::LAST_POSITION) << 1;
+            u64::from(key.kind()) << 62 | position.0.min(Self::LAST_POSITION) << 1;
         Self {
             high: key.high,
             low: key.low,
@@ -186,11 +248,7 @@ impl Pair {
     /// Returns the key.
     #[inline]
     pub(super) fn key(&self) -> Key {
-        Key {
-            high: self.high,
-            low: self.low,
-            kind: (self.kind_and_position >> 62) as u8,
-        }
+        Key::from_parts(self.high, self.low, (self.kind_and_position >> 62) as u8)
     }
 
     /// Returns the position.

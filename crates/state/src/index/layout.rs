@@ -128,7 +128,7 @@ impl Shape {
         let mut body = vec![0; pairs.len() * size + size_of::<Pair>()];
         for (nth, pair) in pairs.iter().enumerate() {
             let key = pair.key();
-            let flags = u64::from(pair.is_kept()) << 2 | u64::from(key.kind);
+            let flags = u64::from(pair.is_kept()) << 2 | u64::from(key.kind());
             let tail = (pair.position().0 - self.earliest) << self.flag_bits() | flags;
             let bytes = [key.high, key.low, tail].map(u64::to_le_bytes);
             body[nth * size..][..size_of::<Pair>()].copy_from_slice(bytes.as_flattened());
@@ -175,11 +175,7 @@ impl Pairs<'_> {
             return Err(garbled(self.leaf));
         }
         Ok(Pair::new(
-            Key {
-                high,
-                low,
-                kind: tail as u8 & 3,
-            },
+            Key::from_parts(high, low, tail as u8 & 3),
             Position(position),
         )
         .kept_if(self.shape.has_kept && tail & 4 != 0))
@@ -231,7 +227,7 @@ impl Summary {
                 std::array::from_fn(|word| self.fences.get(nth * 4 + word).copied().unwrap_or(0))
             } else if nth < shards {
                 let Shard { first, seed } = self.filter.shards[nth - fences];
-                [first.high, first.low, u64::from(first.kind), seed]
+                [first.high, first.low, u64::from(first.kind()), seed]
             } else {
                 self.filter.tiles[nth - shards].0
             }
@@ -266,11 +262,7 @@ impl Summary {
             } else if nth < shards {
                 let [high, low, kind, seed] = record;
                 self.filter.shards.push(Shard {
-                    first: Key {
-                        high,
-                        low,
-                        kind: kind as u8,
-                    },
+                    first: Key::from_parts(high, low, kind as u8),
                     seed,
                 });
             } else {

@@ -12,6 +12,7 @@ use mendlog_base::hash_table::{Index, Pages, Slot, Tag};
 use mendlog_base::memory::Burst;
 
 use super::key::{AnyBankKey, Key, Pair, mix};
+use super::stamp::Stamp;
 
 const CHUNK_PAIRS: usize = 4096;
 
@@ -20,6 +21,8 @@ pub struct Memtable {
     seed: u64,
     /// The pairs, in insertion order.
     chunks: Vec<Vec<Pair>>,
+    /// The stamp of each pair's key, in chunks of the same size.
+    stamps: Vec<Vec<Stamp>>,
     len: usize,
     /// A hash index from a tag, which is a short hash of a key, to the first pair with that tag.
     index: Index,
@@ -40,6 +43,7 @@ impl Memtable {
         Self {
             seed: mix(seed),
             chunks: Vec::new(),
+            stamps: Vec::new(),
             len: 0,
             index: Index::new(Pages::Small),
             collisions: BTreeMap::new(),
@@ -102,7 +106,10 @@ impl Memtable {
         if self.len.is_multiple_of(CHUNK_PAIRS) {
             self.chunks
                 .push(Vec::with_capacity(self.len.min(CHUNK_PAIRS)));
+            self.stamps
+                .push(Vec::with_capacity(self.len.min(CHUNK_PAIRS)));
         }
+        self.stamps[self.len / CHUNK_PAIRS].push(key.stamp());
         self.chunks[self.len / CHUNK_PAIRS].push(Pair::new(key, position));
         self.len += 1;
         true
@@ -139,10 +146,12 @@ impl Memtable {
         self.chunks.len()
     }
 
-    /// Returns the pairs of one chunk, in insertion order.
-    pub(super) fn chunk(&self, nth: usize) -> impl Iterator<Item = Pair> {
+    /// Returns the pairs of one chunk, in insertion order, each with its key's stamp.
+    pub(super) fn chunk(&self, nth: usize) -> impl Iterator<Item = (Pair, Stamp)> {
         let pairs = self.chunks[nth].iter();
-        pairs.map(|pair| pair.kept_if(self.is_kept(pair.key(), pair.position())))
+        pairs
+            .map(|pair| pair.kept_if(self.is_kept(pair.key(), pair.position())))
+            .zip(self.stamps[nth].iter().copied())
     }
 
     #[inline]

@@ -261,20 +261,13 @@ fn large_runs_that_overlap_keep_the_earliest_position() {
 #[test]
 fn keys_made_to_crowd_together_are_found_exactly() {
     let crowd = |high, lows: Range<u64>| {
-        lows.map(move |low| Key {
-            high,
-            low: low / 3 * 2,
-            kind: (low % 3) as u8,
-        })
+        lows.map(move |low| Key::from_parts(high, low / 3 * 2, (low % 3) as u8))
     };
     let segments = [
         crowd(1 << 63, 0..70_000).chain(keys(0..500)).collect(),
         crowd(0, 0..1000).chain(crowd(u64::MAX, 0..1000)).collect(),
     ];
-    let between = |key: &Key| Key {
-        low: key.low ^ 1,
-        ..*key
-    };
+    let between = |key: &Key| Key::from_parts(key.high, key.low ^ 1, key.kind());
     assert_agrees_with_a_map(
         &segments,
         &segments.concat().iter().map(between).collect::<Vec<_>>(),
@@ -288,10 +281,7 @@ fn a_crowd_of_hostile_keys_costs_other_searches_nothing() {
     for id in 0..40_000 {
         memtable.claim(key(id), Position(id));
         memtable.claim(
-            Key {
-                high: key(id).high / 4,
-                ..key(id)
-            },
+            Key::from_parts(key(id).high / 4, key(id).low, 0),
             Position(id),
         );
     }
