@@ -16,6 +16,8 @@ pub enum Blocked {
     LogFull,
     /// Archived entries have no intact copy, and the operator has not accepted the loss.
     ArchiveLost,
+    /// The ledger has been restored, and the operator has not opened it.
+    Closed,
     /// The cluster has not yet been cleared to serve in this view. That normally takes moments.
     Starting,
     /// This replica's state has not been confirmed since it restarted or the view changed (rules 1
@@ -33,6 +35,7 @@ impl Blocked {
             Self::DisksFull,
             Self::LogFull,
             Self::ArchiveLost,
+            Self::Closed,
             Self::Starting,
             Self::Unconfirmed,
         ];
@@ -47,6 +50,7 @@ impl Blocked {
             Self::DisksFull => "disks_full",
             Self::LogFull => "log_full",
             Self::ArchiveLost => "archive_lost",
+            Self::Closed => "closed",
             Self::Starting => "starting",
             Self::Unconfirmed => "unconfirmed",
             Self::Waiting(wait) => wait.decision.kind.label(),
@@ -60,6 +64,7 @@ impl Blocked {
             Self::EntryLost | Self::ArchiveLost => Some(Rejection::DataLoss),
             Self::DisksFull => Some(Rejection::DisksFull),
             Self::LogFull => Some(Rejection::LogFull),
+            Self::Closed => Some(Rejection::Unavailable(Unavailability::Closed)),
             Self::Starting | Self::Unconfirmed => None,
             Self::Waiting(_) => Some(Rejection::Unavailable(Unavailability::Waiting)),
         }
@@ -77,6 +82,8 @@ pub(crate) struct Facts {
     pub clearance: Permit,
     /// Whether enough replicas have found archived entries to be lost.
     pub has_archive_loss: bool,
+    /// Whether the applied log ends in a restore that the operator has not opened.
+    pub is_closed: bool,
     /// Whether the lost entry is an archived one, whose loss the operator may accept.
     pub is_loss_acceptable: bool,
     /// Whether this disk has room for a control entry, even if it counts as full.
@@ -134,7 +141,8 @@ impl Permits {
             // A halted primary refuses writes at once, which serves the caller better than a wait.
             forwarding: cleared().or_else(|blocked| require(facts.halt.is_some(), blocked)),
             payments: log_unless_halted(false)
-                .and(require(!facts.has_archive_loss, Blocked::ArchiveLost)),
+                .and(require(!facts.has_archive_loss, Blocked::ArchiveLost))
+                .and(require(!facts.is_closed, Blocked::Closed)),
             // The operator accepts a loss with a control.
             controls: log_unless_halted(facts.is_loss_acceptable),
             pruning_marks: log_unless_halted(facts.is_loss_acceptable || frees_room),
@@ -156,9 +164,13 @@ impl Permits {
         self.halt == Some(Blocked::DisksFull)
     }
 
-    /// The reason to report to the operator, if anything is blocked.
+    /// The reason to report to the operator, if anything is blocked. A closed ledger comes last, since
+    /// the operator cannot open it while anything else is in doubt.
     pub fn blocked(&self) -> Option<&Blocked> {
-        self.payments.as_ref().and(self.reads.as_ref()).err()
+        [&self.payments, &self.reads]
+            .into_iter()
+            .filter_map(|permit| permit.as_ref().err())
+            .min_by_key(|&blocked| *blocked == Blocked::Closed)
     }
 
     /// The doubt that keeps this replica from serving, if there is one.
@@ -193,6 +205,7 @@ mod tests {
             halt: None,
             clearance: Ok(()),
             has_archive_loss: false,
+            is_closed: false,
             is_loss_acceptable: false,
             has_room_for_controls: true,
             is_caught_up: true,
@@ -229,6 +242,10 @@ mod tests {
         );
         assert_eq!(
             allowed(|it| it.has_archive_loss = true),
+            "controls marks retries reads"
+        );
+        assert_eq!(
+            allowed(|it| it.is_closed = true),
             "controls marks retries reads"
         );
         assert_eq!(

@@ -32,6 +32,11 @@ impl Replica {
                 && !self.support.cluster.health().must_not_grow(cx),
             halt,
             clearance: self.clearance(),
+            is_closed: self
+                .support
+                .apply
+                .state_machine()
+                .is_some_and(|it| it.stats().closed),
             has_archive_loss: self
                 .support
                 .cluster

@@ -69,7 +69,11 @@ impl Replica {
                     AckFailure::Unheard => UNHEARD.into(),
                 });
             }
-            None if self.support.cluster.active().is_some() && self.is_closed() => CLOSED.into(),
+            None if self.support.cluster.active().is_some()
+                && self.support.permits.payments == Err(Blocked::Closed) =>
+            {
+                CLOSED.into()
+            }
             None if !loaders.is_empty() && self.cx.now - self.cx.started > self.cx.tuning.grace => {
                 format!(
                     "replicas {loaders:?} are loading the ledger; the first to finish will lead"
@@ -195,14 +199,8 @@ impl Replica {
             && self.why_no_view().is_some()
     }
 
-    fn is_closed(&self) -> bool {
-        self.support
-            .apply
-            .state_machine()
-            .is_some_and(|state_machine| state_machine.stats().closed)
-    }
-
-    /// The status text for whatever blocks payments, unless it passes in moments.
+    /// The status text for whatever blocks payments, unless it passes in moments or is only that
+    /// the ledger is closed.
     fn why_halted(&self) -> Option<String> {
         // The superblock records a lost entry, so that is known even while joining.
         let recorded = self
@@ -226,7 +224,7 @@ impl Replica {
                 )
             }
             Blocked::Waiting(wait) => return Some(wait.to_string()),
-            Blocked::Starting | Blocked::Unconfirmed => return None,
+            Blocked::Closed | Blocked::Starting | Blocked::Unconfirmed => return None,
         };
         Some(match self.support.permits.wait() {
             Some(wait) => format!("{halt}; also, {wait}"),

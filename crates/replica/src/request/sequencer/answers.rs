@@ -18,8 +18,8 @@ pub(super) struct Answerer {
 
 impl Answerer {
     /// Notes a request that has been admitted, so that copies of it can share its answer.
-    pub fn expect(&mut self, request: &Request) {
-        self.duplicates.expect(request);
+    pub fn expect(&mut self, cx: &Context, request: &Request) {
+        self.duplicates.expect(cx, request);
     }
 
     /// If `request` is a copy of an admitted request, makes its call wait for that request's answer

@@ -9,7 +9,7 @@ use mendlog_state::StateMachine;
 use super::PrimaryState;
 use crate::context::Context;
 use crate::request::{Origin, own_raise};
-use crate::{Founding, Rejection};
+use crate::{Founding, Rejection, Unavailability};
 
 /// The control entries of one view.
 #[derive(Default)]
@@ -59,7 +59,9 @@ impl Controls {
             ));
         }
         if !self.has_raised
-            && primary.controls_only.is_none()
+            && primary
+                .controls_only
+                .is_none_or(|it| it == Rejection::Unavailable(Unavailability::Closed))
             && let Some(raise) = own_raise::due(cx, primary.peers, primary.state_machine)
         {
             self.has_raised = true;
