@@ -141,11 +141,10 @@ pub struct Tuning {
     /// How many blocks on each side of a peer's last known commit point keep their hashes when they
     /// are pruned, so that the peer can rejoin without the archive.
     pub parting_blocks: u64,
-    /// The usual minimum size, in transfers, of the primary's replication window and of each
-    /// replica's admission limit. So an idle cluster accepts at least this many transfers in the
-    /// first round trip of a burst. The exception is the slow start that follows an overload,
-    /// during which the replication window may be as small as one transfer.
-    pub min_window_transfers: usize,
+    /// Up to this many transfers, the primary's replication window favours throughput over latency,
+    /// provided that the cluster is seen to deliver them soon enough. The default has room for two
+    /// requests of the largest size.
+    pub usual_window_transfers: usize,
     /// A request that has waited this long in a queue is rejected as overloaded. The default is
     /// long enough to clear the backlog of a failover, and short enough that a read can still
     /// finish within a second.
@@ -201,7 +200,7 @@ impl Default for Tuning {
             relay_blocks: 16,
             window_blocks: 4096,
             parting_blocks: 4096,
-            min_window_transfers: 16_000,
+            usual_window_transfers: 16_000,
             max_queue_delay: Duration::from_millis(750),
             old_read_jobs: 64,
             stride_blocks: 252,
@@ -283,8 +282,8 @@ impl Tuning {
             "from 1 to 2^32",
         )?;
         require(
-            self.min_window_transfers > 0,
-            "min_window_transfers",
+            self.usual_window_transfers > 0,
+            "usual_window_transfers",
             "positive",
         )?;
         require(
@@ -559,11 +558,23 @@ impl Tuning {
         self.call_timeout * 4
     }
 
-    /// The period that sizes the admission limit: a replica may have as many transfers in flight to
-    /// the primary as were answered in this period. The period must be longer than a commit takes
-    /// in any working cluster, or the limit would reduce throughput.
-    pub(crate) fn admission_period(&self) -> Duration {
-        self.timeout * 2
+    /// The size, in transfers, of a congestion window that has yet to measure its path. The default
+    /// takes 10 ms on a link of 65 Mbit/s.
+    pub(crate) fn initial_window(&self) -> usize {
+        self.usual_window_transfers.div_ceil(16)
+    }
+
+    /// The longest queue that the replication window lets build up at links, disks and the state
+    /// machine.
+    pub(crate) fn replication_queueing(&self) -> Duration {
+        self.max_queue_delay / 3
+    }
+
+    /// The longest queue that the admission limit lets build up. It exceeds `replication_queueing`, so
+    /// that every busy bank has requests in the primary's fair queue. It is below `max_queue_delay`,
+    /// so that excess load is refused before it has been forwarded.
+    pub(crate) fn admission_queueing(&self) -> Duration {
+        self.max_queue_delay * 2 / 3
     }
 
     /// The longest that the primary delays a batch because its own log is still being written. The
@@ -604,13 +615,6 @@ impl Tuning {
         let least = (policy.entries / 2).saturating_mul(5).max(10_000_000_000);
         let default = affordable.max(least);
         self.max_window_entries.unwrap_or(default)
-    }
-
-    /// The replication window holds at most as many transfers as can be committed in this time. The
-    /// limit is needed because heartbeats queue behind batches on the same links, and must still
-    /// arrive within the timeout.
-    pub(crate) fn max_window_span(&self) -> Duration {
-        self.timeout * 3 / 4
     }
 
     /// Holds are refused once the replicas' clocks have disagreed, or been unknown, for this long.

@@ -12,7 +12,7 @@ use mendlog_store::Geometry;
 use crate::{Rng, Trace, micros, millis, seconds};
 
 /// The number of sites, as in the deployment that mendlog is designed for.
-const SITES: u32 = 3;
+pub(crate) const SITES: u32 = 3;
 /// The time to transfer one block, on a disk that moves 2 GB a second.
 const BLOCK_TIME: Duration = micros(2);
 
@@ -149,7 +149,7 @@ impl Setup {
             relay_blocks: [1, 2, 16][(seed % 3) as usize],
             window_blocks: rng.of(&[4, 16, 4096]),
             parting_blocks: Tuning::default().parting_blocks,
-            min_window_transfers: rng.of(&[2, 64, 16_000]),
+            usual_window_transfers: rng.of(&[2, 64, 16_000]),
             max_queue_delay: Tuning::default().max_queue_delay,
             // Few enough that random runs fill them.
             old_read_jobs: 8,
@@ -241,8 +241,12 @@ impl Setup {
     /// three sites in a row, so the two outer sites are twice as far from each other as from the
     /// middle site.
     pub fn distance(&self, from: ReplicaId, to: ReplicaId) -> Duration {
-        let site = |replica: ReplicaId| u32::from(replica.0) * SITES / u32::from(self.replicas);
-        self.site_latency * site(from).abs_diff(site(to))
+        self.site_latency * self.site(from).abs_diff(self.site(to))
+    }
+
+    /// The number of a replica's site.
+    pub(crate) fn site(&self, replica: ReplicaId) -> u32 {
+        u32::from(replica.0) * SITES / u32::from(self.replicas)
     }
 
     /// The mean time that a message takes between the two replicas that are furthest apart.

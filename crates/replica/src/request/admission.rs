@@ -12,8 +12,8 @@
 //! identified by a [`Tenant`], which is a bank or one of the operator's clients. Comments here say
 //! "bank" for either.
 //!
-//! Each pool's *limit* on transfers in flight is about the number that the primary has recently
-//! answered for that pool. Banks share the limit by a dynamic threshold (Choudhury and Hahne,
+//! Each pool's *limit* on transfers in flight is a [`CongestionWindow`], so it follows the rate at
+//! which the primary answers. Banks share the limit by a dynamic threshold (Choudhury and Hahne,
 //! 1998): a bank may send more as long as its transfers in flight are fewer than a multiple of the
 //! unused part of the limit. So banks with backlogs get equal parts, and some room is always left
 //! for a bank without one. Every busy bank then has requests in the primary's [fair
@@ -26,11 +26,11 @@
 //! A request is refused only when it has waited in a queue for `Tuning::max_queue_delay`.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use mendlog_base::Instant;
 use mendlog_ledger::Request;
 
+use super::congestion::{CongestionWindow, Departure, Target};
 use super::fair_queue::{PeakDelay, Size, Tenant};
 use crate::message::CallId;
 use crate::{QueueStatus, Tuning};
@@ -73,6 +73,8 @@ pub(super) struct Admitted {
     pub call: CallId,
     tenant: Tenant,
     transfers: usize,
+    /// Set when the write leaves its queue.
+    departure: Departure,
 }
 
 /// The admission state for the requests of one [`Size`].
@@ -84,7 +86,7 @@ struct Pool {
     backlogged: Vec<Tenant>,
     in_flight: usize,
     waiting: usize,
-    answered: RecentTotal,
+    window: CongestionWindow,
     /// Whether room has been freed since the queues were last checked.
     has_freed: bool,
     /// A lower bound on the arrival time of every waiting request.
@@ -101,6 +103,16 @@ struct Flow {
 }
 
 impl Admission {
+    /// Forgets every write, and lowers the limits for a new primary.
+    pub fn restart(&mut self, tuning: &Tuning) {
+        for pool in [&mut self.small, &mut self.large] {
+            *pool = Pool {
+                window: pool.window.for_new_path(tuning),
+                ..Pool::default()
+            };
+        }
+    }
+
     /// Admits a write and returns its share of the limit, if its bank has room and no backlog.
     /// Otherwise queues the write and returns `None`.
     pub fn offer(
@@ -114,13 +126,13 @@ impl Admission {
             call,
             tenant: Tenant::of(request),
             transfers: request.count(),
+            departure: Departure::default(),
         };
         self.pool(write).offer(now, tuning, write)
     }
 
     /// Releases the share of the admission limit held by a write that is no longer in flight. If
-    /// the primary `served` the write, the limit also rises, because the limit is computed from the
-    /// number of transfers recently served.
+    /// the primary `served` the write, the time that it took adjusts the limit.
     pub fn finish(&mut self, now: Instant, tuning: &Tuning, write: Admitted, served: bool) {
         self.pool(write).finish(now, tuning, write, served);
     }
@@ -152,8 +164,8 @@ impl Admission {
 
     /// The sum of the two pools' limits on transfers in flight. Light banks may go somewhat beyond
     /// it.
-    pub fn limit(&self, now: Instant, tuning: &Tuning) -> usize {
-        self.small.limit(now, tuning) + self.large.limit(now, tuning)
+    pub fn limit(&self, tuning: &Tuning) -> usize {
+        self.small.window.size(tuning) + self.large.window.size(tuning)
     }
 
     fn pool(&mut self, write: Admitted) -> &mut Pool {
@@ -165,20 +177,14 @@ impl Admission {
 }
 
 impl Pool {
-    /// The pool's limit on transfers in flight: a fixed minimum, plus those answered in the last
-    /// `admission_period`. Each answer both frees room and raises the limit. So under load the
-    /// limit doubles with each round trip, until answers take a whole `admission_period`.
-    fn limit(&self, now: Instant, tuning: &Tuning) -> usize {
-        tuning.min_window_transfers + self.answered.get(now, tuning.admission_period())
-    }
-
     fn offer(&mut self, now: Instant, tuning: &Tuning, write: Admitted) -> Option<Admitted> {
-        let limit = self.limit(now, tuning);
+        let limit = self.window.size(tuning);
         let flow = self.flows.entry(write.tenant).or_default();
         if flow.waiting.is_empty() && flow.has_room(write, self.in_flight, limit) {
             flow.in_flight += write.transfers;
+            let departure = self.window.depart(now, tuning, self.in_flight);
             self.in_flight += write.transfers;
-            return Some(write);
+            return Some(Admitted { departure, ..write });
         }
         if self.backlogged.is_empty() {
             self.oldest = now;
@@ -203,8 +209,13 @@ impl Pool {
         self.in_flight -= write.transfers;
         self.has_freed = true;
         if served {
-            self.answered
-                .add(now, tuning.admission_period(), write.transfers);
+            self.window.on_delivered(
+                now,
+                tuning,
+                write.departure,
+                write.transfers,
+                target(tuning),
+            );
         }
     }
 
@@ -218,7 +229,7 @@ impl Pool {
         if self.shed_at(tuning).is_none_or(|at| now < at && !has_freed) {
             return;
         }
-        let limit = self.limit(now, tuning);
+        let limit = self.window.size(tuning);
         let mut backlogged = std::mem::take(&mut self.backlogged);
         // Serve first the banks with the fewest transfers in flight. Break ties in favour of the
         // bank whose next write has waited longest.
@@ -237,8 +248,9 @@ impl Pool {
                     released.shed.push(write.call);
                 } else if flow.has_room(write, self.in_flight, limit) {
                     flow.in_flight += write.transfers;
+                    let departure = self.window.depart(now, tuning, self.in_flight);
                     self.in_flight += write.transfers;
-                    released.admitted.push(write);
+                    released.admitted.push(Admitted { departure, ..write });
                 } else {
                     self.oldest = self.oldest.min(since);
                     self.backlogged.push(tenant);
@@ -270,38 +282,10 @@ impl Flow {
     }
 }
 
-/// An estimate of the sum of the amounts added during a sliding window of length `span`. Time is
-/// divided into fixed periods of that length. The estimate is the current period's total, plus the
-/// part of the previous period's total that is still inside the window.
-#[derive(Default)]
-struct RecentTotal {
-    period: u64,
-    current: usize,
-    previous: usize,
-}
-
-impl RecentTotal {
-    fn add(&mut self, now: Instant, span: Duration, amount: usize) {
-        let period = now.0 / span.as_nanos() as u64;
-        (self.current, self.previous) = self.as_of(period);
-        self.period = period;
-        self.current += amount;
-    }
-
-    fn get(&self, now: Instant, span: Duration) -> usize {
-        let length = span.as_nanos() as u64;
-        let (current, previous) = self.as_of(now.0 / length);
-        let overlap = length - now.0 % length;
-        current + (previous as u64 * overlap / length) as usize
-    }
-
-    /// The totals for `period` and for the period before it.
-    fn as_of(&self, period: u64) -> (usize, usize) {
-        match period - self.period {
-            0 => (self.current, self.previous),
-            1 => (0, self.current),
-            _ => (0, 0),
-        }
+fn target(tuning: &Tuning) -> Target {
+    Target {
+        queueing: tuning.admission_queueing(),
+        preferred: None,
     }
 }
 
@@ -316,7 +300,8 @@ mod tests {
         let write = Admitted {
             call: CallId(0),
             tenant: Tenant::of_reader(Caller::Bank(BankId(bank))),
-            transfers: 100,
+            transfers: 10,
+            departure: Departure::default(),
         };
         std::iter::from_fn(|| pool.offer(now, &Tuning::default(), write)).collect()
     }
@@ -324,13 +309,22 @@ mod tests {
     #[test]
     fn a_light_bank_is_admitted_although_the_limit_has_fallen_below_what_is_in_flight() {
         let (mut pool, tuning) = (Pool::default(), Tuning::default());
-        pool.answered
-            .add(Instant(0), tuning.admission_period(), 10_000);
+        let limit = pool.window.size(&tuning);
+        let write = fill(&mut pool, Instant(0), 1)[0];
+        pool.window.on_delivered(
+            Instant(0),
+            &tuning,
+            write.departure,
+            limit / 5,
+            target(&tuning),
+        );
+        pool.has_freed = true;
+        pool.release(Instant(0), &tuning, &mut Released::default());
         fill(&mut pool, Instant(0), 1);
 
-        let later = Instant(0) + tuning.admission_period() * 2;
-        assert!(pool.in_flight > pool.limit(later, &tuning));
-        assert!(!fill(&mut pool, later, 2).is_empty());
+        pool.window = CongestionWindow::default();
+        assert!(pool.in_flight > limit);
+        assert!(!fill(&mut pool, Instant(0), 2).is_empty());
     }
 
     #[test]
@@ -339,6 +333,6 @@ mod tests {
         for bank in 1..=900 {
             fill(&mut pool, Instant(0), bank);
         }
-        assert!(pool.in_flight <= pool.limit(Instant(0), &Tuning::default()) * 3 / 2);
+        assert!(pool.in_flight <= pool.window.size(&Tuning::default()) * 3 / 2);
     }
 }

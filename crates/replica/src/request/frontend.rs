@@ -93,7 +93,7 @@ impl Frontend {
     /// The current admission limit on transfers in flight to the primary, summed over small and
     /// large requests.
     pub fn admission_limit(&self, cx: &Context) -> usize {
-        self.admission.limit(cx.now, &cx.tuning)
+        self.admission.limit(&cx.tuning)
     }
 
     /// The newest denials that this replica has applied.
@@ -119,7 +119,7 @@ impl Frontend {
         }
         self.denials = denials;
         // The primary drops the writes that were checked against the earlier set.
-        self.restart_admission();
+        self.restart_admission(cx);
     }
 
     /// Registers a client's write. If `state_machine` shows that the request has already run, the
@@ -315,7 +315,7 @@ impl Frontend {
         read_clocks: impl FnOnce(&Context) -> ClockReading,
     ) {
         if self.sent_in.replace(view) != Some(view) {
-            self.restart_admission();
+            self.restart_admission(cx);
         }
         let mut outgoing = Vec::new();
         if !self.calls.is_empty() && cx.due(self.resend_at) {
@@ -390,7 +390,7 @@ impl Frontend {
                 in_flight: None,
             });
             // Later calls have already been offered to admission.
-            self.restart_admission();
+            self.restart_admission(cx);
             cx.wake = cx.now;
         }
     }
@@ -422,8 +422,8 @@ impl Frontend {
     /// Puts every open write through admission again, because the primary has changed. The new
     /// primary has none of these writes and its throughput is unknown, so it should not be sent
     /// every replica's backlog at once while it is starting its view.
-    fn restart_admission(&mut self) {
-        self.admission = Admission::default();
+    fn restart_admission(&mut self, cx: &Context) {
+        self.admission.restart(&cx.tuning);
         self.unoffered = self.first;
         for write in self
             .calls

@@ -8,11 +8,13 @@
 //! - A read stays at the replica. It waits for a read index, and then goes to the
 //!   [`QueryScheduler`].
 //!
-//! Flow control is in `admission`, `fair_queue` and `window`. See `docs/design/flow-control.md`.
+//! Flow control is in `admission`, `fair_queue`, `window` and `congestion`.
+//! See `docs/design/flow-control.md`.
 
 mod admission;
 mod batch_slots;
 mod batch_timer;
+mod congestion;
 mod division_note;
 mod fair_queue;
 mod frontend;

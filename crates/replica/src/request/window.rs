@@ -5,10 +5,10 @@
 //! keep the links, the disks and the state machine busy. Any further requests wait in the [fair
 //! queue](super::fair_queue), where a small bank's payment can still go first.
 //!
-//! The window's size is the highest recent throughput times a span of time, as in TCP BBR. The span
-//! covers the network's round trips, plus an allowance for writing and applying. The span is not
-//! taken from the measured latency of batches. That latency includes the queueing that the window
-//! itself causes, so the window would grow without end.
+//! The size is that of a [`CongestionWindow`], whose target is a span of time. The span covers the
+//! network's round trips, plus an allowance for writing and applying. It is not taken from the
+//! measured latency of batches. That latency includes the queueing that the window itself causes, so
+//! the window would grow without end.
 //!
 //! The allowance is a trade-off. Under a heavy load from many banks, writing and applying take tens
 //! of milliseconds even though nothing is saturated, so a short allowance would cap the throughput.
@@ -24,9 +24,10 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::time::Duration;
 
-use mendlog_base::Instant;
+use mendlog_base::{Instant, ReplicaSet};
 use mendlog_ledger::Request;
 
+use super::congestion::{CongestionWindow, Departure, Target};
 use super::fair_queue::{Size, Tenant};
 use crate::Tuning;
 
@@ -44,7 +45,7 @@ const ONE_BANK: Span = Span {
     processing: Duration::from_millis(10),
 };
 /// The primary's disk has enough to write once its unflushed transfers would take this long at the
-/// recent throughput, and number at least three quarters of the window's current minimum size. By
+/// recent throughput, and number at least three quarters of the window's usual size. By
 /// default those three quarters are just over one request of the largest size, so that a second
 /// such request can be queued for the disk.
 const DISK_BACKLOG: Duration = Duration::from_millis(10);
@@ -52,13 +53,6 @@ const DISK_BACKLOG: Duration = Duration::from_millis(10);
 /// sends a tenth of the cluster's peak throughput queues about this many transfers during one slow
 /// write.
 const NO_BACKLOG: usize = 1024;
-/// The shortest interval over which throughput is measured. Batches are applied in bursts, so a
-/// shorter interval would overestimate the throughput. That would enlarge the window, which would
-/// make the bursts larger still.
-const RATE_PERIOD: Duration = Duration::from_millis(100);
-/// The minimum time for which the highest measured throughput is remembered. It must be longer than
-/// a typical disk stall, so that a stall does not shrink the window.
-const RATE_MEMORY: Duration = Duration::from_millis(500);
 /// The minimum time for which the lowest measured round trip is remembered. It must be longer than
 /// a burst that fills the links, so that queueing on the links does not enlarge the window.
 const ROUND_TRIP_MEMORY: Duration = Duration::from_secs(10);
@@ -73,16 +67,11 @@ pub(super) struct ReplicationWindow {
     large: BTreeMap<Tenant, usize>,
     /// How many of the transfers in flight are neither flushed by the primary nor committed.
     unflushed: usize,
-    /// How many transfers have been applied since `measuring_since`.
-    delivered: usize,
-    measuring_since: Instant,
-    /// The highest recent throughput, in transfers a second.
-    rate: Extreme<u64>,
-    round_trip: Extreme<Duration>,
-    /// The window's minimum size during a slow start, in transfers. It replaces
-    /// `Tuning::min_window_transfers` until it has grown back to that value. It is `None` at other
-    /// times.
-    lowered_minimum: Option<usize>,
+    whole: CongestionWindow,
+    one_bank: CongestionWindow,
+    round_trip: RecentMinimum,
+    /// The peers that were in reach when `round_trip` was measured.
+    reachable: ReplicaSet,
 }
 
 /// The time that a batch is expected to take from being sealed to being applied. The window holds
@@ -117,26 +106,31 @@ impl Limits {
 impl ReplicationWindow {
     /// The window's current size.
     pub fn limits(&self, tuning: &Tuning) -> Limits {
-        let rate = self.rate.get(u64::max).unwrap_or(0);
-        let round_trip = self.round_trip.get(Duration::min).unwrap_or_default();
-        let minimum = self.lowered_minimum.unwrap_or(tuning.min_window_transfers);
-        let transfers_in = |span: Duration| (rate as f64 * span.as_secs_f64()) as usize;
-        let limit = |Span {
-                         round_trips,
-                         processing,
-                     }| {
-            // Cap the span, because heartbeats queue behind batches on the same links, and must
-            // arrive within the timeout.
-            let span = (round_trip * round_trips + processing).min(tuning.max_window_span());
-            minimum.max(transfers_in(span))
-        };
-        let small_reserve = minimum.div_ceil(2);
-        let disk_backlog = (minimum - minimum / 4).max(transfers_in(DISK_BACKLOG));
+        let all = self.whole.size(tuning);
+        let usual = all.min(tuning.usual_window_transfers);
+        let at_disk = all as f64 * DISK_BACKLOG.div_duration_f64(self.duration(WHOLE));
+        let disk_backlog = (usual - usual / 4).max(at_disk as usize);
         let holds_large_back = self.small > 0 && self.unflushed >= disk_backlog;
         Limits {
-            all: limit(WHOLE),
-            one_bank: if holds_large_back { 0 } else { limit(ONE_BANK) },
-            small_reserve,
+            all,
+            one_bank: if holds_large_back {
+                0
+            } else {
+                self.one_bank.size(tuning)
+            },
+            small_reserve: usual.div_ceil(2),
+        }
+    }
+
+    fn duration(&self, span: Span) -> Duration {
+        self.round_trip.get() * span.round_trips + span.processing
+    }
+
+    /// Forgets the round trip if the peers in reach have changed, since the nearest majority may now
+    /// be much further away.
+    pub fn set_reachable(&mut self, reachable: ReplicaSet) {
+        if std::mem::replace(&mut self.reachable, reachable) != reachable {
+            self.round_trip = RecentMinimum::default();
         }
     }
 
@@ -145,25 +139,10 @@ impl ReplicationWindow {
         self.unflushed = transfers;
     }
 
-    /// Begins a slow start, as in TCP: the window's minimum falls to one transfer, and grows back
-    /// only as batches are applied promptly.
+    /// Shrinks the window to one transfer. It grows back only as batches are applied promptly.
     pub fn start_slowly(&mut self) {
-        self.lowered_minimum = Some(1);
-    }
-
-    /// During a slow start, raises the window's minimum size if a batch of `transfers` was applied
-    /// promptly, and lowers it otherwise. `latency` is the time from sealing the batch to applying
-    /// it.
-    pub fn on_latency(&mut self, tuning: &Tuning, transfers: usize, latency: Duration) {
-        let Some(minimum) = self.lowered_minimum else {
-            return;
-        };
-        let adjusted = if latency <= tuning.prompt_batch_latency() {
-            minimum + transfers
-        } else {
-            minimum.saturating_sub(transfers.div_ceil(2)).max(1)
-        };
-        self.lowered_minimum = (adjusted < tuning.min_window_transfers).then_some(adjusted);
+        self.whole.collapse();
+        self.one_bank.collapse();
     }
 
     /// How many transfers are sealed and not yet applied.
@@ -226,47 +205,61 @@ impl ReplicationWindow {
         }
     }
 
-    /// Frees the room of a batch's requests, and counts their transfers toward the measured
-    /// throughput.
-    pub fn on_applied(&mut self, now: Instant, requests: &[Request]) {
-        for request in requests {
-            self.release(request);
-            self.delivered += request.count();
-        }
-        let elapsed = now - self.measuring_since;
-        if elapsed >= RATE_PERIOD {
-            let rate = std::mem::take(&mut self.delivered) as f64 / elapsed.as_secs_f64();
-            self.rate.observe(now, RATE_MEMORY, rate as u64, u64::max);
-            self.measuring_since = now;
-        }
+    /// Notes that a batch has been sealed, with requests that have already reserved their room.
+    pub fn on_sealed(&self, now: Instant, tuning: &Tuning, requests: &[Request]) -> Departure {
+        let transfers: usize = requests.iter().map(Request::count).sum();
+        self.whole.depart(now, tuning, self.in_flight - transfers)
+    }
+
+    /// Frees the room of a batch's requests, and adjusts the window by how long they took.
+    pub fn on_applied(
+        &mut self,
+        now: Instant,
+        tuning: &Tuning,
+        departure: Departure,
+        requests: &[Request],
+    ) {
+        let before = self.in_flight;
+        requests.iter().for_each(|request| self.release(request));
+        let transfers = before - self.in_flight;
+        let [whole, one_bank] = [WHOLE, ONE_BANK].map(|span| Target {
+            queueing: tuning.replication_queueing(),
+            preferred: Some(self.duration(span)),
+        });
+        self.whole
+            .on_delivered(now, tuning, departure, transfers, whole);
+        self.one_bank
+            .on_delivered(now, tuning, departure, transfers, one_bank);
     }
 
     /// Records how long a majority took to answer the last timed heartbeat.
     pub fn on_round_trip(&mut self, now: Instant, round_trip: Duration) {
-        self.round_trip
-            .observe(now, ROUND_TRIP_MEMORY, round_trip, Duration::min);
+        self.round_trip.observe(now, round_trip);
     }
 }
 
-/// An approximate maximum or minimum of recent samples. It keeps the most extreme sample of the
-/// current period, and that of the last earlier period that had any samples.
+/// The lowest round trip of the current period, and of the last earlier period that had any samples.
 #[derive(Default)]
-struct Extreme<T> {
+struct RecentMinimum {
     began: Instant,
-    current: Option<T>,
-    previous: Option<T>,
+    current: Option<Duration>,
+    previous: Option<Duration>,
 }
 
-impl<T: Copy> Extreme<T> {
-    fn observe(&mut self, now: Instant, period: Duration, sample: T, best: fn(T, T) -> T) {
-        if now - self.began >= period {
+impl RecentMinimum {
+    fn observe(&mut self, now: Instant, sample: Duration) {
+        if now - self.began >= ROUND_TRIP_MEMORY {
             self.began = now;
             self.previous = self.current.take();
         }
-        self.current = Some(self.current.map_or(sample, |current| best(current, sample)));
+        self.current = Some(self.current.map_or(sample, |current| current.min(sample)));
     }
 
-    fn get(&self, best: fn(T, T) -> T) -> Option<T> {
-        self.current.into_iter().chain(self.previous).reduce(best)
+    fn get(&self) -> Duration {
+        self.current
+            .into_iter()
+            .chain(self.previous)
+            .min()
+            .unwrap_or_default()
     }
 }

@@ -204,7 +204,7 @@ fn a_replica_takes_a_checkpoint_that_it_has_the_log_for_when_the_newest_is_beyon
 fn a_primary_whose_full_window_is_skipped_by_a_peers_checkpoint_seals_again() {
     let mut setup = Setup::of(6).tiny();
     setup.tuning.window_blocks = 4096;
-    setup.tuning.min_window_transfers = 2;
+    setup.tuning.usual_window_transfers = 2;
     let mut cluster = Cluster::led_by(A, setup);
     let file = newest(
         cluster.commit_blocks(9).assert_converges().settle(),

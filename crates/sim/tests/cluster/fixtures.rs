@@ -20,6 +20,13 @@ pub fn six() -> Cluster {
     Cluster::led_by(A, Setup::of(6))
 }
 
+/// A cluster whose windows begin at 16,000 transfers, as if it had been busy.
+pub fn with_open_windows(replicas: u8) -> Cluster {
+    let mut setup = Setup::of(replicas);
+    setup.tuning.usual_window_transfers *= 16;
+    Cluster::led_by(A, setup)
+}
+
 /// A way to have a primary commit a payment, such as [`Cluster::ack_and_crash`].
 pub type PayAndCrash = fn(&mut Cluster, u8, Transfer) -> Paid;
 

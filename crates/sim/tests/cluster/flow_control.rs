@@ -67,7 +67,7 @@ fn send(cluster: &mut Cluster, replica: u8, bank: u32, transfers: usize) -> Call
 
 #[test]
 fn a_replica_with_a_backlog_of_large_writes_still_forwards_small_ones() {
-    let mut cluster = six();
+    let mut cluster = with_open_windows(6);
     cluster.hold(Messages::of("forward"));
     let large = [(); 3].map(|()| send(&mut cluster, F, 1, 10_000));
     assert_eq!(
@@ -90,7 +90,7 @@ fn a_replica_with_a_backlog_of_large_writes_still_forwards_small_ones() {
 
 #[test]
 fn a_backlog_that_does_not_move_is_shed_and_only_its_own_bank_is_refused() {
-    let mut cluster = six();
+    let mut cluster = with_open_windows(6);
     let max_delay = cluster.world.setup.tuning.max_queue_delay;
     cluster.hold(Messages::of("forward"));
     let flood: Vec<_> = (0..80).map(|_| send(&mut cluster, F, 1, 200)).collect();
@@ -98,6 +98,8 @@ fn a_backlog_that_does_not_move_is_shed_and_only_its_own_bank_is_refused() {
     cluster.run_for(millis(10)).clear_rules_for("forward");
 
     let other = send(&mut cluster, F, 2, 200);
+    // Its answer raises the limit, which would let the backlog move.
+    cluster.run_for(micros(300)).hold(Messages::of("forward"));
     assert!(cluster.run_for(millis(20)).is_answered(other));
     cluster.assert_unanswered(last, max_delay - millis(50));
     assert_eq!(
@@ -108,6 +110,7 @@ fn a_backlog_that_does_not_move_is_shed_and_only_its_own_bank_is_refused() {
 
     // The requests that were in flight are forwarded again and answered, and the bank's later
     // requests are then served as usual.
+    cluster.clear_rules_for("forward");
     assert!(cluster.response(flood[0]).is_ok());
     let later = send(cluster.run_for(millis(100)), F, 1, 200);
     assert!(cluster.run_for(millis(20)).response(later).is_ok());
@@ -115,7 +118,7 @@ fn a_backlog_that_does_not_move_is_shed_and_only_its_own_bank_is_refused() {
 
 #[test]
 fn a_bank_without_a_backlog_enters_a_window_that_small_requests_have_filled() {
-    let mut cluster = six();
+    let mut cluster = with_open_windows(6);
     cluster.stall(ALL, Lane::Apply);
     for replica in [E, F].repeat(60) {
         send(&mut cluster, replica, 1, 200);
@@ -131,7 +134,7 @@ fn a_bank_without_a_backlog_enters_a_window_that_small_requests_have_filled() {
 #[test]
 fn large_requests_queue_less_deeply_at_a_slow_disk_while_a_payment_is_in_flight() {
     let sealed_beside = |payments| {
-        let mut cluster = Cluster::of(1);
+        let mut cluster = with_open_windows(1);
         cluster.stall([A], Lane::Log);
         for _ in 0..payments {
             send(&mut cluster, A, 1, 1);

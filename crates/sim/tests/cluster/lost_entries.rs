@@ -79,7 +79,7 @@ fn peers_that_never_had_a_lost_entry_fetch_it_for_a_primary_that_cannot_reach_it
 #[test]
 fn a_queue_that_is_full_of_halted_writes_tells_of_the_loss_and_not_of_overload() {
     let mut setup = Setup::of(6);
-    setup.tuning.min_window_transfers = 1;
+    setup.tuning.usual_window_transfers = 1;
     let mut cluster = Cluster::with(setup);
     let paid = cluster.commit(transfer(1, 2, 100));
     let primary = cluster.primary();

@@ -119,7 +119,7 @@ fn a_batch_passed_on_in_an_old_view_is_not_taken_into_a_new_one() {
 
 #[test]
 fn large_requests_wait_at_the_sequencer_while_the_links_are_full_and_small_ones_do_not() {
-    let mut cluster = six();
+    let mut cluster = with_open_windows(6);
     let before = cluster
         .hold(Messages::of("prepare-ok"))
         .status(A)
@@ -130,7 +130,7 @@ fn large_requests_wait_at_the_sequencer_while_the_links_are_full_and_small_ones_
         cluster.call(A, Call::Write(request))
     });
     let sealed = cluster.run_for(millis(50)).status(A).counters.batches - before;
-    assert_eq!(sealed, 2, "the least window has room for two");
+    assert_eq!(sealed, 2, "the window has room for two");
 
     cluster.submit(A, transfer(1, 2, 1));
     assert_eq!(

@@ -16,6 +16,7 @@ use crate::config::{FULL_BATCH_TRANSFERS, MAX_BATCH_TRANSFERS};
 use crate::context::Context;
 use crate::request::Origin;
 use crate::request::batch_timer::BatchTimer;
+use crate::request::congestion::Departure;
 use crate::request::fair_queue::FairQueue;
 use crate::request::window::{Limits, ReplicationWindow};
 
@@ -48,6 +49,7 @@ struct NextRequest {
 struct InflightBatch {
     head: Head,
     sealed_at: Instant,
+    departure: Departure,
     origins: Vec<Origin>,
     requests: Vec<Request>,
 }
@@ -98,13 +100,15 @@ impl Batcher {
     /// Follows the progress of the disk and of the state machine.
     pub fn update(&mut self, cx: &Context, primary: &PrimaryState) {
         self.update_draining(cx, primary);
+        self.window
+            .set_reachable(primary.peers.detector.reachable(cx));
         let unflushed = primary.head.position - primary.flushed.position;
         self.window.set_unflushed(unflushed as usize);
     }
 
     /// Protects a very slow machine from overload. If a batch has gone unapplied for a whole call
     /// timeout, the replication window is closed until it is empty, and then reopens from a size of
-    /// one transfer. Without this, even a window of `Tuning::min_window_transfers` could make every
+    /// one transfer. Without this, even a window of `Tuning::usual_window_transfers` could make every
     /// answer miss its deadline, and the retries would keep the window full for ever.
     ///
     /// Unapplied batches from earlier views count too. Otherwise each new primary would add to the
@@ -232,6 +236,7 @@ impl Batcher {
         self.inflight.push_back(InflightBatch {
             head,
             sealed_at: cx.now,
+            departure: self.window.on_sealed(cx.now, &cx.tuning, &requests),
             origins,
             requests,
         });
@@ -241,10 +246,10 @@ impl Batcher {
     /// Removes the oldest batch and frees its room, if the state machine has reported it or a later
     /// one as `applied`. Returns its head and its requests.
     pub fn pop_applied(&mut self, cx: &Context, applied: Head) -> Option<(Head, Taken)> {
-        let batch = self.pop(cx.now, applied)?;
+        let batch = self.pop(applied)?;
+        self.window
+            .on_applied(cx.now, &cx.tuning, batch.departure, &batch.requests);
         let latency = cx.now - batch.sealed_at;
-        let transfers = batch.requests.iter().map(Request::count).sum();
-        self.window.on_latency(&cx.tuning, transfers, latency);
         // `update_draining` misses an overdue batch if the log is so far ahead of the state
         // machine that nothing may be sealed, and one job then applies the whole backlog.
         if latency > cx.tuning.call_timeout {
@@ -258,16 +263,19 @@ impl Batcher {
     /// is never reported as applied. [`Self::pop_applied`] frees its room too, but only when a later
     /// batch is applied. If the skipped batches fill the window, no later batch can be sealed, and
     /// the primary would be stuck.
-    pub fn pop_skipped(&mut self, now: Instant, applied: Head) -> Option<Taken> {
-        self.pop(now, applied)
-            .map(|batch| (batch.origins, batch.requests))
+    pub fn pop_skipped(&mut self, _now: Instant, applied: Head) -> Option<Taken> {
+        let batch = self.pop(applied)?;
+        batch
+            .requests
+            .iter()
+            .for_each(|request| self.window.release(request));
+        Some((batch.origins, batch.requests))
     }
 
-    fn pop(&mut self, now: Instant, applied: Head) -> Option<InflightBatch> {
+    fn pop(&mut self, applied: Head) -> Option<InflightBatch> {
         let batch = self
             .inflight
             .pop_front_if(|batch| batch.head.blocks <= applied.blocks)?;
-        self.window.on_applied(now, &batch.requests);
         self.is_saturated = false;
         Some(batch)
     }
