@@ -85,18 +85,11 @@ impl Bench {
 
     fn transfers(&mut self) {
         for (spread, zipf) in [("uniform", false), ("Zipf", true)] {
-            for (manner, request, prefetch) in [
-                ("batches", BATCH, false),
-                ("singles", 1, false),
-                ("singles, prefetched", 1, true),
-            ] {
+            for (manner, request) in [("batches", BATCH), ("singles", 1)] {
                 let mut timer = Timer::default();
                 for _ in 0..5000 {
                     let batch = self.batch(TransferKind::Immediate, zipf);
                     timer.time(BATCH, || {
-                        if prefetch {
-                            self.ledger.prefetch(&batch);
-                        }
                         batch
                             .chunks(request)
                             .for_each(|request| self.apply(request));

@@ -3,13 +3,12 @@
 
 use mendlog_base::Position;
 use mendlog_base::hash_table::{Hasher, Index, Pages, Slab, Slot};
-use mendlog_base::memory::Burst;
 
 use crate::bank_accounts::BankAccounts;
 use crate::chunked_map::{ChunkedKey, ChunkedMap};
 use crate::{
-    Account, AccountHead, AccountId, AccountState, AccountStatus, BankId, Link, PackedLink, Side,
-    StatementLink,
+    Account, AccountHead, AccountId, AccountIndex, AccountState, AccountStatus, BankId, Link,
+    PackedLink, Side, StatementLink,
 };
 
 /// The operator's changes to accounts ([`Amendment`]s) are stored in copy-on-write chunks, each
@@ -126,8 +125,7 @@ pub(crate) struct Accounts {
     pub records: Slab<Record>,
     pub by_bank: BankAccounts,
     pub amendments: ChunkedMap<Slot, Amendment>,
-    index: Index,
-    hasher: Hasher<1>,
+    pub index: AccountIndex,
 }
 
 impl Accounts {
@@ -137,8 +135,7 @@ impl Accounts {
             records: Slab::new(Pages::Huge),
             by_bank: BankAccounts::new(seed),
             amendments: ChunkedMap::default(),
-            index: Index::new(Pages::Huge),
-            hasher: Hasher::new(seed),
+            index: AccountIndex::new(Index::new(Pages::Huge), Hasher::new(seed)),
         }
     }
 
@@ -148,22 +145,29 @@ impl Accounts {
     }
 
     /// Returns the slot of the account with this ID.
-    #[inline(always)]
+    #[inline(never)]
     pub fn find(&self, id: AccountId) -> Option<Slot> {
-        self.index.find(self.hasher.tag([id.0]), |slot| {
-            self.records[slot].account.id == id
-        })
+        self.index.find(id, |slot| self.records[slot].account.id)
+    }
+
+    /// Like [`Self::find`], but with no search if the account is in slot `hint`.
+    #[inline(always)]
+    pub fn find_at(&self, id: AccountId, hint: Slot) -> Option<Slot> {
+        if hint < self.records.len() && self.records[hint].account.id == id {
+            return Some(hint);
+        }
+        self.find(id)
     }
 
     /// Adds an account. Returns false, and changes nothing, if its ID is already in use.
     #[inline(always)]
     pub fn add(&mut self, record: Record) -> bool {
         let id = record.account.id;
-        let new = self.find(id).is_none();
+        let id_in = |slot| self.records[slot].account.id;
+        let new = self.index.add(id, self.records.len(), id_in);
         if new {
             self.by_bank.push(record.account.bank);
-            self.index
-                .insert(self.hasher.tag([id.0]), self.records.push(record));
+            self.records.push(record);
         }
         new
     }
@@ -197,21 +201,5 @@ impl Accounts {
         record.account.overdraft_limit = amendment.overdraft_limit;
         record.status = amendment.status;
         record.is_amended = true;
-    }
-
-    /// Prefetches the index bucket for `id`. Looking up an account takes two cache misses: first
-    /// this bucket, and then the account's record.
-    #[inline(always)]
-    pub fn prefetch_index(&self, id: AccountId, burst: &mut Burst) {
-        self.index.prefetch(self.hasher.tag([id.0]), burst);
-    }
-
-    /// Prefetches the record for `id`. This reads the index bucket, so call
-    /// [`Self::prefetch_index`] well before it.
-    #[inline(always)]
-    pub fn prefetch_record(&self, id: AccountId, burst: &mut Burst) {
-        if let Some(slot) = self.index.find(self.hasher.tag([id.0]), |_| true) {
-            burst.add(&self.records[slot]);
-        }
     }
 }

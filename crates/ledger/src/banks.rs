@@ -233,6 +233,7 @@ pub(crate) struct Standing {
 
 /// A bank's settlement position in one currency, with the other facts about the bank that a payment
 /// is checked against.
+#[repr(align(64))]
 pub(crate) struct Row {
     pub position: BankPosition,
     /// Whether the bank is suspended. This is copied from the bank's [`Standing`], so that a

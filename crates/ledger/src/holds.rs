@@ -8,7 +8,7 @@ use mendlog_base::Timestamp;
 use mendlog_base::hash_table::{Hasher, Index, Pages, Slab, Slot, Tag};
 use mendlog_base::memory::Burst;
 
-use crate::expiry::{ExpiryKey, ExpiryQueues, QueueId};
+use crate::expiry::{ExpiryCursor, ExpiryKey, ExpiryQueues, QueueId};
 use crate::{BankId, Caller, TransferId};
 
 /// An open hold: funds reserved on the debit account until the hold is posted, voided or expired.
@@ -24,12 +24,17 @@ pub(crate) struct Hold {
     pub expiry_key: ExpiryKey,
 }
 
+/// A hold in a cache line of its own.
+#[repr(align(64))]
+struct Record(Hold);
+
+const _: () = assert!(size_of::<Record>() == 64);
+
 /// All open holds.
 pub(crate) struct Holds {
-    records: Slab<Hold>,
-    /// The head of the linked list of free slots. Each free slot stores the number of the next free
-    /// slot in its `debit` field. The last free slot stores its own number.
-    vacant: Option<Slot>,
+    records: Slab<Record>,
+    /// A stack of the free slots, as deep as the number of records that have no open hold.
+    vacant: Slab<Slot>,
     index: Index,
     hasher: Hasher<3>,
     queues: ExpiryQueues,
@@ -41,7 +46,7 @@ impl Holds {
         let hasher = Hasher::new(seed);
         Self {
             records: Slab::new(Pages::Small),
-            vacant: None,
+            vacant: Slab::new(Pages::Small),
             index: Index::new(Pages::Small),
             hasher,
             queues: ExpiryQueues::new(seed),
@@ -54,37 +59,49 @@ impl Holds {
     }
 
     /// Returns the number of open holds.
+    #[inline]
     pub fn len(&self) -> usize {
         self.queues.len()
     }
 
     /// Returns the open hold that `sender` placed with this ID.
+    #[inline]
     pub fn get(&self, sender: Caller, id: TransferId) -> Option<&Hold> {
-        self.find(sender, id).map(|slot| &self.records[slot])
+        self.find(sender, id).map(|slot| &self.records[slot].0)
     }
 
     /// Adds a hold. Its sender must have no open hold with the same ID.
+    #[inline]
     pub fn open(&mut self, hold: Hold) {
-        let slot = match self.vacant {
-            Some(slot) => {
-                let next = std::mem::replace(&mut self.records[slot], hold).debit;
-                self.vacant = (next != slot).then_some(next);
+        let slot = match self.vacant_count().checked_sub(1) {
+            Some(top) => {
+                let slot = self.vacant[top];
+                self.records[slot] = Record(hold);
                 slot
             }
-            None => self.records.push(hold),
+            None => self.records.push(Record(hold)),
         };
         self.index.insert(self.tag(hold.sender, hold.id), slot);
         self.queues.insert(hold.expiry_key, slot);
     }
 
     /// Removes an open hold.
+    #[inline]
     pub fn close(&mut self, hold: &Hold) {
         let slot = self
             .find(hold.sender, hold.id)
             .expect("only an open hold is closed");
         self.index.remove(self.tag(hold.sender, hold.id), slot);
-        self.queues.remove(self.records[slot].expiry_key);
-        self.records[slot].debit = self.vacant.replace(slot).unwrap_or(slot);
+        match self.vacant_count() {
+            top if top < self.vacant.len() => self.vacant[top] = slot,
+            _ => _ = self.vacant.push(slot),
+        }
+        self.queues.remove(self.records[slot].0.expiry_key, slot);
+    }
+
+    #[inline]
+    fn vacant_count(&self) -> Slot {
+        self.records.len() - self.len() as Slot
     }
 
     /// Makes every hold on a bank's accounts due at once, or restores their normal deadlines. See
@@ -94,6 +111,7 @@ impl Holds {
     }
 
     /// Returns the expiry queues.
+    #[inline]
     pub fn queues(&self) -> &ExpiryQueues {
         &self.queues
     }
@@ -102,7 +120,7 @@ impl Holds {
     pub fn after(&self, expiry_key: ExpiryKey) -> impl Iterator<Item = &Hold> {
         self.queues
             .after(expiry_key)
-            .map(|slot| &self.records[slot])
+            .map(|slot| &self.records[slot].0)
     }
 
     /// Returns up to `limit` holds that are due at `now`. See [`ExpiryQueues::due`].
@@ -111,24 +129,30 @@ impl Holds {
         now: Timestamp,
         limit: usize,
         wanted: impl Fn(QueueId) -> bool,
+        cursor: &mut ExpiryCursor,
     ) -> impl Iterator<Item = &Hold> {
         self.queues
-            .due(now, limit, wanted)
+            .due(now, limit, wanted, cursor)
             .into_iter()
-            .map(|slot| &self.records[slot])
+            .map(|slot| &self.records[slot].0)
     }
 
-    /// Prefetches the index bucket for a hold.
-    pub fn prefetch_index(&self, sender: Caller, id: TransferId, burst: &mut Burst) {
-        self.index.prefetch(self.tag(sender, id), burst);
+    /// Prefetches the index bucket for a hold, and returns the hold's tag.
+    #[inline]
+    pub fn prefetch_index(&self, sender: Caller, id: TransferId, burst: &mut Burst) -> Tag {
+        let tag = self.tag(sender, id);
+        self.index.prefetch(tag, burst);
+        tag
     }
 
-    /// Prefetches a hold's record. Call [`Self::prefetch_index`] well before it.
-    pub fn prefetch_record(&self, sender: Caller, id: TransferId, burst: &mut Burst) {
-        if let Some(slot) = self.index.find(self.tag(sender, id), |_| true) {
-            burst.add(&self.records[slot].id);
-            burst.add(&self.records[slot].expiry_key);
-        }
+    /// Prefetches the first record with this tag, and returns its slot. Call
+    /// [`Self::prefetch_index`] well before it.
+    #[inline]
+    pub fn prefetch_record(&self, tag: Tag, burst: &mut Burst) -> Option<Slot> {
+        let slot = self.index.find(tag, |_| true)?;
+        burst.add(&self.records[slot]);
+        self.queues.prefetch_place(slot, burst);
+        Some(slot)
     }
 
     /// Whether any open hold was placed by any bank, if `sender` is a bank, or by the operator, if
@@ -143,15 +167,18 @@ impl Holds {
         }
     }
 
+    #[inline]
     fn find(&self, sender: Caller, id: TransferId) -> Option<Slot> {
         if !self.may_have_any_from(sender) {
             return None;
         }
         let is_wanted = |hold: &Hold| hold.id == id && hold.sender == sender;
-        self.index
-            .find(self.tag(sender, id), |slot| is_wanted(&self.records[slot]))
+        self.index.find(self.tag(sender, id), |slot| {
+            is_wanted(&self.records[slot].0)
+        })
     }
 
+    #[inline]
     fn tag(&self, sender: Caller, id: TransferId) -> Tag {
         self.hasher
             .tag([id.0 as u64, (id.0 >> 64) as u64, sender.number()])

@@ -11,6 +11,7 @@
 
 #![warn(missing_docs)]
 
+mod account_index;
 mod accounts;
 mod bank_accounts;
 mod banks;
@@ -38,6 +39,7 @@ mod validation;
 mod window;
 mod window_shares;
 
+pub use account_index::{AccountIndex, SlotHints};
 pub use banks::{BankPosition, BankState, Cycle, CycleStart, Totals};
 pub use certificate::CertificateSerial;
 pub use chunks::BadSnapshot;
@@ -45,10 +47,12 @@ pub use clients::{Activity, ClientLimits, Clients, ClientsLoader, ClientsScan, S
 pub use codec::HoldStep;
 pub use control::{AccountRange, BankStatus, Control, CursorLimits, GaveUp, Restored};
 pub use denials::{Credentials, Denials, Subject};
-pub use expiry::QueueId;
+pub use expiry::{ExpiryCursor, QueueId};
 pub use ids::{AccountId, BankId, Caller, Currency, TransferId};
 pub use incarnation::IncarnationFlags;
-pub use ledger::{Ledger, PlacedHold, ScanId, SnapshotLoader, UndatedIds};
+pub use ledger::{
+    Applied, EntryContext, Ledger, Lookahead, PlacedHold, ScanId, SnapshotLoader, UndatedIds,
+};
 pub use limits::{Limit, Limits, SetLimit};
 pub use operation::{
     Account, AccountState, AccountStatus, Operation, Original, Outcome, Reason, Reference,

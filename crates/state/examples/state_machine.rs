@@ -2,7 +2,10 @@
 //! the same time.
 //!
 //! `cargo run --release -p mendlog-state --example state_machine -- ACCOUNTS TRANSFERS
-//! REQUESTS_A_BATCH ITEMS_A_REQUEST`
+//! REQUESTS_A_BATCH ITEMS_A_REQUEST OPEN_HOLDS`
+//!
+//! With `OPEN_HOLDS` of 0, every transfer is immediate. Otherwise three payments in four are a hold
+//! and a later post, and about that many holds stay open.
 #![expect(
     clippy::disallowed_methods,
     reason = "a benchmark needs a clock and threads"
@@ -12,7 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fastrand::Rng;
-use mendlog_base::{Head, Timestamp, View};
+use mendlog_base::{Head, Level, View};
 use mendlog_ledger::{
     Account, AccountId, BankId, Caller, ClientId, Currency, MAX_ITEMS, Operation, Reference,
     Request, RequestId, Transfer, TransferId, TransferKind,
@@ -21,13 +24,14 @@ use mendlog_state::{Handles, Manifest, Query, StateMachine, seal};
 use mendlog_store::{BLOCK_SIZE, FileName, Geometry, LedgerId, MemoryDisk, Store, Table};
 use parking_lot::Mutex;
 
-const CLIENTS: u64 = 900;
+const BANKS: u64 = 900;
 
 struct Bench {
     store: Store,
     state_machine: Handles,
     head: Head,
-    requests: u64,
+    /// How many requests each bank has sent. The operator is bank 0.
+    requests: Vec<u64>,
     checkpoint: Arc<Mutex<Option<Manifest>>>,
     /// How long each batch took to seal, to resolve and to apply.
     times: [Vec<Duration>; 3],
@@ -38,12 +42,12 @@ fn main() {
         .skip(1)
         .map_while(|it| it.parse().ok())
         .collect();
-    let [accounts, transfers, requests, items] = numbers
+    let [accounts, transfers, requests, items, open_holds] = numbers
         .try_into()
-        .unwrap_or([1_000_000, 10_000_000, 1, 8000]);
+        .unwrap_or([1_000_000, 10_000_000, 1, 8000, 0]);
     let store = Store::new(
         Arc::new(MemoryDisk::default()),
-        LedgerId(1),
+        LedgerId(1).founded_at(Level::NEWEST),
         Geometry::default(),
         16_384,
     );
@@ -53,26 +57,40 @@ fn main() {
         store,
         state_machine,
         head: Head::GENESIS,
-        requests: 0,
+        requests: vec![0; BANKS as usize + 1],
         checkpoint,
         times,
     };
 
     for first in (1..=accounts).step_by(MAX_ITEMS) {
-        let request = bench.request((first..=accounts).take(MAX_ITEMS).map(account));
+        let request = bench.request(0, (first..=accounts).take(MAX_ITEMS).map(account));
         bench.commit(&[request]);
     }
     bench.report("accounts", accounts);
 
-    let rng = &mut Rng::with_seed(1);
+    let mut traffic = Traffic {
+        rng: Rng::with_seed(1),
+        accounts,
+        holds: vec![Vec::new(); BANKS as usize + 1],
+        holds_a_bank: open_holds.div_ceil(BANKS) as usize,
+    };
     let before = bench.bytes_kept();
-    for _ in 0..transfers / (requests * items) {
-        let batch: Vec<_> = (0..requests)
-            .map(|_| bench.request((0..items).map(|_| payment(rng, accounts))))
-            .collect();
-        bench.commit(&batch);
+    for (what, count) in [
+        ("first holds", open_holds * 3 / 2),
+        ("transfers", transfers),
+    ] {
+        for _ in 0..count.div_ceil(requests * items) {
+            let request = |_| {
+                let bank = traffic.rng.u64(1..=BANKS);
+                bench.request(bank, (0..items).map(|_| traffic.next(bank)))
+            };
+            let batch: Vec<_> = (0..requests).map(request).collect();
+            bench.commit(&batch);
+        }
+        if count > 0 {
+            bench.report(what, count);
+        }
     }
-    bench.report("transfers", transfers);
     let ((bytes, entries), (old_bytes, old_entries)) = (bench.bytes_kept(), before);
     println!(
         "kept on disk: {} bytes a transfer",
@@ -108,25 +126,24 @@ fn main() {
 }
 
 impl Bench {
-    fn request(&mut self, operations: impl Iterator<Item = Operation>) -> Request {
-        let client = ClientId((self.requests % CLIENTS + 1).into());
-        let number = self.requests / CLIENTS + 1;
-        self.requests += 1;
-        Request::new(
-            RequestId {
-                caller: Caller::Operator,
-                client,
-                number,
+    fn request(&mut self, bank: u64, operations: impl Iterator<Item = Operation>) -> Request {
+        self.requests[bank as usize] += 1;
+        let id = RequestId {
+            caller: match bank {
+                0 => Caller::Operator,
+                _ => Caller::Bank(BankId(bank as u32)),
             },
-            &Vec::from_iter(operations),
-        )
-        .unwrap()
+            client: ClientId(1),
+            number: self.requests[bank as usize],
+        };
+        Request::new(id, &Vec::from_iter(operations)).unwrap()
     }
 
     fn commit(&mut self, requests: &[Request]) {
         let [sealing, resolving, applying] = &mut self.times;
         let batch = timed(sealing, || {
-            seal(LedgerId(1), self.head, View(1), Timestamp(1), requests, &[])
+            let time = self.head.time + Duration::from_millis(2);
+            seal(self.store.ledger(), self.head, View(1), time, requests, &[])
         });
         self.store
             .write(&Vec::from_iter(
@@ -212,7 +229,7 @@ fn timed<T>(times: &mut Vec<Duration>, act: impl FnOnce() -> T) -> T {
 }
 
 fn account(id: u64) -> Operation {
-    let bank = BankId((id % CLIENTS + 1) as u32);
+    let bank = BankId((id % BANKS + 1) as u32);
     let currency = Currency(*b"GBP");
     Operation::Account(Account {
         id: AccountId(id),
@@ -222,22 +239,47 @@ fn account(id: u64) -> Operation {
     })
 }
 
-/// Draws a payment. Accounts are drawn uniformly, which is the worst case for the caches, except
-/// that account 1 is the payer of one payment in 500.
-fn payment(rng: &mut Rng, accounts: u64) -> Operation {
-    let debit = if rng.u16(..500) == 0 {
-        1
-    } else {
-        rng.u64(1..=accounts)
-    };
-    Operation::Transfer(Transfer {
-        id: TransferId(rng.u128(1..)),
-        kind: TransferKind::Immediate,
-        debit: AccountId(debit),
-        credit: AccountId((debit + rng.u64(..accounts - 1)) % accounts + 1),
-        amount: rng.u64(1..1_000_000),
-        linked: false,
-        created_at: None,
-        reference: Reference::EMPTY,
-    })
+struct Traffic {
+    rng: Rng,
+    accounts: u64,
+    /// The ID, debit account and credit account of each bank's open holds.
+    holds: Vec<Vec<(TransferId, AccountId, AccountId)>>,
+    holds_a_bank: usize,
+}
+
+impl Traffic {
+    /// Draws one of a bank's transfers. Accounts and holds are drawn uniformly, which is the worst
+    /// case for the caches, except that account 1 is the payee of one payment in 500.
+    fn next(&mut self, bank: u64) -> Operation {
+        let rng = &mut self.rng;
+        let debit = rng.u64(1..self.accounts / BANKS) * BANKS + bank - 1;
+        let credit = (debit + rng.u64(..self.accounts - 1)) % self.accounts + 1;
+        let mut transfer = Transfer {
+            id: TransferId(rng.u128(1..)),
+            kind: TransferKind::Immediate,
+            debit: AccountId(debit),
+            credit: AccountId(if rng.u16(..500) == 0 { 1 } else { credit }),
+            amount: rng.u64(100..1_000_000),
+            linked: false,
+            created_at: None,
+            reference: Reference::EMPTY,
+        };
+        let holds = &mut self.holds[bank as usize];
+        if holds.len() > self.holds_a_bank {
+            let (hold, debit, credit) = holds.swap_remove(rng.usize(..holds.len()));
+            transfer = Transfer {
+                kind: TransferKind::Post { hold },
+                debit,
+                credit,
+                amount: 100,
+                ..transfer
+            };
+        } else if self.holds_a_bank > 0 && rng.u8(..4) > 0 {
+            transfer.kind = TransferKind::Hold {
+                timeout_seconds: 86_400,
+            };
+            holds.push((transfer.id, transfer.debit, transfer.credit));
+        }
+        Operation::Transfer(transfer)
+    }
 }

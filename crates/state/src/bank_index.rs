@@ -9,7 +9,7 @@ use std::num::NonZeroU32;
 use std::ops::{ControlFlow, Range};
 
 use mendlog_base::varint;
-use mendlog_ledger::{BankId, Ledger, Operation, Outcome, Posting};
+use mendlog_ledger::{Applied, BankId};
 use mendlog_store::{BODY_SIZE, Damage, Store, Table};
 
 use crate::work::malformed;
@@ -29,28 +29,13 @@ impl Recipients {
     /// No recipients, for a placeholder entry.
     pub const NONE: Self = Self([None; 2]);
 
-    /// Computes the recipients of an operation that `ledger` has just applied with this result.
-    #[inline]
-    pub fn of(ledger: &Ledger, operation: &Operation, posting: &Posting) -> Self {
-        let (first, second) = match (operation, posting.debit.zip(posting.credit)) {
-            (Operation::Transfer(_), Some((debit, credit))) => {
-                (Some(debit.bank), Some(credit.bank))
-            }
-            (Operation::Transfer(refused), None) => (
-                ledger.bank_of(refused.debit),
-                ledger.bank_of(refused.credit),
-            ),
-            (Operation::Account(account), _) => match posting.outcome {
-                Outcome::Accepted | Outcome::DuplicateId => (ledger.bank_of(account.id), None),
-                // The account did not exist when this entry was applied, so no bank receives the
-                // entry through it. That holds even if a later entry in the same request has opened
-                // the account.
-                _ => (None, None),
-            },
-            (Operation::Control(_), _) => (None, None),
-        };
+    /// Computes the recipients of an operation that has just been applied.
+    #[inline(always)]
+    pub fn of(applied: &Applied) -> Self {
+        let [first, second] = applied.owners;
         let second = second.filter(|_| second != first);
-        Self([first, second].map(|bank| NonZeroU32::new(bank?.0)))
+        let number = |bank: Option<BankId>| NonZeroU32::new(bank?.0);
+        Self([number(first), number(second)])
     }
 
     /// Iterates over the recipient banks, without repeats.

@@ -51,6 +51,16 @@ pub fn prefetch<T>(value: &T) {
     prefetch_address(std::ptr::from_ref(value).cast());
 }
 
+/// Like [`prefetch`], for every 64 bytes of a larger value.
+#[inline(always)]
+pub fn prefetch_all<T: ?Sized>(value: &T) {
+    const CACHE_LINE: usize = 64;
+    let start = std::ptr::from_ref(value).cast::<i8>();
+    for line in 0..size_of_val(value).div_ceil(CACHE_LINE) {
+        prefetch_address(start.wrapping_add(line * CACHE_LINE));
+    }
+}
+
 #[inline(always)]
 fn prefetch_address(address: *const i8) {
     #[cfg(target_arch = "x86_64")]

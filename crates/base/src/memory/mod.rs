@@ -3,5 +3,5 @@
 mod cache;
 mod pages;
 
-pub use cache::{Burst, prefetch};
+pub use cache::{Burst, prefetch, prefetch_all};
 pub use pages::{HUGE_PAGE, prefault_forever, prefer_huge_pages, will_write};

@@ -14,10 +14,11 @@ mod tournament;
 use std::collections::{BTreeMap, BTreeSet};
 
 use mendlog_base::hash_table::{Hasher, Index, Pages, Slot};
+use mendlog_base::memory::Burst;
 use mendlog_base::{Position, Timestamp};
 
 use crate::{BankId, Caller};
-use queue::{Key, Queue};
+use queue::{Key, Queues};
 use tournament::Tournament;
 
 /// Identifies an expiry queue. Each bank has up to two queues: one for the holds that the bank
@@ -68,11 +69,32 @@ impl ExpiryKey {
     }
 }
 
+/// How far a series of searches for overdue holds has got in each queue. With it, the next search
+/// need not wait until the earlier searches' expiries have been applied.
+#[derive(Debug, Default)]
+pub struct ExpiryCursor(BTreeMap<QueueId, QueueProgress>);
+
+#[derive(Clone, Copy, Debug, Default)]
+struct QueueProgress {
+    /// The last hold that was found.
+    last: Key,
+    /// How many searches have found some.
+    searches: u64,
+}
+
+impl ExpiryCursor {
+    fn of(&self, queue: QueueId) -> QueueProgress {
+        self.0.get(&queue).copied().unwrap_or_default()
+    }
+}
+
 /// All the expiry queues. They are numbered in order of first use, which a snapshot does not
 /// preserve, so no result may depend on the numbers. Empty queues are kept, since there are at most
 /// two for each bank.
 pub(crate) struct ExpiryQueues {
-    queues: Vec<(QueueId, Queue)>,
+    queues: Queues,
+    /// Each queue's ID, by its number.
+    ids: Vec<QueueId>,
     /// A hash index from queue ID to queue number, used whenever a hold opens or closes.
     index: Index,
     hasher: Hasher<1>,
@@ -90,7 +112,8 @@ impl ExpiryQueues {
     /// Creates an empty set of queues. `seed` keys the hash index.
     pub fn new(seed: u64) -> Self {
         Self {
-            queues: Vec::new(),
+            queues: Queues::new(),
+            ids: Vec::new(),
             index: Index::new(Pages::Small),
             hasher: Hasher::new(seed),
             ordered: BTreeMap::new(),
@@ -115,7 +138,7 @@ impl ExpiryQueues {
     #[inline]
     pub fn opened_by(&self, bank: BankId) -> usize {
         self.find(QueueId::of(Caller::Bank(bank), bank))
-            .map_or(0, |number| self.queue(number).len())
+            .map_or(0, |number| self.queues.len(number))
     }
 
     /// The banks that have opened holds which are still open, in order of bank, and how many each
@@ -124,16 +147,17 @@ impl ExpiryQueues {
         self.ordered
             .iter()
             .take_while(|(id, _)| !id.is_operators())
-            .map(|(id, &number)| (id.bank(), self.queue(number).len()))
+            .map(|(id, &number)| (id.bank(), self.queues.len(number)))
             .filter(|&(_, count)| count > 0)
     }
 
     /// Adds the hold in `slot` to its queue.
+    #[inline]
     pub fn insert(&mut self, expiry_key: ExpiryKey, slot: Slot) {
         let number = self
             .find(expiry_key.queue)
             .unwrap_or_else(|| self.add_queue(expiry_key.queue));
-        self.queues[number].1.insert(expiry_key.key(), slot);
+        self.queues.insert(number, expiry_key.key(), slot);
         let due_at = self.due_at(expiry_key.queue, expiry_key.deadline);
         if self
             .earliest
@@ -146,12 +170,22 @@ impl ExpiryQueues {
         self.opened_by_banks += usize::from(!expiry_key.queue.is_operators());
     }
 
-    /// Removes a hold from its queue. It must be there.
-    pub fn remove(&mut self, expiry_key: ExpiryKey) {
-        let number = self
-            .find(expiry_key.queue)
-            .expect("an open hold has a queue");
-        self.queues[number].1.remove(expiry_key.key());
+    /// Prefetches the first thing that [`Self::remove`] reads.
+    #[inline]
+    pub fn prefetch_place(&self, slot: Slot, burst: &mut Burst) {
+        self.queues.prefetch_place(slot, burst);
+    }
+
+    /// Prefetches the second. Call [`Self::prefetch_place`] well before it.
+    #[inline]
+    pub fn prefetch_chunk(&self, slot: Slot, burst: &mut Burst) {
+        self.queues.prefetch_chunk(slot, burst);
+    }
+
+    /// Removes the hold in `slot` from its queue. It must be there.
+    #[inline]
+    pub fn remove(&mut self, expiry_key: ExpiryKey, slot: Slot) {
+        let number = self.queues.remove(slot);
         if self.earliest.get(number) == Some(self.due_at(expiry_key.queue, expiry_key.deadline)) {
             self.update_earliest(number);
         }
@@ -181,7 +215,7 @@ impl ExpiryQueues {
     /// Whether any open hold debits an account of `bank`, whoever opened it.
     pub fn has_any_on(&self, bank: BankId) -> bool {
         let mut numbers = self.queues_on(bank).into_iter().flatten();
-        numbers.any(|number| self.queue(number).len() > 0)
+        numbers.any(|number| self.queues.len(number) > 0)
     }
 
     fn queues_on(&self, bank: BankId) -> [Option<usize>; 2] {
@@ -199,10 +233,8 @@ impl ExpiryQueues {
     }
 
     fn update_earliest(&mut self, number: usize) {
-        let (id, queue) = &self.queues[number];
-        let due_at = queue
-            .first()
-            .map(|(deadline, _)| self.due_at(*id, deadline));
+        let deadline = self.queues.first_deadline(number);
+        let due_at = deadline.map(|deadline| self.due_at(self.ids[number], deadline));
         self.earliest.set(number, due_at);
     }
 
@@ -214,27 +246,46 @@ impl ExpiryQueues {
 
     /// Returns the slots of up to `limit` holds that are due at `now`, in order of deadline. If
     /// more than `limit` holds are due, the queues take turns to contribute one hold each, starting
-    /// with the queue that has been overdue longest. Only `wanted` queues take part.
-    pub fn due(&self, now: Timestamp, limit: usize, wanted: impl Fn(QueueId) -> bool) -> Vec<Slot> {
+    /// with the queue that has been overdue longest. Only `wanted` queues take part, and only their
+    /// holds after `cursor`, which is moved past those that are returned.
+    pub fn due(
+        &self,
+        now: Timestamp,
+        limit: usize,
+        wanted: impl Fn(QueueId) -> bool,
+        cursor: &mut ExpiryCursor,
+    ) -> Vec<Slot> {
         let mut overdue = self.earliest.overdue(now);
-        overdue.retain(|&(_, number)| wanted(self.queues[number].0));
-        overdue.sort_unstable_by_key(|&(deadline, number)| (deadline, self.queues[number].0));
-        overdue.truncate(limit);
-        let mut queues: Vec<_> = overdue
-            .into_iter()
-            .map(|(_, number)| {
-                let (id, queue) = &self.queues[number];
-                let is_due =
-                    move |((deadline, _), _): &&(Key, Slot)| self.due_at(*id, *deadline) <= now;
-                queue.after(Key::default()).take_while(is_due)
-            })
-            .collect();
+        overdue.retain(|&(_, number)| wanted(self.ids[number]));
+        // With more queues than `limit`, those that the cursor has not passed yet must get a turn.
+        overdue.sort_by_cached_key(|&(deadline, number)| {
+            let id = self.ids[number];
+            (cursor.of(id).searches, deadline, id)
+        });
+        let queues = overdue.into_iter().filter_map(|(_, number)| {
+            let id = self.ids[number];
+            let progress = cursor.of(id);
+            let is_due = move |&((deadline, _), _): &(Key, Slot)| self.due_at(id, deadline) <= now;
+            let mut holds = self
+                .queues
+                .after(number, progress.last)
+                .take_while(is_due)
+                .fuse()
+                .peekable();
+            holds.peek().is_some().then_some((id, progress, holds))
+        });
+        let mut queues: Vec<_> = queues.take(limit).collect();
         let mut chosen = Vec::<(Key, Slot)>::new();
         while !queues.is_empty() {
-            queues.retain_mut(|queue| {
-                let next = queue.next().filter(|_| chosen.len() < limit);
-                chosen.extend(next);
-                next.is_some()
+            queues.retain_mut(|(id, progress, holds)| {
+                if let Some((key, slot)) = holds.next().filter(|_| chosen.len() < limit) {
+                    chosen.push((key, slot));
+                    progress.last = key;
+                    return true;
+                }
+                progress.searches += 1;
+                cursor.0.insert(*id, *progress);
+                false
             });
         }
         chosen.sort_unstable();
@@ -247,22 +298,21 @@ impl ExpiryQueues {
             .ordered
             .range(expiry_key.queue..)
             .flat_map(move |(&id, &number)| {
-                self.queue(number).after(if id == expiry_key.queue {
-                    expiry_key.key()
-                } else {
-                    Key::default()
-                })
+                self.queues.after(
+                    number,
+                    if id == expiry_key.queue {
+                        expiry_key.key()
+                    } else {
+                        Key::default()
+                    },
+                )
             });
-        holds.map(|&(_, slot)| slot)
-    }
-
-    fn queue(&self, number: usize) -> &Queue {
-        &self.queues[number].1
+        holds.map(|(_, slot)| slot)
     }
 
     #[inline]
     fn find(&self, id: QueueId) -> Option<usize> {
-        let is_wanted = |number: Slot| self.queues[number as usize].0 == id;
+        let is_wanted = |number: Slot| self.ids[number as usize] == id;
         self.index
             .find(self.hasher.tag([id.0]), is_wanted)
             .map(|number| number as usize)
@@ -270,8 +320,8 @@ impl ExpiryQueues {
 
     #[cold]
     fn add_queue(&mut self, id: QueueId) -> usize {
-        let number = self.queues.len();
-        self.queues.push((id, Queue::default()));
+        let number = self.queues.add_queue();
+        self.ids.push(id);
         self.index.insert(self.hasher.tag([id.0]), number as Slot);
         self.ordered.insert(id, number);
         number

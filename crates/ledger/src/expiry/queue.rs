@@ -1,167 +1,351 @@
-//! One queue of holds in order of deadline, kept as sorted chunks.
+//! Queues of holds in order of deadline, from which a hold is removed without a search.
 //!
-//! A sender usually gives all its holds the same timeout, so holds arrive in order of deadline, and
-//! most are closed soon after they are opened. The last chunk is therefore kept outside the B-tree
-//! of earlier chunks, and opening or closing a hold usually touches only the last chunk. A hold in
-//! an earlier chunk costs a search of the B-tree.
+//! A queue is a linked list of chunks, each covering a range of keys. The holds within a chunk are
+//! unsorted, and each hold's place is recorded, so closing a hold only clears a bit. A sender
+//! usually gives its holds the same timeout, so opening one usually adds it to the last chunk.
+//! Each queue also has a sorted directory of its chunks, for a hold that arrives out of order, and
+//! for a listing that starts in the middle.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::Bound::{Excluded, Unbounded};
+use std::collections::BTreeMap;
 
-use mendlog_base::hash_table::Slot;
+use mendlog_base::hash_table::{Pages, Slab, Slot};
+use mendlog_base::memory::Burst;
 use mendlog_base::{Position, Timestamp};
 
 /// A hold's deadline, and the position of the entry that opened it.
 pub(super) type Key = (Timestamp, Position);
 
-type Chunk = VecDeque<(Key, Slot)>;
+type ChunkId = u32;
 
-/// The most holds in a chunk. Inserting or removing a hold shifts at most half this many in memory.
-const CHUNK_HOLDS: usize = 32;
-/// The minimum capacity of the last chunk, in holds, so that a queue which is often empty does not
-/// allocate for each new hold.
-const SPARE_HOLDS: usize = 8;
+/// The most holds in a chunk: one for each bit of [`Header::used`].
+const LANES: u32 = u32::BITS;
+/// Two neighbouring chunks are merged if together they have at most this many holds. Otherwise a
+/// bank could leave one hold open in each chunk, and so use a chunk's memory for each hold.
+const MERGED_HOLDS: u32 = 24;
+/// A chunk that is at most half full looks at its neighbours each time that it loses this many holds.
+const MERGE_CHECK_INTERVAL: u32 = 4;
+/// Marks either end of a list of chunks.
+const NO_CHUNK: ChunkId = ChunkId::MAX;
 
-/// An ordered map from [`Key`] to [`Slot`].
-#[derive(Default)]
-pub(super) struct Queue {
-    /// All chunks but the last. No chunk is empty. Each chunk is stored under an upper bound for
-    /// its holds' keys, and that bound is below every key in the next chunk.
-    earlier: BTreeMap<Key, Chunk>,
-    /// Every key in `earlier` is at or below this key, and every key in `last` is above this key.
-    boundary: Key,
-    last: Chunk,
-    len: usize,
+/// The part of a chunk that closing a hold touches.
+#[derive(Clone, Copy)]
+#[repr(align(32))]
+struct Header {
+    /// Which lanes of the chunk's body have a hold. Only a queue's last chunk may have none.
+    used: u32,
+    queue: u32,
+    previous: ChunkId,
+    next: ChunkId,
+    /// The chunk covers the keys from this one up to the next chunk's.
+    lowest: Key,
 }
 
-impl Queue {
-    /// Returns the number of holds in the queue.
-    pub fn len(&self) -> usize {
-        self.len
+impl Header {
+    fn len(&self) -> u32 {
+        self.used.count_ones()
+    }
+}
+
+#[derive(Default)]
+struct Body {
+    keys: [Key; LANES as usize],
+    slots: [Slot; LANES as usize],
+}
+
+struct Queue {
+    len: usize,
+    first: ChunkId,
+    last: ChunkId,
+    /// The chunk that the directory last gave. It serves a bank with two usual timeouts.
+    recent: ChunkId,
+    /// Every chunk, under its [`Header::lowest`].
+    directory: BTreeMap<Key, ChunkId>,
+}
+
+/// Numbered queues, each an ordered map from [`Key`] to [`Slot`]. A slot is in one queue at most.
+pub(super) struct Queues {
+    queues: Vec<Queue>,
+    headers: Slab<Header>,
+    bodies: Slab<Body>,
+    vacant: Vec<ChunkId>,
+    /// For each slot, its chunk's number times [`LANES`], plus its lane.
+    places: Slab<u32>,
+}
+
+impl Queues {
+    /// Creates a set with no queues.
+    pub fn new() -> Self {
+        Self {
+            queues: Vec::new(),
+            headers: Slab::new(Pages::Small),
+            bodies: Slab::new(Pages::Small),
+            vacant: Vec::new(),
+            places: Slab::new(Pages::Small),
+        }
     }
 
-    /// Returns the lowest key.
-    pub fn first(&self) -> Option<Key> {
-        let chunk = self
-            .earlier
-            .first_key_value()
-            .map_or(&self.last, |(_, chunk)| chunk);
-        chunk.front().map(|&(key, _)| key)
+    /// Adds an empty queue, and returns its number.
+    pub fn add_queue(&mut self) -> usize {
+        let number = self.queues.len();
+        let chunk = self.add_chunk(Header {
+            used: 0,
+            queue: number as u32,
+            previous: NO_CHUNK,
+            next: NO_CHUNK,
+            lowest: Key::default(),
+        });
+        self.queues.push(Queue {
+            len: 0,
+            first: chunk,
+            last: chunk,
+            recent: chunk,
+            directory: BTreeMap::from([(Key::default(), chunk)]),
+        });
+        number
     }
 
-    /// The holds above `key`, in order.
-    pub fn after(&self, key: Key) -> impl Iterator<Item = &(Key, Slot)> {
-        let chunks = self
-            .earlier
-            .range((Excluded(key), Unbounded))
-            .map(|(_, chunk)| chunk);
-        chunks
-            .chain([&self.last])
-            .flatten()
-            .skip_while(move |(other, _)| *other <= key)
+    /// Returns the number of holds in a queue.
+    #[inline]
+    pub fn len(&self, queue: usize) -> usize {
+        self.queues[queue].len
+    }
+
+    /// Returns the earliest deadline in a queue.
+    pub fn first_deadline(&self, queue: usize) -> Option<Timestamp> {
+        let holds = self.holds_in(self.queues[queue].first);
+        holds.map(|((deadline, _), _)| deadline).min()
+    }
+
+    /// The holds of a queue that are above `key`, in order.
+    pub fn after(&self, queue: usize, key: Key) -> impl Iterator<Item = (Key, Slot)> {
+        let next = |&chunk: &ChunkId| Some(self.headers[chunk].next).filter(|&it| it != NO_CHUNK);
+        std::iter::successors(Some(self.queues[queue].chunk_for(key)), next)
+            .flat_map(|chunk| self.sorted_holds_in(chunk))
+            .skip_while(move |&(other, _)| other <= key)
     }
 
     /// Adds a hold. Its key must not be in the queue.
     #[inline]
-    pub fn insert(&mut self, key: Key, slot: Slot) {
-        self.len += 1;
-        let chunk = if key > self.boundary {
-            &mut self.last
-        } else if let Some((_, chunk)) = self.earlier.range_mut(key..).next() {
-            chunk
-        } else {
-            self.earlier.entry(self.boundary).or_default()
-        };
-        let is_append = chunk.back().is_none_or(|&(other, _)| other < key);
-        let index = if is_append {
-            chunk.len()
-        } else {
-            chunk.partition_point(|&(other, _)| other < key)
-        };
-        chunk.insert(index, (key, slot));
-        if chunk.len() == CHUNK_HOLDS {
-            // Split the full chunk in half. But if the new hold is the chunk's last, split just
-            // before it, so that holds which arrive in order leave their chunks almost full.
-            let upper = chunk.split_off(if is_append {
-                CHUNK_HOLDS - 1
-            } else {
-                CHUNK_HOLDS / 2
-            });
-            let lower = std::mem::replace(chunk, upper);
-            let (bound, _) = lower[lower.len() - 1];
-            if bound > self.boundary {
-                self.boundary = bound;
-                self.last.reserve_exact(CHUNK_HOLDS - self.last.len());
-            }
-            self.earlier.insert(bound, lower);
+    pub fn insert(&mut self, queue: usize, key: Key, slot: Slot) {
+        while self.places.len() <= slot {
+            self.places.push(0);
+        }
+        self.queues[queue].len += 1;
+        let mut chunk = self.queues[queue].last;
+        if key < self.headers[chunk].lowest {
+            chunk = self.earlier_chunk_for(queue, key);
+        }
+        if self.headers[chunk].used == u32::MAX {
+            chunk = self.split(chunk, key);
+        }
+        self.put(chunk, key, slot);
+    }
+
+    /// Removes the hold in `slot`, and returns the number of the queue that it was in.
+    #[inline]
+    pub fn remove(&mut self, slot: Slot) -> usize {
+        let chunk = self.take(slot);
+        let header = &self.headers[chunk];
+        let queue = header.queue as usize;
+        self.queues[queue].len -= 1;
+        if header.len() <= LANES / 2 && header.len().is_multiple_of(MERGE_CHECK_INTERVAL) {
+            self.merge_if_sparse(chunk);
+        }
+        queue
+    }
+
+    /// Prefetches the first thing that [`Self::remove`] reads.
+    #[inline]
+    pub fn prefetch_place(&self, slot: Slot, burst: &mut Burst) {
+        burst.add(&self.places[slot]);
+    }
+
+    /// Prefetches the second. Call [`Self::prefetch_place`] well before it.
+    #[inline]
+    pub fn prefetch_chunk(&self, slot: Slot, burst: &mut Burst) {
+        burst.add(&self.headers[self.places[slot] / LANES]);
+    }
+
+    fn holds_in(&self, chunk: ChunkId) -> impl ExactSizeIterator<Item = (Key, Slot)> {
+        let body = &self.bodies[chunk];
+        let mut left = self.headers[chunk].used;
+        (0..left.count_ones()).map(move |_| {
+            let lane = left.trailing_zeros() as usize;
+            left &= left - 1;
+            (body.keys[lane], body.slots[lane])
+        })
+    }
+
+    fn sorted_holds_in(&self, chunk: ChunkId) -> Vec<(Key, Slot)> {
+        let mut holds: Vec<_> = self.holds_in(chunk).collect();
+        holds.sort_unstable_by_key(|&(key, _)| key);
+        holds
+    }
+
+    #[inline]
+    fn put(&mut self, chunk: ChunkId, key: Key, slot: Slot) {
+        let used = &mut self.headers[chunk].used;
+        let lane = used.trailing_ones();
+        let body = &mut self.bodies[chunk];
+        body.keys[lane as usize] = key;
+        body.slots[lane as usize] = slot;
+        *used |= 1 << lane;
+        self.places[slot] = chunk * LANES + lane;
+    }
+
+    /// Takes a hold out of its chunk, and returns that chunk.
+    #[inline]
+    fn take(&mut self, slot: Slot) -> ChunkId {
+        let place = self.places[slot];
+        let used = &mut self.headers[place / LANES].used;
+        let bit = 1 << (place % LANES);
+        assert!(*used & bit != 0, "an open hold is in its queue");
+        *used ^= bit;
+        place / LANES
+    }
+
+    /// Finds the chunk for a key that is below those of the queue's last chunk.
+    fn earlier_chunk_for(&mut self, queue: usize, key: Key) -> ChunkId {
+        let queue = &mut self.queues[queue];
+        let recent = &self.headers[queue.recent];
+        if key < recent.lowest || key >= self.headers[recent.next].lowest {
+            queue.recent = queue.chunk_for(key);
+        }
+        queue.recent
+    }
+
+    /// Splits a full chunk, and returns the part that covers `key`.
+    #[inline(never)]
+    fn split(&mut self, chunk: ChunkId, key: Key) -> ChunkId {
+        let mut moving: Vec<_> = self.holds_in(chunk).filter(|it| it.0 > key).collect();
+        // Holds that arrive in order must leave their chunks almost full. So split at `key` if it
+        // is near the chunk's end, and otherwise in the middle.
+        if moving.len() > LANES as usize / 4 {
+            moving = self.sorted_holds_in(chunk).split_off(LANES as usize / 2);
+        }
+        let lowest = moving.iter().map(|&(key, _)| key).min().unwrap_or_else(|| {
+            let keys = self.bodies[chunk].keys.iter();
+            let &(deadline, position) = keys.max().expect("the chunk is full");
+            (deadline, position + 1)
+        });
+        let header = self.headers[chunk];
+        let upper = self.add_chunk(Header {
+            used: 0,
+            lowest,
+            ..header
+        });
+        self.link(header.queue, chunk, upper);
+        self.link(header.queue, upper, header.next);
+        self.queues[header.queue as usize]
+            .directory
+            .insert(lowest, upper);
+        self.move_holds(moving, upper);
+        if key < lowest { chunk } else { upper }
+    }
+
+    #[inline(never)]
+    fn merge_if_sparse(&mut self, chunk: ChunkId) {
+        let header = self.headers[chunk];
+        // An empty last chunk is worth keeping, since the next hold would need a new one.
+        let must_go = header.used == 0 && header.next != NO_CHUNK;
+        let fits =
+            |other| other != NO_CHUNK && self.headers[other].len() + header.len() <= MERGED_HOLDS;
+        if must_go || fits(header.next) {
+            self.merge(chunk, header.next);
+        } else if fits(header.previous) {
+            self.merge(header.previous, chunk);
         }
     }
 
-    /// Removes a hold. Its key must be in the queue.
-    #[inline]
-    pub fn remove(&mut self, key: Key) {
-        self.len -= 1;
-        if key > self.boundary {
-            return remove_from(&mut self.last, key, SPARE_HOLDS);
+    /// Merges two neighbouring chunks, by moving the holds of the emptier one.
+    fn merge(&mut self, lower: ChunkId, upper: ChunkId) {
+        let below = self.headers[lower];
+        let above = self.headers[upper];
+        let (kept, freed) = if below.len() >= above.len() {
+            (lower, upper)
+        } else {
+            (upper, lower)
+        };
+        self.move_holds(self.holds_in(freed).collect(), kept);
+        self.headers[kept].lowest = below.lowest;
+        self.link(below.queue, below.previous, kept);
+        self.link(below.queue, kept, above.next);
+        let queue = &mut self.queues[below.queue as usize];
+        queue.directory.remove(&above.lowest);
+        if kept == upper {
+            queue.directory.insert(below.lowest, kept);
         }
-        let (&bound, chunk) = self
-            .earlier
-            .range_mut(key..)
-            .next()
-            .expect("an open hold is in its queue");
-        remove_from(chunk, key, 1);
-        if chunk.is_empty() {
-            self.earlier.remove(&bound);
+        if queue.recent == freed {
+            queue.recent = kept;
         }
-        if self.earlier.is_empty() {
-            self.boundary = Key::default();
+        self.vacant.push(freed);
+    }
+
+    fn move_holds(&mut self, holds: Vec<(Key, Slot)>, to: ChunkId) {
+        for (key, slot) in holds {
+            self.take(slot);
+            self.put(to, key, slot);
         }
+    }
+
+    /// Makes `upper` follow `lower`. Either may be [`NO_CHUNK`].
+    fn link(&mut self, queue: u32, lower: ChunkId, upper: ChunkId) {
+        let queue = &mut self.queues[queue as usize];
+        match lower {
+            NO_CHUNK => queue.first = upper,
+            _ => self.headers[lower].next = upper,
+        }
+        match upper {
+            NO_CHUNK => queue.last = lower,
+            _ => self.headers[upper].previous = lower,
+        }
+    }
+
+    fn add_chunk(&mut self, header: Header) -> ChunkId {
+        if let Some(chunk) = self.vacant.pop() {
+            self.headers[chunk] = header;
+            return chunk;
+        }
+        assert!(
+            self.headers.len() < u32::MAX / LANES,
+            "a place fits in 32 bits"
+        );
+        self.bodies.push(Body::default());
+        self.headers.push(header)
     }
 }
 
-/// Removes `key` from a chunk, and shrinks the chunk if it is mostly empty, keeping room for
-/// `spare` holds. Without shrinking, a bank could leave one hold open in each chunk, and so use a
-/// full chunk's memory for each open hold.
-#[inline]
-fn remove_from(chunk: &mut Chunk, key: Key, spare: usize) {
-    if chunk.pop_front_if(|(first, _)| *first == key).is_none() {
-        // Search linearly. An old chunk is not in the processor's cache. A linear scan lets the
-        // processor prefetch the chunk, whereas a binary search would wait for each cache miss in
-        // turn.
-        let index = chunk
-            .iter()
-            .rposition(|&(other, _)| other == key)
-            .expect("an open hold is in its queue");
-        chunk.remove(index);
-    }
-    let wanted = chunk.len().max(spare);
-    if chunk.capacity() >= 4 * wanted {
-        chunk.shrink_to(wanted);
+impl Queue {
+    fn chunk_for(&self, key: Key) -> ChunkId {
+        let found = self.directory.range(..=key).next_back();
+        *found.expect("the first chunk covers the lowest key").1
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Bound::{Excluded, Unbounded};
+
     use fastrand::Rng;
 
     use super::*;
 
-    fn capacity(queue: &Queue) -> usize {
-        queue
-            .earlier
-            .values()
-            .chain([&queue.last])
-            .map(Chunk::capacity)
-            .sum()
+    fn capacity(queues: &Queues) -> usize {
+        (queues.headers.len() as usize - queues.vacant.len()) * LANES as usize
+    }
+
+    fn key(number: Slot) -> Key {
+        (Timestamp(number.into()), Position(number.into()))
     }
 
     #[test]
     fn agrees_with_an_ordered_map_whatever_the_order_of_deadlines() {
         for seed in 0..24 {
             let mut rng = Rng::with_seed(seed);
-            let mut queue = Queue::default();
-            let mut model = BTreeMap::new();
+            let mut queues = Queues::new();
+            let mut models = [(); 2].map(|()| (queues.add_queue(), BTreeMap::new()));
             for step in 1..6000 {
+                let (queue, ref mut model) = models[rng.usize(..2)];
                 let is_growing = step / 1500 % 2 == 0;
                 if model.is_empty() || rng.u8(..10) < if is_growing { 8 } else { 1 } {
                     let deadline = match seed % 4 {
@@ -171,17 +355,17 @@ mod tests {
                         _ => rng.u64(..500),
                     };
                     let key = (Timestamp(deadline), Position(step));
-                    queue.insert(key, step as Slot);
+                    queues.insert(queue, key, step as Slot);
                     model.insert(key, step as Slot);
                 } else {
                     let nth = [0, model.len() - 1, rng.usize(..model.len())][seed as usize % 3];
                     let key = *model.keys().nth(nth).unwrap();
-                    queue.remove(key);
-                    model.remove(&key);
+                    assert_eq!(queues.remove(model.remove(&key).unwrap()), queue);
                 }
+                assert_eq!(queues.len(queue), model.len());
                 assert_eq!(
-                    (queue.len(), queue.first()),
-                    (model.len(), model.keys().next().copied())
+                    queues.first_deadline(queue),
+                    model.keys().next().map(|key| key.0)
                 );
                 if step % 20 == 0 {
                     let from = model
@@ -193,7 +377,7 @@ mod tests {
                         .range((Excluded(from), Unbounded))
                         .map(|(&key, &slot)| (key, slot));
                     assert!(
-                        queue.after(from).copied().eq(expected),
+                        queues.after(queue, from).eq(expected),
                         "seed {seed}, step {step}"
                     );
                 }
@@ -203,14 +387,34 @@ mod tests {
 
     #[test]
     fn memory_follows_the_holds_that_are_open() {
-        let key = |number| (Timestamp(number), Position(number));
-        let mut queue = Queue::default();
-        (1..=10_000).for_each(|number| queue.insert(key(number), 0));
-        assert!(capacity(&queue) < 10_500, "{}", capacity(&queue));
+        for order in 0..3 {
+            let mut queues = Queues::new();
+            let queue = queues.add_queue();
+            (1..=10_000).for_each(|number| queues.insert(queue, key(number), number));
+            assert!(capacity(&queues) < 10_500, "{}", capacity(&queues));
 
-        (1..=10_000)
-            .filter(|number| number % 50 != 0)
-            .for_each(|number| queue.remove(key(number)));
-        assert!(capacity(&queue) < 4 * queue.len(), "{}", capacity(&queue));
+            let mut closing: Vec<_> = (1..=10_000).filter(|number| number % 50 != 0).collect();
+            match order {
+                0 => closing.reverse(),
+                1 => Rng::with_seed(1).shuffle(&mut closing),
+                _ => {}
+            }
+            closing.into_iter().for_each(|slot| _ = queues.remove(slot));
+            assert!(
+                capacity(&queues) < 4 * queues.len(queue),
+                "{}",
+                capacity(&queues)
+            );
+        }
+    }
+
+    #[test]
+    fn falling_deadlines_above_a_full_chunk_do_not_get_a_chunk_each() {
+        let mut queues = Queues::new();
+        let queue = queues.add_queue();
+        for number in (1..=LANES).chain((100..10_000).rev()) {
+            queues.insert(queue, key(number), number);
+        }
+        assert!(capacity(&queues) < 3 * queues.len(queue));
     }
 }

@@ -1,6 +1,7 @@
 //! The [`Ledger`]: applies committed operations in log order, and returns a [`Posting`] for each.
 
 mod lists;
+mod lookahead;
 mod rules;
 mod scheme;
 mod snapshot;
@@ -13,25 +14,39 @@ use mendlog_base::memory::Burst;
 use mendlog_base::{Level, Position, Timestamp};
 
 pub use self::lists::PlacedHold;
-use self::rules::EntryContext;
+pub use self::lookahead::Lookahead;
+pub use self::rules::EntryContext;
 use self::snapshot::Scans;
 pub use self::snapshot::{ScanId, SnapshotLoader};
+use self::transfer_ids::NewIds;
 pub use self::transfer_ids::UndatedIds;
 use crate::accounts::Accounts;
 use crate::banks::Banks;
-use crate::expiry::QueueId;
+use crate::expiry::{ExpiryCursor, QueueId};
 use crate::holds::{Hold, Holds};
 use crate::id_use::IdUse;
 use crate::returns::Returns;
 use crate::window_shares::WindowShares;
 use crate::{
-    AccountHead, AccountId, BankId, Caller, Control, Denials, Limits, Operation, Outcome, Posting,
-    Reference, Restores, Transfer, TransferId, TransferKind, WindowState,
+    AccountHead, AccountId, AccountIndex, BankId, Caller, Control, Denials, Limits, Operation,
+    Outcome, Posting, Reference, Restores, SlotHints, Transfer, TransferId, TransferKind,
+    WindowState,
 };
 
-/// How many operations are prefetched at a time: enough to overlap their cache misses, and few
-/// enough to stay in cache.
-const PREFETCH_COUNT: usize = 32;
+/// How many overdue holds are read together, so that their cache misses overlap.
+const PREFETCH_HOLDS: usize = 64;
+
+/// An operation that has just been applied.
+pub struct Applied<'a> {
+    /// The position of its entry.
+    pub position: Position,
+    /// The operation.
+    pub operation: &'a Operation,
+    /// What it did.
+    pub posting: Posting,
+    /// The banks that now own the accounts which a transfer or an opening names, if those exist.
+    pub owners: [Option<BankId>; 2],
+}
 
 /// The in-memory state that transfers act on: the accounts, the open holds, the amount returned of
 /// each payment, and the banks' settlement positions and limits.
@@ -111,132 +126,112 @@ impl Ledger {
         taken: &[bool],
         out: &mut Vec<Posting>,
     ) {
+        let hints = self.accounts.index.hints(operations);
+        let batch = &mut Lookahead::new(operations, &hints);
+        let first = EntryContext {
+            caller,
+            time,
+            position: first,
+        };
+        self.apply_from(batch, 0, first, taken, |it| out.push(it.posting));
+    }
+
+    /// Like [`Self::apply`], for a request whose operations begin at index `start` of a larger
+    /// batch. Each operation's result is passed to `emit`, in order.
+    #[inline]
+    pub fn apply_from(
+        &mut self,
+        batch: &mut Lookahead,
+        start: usize,
+        first: EntryContext,
+        taken: &[bool],
+        mut emit: impl FnMut(Applied),
+    ) {
         assert!(
-            first > self.applied,
-            "position {first} was applied after position {}",
+            first.position > self.applied,
+            "position {} was applied after position {}",
+            first.position,
             self.applied
         );
-        assert_eq!(operations.len(), taken.len());
-        let start = out.len();
-        self.returns.forget_old(time);
-        // Skip prefetching for a single operation: there is nothing to overlap it with, and the
-        // caller may already have prefetched it along with other requests.
-        let mut prefetched = usize::from(operations.len() == 1);
-        let mut done = 0;
-        for chain in operations.chunk_by(are_linked) {
-            let context = EntryContext {
-                caller,
-                time,
-                position: first + done as u64,
+        let operations = &batch.operations[start..][..taken.len()];
+        let hints = &batch.hints[start..][..taken.len()];
+        self.returns.forget_old(first.time);
+        let mut ids = NewIds::default();
+        // The postings of a chain that has run, and whose results have yet to be emitted.
+        let mut chain = Vec::new().into_iter();
+        for (nth, operation) in operations.iter().enumerate() {
+            let position = first.position + nth as u64;
+            let context = EntryContext { position, ..first };
+            batch.reach(self, start + nth + 1);
+            let mut posting = match operation {
+                Operation::Transfer(transfer) if !transfer.linked && chain.len() == 0 => {
+                    self.run_unlinked(context, transfer, hints[nth], taken[nth])
+                }
+                Operation::Transfer(_) => {
+                    if chain.len() == 0 {
+                        let links = operations[nth..]
+                            .chunk_by(are_linked)
+                            .next()
+                            .unwrap_or_default();
+                        batch.reach(self, start + nth + links.len());
+                        chain = self
+                            .run_chain(context, links, &hints[nth..], &taken[nth..])
+                            .into_iter();
+                    }
+                    chain.next().expect("each link has a posting")
+                }
+                Operation::Account(account) => {
+                    outcome_of(self.open_account(first.caller, *account)).into()
+                }
+                Operation::Control(
+                    Control::MoveHorizon(_) | Control::RecordStore(_) | Control::DropStore { .. },
+                ) if taken[nth] => Outcome::NotPermitted.into(),
+                Operation::Control(control) => self.run_control(context, *control).into(),
             };
-            let end = done + chain.len();
-            while prefetched < end {
-                self.prefetch(operations[prefetched..].iter().take(PREFETCH_COUNT));
-                prefetched += PREFETCH_COUNT;
+            if let Operation::Transfer(transfer) = operation {
+                posting.keeps_id = self.note_id(transfer, first.time, posting.outcome, &mut ids);
             }
-            match chain {
-                [Operation::Account(account)] => {
-                    out.push(outcome_of(self.open_account(caller, *account)).into())
-                }
-                [Operation::Transfer(transfer)] => {
-                    out.push(self.run_unlinked(context, transfer, taken[done]))
-                }
-                [
-                    Operation::Control(
-                        Control::MoveHorizon(_)
-                        | Control::RecordStore(_)
-                        | Control::DropStore { .. },
-                    ),
-                ] if taken[done] => out.push(Outcome::NotPermitted.into()),
-                [Operation::Control(control)] => {
-                    out.push(self.run_control(context, *control).into())
-                }
-                _ => self.run_chain(context, chain, &taken[done..end], out),
-            }
-            done = end;
+            let owners = self.owners(operation, hints[nth], &posting);
+            emit(Applied {
+                position,
+                operation,
+                posting,
+                owners,
+            });
         }
-        self.note_ids(caller, time, operations, &mut out[start..]);
-        self.applied = Position(first.0 - 1) + done as u64;
+        self.id_use
+            .add(first.caller, first.time, ids.undated, ids.has_dated_random);
+        self.applied = Position(first.position.0 - 1) + operations.len() as u64;
     }
 
-    /// Prefetches the records that these operations will need. `apply` prefetches only within one
-    /// request. So when requests are small, call this on the operations of a few dozen requests
-    /// before applying them.
-    pub fn prefetch<'a>(&self, operations: impl IntoIterator<Item = &'a Operation>) {
-        let mut operations = operations.into_iter().peekable();
-        while let Some(&filler) = operations.peek() {
-            let mut window = [filler; PREFETCH_COUNT];
-            let mut count = 0;
-            Burst::of(|burst| {
-                for operation in operations.by_ref().take(PREFETCH_COUNT) {
-                    self.prefetch_indexes(operation, burst);
-                    window[count] = operation;
-                    count += 1;
-                }
-            });
-            let transfers = window[..count]
-                .iter()
-                .filter_map(|operation| operation.as_transfer());
-            Burst::of(|burst| {
-                transfers
-                    .clone()
-                    .for_each(|transfer| self.prefetch_records(transfer, burst))
-            });
-            self.prefetch_holds(
-                transfers.filter(|transfer| transfer.kind != TransferKind::Immediate),
-            );
+    /// See [`Applied::owners`].
+    #[inline(always)]
+    fn owners(
+        &self,
+        operation: &Operation,
+        hints: SlotHints,
+        posting: &Posting,
+    ) -> [Option<BankId>; 2] {
+        if let Some((debit, credit)) = posting.debit.zip(posting.credit) {
+            return [Some(debit.bank), Some(credit.bank)];
         }
-    }
-
-    #[inline]
-    fn prefetch_indexes(&self, operation: &Operation, burst: &mut Burst) {
+        let owner = |id, hint| {
+            let slot = self.accounts.find_at(id, hint)?;
+            Some(self.accounts.records[slot].account.bank)
+        };
         match operation {
-            Operation::Account(account) => self.accounts.prefetch_index(account.id, burst),
-            Operation::Transfer(transfer) => {
-                self.accounts.prefetch_index(transfer.debit, burst);
-                self.accounts.prefetch_index(transfer.credit, burst);
-            }
-            Operation::Control(_) => {}
+            Operation::Transfer(it) => [owner(it.debit, hints.0[0]), owner(it.credit, hints.0[1])],
+            Operation::Account(it) => [
+                owner(it.id, self.accounts.records.len().wrapping_sub(1)),
+                None,
+            ],
+            Operation::Control(_) => [None; 2],
         }
     }
 
-    #[inline]
-    fn prefetch_records(&self, transfer: &Transfer, burst: &mut Burst) {
-        self.accounts.prefetch_record(transfer.debit, burst);
-        self.accounts.prefetch_record(transfer.credit, burst);
-    }
-
-    /// Prefetches the holds that these transfers name. Finding a hold requires the debit account's
-    /// bank, so prefetch the accounts first.
-    #[inline]
-    fn prefetch_holds<'a>(&self, transfers: impl Iterator<Item = &'a Transfer>) {
-        let mut transfers = transfers.peekable();
-        if transfers.peek().is_none() {
-            return;
-        }
-        let mut names = [(Caller::Operator, TransferId::NIL); 2 * PREFETCH_COUNT];
-        let mut count = 0;
-        for transfer in transfers {
-            let Some(bank) = self.bank_of(transfer.debit) else {
-                continue;
-            };
-            let id = transfer.kind.closes().unwrap_or(transfer.id);
-            for sender in [Caller::Bank(bank), Caller::Operator] {
-                names[count] = (sender, id);
-                count += usize::from(self.holds.may_have_any_from(sender));
-            }
-        }
-        let names = &names[..count];
-        Burst::of(|burst| {
-            names
-                .iter()
-                .for_each(|&(sender, id)| self.holds.prefetch_index(sender, id, burst))
-        });
-        Burst::of(|burst| {
-            names
-                .iter()
-                .for_each(|&(sender, id)| self.holds.prefetch_record(sender, id, burst))
-        });
+    /// Returns a handle with which other threads can find accounts' slots.
+    pub fn account_index(&self) -> AccountIndex {
+        self.accounts.index.clone()
     }
 
     /// Returns an account's current state, if it exists.
@@ -320,7 +315,7 @@ impl Ledger {
     pub fn prefetch_open_holds(&self, ids: impl Iterator<Item = (Caller, TransferId)>) {
         let ids = ids.filter(|&(sender, _)| self.holds.may_have_any_from(sender));
         Burst::of(|burst| {
-            ids.for_each(|(sender, id)| self.holds.prefetch_index(sender, id, burst))
+            ids.for_each(|(sender, id)| _ = self.holds.prefetch_index(sender, id, burst))
         });
     }
 
@@ -345,21 +340,34 @@ impl Ledger {
     /// If more than `limit` holds are due, each bank gets an equal share of `limit`, so that one
     /// bank's backlog does not delay other banks' expiries.
     pub fn due(&self, now: Timestamp, limit: usize) -> Vec<Transfer> {
-        let holds = self.holds.due(now, limit, |_| true);
-        holds.map(|hold| self.expiry_of(hold)).collect()
+        let due = self.due_in(now, limit, |_| true, &mut ExpiryCursor::default());
+        due.into_iter().map(|(_, expiry)| expiry).collect()
     }
 
-    /// Like [`Self::due`], for the `wanted` queues only. Each expiry comes with its queue.
+    /// Like [`Self::due`], for the `wanted` queues only, and for the holds that `cursor` has not
+    /// passed. Each expiry comes with its queue.
     pub fn due_in(
         &self,
         now: Timestamp,
         limit: usize,
         wanted: impl Fn(QueueId) -> bool,
+        cursor: &mut ExpiryCursor,
     ) -> Vec<(QueueId, Transfer)> {
-        let holds = self.holds.due(now, limit, wanted);
-        holds
-            .map(|hold| (hold.expiry_key.queue, self.expiry_of(hold)))
-            .collect()
+        let holds: Vec<&Hold> = self.holds.due(now, limit, wanted, cursor).collect();
+        let mut expiries = Vec::with_capacity(holds.len());
+        for holds in holds.chunks(PREFETCH_HOLDS) {
+            Burst::of(|burst| holds.iter().for_each(|&hold| burst.add(hold)));
+            Burst::of(|burst| {
+                let slots = holds.iter().flat_map(|hold| [hold.debit, hold.credit]);
+                slots.for_each(|slot| burst.add(&self.accounts.records[slot]));
+            });
+            expiries.extend(
+                holds
+                    .iter()
+                    .map(|it| (it.expiry_key.queue, self.expiry_of(it))),
+            );
+        }
+        expiries
     }
 
     fn expiry_of(&self, hold: &Hold) -> Transfer {

@@ -18,14 +18,17 @@ use crate::holds::Hold;
 use crate::returns::Refund;
 use crate::{
     BankId, Caller, Control, Ledger, Limit, MAX_BANK_AMOUNT, Operation, Outcome, Posting, Side,
-    Transfer, TransferId, TransferKind,
+    SlotHints, Transfer, TransferId, TransferKind,
 };
 
 /// Who sent an entry, and the time and position at which it was logged.
 #[derive(Clone, Copy)]
-pub(crate) struct EntryContext {
+pub struct EntryContext {
+    /// The entry's sender. The cluster's own entries count as the operator's.
     pub caller: Caller,
+    /// The time of the entry's batch.
     pub time: Timestamp,
+    /// The entry's position in the log.
     pub position: Position,
 }
 
@@ -135,14 +138,15 @@ impl Ledger {
     }
 
     /// Runs a transfer that is not part of a chain.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn run_unlinked(
         &mut self,
         context: EntryContext,
         transfer: &Transfer,
+        hints: SlotHints,
         taken: bool,
     ) -> Posting {
-        match self.check_transfer(context, transfer, taken, 0) {
+        match self.check_transfer(context, transfer, hints, taken, 0) {
             Ok(change) => {
                 self.scans.preserve(&change);
                 self.apply_change(&change, context.position)
@@ -158,10 +162,10 @@ impl Ledger {
         &mut self,
         first: EntryContext,
         chain: &[Operation],
+        hints: &[SlotHints],
         taken: &[bool],
-        out: &mut Vec<Posting>,
-    ) {
-        let start = out.len();
+    ) -> Vec<Posting> {
+        let mut out = Vec::with_capacity(chain.len());
         let transfers = chain
             .iter()
             .filter_map(Operation::as_transfer)
@@ -173,6 +177,7 @@ impl Ledger {
             match self.check_transfer(
                 EntryContext { position, ..first },
                 transfer,
+                hints[index],
                 taken,
                 chain_total,
             ) {
@@ -183,17 +188,18 @@ impl Ledger {
                 }
                 Err(refusal) => {
                     made.iter().rev().for_each(|change| self.undo(change));
-                    out.truncate(start);
+                    out.clear();
                     out.extend(transfers.map(|(transfer, taken)| {
                         let doubt = self.check_is_new(first, transfer, taken).err();
                         Posting::from(doubt.unwrap_or(Outcome::ChainFailed))
                     }));
-                    out[start + index] = refusal.into();
-                    return;
+                    out[index] = refusal.into();
+                    return out;
                 }
             }
         }
         made.iter().for_each(|change| self.scans.preserve(change));
+        out
     }
 
     /// Decides whether a transfer is accepted, without changing anything. `chain_total` is the
@@ -203,6 +209,7 @@ impl Ledger {
         &self,
         context: EntryContext,
         transfer: &Transfer,
+        hints: SlotHints,
         taken: bool,
         chain_total: u64,
     ) -> Result<Change, Outcome> {
@@ -213,11 +220,11 @@ impl Ledger {
 
         let debit = self
             .accounts
-            .find(transfer.debit)
+            .find_at(transfer.debit, hints.0[0])
             .ok_or(Outcome::AccountNotFound)?;
         let credit = self
             .accounts
-            .find(transfer.credit)
+            .find_at(transfer.credit, hints.0[1])
             .ok_or(Outcome::AccountNotFound)?;
         let payer = &self.accounts.records[debit];
         let payee = &self.accounts.records[credit];
@@ -353,6 +360,7 @@ impl Ledger {
     }
 
     /// Finds the hold that a post, void or expiry names, or the outcome to refuse it with.
+    #[inline(always)]
     fn hold_to_close(
         &self,
         context: EntryContext,
@@ -397,6 +405,7 @@ impl Ledger {
     /// Returns whether a bank may open another hold. The limit on all banks' holds bounds their
     /// total memory. Each bank may also open a reserved number of holds even when the total limit
     /// is reached, so that other banks cannot use up all the room.
+    #[inline]
     fn has_room_for_hold(&self, bank: BankId) -> bool {
         let limit = |limit| self.limits.get(Some(bank), limit);
         let open = self.holds_opened_by(bank) as u64;

@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use mendlog_base::{Level, Timestamp};
 
 use super::rules::{EntryContext, refuse_if};
-use crate::{Caller, Ledger, Limit, Operation, Outcome, Posting, Transfer, TransferId};
+use crate::{Caller, Ledger, Limit, Outcome, Transfer, TransferId};
 
 /// What a transfer's dates mean for its ID.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,6 +23,14 @@ enum Dating {
     Undated,
     /// The entry is an expiry, which has no ID, or the ledger is below level 4.
     Untracked,
+}
+
+/// The IDs that a request has used so far. Its sender's count changes only after the request, so
+/// all of a request's undated transfers fit under the limit, or none does.
+#[derive(Default)]
+pub(super) struct NewIds {
+    pub undated: u64,
+    pub has_dated_random: bool,
 }
 
 /// How many undated IDs one sender owns, and how many it may.
@@ -81,43 +89,30 @@ impl Ledger {
         }
     }
 
-    /// Records the dates and IDs of a request that has just run, and marks the postings whose IDs
-    /// must be kept for good. Until now the sender's count has not changed, so all of a request's
-    /// undated transfers fit under the limit, or none does.
-    #[inline]
-    pub(super) fn note_ids(
+    /// Records the dates of a transfer that has just run, and counts its ID in `ids`. Returns
+    /// whether the ID must be kept for good.
+    #[inline(always)]
+    pub(super) fn note_id(
         &mut self,
-        caller: Caller,
+        transfer: &Transfer,
         time: Timestamp,
-        operations: &[Operation],
-        postings: &mut [Posting],
-    ) {
-        let mut undated = 0;
-        let mut has_dated_random = false;
-        for (operation, posting) in operations.iter().zip(postings) {
-            let Some(transfer) = operation.as_transfer() else {
-                continue;
-            };
-            if let Some(date) = transfer.created_at {
-                self.window.note_date(date, time);
-            }
-            if matches!(
-                posting.outcome,
-                Outcome::DuplicateId | Outcome::TooManyUndatedIds
-            ) {
-                continue;
-            }
-            match self.dating(transfer, time) {
-                Dating::InId(date) => self.window.note_date(date, time),
-                Dating::CreatedAt => has_dated_random = true,
-                Dating::Undated => {
-                    posting.keeps_id = true;
-                    undated += 1;
-                }
-                Dating::TooOld | Dating::Untracked => {}
-            }
+        outcome: Outcome,
+        ids: &mut NewIds,
+    ) -> bool {
+        if let Some(date) = transfer.created_at {
+            self.window.note_date(date, time);
         }
-        self.id_use.add(caller, time, undated, has_dated_random);
+        if matches!(outcome, Outcome::DuplicateId | Outcome::TooManyUndatedIds) {
+            return false;
+        }
+        let dating = self.dating(transfer, time);
+        match dating {
+            Dating::InId(date) => self.window.note_date(date, time),
+            Dating::CreatedAt => ids.has_dated_random = true,
+            Dating::Undated => ids.undated += 1,
+            Dating::TooOld | Dating::Untracked => {}
+        }
+        dating == Dating::Undated
     }
 
     /// Whether the ID of a transfer that is logged at `time` would have to be kept for good.

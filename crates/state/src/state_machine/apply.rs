@@ -8,7 +8,9 @@
 use std::sync::Arc;
 
 use mendlog_base::{Head, Level};
-use mendlog_ledger::{Caller, Clients, Control, Operation, Outcome, TrackedBy};
+use mendlog_ledger::{
+    Caller, Clients, Control, EntryContext, Lookahead, Operation, Outcome, TrackedBy,
+};
 use mendlog_store::Damage;
 use parking_lot::{Mutex, RwLockWriteGuard};
 
@@ -19,17 +21,10 @@ use super::resolve::IdSearchResult;
 use super::results::{RequestResult, Results};
 use super::{Shared, State};
 use super::{account_table, id_window};
-use crate::annotations::Annotations;
-use crate::bank_index::Recipients;
 use crate::catalog::Catalog;
 use crate::index::Key;
 use crate::open_segment::OpenSegment;
-use crate::outcome::OutcomeRecord;
 use crate::{Published, Resolved, StateMachine};
-
-/// The memory for a batch's operations is prefetched this many operations at a time, across small
-/// requests. For a request with at least this many operations, the ledger does its own prefetching.
-const PREFETCH_WINDOW: usize = 32;
 
 /// The handle that applies the log to a state machine.
 pub struct Writer {
@@ -239,7 +234,7 @@ impl Writer {
             look_up(unsearched, keys)
         })?;
         if search_result.repeated != known {
-            search_result.claims.retain(|&(_, position)| {
+            Arc::make_mut(&mut search_result.claims).retain(|&(_, position)| {
                 !search_result.repeated[decoded
                     .groups
                     .partition_point(|group| group.first <= position)
@@ -270,19 +265,9 @@ impl Writer {
             level,
             ..
         } = state;
-        let gap = u64::from(self.shared.store.geometry().skip_key_gap);
-        let mut results = Results {
-            request_results: Vec::with_capacity(decoded.groups.len()),
-            records: vec![OutcomeRecord::PLACEHOLDER; decoded.entries()],
-            recipients: vec![Recipients::NONE; decoded.entries()],
-            keys: Vec::new(),
-            kept: Vec::new(),
-            annotations: Annotations::default(),
-            segment_start: catalog.open().start.position,
-        };
+        let mut results = Results::new(decoded, catalog);
         let time = decoded.batch.stamp().time;
-        let mut postings = Vec::new();
-        let mut prefetched = 0;
+        let batch = &mut Lookahead::new(&decoded.operations, &decoded.hints);
         let epoch = catalog.open().number / catalog.geometry.epoch_segments();
         for (group, &repeated) in decoded.groups.iter().zip(&search_result.repeated) {
             if let Some(id) = group.request {
@@ -294,14 +279,6 @@ impl Writer {
             }
             let operations = &decoded.operations[group.operations.clone()];
             let offset = decoded.offset(group.first);
-            if operations.len() < PREFETCH_WINDOW && group.operations.end > prefetched {
-                ledger.prefetch(
-                    decoded.operations[group.operations.start..]
-                        .iter()
-                        .take(PREFETCH_WINDOW),
-                );
-                prefetched = group.operations.start + PREFETCH_WINDOW;
-            }
             let caller = group.request.map_or(Caller::Operator, |id| id.caller);
             let taken = &mut search_result.taken[offset..][..operations.len()];
             late.claim(ledger, catalog.open(), decoded, group, taken);
@@ -327,8 +304,14 @@ impl Writer {
             if let Some(id) = group.request.filter(|_| !is_restore) {
                 ledger.note_request(id, time, decoded.key_seed.as_ref());
             }
-            postings.clear();
-            ledger.apply(caller, time, group.first, operations, taken, &mut postings);
+            let first = EntryContext {
+                caller,
+                time,
+                position: group.first,
+            };
+            ledger.apply_from(batch, group.operations.start, first, taken, |applied| {
+                results.add(applied)
+            });
             if is_controls {
                 operations
                     .iter()
@@ -338,9 +321,8 @@ impl Writer {
                     ledger.set_level(*level);
                 }
             }
-            results.add(group, offset, operations, &postings, gap);
-            for (nth, (operation, posting)) in operations.iter().zip(&postings).enumerate() {
-                results.recipients[offset + nth] = Recipients::of(ledger, operation, posting);
+            if group.request.is_some() {
+                results.answer(group);
             }
         }
         results

@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use mendlog_base::{Level, Position};
-use mendlog_ledger::{Caller, KeySeed, Operation, RequestId, Transfer, TransferId};
+use mendlog_ledger::{
+    AccountIndex, Caller, KeySeed, Operation, RequestId, SlotHints, Transfer, TransferId,
+};
 use mendlog_store::Batch;
 
 use crate::payload::{Label, payloads};
@@ -15,6 +17,8 @@ pub(crate) struct Decoded {
     /// placeholder.
     pub groups: Vec<Group>,
     pub operations: Vec<Operation>,
+    /// Where each operation's accounts were when the batch was decoded.
+    pub hints: Vec<SlotHints>,
     pub unknown_entry: Option<Position>,
     /// The first seed for the ledger's secret key that is logged in the batch, if any.
     pub key_seed: Option<KeySeed>,
@@ -30,7 +34,7 @@ pub(crate) struct Group {
 }
 
 impl Decoded {
-    pub fn new(batch: Batch) -> Self {
+    pub fn new(batch: Batch, accounts: &AccountIndex) -> Self {
         let entries = (batch.head().position - batch.stamp().first + 1) as usize;
         let mut groups = Vec::<Group>::new();
         let mut operations = Vec::with_capacity(entries);
@@ -81,6 +85,7 @@ impl Decoded {
         Self {
             batch,
             groups,
+            hints: accounts.hints(&operations),
             operations,
             unknown_entry,
             key_seed,

@@ -7,6 +7,7 @@
 //! - A transfer that gets [`TooManyUndatedIds`](mendlog_ledger::Outcome) leaves its ID unused.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use mendlog_base::Position;
 use mendlog_ledger::{Caller, Ledger, Operation};
@@ -40,7 +41,8 @@ impl LateClaims {
             return Self::default();
         }
         let is_late = |(_, position): &mut (Key, Position)| late.binary_search(position).is_ok();
-        Self(search_result.claims.extract_if(.., is_late).collect())
+        let claims = Arc::make_mut(&mut search_result.claims);
+        Self(claims.extract_if(.., is_late).collect())
     }
 
     /// Makes the claims of the request that is about to run, and sets its `taken` flags.

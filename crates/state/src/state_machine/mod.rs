@@ -42,7 +42,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use mendlog_base::{Hash, Level, Position, Timestamp};
-use mendlog_ledger::{Clients, Ledger, QueueId, RequestId, Seen, StoreSet, Transfer};
+use mendlog_ledger::{
+    AccountIndex, Clients, ExpiryCursor, Ledger, QueueId, RequestId, Seen, StoreSet, Transfer,
+};
 use mendlog_store::{Damage, Flaw, Store};
 use parking_lot::{Mutex, RwLock};
 
@@ -93,6 +95,8 @@ pub(crate) struct Shared {
     /// The ledger and its applied position. Snapshot scans that are in progress hold clones of this
     /// `Arc`.
     pub state: Arc<RwLock<State>>,
+    /// The ledger's index of accounts, which needs no lock on `state`.
+    pub accounts: AccountIndex,
     pub clients: RwLock<Clients>,
     pub change_trackers: ChangeTrackers,
     pub known_duplicates: Mutex<Vec<Weak<KnownDuplicates>>>,
@@ -170,9 +174,15 @@ impl StateMachine {
         ration: usize,
     ) -> Vec<(QueueId, Transfer)> {
         let due = |ledger: &Ledger| {
-            let mut due = ledger.due_in(now, ration.min(MAX_EXPIRIES), |it| rationed.contains(&it));
+            let cursor = &mut ExpiryCursor::default();
+            let mut due = ledger.due_in(
+                now,
+                ration.min(MAX_EXPIRIES),
+                |it| rationed.contains(&it),
+                cursor,
+            );
             let left = MAX_EXPIRIES - due.len();
-            due.extend(ledger.due_in(now, left, |it| !rationed.contains(&it)));
+            due.extend(ledger.due_in(now, left, |it| !rationed.contains(&it), cursor));
             due
         };
         self.with_ledger(due).1

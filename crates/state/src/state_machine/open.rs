@@ -208,6 +208,7 @@ impl Handles {
                 tree,
             )),
             counts: Mutex::default(),
+            accounts: state.ledger.account_index(),
             state: Arc::new(RwLock::new(state)),
             clients: RwLock::new(clients),
             change_trackers: ChangeTrackers::default(),

@@ -72,7 +72,7 @@ pub(crate) struct IdSearchResult {
     pub repeated: Vec<bool>,
     /// The transfer IDs that have not been found in history, as index keys, each with the position
     /// of its entry in this batch. `apply` inserts these keys into the index.
-    pub claims: Vec<(Key, Position)>,
+    pub claims: Arc<Vec<(Key, Position)>>,
     /// For each entry of the batch, whether an earlier entry has already used its transfer ID.
     pub taken: Vec<bool>,
 }
@@ -81,7 +81,7 @@ impl StateMachine {
     /// Decodes a batch and looks its IDs up on disk. Resolving changes nothing, so it can run for
     /// many batches at once, well ahead of `apply`, and even for a batch that is never committed.
     pub fn resolve(&self, batch: Batch) -> Result<Resolved, Damage> {
-        let decoded = Decoded::new(batch);
+        let decoded = Decoded::new(batch, &self.shared.accounts);
         let search_result = self.with_catalog(|catalog| self.search(catalog, &decoded))?;
         Ok(Resolved {
             decoded,
@@ -92,7 +92,7 @@ impl StateMachine {
     /// Like [`resolve`](Self::resolve), but returns `None` instead of reading the disk or waiting
     /// for `apply`.
     pub fn try_resolve(&self, batch: Batch) -> Option<Resolved> {
-        let decoded = Decoded::new(batch);
+        let decoded = Decoded::new(batch, &self.shared.accounts);
         let catalog = self.catalog();
         let look_up = |keys: &[Key]| {
             catalog
@@ -186,7 +186,7 @@ impl StateMachine {
             clients_flushed_through: catalog.clients.flushed_through(),
             highest_flushed,
             repeated,
-            claims,
+            claims: Arc::new(claims),
             taken,
         };
         search_result.drop_owned_claims(decoded, look_up)?;
@@ -249,7 +249,7 @@ impl IdSearchResult {
     ) -> Result<(), E> {
         let mut owners =
             look_up(&self.claims.iter().map(|&(key, _)| key).collect::<Vec<_>>())?.into_iter();
-        self.claims.retain(|&(_, position)| {
+        Arc::make_mut(&mut self.claims).retain(|&(_, position)| {
             let owned = owners.next().flatten().is_some();
             self.taken[decoded.offset(position)] = owned;
             !owned

@@ -2,11 +2,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Few, Position};
-use mendlog_ledger::{Link, Operation, Outcome, Posting, Side};
+use mendlog_ledger::{AccountId, Applied, Link, Operation, Outcome, Side, StatementLink};
 
-use super::decode::Group;
+use super::decode::{Decoded, Group};
 use crate::annotations::{AnnotationKey, Annotations, Closing};
 use crate::bank_index::Recipients;
+use crate::catalog::Catalog;
 use crate::index::Key;
 use crate::outcome::OutcomeRecord;
 
@@ -44,55 +45,86 @@ pub(super) struct Results {
     pub kept: Vec<Position>,
     pub annotations: Annotations,
     /// The last position before the open segment.
-    pub segment_start: Position,
+    segment_start: Position,
+    /// The position of the batch's first entry.
+    first: Position,
+    skip_key_gap: u64,
 }
 
 impl Results {
-    /// Records the results (postings) of one request or expiry: the outcome records, the index
-    /// keys, the annotations, and the request's receipt.
-    pub fn add(
+    /// Starts with a placeholder for each entry of a batch that goes into the open segment.
+    pub fn new(decoded: &Decoded, catalog: &Catalog) -> Self {
+        Self {
+            request_results: Vec::with_capacity(decoded.groups.len()),
+            records: vec![OutcomeRecord::PLACEHOLDER; decoded.entries()],
+            recipients: vec![Recipients::NONE; decoded.entries()],
+            keys: Vec::new(),
+            kept: Vec::with_capacity(decoded.entries()),
+            annotations: Annotations {
+                balances: Vec::new(),
+                closings: Vec::with_capacity(decoded.entries()),
+            },
+            first: decoded.batch.stamp().first,
+            segment_start: catalog.open().start.position,
+            skip_key_gap: catalog.geometry.skip_key_gap.into(),
+        }
+    }
+
+    /// Records one entry's outcome, recipients, index keys and annotations.
+    #[inline(always)]
+    pub fn add(&mut self, applied: Applied) {
+        let position = applied.position;
+        let posting = applied.posting;
+        let offset = (position - self.first) as usize;
+        self.records[offset] = OutcomeRecord::of(&posting);
+        self.recipients[offset] = Recipients::of(&applied);
+        let Operation::Transfer(transfer) = applied.operation else {
+            return;
+        };
+        if posting.keeps_id {
+            self.kept.push(position);
+        }
+        if let Some((debit, credit)) = posting.debit.zip(posting.credit) {
+            self.add_link(transfer.debit, position, Side::Debit, debit);
+            self.add_link(transfer.credit, position, Side::Credit, credit);
+        }
+        match posting.closed_hold {
+            Some(hold) if hold > self.segment_start => self.annotations.closings.push(Closing {
+                hold,
+                closed_by: position,
+            }),
+            Some(hold) => self.keys.push((Key::closing(hold), position)),
+            None => {}
+        }
+    }
+
+    /// Adds a skip key and a balance, if a page of the account's statement can start at this link.
+    #[inline(always)]
+    fn add_link(
         &mut self,
-        group: &Group,
-        offset: usize,
-        operations: &[Operation],
-        postings: &[Posting],
-        skip_key_gap: u64,
+        account: AccountId,
+        position: Position,
+        side: Side,
+        link: StatementLink,
     ) {
-        for (nth, (operation, posting)) in operations.iter().zip(postings).enumerate() {
-            self.records[offset + nth] = OutcomeRecord::of(posting);
-            let Operation::Transfer(transfer) = operation else {
-                continue;
-            };
-            let position = group.first + nth as u64;
-            self.kept.extend(posting.keeps_id.then_some(position));
-            for (account, side, link) in [
-                (transfer.debit, Side::Debit, posting.debit),
-                (transfer.credit, Side::Credit, posting.credit),
-            ] {
-                if let Some(link) = link.filter(|link| link.ordinal.is_multiple_of(skip_key_gap)) {
-                    self.keys
-                        .push((Key::skip_key(account, link.ordinal), position));
-                    let key = AnnotationKey::balance(Link { position, side });
-                    self.annotations.balances.push((key, link.balance));
-                }
-            }
-            match posting.closed_hold {
-                Some(hold) if hold > self.segment_start => {
-                    self.annotations.closings.push(Closing {
-                        hold,
-                        closed_by: position,
-                    })
-                }
-                Some(hold) => self.keys.push((Key::closing(hold), position)),
-                None => {}
-            }
+        // The first test saves a division for nearly every link.
+        let may_divide = link.ordinal.trailing_zeros() >= self.skip_key_gap.trailing_zeros();
+        if may_divide && link.ordinal.is_multiple_of(self.skip_key_gap) {
+            self.keys
+                .push((Key::skip_key(account, link.ordinal), position));
+            let key = AnnotationKey::balance(Link { position, side });
+            self.annotations.balances.push((key, link.balance));
         }
-        if group.request.is_some() {
-            let outcomes = postings.iter().map(|posting| posting.outcome).collect();
-            self.request_results.push(RequestResult::Ran(Receipt {
-                first: group.first,
-                outcomes,
-            }));
-        }
+    }
+
+    /// Adds the answer to a request whose entries have all been added.
+    pub fn answer(&mut self, group: &Group) {
+        let records =
+            &self.records[(group.first - self.first) as usize..][..group.operations.len()];
+        let outcome = |record: &OutcomeRecord| record.outcome().expect("the entry has run");
+        self.request_results.push(RequestResult::Ran(Receipt {
+            first: group.first,
+            outcomes: records.iter().map(outcome).collect(),
+        }));
     }
 }

@@ -8,7 +8,6 @@
 use std::sync::Arc;
 
 use mendlog_base::hash_table::Slot;
-use mendlog_base::memory::Burst;
 
 use super::records::{Counts, Digest, take_balances, take_hold, take_window};
 use super::scheme::SchemeReader;
@@ -255,11 +254,8 @@ impl Reader {
 
     fn add_waiting(&mut self) -> Result<(), BadSnapshot> {
         let ledger = &mut self.ledger;
-        Burst::of(|burst| {
-            self.waiting
-                .iter()
-                .for_each(|(account, _)| ledger.accounts.prefetch_index(account.id, burst))
-        });
+        let ids = self.waiting.iter().map(|(account, _)| account.id);
+        ledger.accounts.index.prefetch(ids);
         let all_new = self
             .waiting
             .drain(..)

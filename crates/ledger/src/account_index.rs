@@ -1,0 +1,111 @@
+//! The hash index from an account's ID to its slot, which other threads can search while the ledger
+//! applies entries.
+
+use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
+
+use mendlog_base::hash_table::{Hasher, Index, Slot, Tag};
+use mendlog_base::memory::Burst;
+
+use crate::{AccountId, Operation};
+
+/// How many transfers' accounts are looked up together, so that their cache misses overlap.
+const PREFETCH_COUNT: usize = 64;
+
+/// Where a transfer's debit and credit accounts probably are in the table of accounts.
+///
+/// The ledger checks each slot before it uses it, and searches again if the slot has another
+/// account. So a hint affects only speed, however old or wrong it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SlotHints(pub [Slot; 2]);
+
+impl SlotHints {
+    /// The hints for accounts that were not found.
+    pub const NONE: Self = Self([Slot::MAX; 2]);
+}
+
+/// A handle to a ledger's index of accounts. Clones share the index.
+#[derive(Clone)]
+pub struct AccountIndex(Arc<Shared>);
+
+struct Shared {
+    hasher: Hasher<1>,
+    index: RwLock<Index>,
+}
+
+impl AccountIndex {
+    /// Wraps an index whose tags come from `hasher`.
+    pub(crate) fn new(index: Index, hasher: Hasher<1>) -> Self {
+        let index = RwLock::new(index);
+        Self(Arc::new(Shared { hasher, index }))
+    }
+
+    /// Returns the hints for each operation. This never blocks: while an account is being added, it
+    /// gives some operations [`SlotHints::NONE`].
+    pub fn hints(&self, operations: &[Operation]) -> Vec<SlotHints> {
+        let mut hints = vec![SlotHints::NONE; operations.len()];
+        for (operations, hints) in operations
+            .chunks(PREFETCH_COUNT)
+            .zip(hints.chunks_mut(PREFETCH_COUNT))
+        {
+            let Ok(index) = self.0.index.try_read() else {
+                continue;
+            };
+            let mut tags = [None; PREFETCH_COUNT];
+            Burst::of(|burst| {
+                for (operation, tags) in operations.iter().zip(&mut tags) {
+                    if let Operation::Transfer(transfer) = operation {
+                        let pair = [self.tag(transfer.debit), self.tag(transfer.credit)];
+                        index.prefetch(pair[0], burst);
+                        index.prefetch(pair[1], burst);
+                        *tags = Some(pair);
+                    }
+                }
+            });
+            for (hints, tags) in hints.iter_mut().zip(&tags) {
+                if let &Some([debit, credit]) = tags {
+                    let first_with = |tag| index.find(tag, |_| true).unwrap_or(Slot::MAX);
+                    *hints = SlotHints([first_with(debit), first_with(credit)]);
+                }
+            }
+        }
+        hints
+    }
+
+    /// Returns the bytes of memory that the index uses.
+    pub(crate) fn bytes(&self) -> usize {
+        self.read().bytes()
+    }
+
+    /// Returns the slot of an account. `id_in` gives the ID of the account in a slot.
+    pub(crate) fn find(&self, id: AccountId, id_in: impl Fn(Slot) -> AccountId) -> Option<Slot> {
+        self.read().find(self.tag(id), |slot| id_in(slot) == id)
+    }
+
+    /// Adds an account, and returns true, unless [`Self::find`] would find it.
+    #[inline]
+    pub(crate) fn add(&self, id: AccountId, slot: Slot, id_in: impl Fn(Slot) -> AccountId) -> bool {
+        let tag = self.tag(id);
+        let mut index = self.0.index.write().unwrap_or_else(PoisonError::into_inner);
+        let is_new = index.find(tag, |slot| id_in(slot) == id).is_none();
+        if is_new {
+            index.insert(tag, slot);
+        }
+        is_new
+    }
+
+    /// Prefetches the index buckets of a few dozen accounts.
+    #[inline]
+    pub(crate) fn prefetch(&self, ids: impl Iterator<Item = AccountId>) {
+        let index = self.read();
+        Burst::of(|burst| ids.for_each(|id| index.prefetch(self.tag(id), burst)));
+    }
+
+    fn read(&self) -> RwLockReadGuard<'_, Index> {
+        self.0.index.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    #[inline(always)]
+    fn tag(&self, id: AccountId) -> Tag {
+        self.0.hasher.tag([id.0])
+    }
+}

@@ -1,0 +1,122 @@
+//! Prefetches what a batch's operations will touch, a few dozen operations before they run.
+//!
+//! Closing a hold follows a chain of four cache misses: the debit account gives the bank, which
+//! leads to the hold's index bucket, the hold's record, and its chunk in an expiry queue. Each step
+//! here takes four windows of operations one link further, so that no step waits for memory.
+
+use std::ops::Range;
+
+use mendlog_base::hash_table::{Slot, Tag};
+use mendlog_base::memory::{Burst, prefetch_all};
+
+use crate::{Caller, Ledger, Operation, SlotHints, Transfer, TransferKind};
+
+/// How many operations are in a window.
+const WINDOW: usize = 16;
+/// How many steps a window takes before its operations run.
+const STEPS: usize = 4;
+
+/// A batch's operations with their hints, and how far they have been prefetched.
+pub struct Lookahead<'a> {
+    pub(super) operations: &'a [Operation],
+    pub(super) hints: &'a [SlotHints],
+    /// The index of the first operation that no step has reached.
+    next: usize,
+    /// The holds to be closed whose index buckets the last step prefetched.
+    tags: Vec<Tag>,
+    /// The holds to be closed whose records the last step prefetched.
+    holds: Vec<Slot>,
+}
+
+impl<'a> Lookahead<'a> {
+    /// Begins a batch. The hints come from [`AccountIndex::hints`](crate::AccountIndex::hints).
+    pub fn new(operations: &'a [Operation], hints: &'a [SlotHints]) -> Self {
+        assert_eq!(operations.len(), hints.len());
+        Self {
+            operations,
+            hints,
+            next: 0,
+            tags: Vec::new(),
+            holds: Vec::new(),
+        }
+    }
+
+    /// Call this before running the operations up to index `end`.
+    #[inline(always)]
+    pub(super) fn reach(&mut self, ledger: &Ledger, end: usize) {
+        while self.next < end + STEPS * WINDOW {
+            self.step(ledger);
+        }
+    }
+
+    #[inline(never)]
+    fn step(&mut self, ledger: &Ledger) {
+        let newest = self.window_before(self.next + WINDOW);
+        let older = self.window_before(self.next);
+        self.next += WINDOW;
+        let records = &ledger.accounts.records;
+        prefetch_all(&self.operations[newest.clone()]);
+        Burst::of(|burst| {
+            for slot in self.hints[newest].iter().flat_map(|hints| hints.0) {
+                if slot < records.len() {
+                    burst.add(&records[slot]);
+                }
+            }
+            for slot in self.holds.drain(..) {
+                ledger.holds.queues().prefetch_chunk(slot, burst);
+            }
+            for tag in self.tags.drain(..) {
+                self.holds.extend(ledger.holds.prefetch_record(tag, burst));
+            }
+            for nth in older.clone() {
+                if let Operation::Transfer(transfer) = &self.operations[nth] {
+                    self.follow_accounts(ledger, transfer, self.hints[nth], burst);
+                }
+            }
+        });
+        if let operations @ [.., Operation::Account(_)] = &self.operations[older] {
+            let ids = operations.iter().filter_map(|operation| match operation {
+                Operation::Account(account) => Some(account.id),
+                _ => None,
+            });
+            ledger.accounts.index.prefetch(ids);
+        }
+    }
+
+    fn window_before(&self, end: usize) -> Range<usize> {
+        let count = self.operations.len();
+        end.saturating_sub(WINDOW).min(count)..end.min(count)
+    }
+
+    /// Prefetches what a transfer's accounts lead to: their banks' positions, and the index bucket
+    /// of any hold that the transfer names.
+    #[inline(always)]
+    fn follow_accounts(
+        &mut self,
+        ledger: &Ledger,
+        transfer: &Transfer,
+        hints: SlotHints,
+        burst: &mut Burst,
+    ) {
+        let records = &ledger.accounts.records;
+        let SlotHints([debit, credit]) = hints;
+        if debit.max(credit) >= records.len() {
+            return;
+        }
+        let payer = &records[debit];
+        prefetch_all(ledger.banks.row(payer.row));
+        prefetch_all(ledger.banks.row(records[credit].row));
+        let closed = transfer.kind.closes();
+        if closed.is_none() && !matches!(transfer.kind, TransferKind::Hold { .. }) {
+            return;
+        }
+        for sender in [Caller::Bank(payer.account.bank), Caller::Operator] {
+            if ledger.holds.may_have_any_from(sender) {
+                let tag = ledger
+                    .holds
+                    .prefetch_index(sender, closed.unwrap_or(transfer.id), burst);
+                self.tags.extend(closed.map(|_| tag));
+            }
+        }
+    }
+}
