@@ -10,16 +10,24 @@ The ledger decides a post by its entry's time, which is fixed when the batch is 
 Readings in acks come too late. A backup that finds a stamp stale can withhold its ack, but the next view keeps the batch. It could annul the post only if nobody had been answered,
 and with two replicas down nobody can know that. To every replica, a post that was sent after the pause also looks exactly like one that was sealed just before it, which must stand.
 
-## Posts
+So a request that enters at the primary's site, which has two replicas, must wait for a round trip to another. Both of the site's machines may have slept.
 
-| Option | Cost | Verdict |
+## Options
+
+| Option | Wait | Verdict |
 |---|---|---|
-| The gate for holds: three clocks | A round trip for every post, and one to the next site for those that enter at the primary's | Closes every case, but posts were to gain no round trip |
-| The frontend's wall clock, sent with the request | None | Fails if that clock is slow while the primary sleeps |
-| **The frontend's upper bound, sent with the request** | 18 bytes a message | Chosen. That bound rests on all the clocks, so a wrong wall clock does not lower it |
+| Three wall clocks, read after the primary has the request | A round trip to the next site, always | The old gate. Kept for peers of the previous release, and for bounds that disagree |
+| For posts, the frontend's upper bound alone | None | Built first (85f3ed28). Fails if the primary and the frontend both slept, which is two wrong clocks and so within the promise |
+| The frontend's wall clock, and the primary's and its neighbour's | A round trip in the site | The obvious design, and unsafe. A request can lie in the sleeping primary's socket while the frontend's slow clock is corrected and the neighbour's goes wrong. All three readings are then low, and no more than two were ever wrong at once. One fast clock would also bring back the long wait |
+| The date in the bank's own ID, as the third clock | A round trip in the site, wherever it enters | Not built. The promise would rest on banks' clocks |
+| **Those three replicas' upper bounds** | A round trip in the site | Chosen, for holds and posts. A bound rests on all the clocks, and is low only if its replica was asleep when the request was sent. Three low bounds are three wrong clocks at that one moment |
 
-The primary admits a post once its own upper bound is within 50 ms of the frontend's, or above it. Otherwise it asks for the clocks, and the answers correct its readings.
-A post that enters at the primary itself has passed no other machine. It waits for the first peer's bound, which is a round trip inside the site. No rule can avoid that one.
+The gate has a queue for each frontend, so a request from the primary's site holds up none from elsewhere.
 
-**What is left.** The primary and that one peer must both have been suspended, with all their clocks stopped, and the post must pass before they hear a third replica.
-Closing that needs the first option: in `HoldGate::pop_ready`, treat a post as a hold.
+## Checks
+
+`arrival_model.rs` tries every order of faults and readings for one request. It accepts the first and last options, and finds the second and third unsafe.
+It also failed the old gate at first, which used a reading for as long as the request waited, although a corrected clock counts as wrong for only 2.2 s. The gate now drops such readings.
+
+`hold_gate.rs` in the simulator's tests suspends the primary beside each other wrong clock, through each frontend. With sites 20 ms apart and one down, it also shows that a hold through the other
+site takes at most 3 ms more than a plain payment, even with one slow and one fast clock. It used to take a round trip more. Through the primary's site it still does, and now a post does too.

@@ -764,10 +764,7 @@ fn bodies() -> Vec<Body> {
         Body::ForwardChecked {
             frontend,
             revision: 3,
-            reading: Some(crate::message::ClockReading {
-                wall: Timestamp(4),
-                upper_bound: Some(Timestamp(5)),
-            }),
+            upper_bound: Some(Timestamp(5)),
             requests: (1..).map(CallId).zip(requests()).take(1).collect(),
         },
         Body::Answer {

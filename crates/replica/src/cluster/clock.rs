@@ -21,6 +21,8 @@
 //! confirm a [leap] of over a day. See `docs/design/time.md`.
 
 mod arrival;
+#[cfg(test)]
+mod arrival_model;
 mod leap;
 
 use std::time::Duration;

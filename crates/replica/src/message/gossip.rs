@@ -93,15 +93,6 @@ pub(crate) struct ClockSample {
     pub echoes: [Option<(Ping, Timestamp)>; ReplicaId::LIMIT as usize],
 }
 
-/// What a replica knew of the time when it forwarded some requests.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct ClockReading {
-    /// The sender's wall clock.
-    pub wall: Timestamp,
-    /// The sender's upper bound on the true time, from all the clocks that it has read.
-    pub upper_bound: Option<Timestamp>,
-}
-
 /// A time on the sender's monotonic clock, which peers echo back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Ping {

@@ -32,8 +32,8 @@ pub(crate) use clearance::{Clearance, ElectionId, Verdict};
 pub(crate) use finding::Fact;
 pub(crate) use finding::Finding;
 pub(crate) use gossip::{
-    Alarms, ArchiveGossip, BucketGossip, BucketNews, ClockReading, ClockSample, Gossip, LogEnd,
-    Ping, WantedTimeouts,
+    Alarms, ArchiveGossip, BucketGossip, BucketNews, ClockSample, Gossip, LogEnd, Ping,
+    WantedTimeouts,
 };
 
 use crate::levels::LevelClaim;
@@ -72,12 +72,12 @@ pub(crate) enum Body {
         requests: Vec<(CallId, Request)>,
     } = 2,
     /// Like `Forward`, from a frontend that has checked these writes' callers against this revision
-    /// of the denials. `Forward` stands for revision 0, with no reading.
+    /// of the denials. `Forward` stands for revision 0, with no bound.
     ForwardChecked {
         frontend: BootId,
         revision: u64,
-        /// What the frontend knew of the time, after all these writes had reached it.
-        reading: Option<ClockReading>,
+        /// The frontend's upper bound on the time, after all these writes had reached it.
+        upper_bound: Option<Timestamp>,
         requests: Vec<(CallId, Request)>,
     } = 70,
     /// The primary's answers to forwarded writes. `frontend` is the boot ID of the process that

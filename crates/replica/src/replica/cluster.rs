@@ -19,7 +19,7 @@ use crate::context::Context;
 use crate::fencing::Fencing;
 use crate::job::Finished;
 use crate::log::Log;
-use crate::message::{Alarms, Body, ClockReading};
+use crate::message::{Alarms, Body};
 use crate::permits::Permits;
 use crate::repair::Repairer;
 use crate::superblock_writer::SuperblockWriter;
@@ -380,10 +380,10 @@ impl Cluster {
         self.clocks.wait(cx, reachable, log.head().time)
     }
 
-    /// The reading of the clocks that goes with forwarded writes.
-    pub fn clock_reading(&self, cx: &Context, log: &Log) -> ClockReading {
+    /// The upper bound on the time, which goes with forwarded writes.
+    pub fn latest_time(&self, cx: &Context, log: &Log) -> Option<Timestamp> {
         let reachable = self.peers.detector.reachable(cx);
-        self.clocks.reading(cx, reachable, log.head().time)
+        self.clocks.upper_bound(cx, reachable, log.head().time)
     }
 
     /// Keeps the last known time up to date, on the disk too.

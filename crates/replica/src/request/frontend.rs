@@ -10,7 +10,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use mendlog_base::{Head, Instant, Level, ReplicaId, View};
+use mendlog_base::{Head, Instant, Level, ReplicaId, Timestamp, View};
 use mendlog_ledger::{Caller, Credentials, Denials, Request};
 use mendlog_state::{Query, Receipt, StateMachine, weight};
 use mendlog_vsr::{Node, ReadId};
@@ -21,7 +21,7 @@ use super::{Lookup, Origin};
 use crate::apply::Applied;
 use crate::config::MAX_FORWARD_BYTES;
 use crate::context::Context;
-use crate::message::{Body, CallId, ClockReading, SlotList};
+use crate::message::{Body, CallId, SlotList};
 use crate::{CallToken, Effect, Overload, QueueStatus, Rejection, Reply, Unavailability};
 
 /// The open calls at this replica.
@@ -306,13 +306,13 @@ impl Frontend {
 
     /// Forwards admitted writes to this view's primary, and resends those that seem lost. A write
     /// that waits too long for admission is rejected: with `halt` if writes are halted, and
-    /// otherwise as overloaded. `read_clocks` gives the reading that goes with them.
+    /// otherwise as overloaded. `read_clocks` gives the upper bound on the time.
     pub fn forward(
         &mut self,
         cx: &mut Context,
         view: View,
         halt: Option<Rejection>,
-        read_clocks: impl FnOnce(&Context) -> ClockReading,
+        read_clocks: impl FnOnce(&Context) -> Option<Timestamp>,
     ) {
         if self.sent_in.replace(view) != Some(view) {
             self.restart_admission(cx);
@@ -331,8 +331,8 @@ impl Frontend {
             self.forward_at = cx.now + cx.tuning.forward_interval();
             let is_wanted =
                 cx.levels.in_force() >= Level::FINALITY && cx.quorums.owner(view) != cx.me;
-            let reading = is_wanted.then(|| read_clocks(cx));
-            send(cx, view, self.denials.revision(), reading, outgoing);
+            let upper_bound = is_wanted.then(|| read_clocks(cx)).flatten();
+            send(cx, view, self.denials.revision(), upper_bound, outgoing);
         }
     }
 
@@ -505,7 +505,7 @@ fn send(
     cx: &mut Context,
     view: View,
     revision: u64,
-    reading: Option<ClockReading>,
+    upper_bound: Option<Timestamp>,
     mut requests: Vec<(CallId, Request)>,
 ) {
     while !requests.is_empty() {
@@ -517,12 +517,12 @@ fn send(
         });
         let rest = requests.split_off(fit.count());
         let frontend = cx.boot;
-        let body = match (revision, reading) {
+        let body = match (revision, upper_bound) {
             (0, None) => Body::Forward { frontend, requests },
             _ => Body::ForwardChecked {
                 frontend,
                 revision,
-                reading,
+                upper_bound,
                 requests,
             },
         };

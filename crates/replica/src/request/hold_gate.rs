@@ -90,10 +90,11 @@ impl HoldGate {
         self.queues.iter_mut().find_map(|((step, _), queue)| {
             let arrival = queue.front()?.arrival;
             let stamp = match step {
-                HoldStep::Place => clocks.stamp_for_hold(cx, reachable, time, arrival)?,
-                HoldStep::Post => clocks
-                    .covers_post(cx, reachable, time, arrival)
+                // The sequencer serves it unless its deadline lies within the doubt.
+                HoldStep::Post if time.latest.is_none() => clocks
+                    .covers(cx, reachable, time.possible?, arrival)
                     .then_some(time.earliest)?,
+                _ => clocks.earliest_stamp(cx, reachable, time, arrival)?,
             };
             Some((queue.pop_front()?, stamp))
         })

@@ -8,7 +8,7 @@ use mendlog_sim::{Cluster, CrashKind, Messages, Setup, hold, millis, seconds, tr
 use crate::fixtures::*;
 
 /// Places a hold of 100, and returns a post of it.
-fn place(cluster: &mut Cluster, timeout_seconds: u32) -> Transfer {
+pub fn place(cluster: &mut Cluster, timeout_seconds: u32) -> Transfer {
     let id = mendlog_ledger::TransferId(1_000_000 + u128::from(timeout_seconds));
     cluster.commit(Transfer {
         id,
@@ -107,19 +107,5 @@ fn a_late_post_that_reaches_a_suspended_primary_as_it_wakes_is_refused() {
 
         assert_eq!(cluster.write(&request).outcomes[0], Outcome::HoldNotOpen);
         assert_eq!(cluster.balance(2), 0);
-    }
-}
-
-#[test]
-fn a_forwarded_post_waits_for_no_clock_and_the_primarys_own_for_one() {
-    for (frontend, silent) in [(C, vec![B, C, D, E, F]), (A, vec![C, D, E, F])] {
-        let mut cluster = six();
-        let post = place(&mut cluster, 15);
-        cluster.run_for(seconds(1));
-        cluster.lose(Messages::of("gossip").to([A]));
-        cluster.lose(Messages::of("clock").from(silent));
-        let token = cluster.submit(frontend, post);
-        assert!(cluster.run_for(millis(20)).is_answered(token));
-        assert_eq!(cluster.heal().balance(2), 100);
     }
 }

@@ -25,6 +25,7 @@ mod feeds;
 mod fixtures;
 mod flow_control;
 mod full_disks;
+mod hold_gate;
 mod id_window;
 mod late_posts;
 mod leadership;

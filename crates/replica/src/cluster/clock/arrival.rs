@@ -2,7 +2,14 @@
 //!
 //! The primary may have been suspended with both its clocks stopped, which nothing local shows. Its
 //! earlier readings are then too low by the length of the pause. So these bounds rest only on clocks
-//! that were read after the request arrived. See `docs/design/time.md`.
+//! that were read after the request arrived, at a witness set of replicas. There are two kinds:
+//!
+//! - **The replicas' own upper bounds.** One is too low only if its replica had been suspended, and
+//!   had not noticed, when the request arrived. So the frontend's can travel with the request.
+//! - **Their wall clocks.** These serve beside an earlier release. They must be read after the primary
+//!   has the request, since one from long before could be wrong beside two that are wrong now.
+//!
+//! See `docs/design/time.md`.
 
 use mendlog_base::{Instant, Level, ReplicaId, ReplicaSet, Timestamp};
 
@@ -10,7 +17,7 @@ use super::{Clocks, Time, run_on};
 use crate::Now;
 use crate::config::{CLOCK_JUMP_THRESHOLD, MAX_CLOCK_UNCERTAINTY};
 use crate::context::Context;
-use crate::message::{Body, ClockReading, ClockSample};
+use crate::message::{Body, ClockSample};
 
 /// How some requests reached the primary.
 #[derive(Clone, Copy)]
@@ -18,22 +25,24 @@ pub(crate) struct Arrival {
     pub at: Instant,
     /// The replica that forwarded them.
     pub from: ReplicaId,
-    /// What that replica read as it forwarded them. The primary's own frontend gives nothing.
-    pub reading: Option<ClockReading>,
+    /// That replica's upper bound as it forwarded them. The primary's own frontend gives none.
+    pub upper_bound: Option<Timestamp>,
 }
 
 impl Clocks {
-    /// The reading to send with forwarded requests. `logged` is the timestamp at the end of the log.
-    pub fn reading(&self, cx: &Context, reachable: ReplicaSet, logged: Timestamp) -> ClockReading {
-        ClockReading {
-            wall: self.own.wall,
-            upper_bound: self.time(cx, reachable, logged).and_then(|it| it.possible),
-        }
+    /// The upper bound to tell the primary. `logged` is the timestamp at the end of the log.
+    pub fn upper_bound(
+        &self,
+        cx: &Context,
+        reachable: ReplicaSet,
+        logged: Timestamp,
+    ) -> Option<Timestamp> {
+        self.time(cx, reachable, logged)?.possible
     }
 
     /// The reply to a peer that has asked for this replica's clock.
     pub fn reply(&self, cx: &Context, reachable: ReplicaSet, logged: Timestamp) -> Body {
-        match self.reading(cx, reachable, logged).upper_bound {
+        match self.upper_bound(cx, reachable, logged) {
             Some(upper_bound) if cx.levels.in_force() >= Level::FINALITY => Body::ClockWithBound {
                 sample: Box::new(self.clock_sample(cx)),
                 upper_bound,
@@ -60,9 +69,9 @@ impl Clocks {
         }
     }
 
-    /// The earliest timestamp that a hold may get, or `None` until enough clocks have been read
+    /// The earliest timestamp that a request may get, or `None` until enough replicas have been read
     /// since its arrival to include a right one. `time` is what all the readings give.
-    pub fn stamp_for_hold(
+    pub fn earliest_stamp(
         &self,
         cx: &Context,
         reachable: ReplicaSet,
@@ -70,41 +79,54 @@ impl Clocks {
         arrival: Arrival,
     ) -> Option<Timestamp> {
         let usual = time.latest?;
-        let clocks = self.read_since(reachable, arrival, |it| run_on(cx, it, u64::saturating_add));
-        let latest = *clocks.get(cx.quorums.witnesses() - 1)?;
         // The first answers may include a fast clock. Wait for more, rather than stamp late.
-        let have_all_answered = clocks.len() > reachable.len();
-        let is_settled = have_all_answered || latest - usual <= CLOCK_JUMP_THRESHOLD;
-        (is_settled && latest - time.earliest <= MAX_CLOCK_UNCERTAINTY).then_some(latest)
+        let is_usual = |it: &Timestamp| *it - usual <= CLOCK_JUMP_THRESHOLD;
+        let is_certain = |it: &Timestamp| *it - time.earliest <= MAX_CLOCK_UNCERTAINTY;
+        let by_bounds = witnessed(cx, self.bounds_since(cx, usual, arrival));
+        by_bounds.filter(is_usual).filter(is_certain).or_else(|| {
+            let clocks = self.read_since(cx, reachable, arrival, |it| {
+                run_on(cx, it, u64::saturating_add)
+            });
+            let have_all_answered = clocks.len() > reachable.len();
+            witnessed(cx, clocks).filter(|it| (have_all_answered || is_usual(it)) && is_certain(it))
+        })
     }
 
-    /// Whether the upper bound in `time` has been shown to cover a post's arrival. One peer's own
-    /// upper bound is enough, since that is too low only if the peer has just been suspended too.
-    pub fn covers_post(
+    /// Whether this replica's `upper_bound` has been shown to be no earlier than an arrival.
+    pub fn covers(
         &self,
         cx: &Context,
         reachable: ReplicaSet,
-        time: Time,
+        upper_bound: Timestamp,
         arrival: Arrival,
     ) -> bool {
-        let Some(own) = time.possible else {
-            return false;
-        };
-        let covers = |bound: Timestamp| bound - own <= CLOCK_JUMP_THRESHOLD;
-        let carried = arrival.reading.and_then(|it| it.upper_bound);
-        let replies = self.peers.iter().filter_map(|peer| peer.upper_bound);
-        let later = replies.filter(|it| it.instant > arrival.at);
-        let mut bounds = carried.into_iter().chain(later.map(|it| it.wall));
-        bounds.any(covers) || {
-            let clocks = self.read_since(reachable, arrival, |it| it.wall);
-            let bound = clocks.get(cx.quorums.witnesses() - 1);
-            bound.copied().is_some_and(covers)
-        }
+        let readings = [
+            self.bounds_since(cx, upper_bound, arrival),
+            self.read_since(cx, reachable, arrival, |it| it.wall),
+        ];
+        let mut bounds = readings.into_iter().filter_map(|it| witnessed(cx, it));
+        bounds.any(|bound| bound - upper_bound <= CLOCK_JUMP_THRESHOLD)
     }
 
-    /// This replica's clock and each peer's that has been read since an arrival, slowest first.
+    /// This replica's `own` upper bound, and each peer's that was computed since an arrival.
+    fn bounds_since(&self, cx: &Context, own: Timestamp, arrival: Arrival) -> Vec<Timestamp> {
+        let bound_of = |peer: ReplicaId| {
+            let carried = arrival.upper_bound.filter(|_| peer == arrival.from);
+            let reply = self.peers[peer.index()].upper_bound;
+            let reply = reply.filter(|it| it.instant > arrival.at).map(|it| it.wall);
+            carried.into_iter().chain(reply).min()
+        };
+        cx.peers()
+            .iter()
+            .filter_map(bound_of)
+            .chain([own])
+            .collect()
+    }
+
+    /// This replica's wall clock, and each peer's that has been read lately, and since an arrival.
     fn read_since(
         &self,
+        cx: &Context,
         reachable: ReplicaSet,
         arrival: Arrival,
         value: impl Fn(&Now) -> Timestamp,
@@ -112,11 +134,17 @@ impl Clocks {
         let read = |peer: ReplicaId| {
             let readings = self.peers[peer.index()].at_most.iter().flatten();
             let later = readings.filter(|reading| reading.instant > arrival.at);
-            later.map(&value).min()
+            let recent = later.filter(|it| cx.now - it.instant < cx.tuning.outage_threshold());
+            recent.map(&value).min()
         };
         let mut clocks: Vec<_> = reachable.iter().filter_map(read).collect();
         clocks.push(self.own.wall);
-        clocks.sort_unstable();
         clocks
     }
+}
+
+/// The lowest time that a witness set of `readings` are at or below.
+fn witnessed(cx: &Context, mut readings: Vec<Timestamp>) -> Option<Timestamp> {
+    readings.sort_unstable();
+    readings.get(cx.quorums.witnesses() - 1).copied()
 }

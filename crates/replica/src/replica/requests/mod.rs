@@ -125,7 +125,11 @@ impl Requests {
             .state_machine()
             .filter(|_| replication.node().is_caught_up());
         let at = cx.now;
-        let arrival = |reading| Arrival { at, from, reading };
+        let arrival = |upper_bound| Arrival {
+            at,
+            from,
+            upper_bound,
+        };
         match body {
             Body::Forward { frontend, requests } => {
                 self.on_forward(cx, current, arrival(None), frontend, 0, requests)
@@ -133,9 +137,16 @@ impl Requests {
             Body::ForwardChecked {
                 frontend,
                 revision,
-                reading,
+                upper_bound,
                 requests,
-            } => self.on_forward(cx, current, arrival(reading), frontend, revision, requests),
+            } => self.on_forward(
+                cx,
+                current,
+                arrival(upper_bound),
+                frontend,
+                revision,
+                requests,
+            ),
             Body::Answer { frontend, answers } if frontend == cx.boot => {
                 let can_look_up = from != cx.me && current.is_some();
                 for (call, answer) in answers {
@@ -241,7 +252,7 @@ impl Requests {
         if let Some(view) = replication.node().active_view()
             && support.permits.forwarding.is_ok()
         {
-            let read_clocks = |cx: &Context| support.cluster.clock_reading(cx, replication.log());
+            let read_clocks = |cx: &Context| support.cluster.latest_time(cx, replication.log());
             self.frontend.forward(cx, view, refusal, read_clocks);
         }
         self.deliver_loopback(cx, replication, support);
