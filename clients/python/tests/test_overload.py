@@ -5,6 +5,7 @@ import unittest
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from signal import SIGKILL
+from unittest import mock
 
 import grpc
 from cluster import Cluster
@@ -59,13 +60,36 @@ class OverloadTest(unittest.TestCase):
         with Client(addresses, in_order=True, attempt_timeout=0.8) as client:
             client.pay(mendlog.transfer(1, 2, 5))
 
-    def test_a_write_that_is_queued_at_a_healthy_replica_is_not_sent_again(self) -> None:
-        self.pay(lambda _: time.sleep(1.2))
-        self.assertEqual(self.heard, [0])
+    def pay_twice(self, *first_delays: float | None) -> None:
+        """Each replica delays its first answer for so long. With None, it refuses its first write."""
 
-    def test_a_replica_that_looks_healthy_but_does_not_answer_is_left_in_the_end(self) -> None:
-        self.pay(lambda _: time.sleep(3))
-        self.assertEqual(self.heard, [0, 1])
+        def delay_first(index: int) -> Callable[[grpc.ServicerContext], None]:
+            def before_answer(context: grpc.ServicerContext) -> None:
+                if self.heard.count(index) == 1:
+                    delay = first_delays[index]
+                    if delay is None:
+                        context.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, "over its limit")
+                    time.sleep(delay)
+
+            return before_answer
+
+        addresses = [self.replica(index, delay_first(index)) for index in range(len(first_delays))]
+        with Client(addresses, in_order=True, attempt_timeout=0.8) as client:
+            for _ in range(2):
+                client.pay(mendlog.transfer(1, 2, 5))
+
+    def test_a_write_that_every_replica_queues_is_hedged_at_most_once_and_moves_no_client(self) -> None:
+        self.pay_twice(1.2, 1.2, 1.2)
+        self.assertIn(sorted(self.heard), ([0, 0], [0, 0, 1]))
+
+    @mock.patch("mendlog._route.MAX_QUEUED", 60)
+    def test_a_healthy_replica_is_left_for_one_that_answers_a_hedge_sooner(self) -> None:
+        self.pay_twice(5, 0)
+        self.assertEqual(self.heard, [0, 1, 1])
+
+    def test_a_replica_that_looks_healthy_but_does_not_answer_is_left_although_the_hedge_fails(self) -> None:
+        self.pay_twice(3, None)
+        self.assertEqual(self.heard, [0, 1, 1, 1])
 
     def test_quick_refusals_by_a_rate_limit_do_not_move_a_client(self) -> None:
         def refuse_six_times(context: grpc.ServicerContext) -> None:

@@ -21,9 +21,9 @@ const MARGIN: u32 = 2;
 #[derive(Default)]
 pub(crate) struct AnswerTimer {
     latency: Duration,
-    /// The number and send time of the request that is being timed. Only one request is timed at
+    /// The request that is being timed, and when it was sent. Only one request is timed at
     /// once.
-    timed: Option<(u64, Instant)>,
+    timed: Option<(Arc<Request>, Instant)>,
 }
 
 impl AnswerTimer {
@@ -31,15 +31,22 @@ impl AnswerTimer {
     pub fn send_next(&mut self, batcher: &mut Batcher, now: Instant) -> Option<Arc<Request>> {
         batcher.fail_too_late(self.latency * MARGIN, now);
         let request = batcher.send_next()?;
-        self.timed.get_or_insert((request.number, now));
+        self.timed.get_or_insert_with(|| (request.clone(), now));
         Some(request)
     }
 
-    /// Ends the measurement if `number` is the request that is being timed.
-    pub fn on_answer(&mut self, number: u64, now: Instant) {
-        if let Some((_, sent_at)) = self.timed.take_if(|(timed, _)| *timed == number) {
-            self.latency = now - sent_at;
+    /// The request that is being timed, and when it was sent.
+    pub fn timed(&self) -> Option<&(Arc<Request>, Instant)> {
+        self.timed.as_ref()
+    }
+
+    /// Ends the measurement and returns true, if `number` is the request that is being timed.
+    pub fn on_answer(&mut self, number: u64, now: Instant) -> bool {
+        let timed = self.timed.take_if(|(timed, _)| timed.number == number);
+        if let Some((_, sent_at)) = &timed {
+            self.latency = now - *sent_at;
         }
+        timed.is_some()
     }
 }
 

@@ -45,6 +45,7 @@ mod enquiries;
 mod entry;
 mod error;
 mod feed;
+mod hedge;
 mod idempotency;
 mod link;
 mod options;

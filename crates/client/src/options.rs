@@ -16,7 +16,8 @@ pub struct Options {
     pub deadline: Duration,
     /// How long to wait for a silent replica before trying another. The client waits longer for
     /// large requests, and when recent answers have been slow. It also waits longer for a payment
-    /// if the replica's status shows that the replica is up. The default is 200 ms.
+    /// if the replica's status shows that the replica is up. A payment that takes this long may also be
+    /// sent to a second replica, to see whether that one is faster. The default is 200 ms.
     pub attempt_timeout: Duration,
     /// After a fail-over, roughly how long the client's first-choice replica must be healthy before
     /// the client switches back to it. Switching back rebalances the load. The default is 30 s.

@@ -16,9 +16,9 @@ use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 use crate::Error;
 use crate::answer_timer::AnswerTimer;
 use crate::batcher::{Batcher, Command, InflightRequest};
-use crate::link::{Failure, Link};
+use crate::link::{Failure, Link, Services};
 use crate::outbox;
-use crate::request::Numbering;
+use crate::request::{Numbering, Request};
 use crate::route::{AnswerLatency, Retries, Route};
 
 /// The least time between two checks for expired deadlines, since each check is a pass over all
@@ -113,8 +113,8 @@ impl Pipeline {
         }
     }
 
-    /// Opens a stream over `link`, and serves it until it fails or the client switches back to its
-    /// home (first-choice) replica.
+    /// Opens a stream over `link`, and serves it until it fails, or the client switches to a faster
+    /// replica or back to its home (first-choice) one.
     async fn stream(&mut self, link: &Arc<Link>, returns: u64) -> Result<(), Stop> {
         let attempt_timeout = self.attempt_timeout(0);
         let route = self.route.clone();
@@ -127,6 +127,7 @@ impl Pipeline {
         let mut silent_since = Instant::now();
         let mut timer = AnswerTimer::default();
         let mut stall_timer = pin!(Fuse::terminated());
+        let mut hedge = pin!(Fuse::terminated());
         loop {
             let now = Instant::now();
             if self.batcher.oldest_in_flight().is_none() {
@@ -146,29 +147,45 @@ impl Pipeline {
                 .oldest_in_flight()
                 .filter(|_| stall_timer.is_terminated());
             let half_timeout = oldest.map(|items| self.attempt_timeout(items) / 2);
+            let mut hedge_at = None;
+            if let Some((request, sent_at)) = timer.timed().filter(|_| hedge.is_terminated()) {
+                let due = *sent_at + route.least_timeout(request.len());
+                if now < due {
+                    hedge_at = Some(due);
+                } else {
+                    hedge.set(Box::pin(hedge_transfers(&route, link, request.clone())).fuse());
+                }
+            }
+            self.set_timer(hedge_at);
             self.set_timer(half_timeout.map(|half| silent_since + half));
 
             tokio::select! {
-                            biased;
-                            answer = answers.message() => {
-                                let ended = || Failure::Unreachable("it ended the stream".to_owned());
-            let answer = answer?.ok_or_else(ended)?;
-            let now = Instant::now();
-                                self.batcher.answer(answer.view())?;
-                                timer.on_answer(answer.view().request_number, now);
-                                self.latency.record(now - std::mem::replace(&mut silent_since, now));
-                                self.retries = Retries::default();
-                                stall_timer.set(Fuse::terminated());
-                            }
-                            () = &mut stall_timer => return Err(Failure::Silent(silent_since.elapsed()).into()),
-                            () = &mut self.timer => {
-                                let now = self.expire();
-                                if let Some(half) = half_timeout.filter(|&half| now >= silent_since + half) {
-                                    stall_timer.set(Box::pin(route.write_timeout(&services, half)).fuse());
-                                }
-                            }
-                            command = self.commands.recv() => self.receive_commands(command)?,
-                        }
+                biased;
+                answer = answers.message() => {
+                    let ended = || Failure::Unreachable("it ended the stream".to_owned());
+                    let answer = answer?.ok_or_else(ended)?;
+                    let now = Instant::now();
+                    self.batcher.answer(answer.view())?;
+                    if timer.on_answer(answer.view().request_number, now) {
+                        hedge.set(Fuse::terminated());
+                    }
+                    self.latency.record(now - std::mem::replace(&mut silent_since, now));
+                    self.retries = Retries::default();
+                    stall_timer.set(Fuse::terminated());
+                }
+                () = &mut hedge => {
+                    self.batcher.requeue(false);
+                    return Ok(());
+                }
+                () = &mut stall_timer => return Err(Failure::Silent(silent_since.elapsed()).into()),
+                () = &mut self.timer => {
+                    let now = self.expire();
+                    if let Some(half) = half_timeout.filter(|&half| now >= silent_since + half) {
+                        stall_timer.set(Box::pin(route.write_timeout(&services, half)).fuse());
+                    }
+                }
+                command = self.commands.recv() => self.receive_commands(command)?,
+            }
         }
     }
 
@@ -239,6 +256,18 @@ impl Pipeline {
     fn send_unary(&self, inflight: InflightRequest) {
         spawn_unary(self.route.clone(), self.numbering.clone(), inflight);
     }
+}
+
+/// Completes if another replica answers `request` well before `slow` does.
+async fn hedge_transfers(route: &Route, slow: &Arc<Link>, request: Arc<Request>) {
+    let copy = |rival: Arc<Services>| async move {
+        rival
+            .ledger
+            .create_transfers(request.transfers_to_wire())
+            .await?;
+        Ok(())
+    };
+    route.hedge(slow, copy).await
 }
 
 fn spawn_unary(route: Arc<Route>, numbering: Arc<Numbering>, mut inflight: InflightRequest) {

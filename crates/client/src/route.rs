@@ -5,14 +5,15 @@
 //! until an error or a timeout, and then tries the next address. A needless switch is safe, because
 //! a write that is sent twice runs once. So the timeout starts short, and grows while switching
 //! does not help. Switching is costly when every client does it at once, so a replica whose status
-//! shows that it is up gets more time.
+//! shows that it is up gets more time. A replica that answers, but slowly, is found out by a
+//! [hedge](Route::hedge).
 //!
 //! The first replica in a client's order is its *home*. While the client uses another replica, it
 //! probes its home periodically, and switches back once the home has been healthy for a while.
 //! Otherwise each restart would leave one replica idle and the others busier.
 
 use std::future::pending;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -23,6 +24,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::error::require;
+use crate::hedge::HedgeBudget;
 use crate::link::{Address, Failure, Link, Services};
 use crate::request::{Items, Request};
 use crate::{Error, Options, Receipts, Result};
@@ -58,6 +60,8 @@ const SLOW_OPEN_DIVISOR: u32 = 4;
 /// trying another replica. The extra wait is at least this multiple of
 /// [`Options::attempt_timeout`].
 const EXTRA_WAIT_FACTOR: u32 = 2;
+/// A hedge wins if its answer leads by [`Options::attempt_timeout`] divided by this constant.
+const HEDGE_LEAD_DIVISOR: u32 = 4;
 /// The index of the home replica, which is the client's first choice, in its list of addresses.
 const HOME: usize = 0;
 /// How many consecutive probes the home replica must answer before the client returns to it.
@@ -66,7 +70,7 @@ const PROBES: u32 = 3;
 /// Counters of a client's retries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
-    /// How many times the client left a replica after a failure or lasting overload. Switching back
+    /// How many times the client left a replica after a failure, lasting overload or a hedge. Switching back
     /// to the first-choice replica is not counted.
     pub moves: u64,
     /// How often the cluster told the client to slow down.
@@ -94,6 +98,7 @@ struct RouteState {
     current: usize,
     /// Whether a task is probing the home replica.
     is_probing_home: bool,
+    hedges: HedgeBudget,
     stats: Stats,
 }
 
@@ -149,6 +154,7 @@ impl Route {
             links: links.collect(),
             current: HOME,
             is_probing_home: false,
+            hedges: HedgeBudget::default(),
             stats: Stats::default(),
         };
         Ok(Arc::new_cyclic(|weak_self| Self {
@@ -255,18 +261,69 @@ impl Route {
     fn leave(&self, failed: &Arc<Link>) {
         let state = &mut *self.state.lock();
         if Arc::ptr_eq(&state.links[state.current], failed) {
-            state.stats.moves += 1;
-            state.current = state.next();
-            state.renew(state.next());
+            self.move_to(state, state.next());
             state.renew(state.current);
-            if !state.is_probing_home {
-                state.is_probing_home = true;
-                tokio::spawn(Self::probe_home(
-                    self.weak_self.clone(),
-                    self.options.return_after / PROBES,
-                ));
-            }
         }
+    }
+
+    fn move_to(&self, state: &mut RouteState, replica: usize) {
+        state.stats.moves += 1;
+        state.current = replica;
+        state.renew(state.next());
+        if !state.is_probing_home {
+            state.is_probing_home = true;
+            tokio::spawn(Self::probe_home(
+                self.weak_self.clone(),
+                self.options.return_after / PROBES,
+            ));
+        }
+    }
+
+    /// The timeout for this many items, before any allowance for recent waits. A write is hedged
+    /// after this long, so that a slow replica cannot excuse itself.
+    pub fn least_timeout(&self, items: usize) -> Duration {
+        self.options.attempt_timeout + TIMEOUT_PER_ITEM * items as u32
+    }
+
+    /// Runs `attempt` at another replica than `slow`, if the budget allows. The caller drops this
+    /// future when `slow` answers. So it completes only if the rival was clearly faster, and the
+    /// client has then switched to the rival.
+    pub async fn hedge<T, F>(&self, slow: &Arc<Link>, attempt: impl FnOnce(Arc<Services>) -> F) -> T
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
+        let answered = async {
+            let rival = self.choose_rival(slow)?;
+            // During a change of primary, every replica is slow.
+            slow.open().await.ok()?.is_serving().await.then_some(())?;
+            let link = self.renew_unless_current(rival)?;
+            Some((rival, attempt(link.open().await.ok()?).await.ok()?))
+        };
+        let Some((rival, answer)) = answered.await else {
+            return pending().await;
+        };
+        sleep(self.options.attempt_timeout / HEDGE_LEAD_DIVISOR).await;
+        let state = &mut *self.state.lock();
+        if Arc::ptr_eq(&state.links[state.current], slow) {
+            state.hedges.reward();
+            self.move_to(state, rival);
+        }
+        answer
+    }
+
+    fn renew_unless_current(&self, replica: usize) -> Option<Arc<Link>> {
+        let state = &mut *self.state.lock();
+        (state.current != replica).then(|| state.renew(replica))
+    }
+
+    fn choose_rival(&self, slow: &Arc<Link>) -> Option<usize> {
+        let state = &mut *self.state.lock();
+        if !Arc::ptr_eq(&state.links[state.current], slow) {
+            return None;
+        }
+        let (replicas, unit) = (state.links.len(), self.options.attempt_timeout);
+        let places = state.hedges.take(Instant::now(), unit, replicas - 1)?;
+        Some((state.current + places) % replicas)
     }
 
     /// Probes the home (first-choice) replica about every `gap`, and switches the client back to it
@@ -393,10 +450,20 @@ impl Route {
                 Waited::Done(Err(failure)) => failure,
                 Waited::Done(Ok(services)) => {
                     let mut sent = Box::pin(attempt(services.clone()));
+                    let is_hedged = AtomicBool::new(false);
+                    let hedged = async {
+                        sleep(self.least_timeout(items)).await;
+                        let copy = |rival| {
+                            is_hedged.store(true, Relaxed);
+                            attempt(rival)
+                        };
+                        Box::pin(self.hedge(&link, copy)).await
+                    };
                     let answer = async {
                         tokio::select! {
                             biased;
                             answer = &mut sent => Some(answer),
+                            answer = hedged, if kind == CallKind::Write => Some(Ok(answer)),
                             () = self.attempt_timer(kind, &services, limit) => None,
                         }
                     };
@@ -417,7 +484,7 @@ impl Route {
                             Failure::Silent(began.elapsed())
                         }
                     };
-                    may_have_run |= !failure.proves_nothing_ran();
+                    may_have_run |= !failure.proves_nothing_ran() || is_hedged.load(Relaxed);
                     failure
                 }
             };
@@ -523,7 +590,7 @@ impl Retries {
         items: usize,
     ) -> Duration {
         let usual = Duration::from_micros(latency.0.load(Relaxed));
-        let least = route.options.attempt_timeout + TIMEOUT_PER_ITEM * items as u32;
+        let least = route.least_timeout(items);
         let attempt_timeout = least
             .max(4 * usual)
             .mul_f32(1.5_f32.powi(self.silences.min(16) as i32));

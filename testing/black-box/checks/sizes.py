@@ -4,6 +4,7 @@
 """
 
 import itertools
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import *
@@ -30,8 +31,7 @@ def template():
 
 
 def send(transfers):
-    ids = (os.urandom(16).hex() for _ in range(BATCH))
-    ids = tuple(f"{it[:8]}-{it[8:12]}-{it[12:16]}-{it[16:20]}-{it[20:]}" for it in ids)
+    ids = tuple(str(uuid.uuid4()) for _ in range(BATCH))
     body = json.dumps(request([])).replace("[]", transfers % ids)
     for _ in range(100):
         with contextlib.closing(c.connect(0, timeout=60)) as connection:

@@ -2,13 +2,15 @@
 
 Any replica accepts any call, so a client stays with one until an error or a timeout, and then tries the next
 address. A needless switch is safe, because a write that is sent twice runs once. A connection that was only slow is
-kept for reuse, so that a struggling cluster is not also flooded with new connections.
+kept for reuse, so that a struggling cluster is not also flooded with new connections. A replica that answers, but
+slowly, is found out by a `Hedge`.
 """
 
 import random
 import threading
 import time
 from collections.abc import Sequence
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import suppress
 from typing import TypeVar
 
@@ -17,6 +19,7 @@ from google.protobuf.message import Message
 from grpc import StatusCode
 
 from mendlog._errors import Denied, Error, Invalid, NotFound, Precondition, Unavailable
+from mendlog._hedge import HedgeBudget
 from mendlog._tls import Credentials, Tls
 from mendlog.v1 import ledger_pb2 as api
 
@@ -38,6 +41,8 @@ MAX_OVERLOADED = 3.0
 # The longest that a write can be queued: 750 ms at its replica and as long again at the primary, with a
 # margin. Resending it sooner would only add a copy to the same queues.
 MAX_QUEUED = 1.75
+# A hedge wins if its answer leads by this share of the attempt timeout.
+HEDGE_LEAD = 0.25
 # The errors that every replica would give, and after which nothing ran. They are not retried.
 FINAL: dict[StatusCode, type[Error]] = {
     StatusCode.INVALID_ARGUMENT: Invalid,
@@ -121,25 +126,26 @@ class Link:
         except grpc.RpcError:
             return False
 
-    def write(
-        self, method: str, request: Message, answer: type[Answer], timeout: float, due: float
-    ) -> Answer:
-        """Like `call`, but extends the timeout while the replica is healthy and the write may be queued."""
-        send: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self.channel.unary_unary(method)
+    def write(self, method: str, request: bytes, timeout: float, due: float, hedge: "Hedge") -> bytes:
+        """Like `call`, but hedges, and extends the timeout while the replica is healthy and the write may be queued."""
         now = time.monotonic()
-        sent = send.future(request.SerializeToString(), timeout=min(max(timeout, MAX_QUEUED), due - now))
+        sent = self.send(method, request, min(max(timeout, MAX_QUEUED), due - now))
         leave_at = now + timeout
         try:
             while True:
                 with suppress(grpc.FutureTimeoutError):
-                    return answer.FromString(sent.result(max(0, leave_at - timeout / 2 - time.monotonic())))
+                    return hedge.first_answer(sent, leave_at - timeout / 2)
                 if not self.is_serving(min(leave_at, due) - time.monotonic()):
-                    return answer.FromString(sent.result(max(0, leave_at - time.monotonic())))
+                    return hedge.first_answer(sent, leave_at)
                 leave_at += timeout / 2
         except (grpc.FutureTimeoutError, grpc.FutureCancelledError) as error:
             raise Silent from error
         finally:
             sent.cancel()
+
+    def send(self, method: str, request: bytes, timeout: float) -> "grpc.Future[bytes]":
+        send: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self.channel.unary_unary(method)
+        return send.future(request, timeout=timeout)
 
     def call(self, method: str, request: Message, answer: type[Answer], timeout: float) -> Answer:
         send: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self.channel.unary_unary(method)
@@ -160,6 +166,7 @@ class Route:
         self._credentials = None if tls is None else Credentials(tls)
         self._lock = threading.Lock()
         self._moves = 0
+        self._hedges = HedgeBudget(attempt_timeout, len(addresses) - 1)
         self.closed = False
         self._kept: dict[str, grpc.Channel] = {}
         self.link = Link(addresses[0], self._credentials)
@@ -174,11 +181,75 @@ class Route:
                 address = self.addresses[self._moves % len(self.addresses)]
                 self.link = Link(address, self._credentials, self._kept.pop(address, None))
 
+    def choose_rival(self, slow: Link) -> Link | None:
+        """A new link to another replica, if `slow` is in use and the budget allows a hedge."""
+        with self._lock:
+            if self.link is slow and not self.closed and (places := self._hedges.take(time.monotonic())):
+                return Link(self.addresses[(self._moves + places) % len(self.addresses)], self._credentials)
+        return None
+
+    def prefer(self, rival: Link, slow: Link) -> None:
+        """Switches to a rival that has won a hedge."""
+        with self._lock:
+            if self.link is slow and not self.closed:
+                self._hedges.reward()
+                self._moves = self.addresses.index(rival.address)
+                self._kept[slow.address] = slow.channel
+                self._kept.pop(rival.address, None)
+                self.link = rival
+
     def close(self) -> None:
         with self._lock:
             self.closed = True
             for channel in (self.link.channel, *self._kept.values()):
                 channel.close()
+
+
+class Hedge:
+    """Sends one write to a second replica once `delay` has passed, and switches to that if it is clearly faster."""
+
+    def __init__(self, route: Route, slow: Link, method: str, request: bytes, delay: float) -> None:
+        self._route, self._slow, self._method, self._request = route, slow, method, request
+        self._due: float | None = time.monotonic() + delay
+        # Once the copy is under way: the end of the first attempt, and the rival's answer if it wins.
+        self._race: tuple[Future[bytes], Future[bytes]] | None = None
+
+    @property
+    def may_have_run(self) -> bool:
+        return self._race is not None
+
+    def first_answer(self, sent: "grpc.Future[bytes]", until: float) -> bytes:
+        """Like `sent.result`, with a limit of `until` on the monotonic clock, but the rival may answer instead."""
+        if self._due is not None and self._due < until:
+            with suppress(grpc.FutureTimeoutError):
+                return sent.result(max(0, self._due - time.monotonic()))
+            self._due = None
+            if rival := self._route.choose_rival(self._slow):
+                ended, won = self._race = Future(), Future()
+                sent.add_done_callback(lambda _: ended.set_result(b""))
+                threading.Thread(target=self._run, args=(rival, ended, won), daemon=True).start()
+        if self._race:
+            wait(self._race, max(0, until - time.monotonic()), FIRST_COMPLETED)
+            if self._race[1].done():
+                return self._race[1].result()
+        return sent.result(max(0, until - time.monotonic()))
+
+    def _run(self, rival: Link, ended: "Future[bytes]", won: "Future[bytes]") -> None:
+        # A channel that has been closed raises ValueError.
+        with suppress(grpc.RpcError, grpc.FutureCancelledError, Silent, Untrusted, ValueError):
+            # During a change of primary, every replica is slow.
+            if not self._slow.is_serving(MAX_QUEUED):
+                return
+            rival.check_certificates(MAX_QUEUED)
+            rival.check_status(MAX_QUEUED)
+            if ended.done():
+                return
+            copy = rival.send(self._method, self._request, MAX_ATTEMPT_TIMEOUT)
+            ended.add_done_callback(lambda _: copy.cancel())
+            answer = copy.result()
+            if not wait([ended], self._route.attempt_timeout * HEDGE_LEAD).done:
+                self._route.prefer(rival, self._slow)
+                won.set_result(answer)
 
 
 class Attempts:
@@ -204,7 +275,7 @@ class Attempts:
 
     def call(self, method: str, request: Message, answer: type[Answer]) -> Answer:
         while True:
-            link, sent = self.route.link, False
+            link, sent, hedge = self.route.link, False, None
             if self.route.closed:
                 raise Unavailable("the client is closed")
             try:
@@ -212,7 +283,9 @@ class Attempts:
                 link.check_status(self.timeout())
                 sent, began = True, time.monotonic()
                 if answer is api.WriteResponse:
-                    answered = link.write(LEDGER + method, request, answer, self.timeout(), self.due)
+                    encoded = request.SerializeToString()
+                    hedge = Hedge(self.route, link, LEDGER + method, encoded, self.least_timeout)
+                    answered = answer.FromString(link.write(LEDGER + method, encoded, self.timeout(), self.due, hedge))
                 else:
                     answered = link.call(LEDGER + method, request, answer, self.timeout())
                 if self.records_latency:
@@ -225,6 +298,7 @@ class Attempts:
                 self.may_have_run |= sent
                 raise Unavailable("the client is closed") from closed
             self.may_have_run |= sent and code not in FINAL and code != StatusCode.UNAUTHENTICATED
+            self.may_have_run |= hedge is not None and hedge.may_have_run
             self.failed(link, code, details)
 
     def call_for_proof(self, method: str, request: Message, answer: type[Answer]) -> Answer:

@@ -13,9 +13,12 @@ import java.util.concurrent.ScheduledFuture;
  * the client's thread.
  *
  * <p>An attempt that has timed out is left running while the next replica is tried, and the first
- * answer wins.
+ * answer wins. A write that is merely slow is hedged: see {@link HedgeBudget}.
  */
 final class Call<Q, A> {
+  /** A hedge wins if its answer leads by the attempt timeout divided by this. */
+  private static final int HEDGE_LEAD_DIVISOR = 4;
+
   /**
    * Completes on the client's thread, with the answer or with a {@link MendlogException} that is
    * not worth retrying.
@@ -35,6 +38,7 @@ final class Call<Q, A> {
   private Attempt current;
 
   private ScheduledFuture<?> timer;
+  private ScheduledFuture<?> hedgeTimer;
 
   /** How many attempts were sent, and are not known to have done nothing. */
   private int doubtful;
@@ -101,16 +105,47 @@ final class Call<Q, A> {
             route.loop);
   }
 
-  private void send(Attempt attempt) {
+  private CompletableFuture<A> sendTo(Link link) {
     // A replica needs only one copy of the request.
-    CompletableFuture<A> older = running.remove(attempt.link.address);
+    CompletableFuture<A> older = running.remove(link.address);
     if (older != null) {
       older.cancel(false);
     }
     doubtful++;
+    CompletableFuture<A> sent = link.call(method, request, CallOptions.DEFAULT);
+    running.put(link.address, sent);
+    return sent;
+  }
+
+  /** Sends a copy to {@code rival}. If that fails, the attempt goes on as if it had not been. */
+  private void hedge(Attempt attempt, Link rival) {
+    long lead = route.attemptTimeout / HEDGE_LEAD_DIVISOR;
+    attempt
+        .link
+        .isServing(Config.MAX_QUEUED)
+        // During a change of primary, every replica is slow.
+        .thenCompose(isServing -> isServing ? rival.open() : new CompletableFuture<>())
+        .thenComposeAsync(
+            ignored -> current == attempt ? sendTo(rival) : new CompletableFuture<A>(), route.loop)
+        .thenAccept(message -> route.after(lead, () -> overtake(attempt, rival, message)));
+  }
+
+  private void overtake(Attempt attempt, Link rival, A message) {
+    if (current == attempt) {
+      route.prefer(rival, attempt.link);
+    }
+    answer.complete(message);
+  }
+
+  private void send(Attempt attempt) {
     long sentAt = System.nanoTime();
-    CompletableFuture<A> sent = attempt.link.call(method, request, CallOptions.DEFAULT);
-    running.put(attempt.link.address, sent);
+    CompletableFuture<A> sent = sendTo(attempt.link);
+    if (isWrite) {
+      hedgeTimer =
+          route.after(
+              retries.leastTimeout,
+              () -> route.chooseRival(attempt.link).ifPresent(rival -> hedge(attempt, rival)));
+    }
     sent.whenCompleteAsync(
         (message, error) -> {
           if (error == null) {
@@ -157,7 +192,7 @@ final class Call<Q, A> {
       return;
     }
     current = null;
-    timer.cancel(false);
+    cancelTimers();
     if (failure.kind() == Failure.Kind.OVERLOADED) {
       onOverload.run();
     }
@@ -173,9 +208,16 @@ final class Call<Q, A> {
 
   private void stop() {
     current = null;
+    cancelTimers();
+    running.values().forEach(sent -> sent.cancel(false));
+  }
+
+  private void cancelTimers() {
     if (timer != null) {
       timer.cancel(false);
     }
-    running.values().forEach(sent -> sent.cancel(false));
+    if (hedgeTimer != null) {
+      hedgeTimer.cancel(false);
+    }
   }
 }

@@ -20,7 +20,10 @@ final class Retries {
   private static final int LATENCY_MARGIN = 4;
 
   private final Route route;
-  private final long leastTimeout;
+
+  /** The timeout before any allowance for recent waits. A write is hedged after this long. */
+  final long leastTimeout;
+
   private final Set<String> untrusted = new HashSet<>();
   private int failures;
   private int silences;

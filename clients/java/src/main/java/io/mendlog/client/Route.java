@@ -8,6 +8,7 @@ import io.grpc.ManagedChannelBuilder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +44,7 @@ final class Route {
 
   private final long returnCheckInterval;
   private final Map<String, Connection> connections = new HashMap<>();
+  private final HedgeBudget hedges;
   private Link link;
   private int current;
   private boolean isReturning;
@@ -69,6 +71,7 @@ final class Route {
     this.addresses = addresses;
     addresses.forEach(address -> builders.computeIfAbsent(address, newBuilder));
     this.attemptTimeout = attemptTimeout;
+    hedges = new HedgeBudget(attemptTimeout, addresses.size() - 1);
     returnCheckInterval = returnAfter / Config.RETURN_CHECKS;
     loop =
         new ScheduledThreadPoolExecutor(
@@ -114,8 +117,31 @@ final class Route {
     if (link != failed || isClosed) {
       return;
     }
-    current = (current + 1) % addresses.size();
-    link = linkTo(current);
+    int next = (current + 1) % addresses.size();
+    moveTo(next, linkTo(next));
+  }
+
+  /** A link to another replica, if {@code slow} is in use and the budget allows a hedge. */
+  synchronized Optional<Link> chooseRival(Link slow) {
+    if (link != slow || isClosed) {
+      return Optional.empty();
+    }
+    return hedges.take(System.nanoTime()).stream()
+        .mapToObj(places -> linkTo((current + places) % addresses.size()))
+        .findFirst();
+  }
+
+  /** Switches to a rival that has won a hedge. */
+  synchronized void prefer(Link rival, Link slow) {
+    if (link == slow && !isClosed) {
+      hedges.reward();
+      moveTo(addresses.indexOf(rival.address), rival);
+    }
+  }
+
+  private void moveTo(int index, Link next) {
+    current = index;
+    link = next;
     if (!isReturning) {
       isReturning = true;
       checkFirst(0);
