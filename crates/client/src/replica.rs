@@ -4,7 +4,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use mendlog_api::{EndWaitRequest, GetStateHashResponse, GetStatusResponse, ScrubResponse};
+use mendlog_api::{
+    EndWaitRequest, GetStateHashResponse, GetStatusResponse, HandOverRequest, HandOverResponse,
+    ScrubResponse,
+};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -95,6 +98,20 @@ impl Replica {
         });
         let silent = || Failure::Silent(self.deadline).into_error(&self.address);
         timeout(self.deadline, ended).await.map_err(|_| silent())?
+    }
+
+    /// Has this replica, if it is the primary, resign in favour of the backup `to`, or by default the
+    /// best placed one.
+    pub async fn hand_over(&self, to: Option<u8>) -> Result<HandOverResponse> {
+        let handed = self.call(|services| async move {
+            let request = HandOverRequest {
+                replica: to.map(u32::from),
+                ..Default::default()
+            };
+            Ok(services.replica.hand_over(request).await?.into_owned())
+        });
+        let silent = || Failure::Silent(self.deadline).into_error(&self.address);
+        timeout(self.deadline, handed).await.map_err(|_| silent())?
     }
 
     async fn call<T, F>(&self, attempt: impl Fn(Arc<Services>) -> F) -> Result<T>

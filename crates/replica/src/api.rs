@@ -62,6 +62,8 @@ pub enum Call {
     Scrub,
     /// Gives this replica the operator's decision on a [`Wait`](crate::Wait). It needs no view.
     EndWait(crate::Decision),
+    /// Has the primary hand over to this backup, or else to the best placed one.
+    HandOver(Option<ReplicaId>),
 }
 
 /// The successful result of a [`Call`].
@@ -78,6 +80,8 @@ pub enum Reply {
     StateHash(Position, Hash),
     /// What a scrub found.
     Scrubbed(ScrubReport),
+    /// The answer to [`Call::HandOver`]: the successor, or `None` if nothing has changed.
+    HandedOver(Option<ReplicaId>),
     /// The answer to [`Call::EndWait`].
     WaitEnded {
         /// False if this replica had no such wait, so that nothing has changed.
@@ -241,12 +245,15 @@ pub enum Unavailability {
     /// forwarded may have been logged before the denial.
     #[error("the caller has been denied access")]
     Denied,
+    /// Other replicas are serving, and this one lags behind them or has no primary.
+    #[error("this replica has fallen behind the others, so call another")]
+    LeftBehind,
 }
 
 impl Rejection {
     /// Every possible rejection, so that each one's counter can be exported as zero before it first
     /// occurs.
-    pub const ALL: [Self; 25] = [
+    pub const ALL: [Self; 26] = [
         Self::NumberUsed,
         Self::Overloaded(Overload::Admission),
         Self::Overloaded(Overload::Sequencer),
@@ -257,6 +264,7 @@ impl Rejection {
         Self::Unavailable(Unavailability::Deadline),
         Self::Unavailable(Unavailability::NoPrimary),
         Self::Unavailable(Unavailability::CutOff),
+        Self::Unavailable(Unavailability::LeftBehind),
         Self::Unavailable(Unavailability::Standby),
         Self::Unavailable(Unavailability::Reloading),
         Self::Unavailable(Unavailability::ClockInDoubt),
@@ -287,6 +295,7 @@ impl Rejection {
             Self::Unavailable(Unavailability::Deadline) => "unavailable_deadline",
             Self::Unavailable(Unavailability::NoPrimary) => "unavailable_no_primary",
             Self::Unavailable(Unavailability::CutOff) => "unavailable_cut_off",
+            Self::Unavailable(Unavailability::LeftBehind) => "unavailable_left_behind",
             Self::Unavailable(Unavailability::Standby) => "unavailable_standby",
             Self::Unavailable(Unavailability::Reloading) => "unavailable_reloading",
             Self::Unavailable(Unavailability::ClockInDoubt) => "unavailable_clock_in_doubt",

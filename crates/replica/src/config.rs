@@ -179,6 +179,8 @@ pub struct Tuning {
     pub reserve_bytes: u64,
     /// Whether history may be deleted from the disk although the archive has only one bucket.
     pub prunes_with_one_store: bool,
+    /// Whether the operator wants this replica to lead when it can.
+    pub is_preferred_primary: bool,
     /// The assumed accuracy of the monotonic clock. A value of 1000 means that the clock gains or
     /// loses at most one part in 1000.
     pub clock_accuracy: u64,
@@ -213,6 +215,7 @@ impl Default for Tuning {
             throttles_background_work: true,
             reserve_bytes: 512 << 20,
             prunes_with_one_store: true,
+            is_preferred_primary: false,
             clock_accuracy: 1000,
             last_position: Position((1 << 45) - (1 << 32)),
         }

@@ -675,6 +675,10 @@ fn protocol_messages() -> Vec<vsr::Message> {
             progress,
         },
         Resign { view },
+        Successor {
+            view,
+            replica: ReplicaId(3),
+        },
         Sent { view, blocks: 0xd1 },
         Recovery { asker },
         RecoveryResponse {
@@ -838,6 +842,10 @@ fn bodies() -> Vec<Body> {
                 last: head(3).hash,
                 next: head(4).hash,
             },
+        }),
+        Body::Place(crate::cluster::placement::Place {
+            distance_micros: 0xd2,
+            is_preferred: true,
         }),
         Body::Archived { epochs: 1 },
         Body::Clock {

@@ -159,6 +159,7 @@ impl Setup {
             throttles_background_work: !rng.one_in(4),
             reserve_bytes: rng.of(&[64 << 10, 1 << 20, 512 << 20]),
             prunes_with_one_store: true,
+            is_preferred_primary: false,
             // Let replicas assume that their clocks drift by up to one part in 25 (4%), because
             // clocks in random runs drift far more than real clocks.
             clock_accuracy: 25,

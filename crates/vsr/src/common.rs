@@ -98,6 +98,8 @@ pub(crate) struct Common {
     pub remnant: Option<Remnant>,
     /// The highest view that any peer has mentioned. This replica campaigns only for a higher one.
     pub seen: View,
+    /// A view, and the replica that its primary has chosen to lead the next.
+    pub successor: Option<(View, ReplicaId)>,
     /// Whether this process has skipped the views that an earlier one may have led.
     pub has_skipped_views: bool,
     /// How many times this replica has resigned, abandoned a view change or received a pre-vote too

@@ -39,6 +39,9 @@ pub(crate) const MAX_COLD_STARTS: usize = 200;
 /// campaigns, so that a fitter replica can win first.
 const UNFIT_DELAY_TIMEOUTS: u32 = 6;
 
+/// How many turns to campaign the others leave to a successor whom the primary has named.
+pub(crate) const SUCCESSORS_LEAD: u8 = 6;
+
 /// The timeout of a view change step doubles at most this many times.
 const MAX_BACKOFF_DOUBLINGS: u32 = 4;
 

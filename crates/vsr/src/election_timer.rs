@@ -11,6 +11,7 @@
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
 use crate::common::{Common, RetryTimer};
+use crate::config::SUCCESSORS_LEAD;
 use crate::{LogState, Message};
 
 /// Tracks when the leader was last heard, and the pre-votes received. Here the *leader* is the
@@ -185,6 +186,11 @@ impl ElectionTimer {
         let turn = common
             .members
             .turn(common.members.primary_of(common.hard_state.view), common.me);
+        let turn = match common.successor.filter(|it| it.0 == common.hard_state.view) {
+            Some((_, successor)) if successor == common.me => 0,
+            Some(_) => turn + SUCCESSORS_LEAD,
+            None => turn,
+        };
         // Let other replicas go first if this one has writes pending. A candidate must flush its
         // own promise, and pending writes may mean that this disk has hung.
         let is_unready =

@@ -7,7 +7,7 @@
 //! The numbered rules are in `docs/design/protocol.md`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Head, View};
+use mendlog_base::{Head, ReplicaId, View};
 
 /// Identifies a request for a read index. Each read is given the ID of the next request to be sent,
 /// so reads that arrive between two requests share an ID.
@@ -116,7 +116,7 @@ pub enum Progress {
 /// | `PrepareOk` | PrepareOk | Cumulative, sent only after a flush, and also answers heartbeats |
 /// | `Recovery`, `RecoveryResponse` | The same | The nonce is the boot ID, and the log is pulled separately |
 /// | `ReadIndex`, `ReadIndexOk` | | Added, as in Raft |
-/// | `Refuse`, `Resign`, `Ack`, `Sent` | | Added |
+/// | `Refuse`, `Resign`, `Ack`, `Sent`, `Successor` | | Added |
 ///
 /// The paper's Prepare, GetState and NewState are the caller's `Prepare`, `Pull` and `Pulled`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -273,6 +273,13 @@ pub enum Message {
         /// The length of the primary's log.
         blocks: u64,
     },
+    /// From a primary that is about to resign: this replica should campaign first.
+    Successor {
+        /// The primary's view.
+        view: View,
+        /// The replica that the primary has chosen.
+        replica: ReplicaId,
+    },
 }
 
 impl Message {
@@ -295,6 +302,7 @@ impl Message {
             Self::ReadIndexOk { .. } => "read-index-ok",
             Self::Ack { .. } => "ack",
             Self::Sent { .. } => "sent",
+            Self::Successor { .. } => "successor",
         }
     }
 

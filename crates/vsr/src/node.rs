@@ -99,6 +99,7 @@ impl Node {
             caught_up: false,
             remnant: None,
             seen,
+            successor: None,
             has_skipped_views: false,
             failed_view_changes: 0,
             catch_up_timeouts: 0,
@@ -398,6 +399,9 @@ impl Node {
             (Message::Sent { view, blocks }, Role::Backup(backup)) if view == backup.view => {
                 backup.sent = backup.sent.max(Some(blocks));
             }
+            (Message::Successor { view, replica }, _) if view == common.hard_state.view => {
+                common.successor = Some((view, replica));
+            }
             (Message::Resign { view }, _) if view == common.hard_state.view => {
                 self.election_timer.expire(common)
             }
@@ -510,6 +514,17 @@ impl Node {
             .broadcast(self.common.peers(), Message::Resign { view });
         self.role = Role::Idle;
         self.election_timer = ElectionTimer::expired(&self.common);
+    }
+
+    /// On a primary, resigns, and has the others let `replica` campaign first.
+    pub fn hand_over(&mut self, replica: ReplicaId, reason: Reason) {
+        if let Role::Primary(primary) = &self.role {
+            let view = primary.view;
+            self.common.successor = Some((view, replica));
+            self.common
+                .broadcast(self.common.peers(), Message::Successor { view, replica });
+            self.resign(reason);
+        }
     }
 
     /// On a candidate, abandons the view change, and lets other replicas try first next time.

@@ -42,11 +42,17 @@ pub enum Reason {
     TooFarBehind,
     /// A voter has committed a log that differs from the chosen one, or no log is sure to be right.
     ForkedLog,
+    /// Another replica has a much shorter round trip to a majority.
+    Distant,
+    /// The operator prefers another replica as the primary.
+    Preference,
+    /// The operator has told the primary to hand over.
+    HandOver,
 }
 
 impl Reason {
     /// Every reason, in the order of their declaration.
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 19] = [
         Self::QuorumLost,
         Self::TooFewCaughtUp,
         Self::NoProgress,
@@ -63,6 +69,9 @@ impl Reason {
         Self::ReportChanged,
         Self::TooFarBehind,
         Self::ForkedLog,
+        Self::Distant,
+        Self::Preference,
+        Self::HandOver,
     ];
 
     /// The name in metrics and log lines. Operators' alerts depend on it, so it must not change.
@@ -108,6 +117,12 @@ impl Reason {
             ),
             Self::ReportChanged => ("report_changed", "a replica changed its report"),
             Self::TooFarBehind => ("too_far_behind", "its log is too far behind the others'"),
+            Self::Distant => (
+                "distant",
+                "another replica gets answers from a majority much sooner",
+            ),
+            Self::Preference => ("preference", "a replica with --prefer-primary can lead"),
+            Self::HandOver => ("hand_over", "it was told to hand over"),
             Self::ForkedLog => ("forked_log", "the replicas' logs differ, or are in doubt"),
         }
     }

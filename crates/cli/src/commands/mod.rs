@@ -14,6 +14,7 @@ mod demo;
 mod dev;
 mod end_wait;
 mod format;
+mod hand_over;
 mod hold;
 mod holds;
 mod import;
@@ -71,6 +72,7 @@ pub enum Command {
     AcceptDisks(end_wait::AcceptDisks),
     AcceptLog(end_wait::AcceptLog),
     AcceptTime(end_wait::AcceptTime),
+    HandOver(hand_over::Args),
     Level(level::Args),
     Scrub(scrub::Args),
     Verify(verify::Args),
@@ -116,6 +118,7 @@ impl Command {
             Self::AcceptDisks(args) => block_on(end_wait::accept_disks(args)),
             Self::AcceptTime(args) => block_on(end_wait::accept_time(args)),
             Self::AcceptLog(args) => block_on(end_wait::accept_log(args)),
+            Self::HandOver(args) => block_on(hand_over::run(args)),
             Self::Level(args) => block_on(level::run(args)),
             Self::Scrub(args) => block_on(scrub::run(args)),
             Self::Verify(args) => verify::run(args),

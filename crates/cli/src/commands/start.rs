@@ -77,6 +77,10 @@ pub struct Args {
     /// the only copy. --insecure implies it
     #[arg(long, env = "MENDLOG_PRUNE_WITH_ONE_STORE", value_parser = clap::builder::BoolishValueParser::new())]
     prune_with_one_store: bool,
+    /// Lead when this replica is fit and not much farther from the rest than another. Give it to the
+    /// replicas of the site where you want the primary
+    #[arg(long, env = "MENDLOG_PREFER_PRIMARY", value_parser = clap::builder::BoolishValueParser::new())]
+    prefer_primary: bool,
     /// Sign receipts with this Ed25519 key, as made by `openssl genpkey -algorithm ed25519`. Each
     /// replica needs its own [default: a key that the replica makes beside --founding-file, or
     /// with --insecure, in --data]
@@ -252,6 +256,7 @@ impl Args {
                 environment: self.environment(),
                 tuning: mendlog_replica::Tuning {
                     prunes_with_one_store: self.prune_with_one_store || self.security.insecure,
+                    is_preferred_primary: self.prefer_primary,
                     ..self.tuning.tuning()?
                 },
                 archive: self.archive()?,

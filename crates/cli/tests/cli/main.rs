@@ -16,6 +16,7 @@ mod enquiries;
 mod faults;
 mod feeds;
 mod foundings;
+mod hand_over;
 mod host_limits;
 mod id_window;
 mod idempotency;

@@ -429,6 +429,7 @@ impl ReplicaService for Replica {
     empty_answer! {
         get_state_hash(GetStateHashRequest) -> GetStateHashResponse;
         scrub(ScrubRequest) -> ScrubResponse;
+        hand_over(HandOverRequest) -> HandOverResponse;
         end_wait(EndWaitRequest) -> EndWaitResponse;
     }
 }

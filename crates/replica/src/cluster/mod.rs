@@ -8,5 +8,7 @@ pub(crate) mod fitness;
 pub(crate) mod founder;
 pub(crate) mod gossip;
 pub(crate) mod health;
+pub(crate) mod placement;
 mod pull_rate;
+pub(crate) mod straggling;
 pub(crate) mod time_note;

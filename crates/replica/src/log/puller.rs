@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use mendlog_base::{Head, Instant, ReplicaId, View};
+use mendlog_base::{Instant, ReplicaId, View};
 use mendlog_store::{BLOCK_SIZE, Batch};
 
 use super::Log;
@@ -93,14 +93,14 @@ impl LogPuller {
     }
 
     /// Accepts the buffered batches in order, and pulls the next one if the log is still short of
-    /// the `target`.
+    /// `target` blocks.
     pub fn poll(
         &mut self,
         cx: &mut Context,
         log: &mut Log,
         peers: &Peers,
         view: View,
-        target: Head,
+        target: u64,
     ) {
         while let Some(matched) = log.matched().map(|matched| matched.head.blocks) {
             if log.unwritten_blocks() > cx.tuning.max_lag_blocks() {
@@ -123,14 +123,14 @@ impl LogPuller {
 
     /// Asks a peer for the log from block `from` on, unless the log has reached `target`, a relay
     /// is bringing that block, or a pull is still outstanding.
-    fn pull(&mut self, cx: &mut Context, peers: &Peers, view: View, from: u64, target: Head) {
+    fn pull(&mut self, cx: &mut Context, peers: &Peers, view: View, from: u64, target: u64) {
         if self.expected.is_coming(cx, peers, from) {
             self.pull = None;
             self.failures = 0;
             return;
         }
         match &self.pull {
-            _ if target.blocks <= from => {
+            _ if target <= from => {
                 self.pull = None;
                 self.failures = 0;
                 return;
@@ -141,7 +141,7 @@ impl LogPuller {
             None => {}
         }
         let primary = cx.members.primary_of(view);
-        let far = target.blocks - from > cx.tuning.long_pull_blocks();
+        let far = target - from > cx.tuning.long_pull_blocks();
         // If this backup is far behind and its first pull from another backup has failed, ask the
         // primary next. If this backup went on making no progress, the primary might resign for
         // lack of acks.
@@ -167,7 +167,7 @@ impl LogPuller {
         self.pull = Some(Pull {
             source_peer: Some(source_peer),
             from,
-            over_at: cx.now + usual.max(self.timer.timeout(cx.now, target.blocks - from)),
+            over_at: cx.now + usual.max(self.timer.timeout(cx.now, target - from)),
         });
         cx.send(source_peer, Body::Pull { view, from });
     }

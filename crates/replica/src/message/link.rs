@@ -42,9 +42,7 @@ impl Message {
             | Body::Prepare { .. }
             | Body::Expect { .. }
             | Body::Passed { .. }
-            | Body::Protocol(
-                mendlog_vsr::Message::Sent { .. } | mendlog_vsr::Message::Heartbeat { .. },
-            ) => LinkClass::Live,
+            | Body::Protocol(mendlog_vsr::Message::Sent { .. }) => LinkClass::Live,
             _ => LinkClass::Control,
         }
     }

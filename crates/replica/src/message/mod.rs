@@ -36,6 +36,7 @@ pub(crate) use gossip::{
     WantedTimeouts,
 };
 
+use crate::cluster::placement::Place;
 use crate::levels::LevelClaim;
 use crate::{Founding, Rejection};
 
@@ -200,6 +201,9 @@ pub(crate) enum Body {
         account: Box<Clearance>,
     } = 50,
 
+    /// To the primary: how well the sender is placed to lead.
+    Place(Place) = 120,
+
     /// A `DoViewChange` with its sender's lineage, or a `Heartbeat` with its view's.
     WithLineage(Box<(mendlog_vsr::Message, Lineage)>) = 60,
     /// The sender's account of its disk, for peers that it does not vote for too.
@@ -210,7 +214,10 @@ impl Body {
     /// The oldest wire version that this build speaks, and that has this kind of message.
     fn since(&self) -> WireVersion {
         match self {
-            Self::Protocol(mendlog_vsr::Message::Sent { .. }) => WireVersion::FINALITY,
+            Self::Protocol(
+                mendlog_vsr::Message::Sent { .. } | mendlog_vsr::Message::Successor { .. },
+            )
+            | Self::Place(_) => WireVersion::FINALITY,
             Self::ForwardChecked { .. } => WireVersion::FINALITY,
             Self::ClockWithBound { .. } | Self::AcceptedTime(_) => WireVersion::FINALITY,
             Self::Clearance { .. } => WireVersion::FINALITY,
@@ -434,6 +441,7 @@ impl Message {
         match &self.body {
             Body::Protocol(message) => message.kind(),
             Body::WithLineage(pair) => pair.0.kind(),
+            Body::Place(_) => "place",
             Body::Testimony(_) => "testimony",
             Body::Gossip(_) => "gossip",
             Body::Forward { .. } | Body::ForwardChecked { .. } => "forward",

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, Timestamp, View};
+use mendlog_base::{Head, Instant, Position, ReplicaId, ReplicaSet, Timestamp, View};
 use mendlog_store::NoteKind;
 use mendlog_vsr::{Node, Reason};
 
@@ -14,6 +14,8 @@ use crate::cluster::clock::Clocks;
 use crate::cluster::fitness::{Condition, Fitness};
 use crate::cluster::gossip::Peers;
 use crate::cluster::health::Health;
+use crate::cluster::placement::Placement;
+use crate::cluster::straggling::Straggling;
 use crate::cluster::time_note::TimeNote;
 use crate::context::Context;
 use crate::fencing::Fencing;
@@ -32,6 +34,10 @@ pub(super) struct Cluster {
     time_note: TimeNote,
     health: Health,
     fitness: Fitness,
+    placement: Placement,
+    straggling: Straggling,
+    /// How far the state machine had got at the last poll.
+    applied: Position,
     acks: AckMonitor,
     alarms: Alarms,
     /// The active view as of the last poll, or `None` if no view was active.
@@ -51,6 +57,9 @@ impl Cluster {
             time_note,
             health: Health::default(),
             fitness: Fitness::default(),
+            placement: Placement::default(),
+            straggling: Straggling::default(),
+            applied: Position(0),
             acks: AckMonitor::default(),
             alarms: Alarms::default(),
             active: None,
@@ -140,8 +149,12 @@ impl Cluster {
         match body {
             Body::Gossip(gossip) => {
                 self.clocks.on_clock_sample(cx, from, gossip.clock_sample);
+                let viewless_since = self.active.is_none().then_some(self.active_since);
+                self.straggling
+                    .on_gossip(cx, from, &gossip, self.applied, viewless_since);
                 self.peers.on_gossip(cx, from, *gossip);
             }
+            Body::Place(place) => self.placement.on_place(cx, from, place),
             Body::Clock {
                 sample,
                 wants_reply,
@@ -199,6 +212,7 @@ impl Cluster {
         applied: Head,
         is_saturated: bool,
     ) {
+        self.applied = applied.position;
         self.fitness.observe_progress(cx, commit, durable, applied);
         self.fitness.observe_backups(cx, &self.peers);
         if is_saturated {
@@ -213,6 +227,7 @@ impl Cluster {
             self.active_since = cx.now;
             if self.active.is_some() {
                 self.fitness.on_view_active();
+                self.straggling = Straggling::default();
             }
         }
     }
@@ -284,7 +299,7 @@ impl Cluster {
         let with_room = alarms.clone().filter(|it| !it.full).count();
         if repairer.summary().loss.is_some() || alarms.clone().any(|it| it.lost) {
             Some(Blocked::EntryLost)
-        } else if full > 0 && with_room < cx.quorums.majority() {
+        } else if full > 0 && with_room < cx.members.quorums().majority() {
             Some(Blocked::DisksFull)
         } else if log.head().position >= cx.tuning.last_position {
             Some(Blocked::LogFull)
@@ -431,6 +446,30 @@ impl Cluster {
     pub fn has_working_state_machine(&self, cx: &Context, applier: &Applier) -> bool {
         self.fitness
             .has_working_state_machine(cx, applier.applied())
+    }
+
+    /// Whether callers should go to another replica, because others serve much better than this one.
+    pub fn is_left_behind(&self, cx: &Context) -> bool {
+        self.straggling.is_left_behind(cx)
+            && self
+                .active
+                .is_none_or(|view| cx.members.primary_of(view) != cx.me)
+    }
+
+    /// Measures how well this replica is placed to lead. Call it once in each gossip period.
+    pub fn measure_place(&mut self, cx: &mut Context) {
+        let reachable = self.peers.detector.reachable(cx);
+        let timed = self.clocks.peer_statuses().into_iter();
+        let round_trips = timed
+            .filter(|it| reachable.contains(it.replica))
+            .map(|it| it.round_trip);
+        self.placement
+            .end_period(cx, &self.peers, self.active, round_trips.collect());
+    }
+
+    /// Which replica is best placed to lead.
+    pub fn placement(&self) -> &Placement {
+        &self.placement
     }
 
     /// Why this replica should hand over, if it is the primary.

@@ -79,6 +79,14 @@ impl Replica {
                 let reply = Ok(Reply::WaitEnded { was_waiting });
                 self.cx.effects.push(Effect::Reply(token, reply));
             }
+            Call::HandOver(wanted) => {
+                let successor = self
+                    .replication
+                    .hand_over(&mut self.cx, &mut self.support, wanted);
+                self.requests.follow(self.replication.leadership());
+                let reply = Ok(Reply::HandedOver(successor));
+                self.cx.effects.push(Effect::Reply(token, reply));
+            }
             Call::Scrub => self.support.upkeep.request_scrub(token),
         }
     }
@@ -129,6 +137,7 @@ impl Replica {
                 requests.on_message(cx, replication, support, from, body)
             }
             Body::Gossip(_)
+            | Body::Place(_)
             | Body::Clock { .. }
             | Body::ClockWithBound { .. }
             | Body::KnownTime { .. }

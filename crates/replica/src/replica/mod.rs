@@ -231,6 +231,7 @@ impl Replica {
             .reserve_window_room(cx, &self.replication, apply);
         cluster.note_time(cx, log, apply.applier(), fencing);
         cluster.report_known_time(cx);
+        cluster.measure_place(cx);
         upkeep.prune(cx, apply, cluster, fencing);
         if let Some(reload_action) = upkeep.review_losses(cx, node, log, apply, cluster) {
             self.start_over(reload_action);

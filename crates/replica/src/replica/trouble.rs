@@ -26,6 +26,8 @@ const DISK_STALLED: &str = "this replica acknowledges nothing, because writes to
     log has any errors; repair or replace the disk";
 const UNHEARD: &str = "this replica acknowledges nothing, because the primary does not hear it; check its connections \
     to its peers";
+const LEFT_BEHIND: &str = "this replica has fallen behind the others, and turns callers away until \
+    it has caught up; if that lasts, check its links, disk and processors";
 const PRIMARY_UNHEARD: &str = "this replica does not hear the primary, and the others go on \
     without it; check its connections to its peers";
 
@@ -93,7 +95,14 @@ impl Replica {
                 let parts = [Some(why.as_str()), keep_log, last_resort.or(runbook)];
                 parts.into_iter().flatten().collect::<Vec<_>>().join("; ")
             }
-            None => self.why_no_commits().or_else(|| self.why_not_cleared())?,
+            None if let Some(why) = self.why_no_commits().or_else(|| self.why_not_cleared()) => why,
+            None => {
+                return self
+                    .support
+                    .cluster
+                    .is_left_behind(&self.cx)
+                    .then(|| LEFT_BEHIND.into());
+            }
         };
         Some(format!("writes are refused: {why}"))
     }

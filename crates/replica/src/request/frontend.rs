@@ -280,7 +280,8 @@ impl Frontend {
         cause: Unavailability,
         has_stopped: bool,
     ) {
-        let reject_all = has_stopped || cause == Unavailability::CutOff;
+        let reject_all =
+            has_stopped || matches!(cause, Unavailability::CutOff | Unavailability::LeftBehind);
         while let Some(Some(open)) = self.calls.front()
             && (reject_all || cx.due(open.deadline))
         {

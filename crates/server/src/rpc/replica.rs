@@ -102,6 +102,25 @@ impl api::ReplicaService for Replica {
         })
     }
 
+    async fn hand_over(
+        &self,
+        context: RequestContext,
+        request: ServiceRequest<'_, api::HandOverRequest>,
+    ) -> ServiceResult<api::HandOverResponse> {
+        CallerContext::operator(&context, "hand over the lead")?;
+        let wanted = request
+            .replica
+            .map(|it| mendlog_base::ReplicaId(it.try_into().unwrap_or(u8::MAX)));
+        let Reply::HandedOver(successor) = self.call(&context, Call::HandOver(wanted)).await?
+        else {
+            return Err(encode::mismatch());
+        };
+        Response::ok(api::HandOverResponse {
+            successor: successor.map(|it| it.0.into()),
+            ..Default::default()
+        })
+    }
+
     async fn scrub(
         &self,
         context: RequestContext,

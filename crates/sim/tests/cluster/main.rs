@@ -35,6 +35,7 @@ mod offline_tools;
 mod old_reads;
 mod operator_steps;
 mod own_raise;
+mod placement;
 mod pruning;
 mod readiness;
 mod receipts;

@@ -45,9 +45,10 @@ impl Replication {
                 return Some(reload_action);
             }
             Some(_) => {}
-            None => self
-                .puller
-                .poll(cx, &mut self.log, support.cluster.peers(), view, target),
+            None => {
+                let (peers, due) = (support.cluster.peers(), self.node.due_blocks());
+                self.puller.poll(cx, &mut self.log, peers, view, due);
+            }
         }
         None
     }

@@ -191,6 +191,32 @@ impl Replication {
         {
             self.node.resign(reason);
         }
+        let cluster = &support.cluster;
+        if let Some((successor, reason)) = cluster.placement().due_successor(cx, cluster.peers()) {
+            self.node.hand_over(successor, reason);
+        }
+    }
+
+    /// On the primary, hands over to `wanted` or by default to the best placed backup. Returns the
+    /// successor, unless none is fit.
+    pub fn hand_over(
+        &mut self,
+        cx: &mut Context,
+        support: &mut Support,
+        wanted: Option<ReplicaId>,
+    ) -> Option<ReplicaId> {
+        self.leadership?;
+        let among = cx
+            .peers()
+            .iter()
+            .filter(|&it| wanted.is_none_or(|wanted| it == wanted));
+        let cluster = &support.cluster;
+        let successor = cluster
+            .placement()
+            .best_among(cx, cluster.peers(), among.collect())?;
+        self.node.hand_over(successor, Reason::HandOver);
+        self.run_protocol_effects(cx, support);
+        Some(successor)
     }
 
     /// On the primary, ends a view that has lost its clearance.

@@ -327,6 +327,9 @@ impl Requests {
 
 /// The reason to give for a call that times out now.
 fn unavailability(cx: &Context, node: &Node, support: &Support) -> Unavailability {
+    if support.cluster.is_left_behind(cx) {
+        return Unavailability::LeftBehind;
+    }
     if node.active_view().is_some() {
         return if support.apply.applied().is_some() {
             Unavailability::Deadline

@@ -1,0 +1,157 @@
+//! The best placed replica leads, and callers are turned away from one that is left behind.
+
+use std::time::Duration;
+
+use mendlog_base::ReplicaId;
+use mendlog_replica::{Call, Rejection, Reply, Unavailability};
+use mendlog_sim::{Cluster, Messages, Setup, millis, seconds, transfer};
+
+use crate::fixtures::*;
+
+const LEFT_BEHIND: Rejection = Rejection::Unavailable(Unavailability::LeftBehind);
+
+fn three_sites() -> Cluster {
+    let setup = Setup {
+        site_latency: millis(5),
+        ..Setup::of(6)
+    };
+    let mut cluster = Cluster::led_by(A, setup);
+    cluster.run_for(seconds(20));
+    cluster
+}
+
+fn move_away(cluster: &mut Cluster, site: [u8; 2], each_way: Duration) {
+    let others = cluster.all_but(site);
+    cluster
+        .delay(site, others.clone(), each_way)
+        .delay(others, site, each_way);
+}
+
+fn pay_for(cluster: &mut Cluster, frontend: u8, span: Duration) {
+    let end = cluster.world.now() + span;
+    while cluster.world.now() < end {
+        cluster.submit(frontend, transfer(1, 2, 1));
+        cluster.run_for(millis(10));
+    }
+}
+
+fn hand_over(cluster: &mut Cluster, from: u8, to: u8) -> bool {
+    match cluster.ask(from, Call::HandOver(Some(ReplicaId(to)))) {
+        Ok(Reply::HandedOver(successor)) => successor == Some(ReplicaId(to)),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_primary_whose_site_becomes_distant_hands_over_once_within_three_seconds() {
+    let mut cluster = three_sites();
+    move_away(&mut cluster, [A, B], millis(25));
+    let successor = cluster.run_for(seconds(3)).leader().unwrap();
+    assert!(![A, B].contains(&successor));
+
+    let view = cluster.status(successor).view;
+    assert_eq!(cluster.run_for(seconds(30)).status(successor).view, view);
+}
+
+#[test]
+fn sites_that_are_all_distant_keep_their_primary() {
+    let mut cluster = three_sites();
+    let view = cluster.status(A).view;
+    move_away(&mut cluster, [A, B], millis(15));
+    move_away(&mut cluster, [C, D], millis(15));
+    assert_eq!(cluster.run_for(seconds(30)).status(A).view, view);
+}
+
+#[test]
+fn if_whoever_leads_becomes_slow_the_lead_moves_ever_more_rarely() {
+    let mut cluster = three_sites();
+    let mut leaders = vec![A];
+    for _ in 0..1200 {
+        let leader = cluster.primary();
+        let others = cluster.all_but([leader]);
+        cluster
+            .heal()
+            .delay(others, [leader], millis(35))
+            .run_for(millis(100));
+        leaders.push(leader);
+    }
+    leaders.dedup();
+    assert!((3..=9).contains(&leaders.len()), "{leaders:?}");
+}
+
+#[test]
+fn the_operator_can_hand_over_to_any_fit_backup_and_to_no_other_replica() {
+    let mut cluster = three_sites();
+    cluster.crash([B]).run_for(seconds(1));
+    assert!(!hand_over(&mut cluster, A, B) && !hand_over(&mut cluster, C, D));
+    assert_eq!(cluster.leader(), Some(A));
+
+    for (from, to) in [(A, F), (F, E), (E, C)] {
+        assert!(hand_over(&mut cluster, from, to));
+        assert_eq!(cluster.run_for(millis(100)).leader(), Some(to));
+        cluster.run_for(seconds(1));
+    }
+}
+
+#[test]
+fn a_preferred_replica_is_given_the_lead_unless_it_is_distant() {
+    let mut cluster = three_sites();
+    cluster.crash([E]).world.setup.tuning.is_preferred_primary = true;
+    move_away(cluster.start([E]), [E, F], millis(25));
+    assert_eq!(cluster.run_for(seconds(20)).leader(), Some(A));
+
+    assert_eq!(cluster.heal().run_for(seconds(13)).leader(), Some(E));
+}
+
+#[test]
+fn a_replica_whose_batches_are_held_up_refuses_calls_within_300_ms_and_pulls_nothing() {
+    let mut cluster = three_sites();
+    pay_for(&mut cluster, A, seconds(1));
+    for kind in ["prepare", "sent", "answer"] {
+        cluster.hold(Messages::of(kind).to([E]));
+    }
+    cluster.hold(Messages::of("pull"));
+    let call = cluster.submit(E, transfer(1, 2, 1));
+    pay_for(&mut cluster, A, millis(300));
+    assert!(cluster.is_answered(call));
+    assert_eq!(cluster.response(call).unwrap_err(), LEFT_BEHIND);
+    assert!(cluster.status(E).trouble.contains("behind"));
+    assert_eq!(cluster.held(&Messages::of("pull")), 0);
+
+    cluster.heal().release(Messages::all());
+    pay_for(&mut cluster, A, seconds(1));
+    let call = cluster.submit(E, transfer(1, 2, 1));
+    assert!(cluster.response(call).is_ok());
+}
+
+#[test]
+fn a_failover_under_load_turns_no_caller_away() {
+    for phase in 0..10 {
+        let mut cluster = three_sites();
+        pay_for(&mut cluster, C, millis(1000 + 10 * phase));
+        cluster.pause([A]);
+        let calls = [B, C, D, E, F].map(|it| cluster.submit(it, transfer(1, 2, 1)));
+        pay_for(&mut cluster, C, seconds(1));
+        assert!(calls.iter().all(|&it| cluster.response(it).is_ok()));
+    }
+}
+
+#[test]
+fn views_that_keep_failing_lengthen_the_timeout_until_they_stop() {
+    let mut cluster = three_sites();
+    let survives_a_pause = |cluster: &mut Cluster| {
+        let primary = cluster.primary();
+        cluster
+            .pause([primary])
+            .run_for(millis(300))
+            .resume([primary]);
+        cluster.run_for(millis(300)).primary() == primary
+    };
+    for _ in 0..6 {
+        let primary = cluster.primary();
+        assert!(hand_over(&mut cluster, primary, (primary + 1) % 6));
+        cluster.run_for(millis(500));
+    }
+    assert!(survives_a_pause(&mut cluster));
+    assert!(!survives_a_pause(cluster.run_for(seconds(40))));
+}
