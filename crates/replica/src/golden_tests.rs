@@ -843,7 +843,7 @@ fn bodies() -> Vec<Body> {
                 next: head(4).hash,
             },
         }),
-        Body::Place(crate::cluster::placement::Place {
+        Body::Place(crate::message::Place {
             distance_micros: 0xd2,
             is_preferred: true,
         }),

@@ -10,7 +10,6 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Instant, ReplicaId, ReplicaSet, View};
 use mendlog_vsr::{Reason, TrustLevel};
 
@@ -18,7 +17,7 @@ use super::failure_detector::is_recent;
 use super::gossip::Peers;
 use crate::Role;
 use crate::context::Context;
-use crate::message::Body;
+use crate::message::{Body, Place};
 
 /// A distance is the median over this many gossip periods. Another replica must also be the better
 /// one for this many periods in a row.
@@ -31,22 +30,6 @@ const MAX_TENURE_DOUBLINGS: u32 = 9;
 /// How many periods in a row a preferred replica must be fit before it is given the lead. One that
 /// has just restarted may be about to stop again.
 const PERIODS_FOR_PREFERENCE: usize = 100;
-
-/// What a backup tells the primary about its place.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Place {
-    pub distance_micros: u64,
-    /// Whether the operator wants the primary here.
-    pub is_preferred: bool,
-}
-
-impl Place {
-    /// Whether this place is farther than `other` by half, and by `margin` besides.
-    fn is_farther(self, other: Self, margin: Duration) -> bool {
-        let limit = (other.distance_micros / 2).saturating_mul(3);
-        self.distance_micros > limit.saturating_add(margin.as_micros() as u64)
-    }
-}
 
 /// Measures this replica's place, and on the primary compares it with the backups'.
 #[derive(Default)]

@@ -11,6 +11,7 @@ mod clearance;
 mod finding;
 mod gossip;
 mod link;
+mod place;
 mod version;
 
 use std::collections::BTreeMap;
@@ -35,8 +36,8 @@ pub(crate) use gossip::{
     Alarms, ArchiveGossip, BucketGossip, BucketNews, ClockSample, Gossip, LogEnd, Ping,
     WantedTimeouts,
 };
+pub(crate) use place::Place;
 
-use crate::cluster::placement::Place;
 use crate::levels::LevelClaim;
 use crate::{Founding, Rejection};
 
