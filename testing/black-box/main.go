@@ -21,7 +21,7 @@ const usage = `usage: blackbox COMMAND [FLAGS]
   store    serve a directory as a slow S3 bucket
   unplug   cut the power of a file system in an image
   blur     delay, reorder, repeat and lose the packets of a TUN device
-  distance delay them all alike
+  distance delay them all alike, or as standard input says for each pair of sites
 
 Each takes -h. It exits 0 if all held, 1 if a guarantee broke, and 2 if it could not apply.`
 

@@ -1,5 +1,5 @@
 // Network faults for kernels without netem. Packets that are routed into a TUN device come out again late, out of
-// order, twice or never (the blur command), or all equally late (the distance command).
+// order, twice or never (the blur command), or as over links between sites (distance.go).
 
 package main
 
@@ -17,7 +17,7 @@ func blurCommand(flags *flag.FlagSet) func() error {
 	delay := flags.Duration("delay", 10*time.Millisecond, "the least delay; each packet gets up to twice as much again")
 	loss := flags.Float64("loss", 0.03, "the share of packets that are lost; as many are repeated")
 	return func() error {
-		return takePackets(*device, func(release func()) {
+		return takePackets(*device, func(_ []byte, release func()) {
 			copies := 1
 			if draw := rand.Float64(); draw < *loss {
 				copies = 0
@@ -31,25 +31,8 @@ func blurCommand(flags *flag.FlagSet) func() error {
 	}
 }
 
-func distanceCommand(flags *flag.FlagSet) func() error {
-	device := flags.String("device", "", "the TUN device")
-	roundTrip := flags.Duration("round-trip", 10*time.Millisecond, "each packet is held for half of this")
-	return func() error {
-		wire := make(chan func(), 1<<16)
-		go func() {
-			for arrive := range wire {
-				arrive()
-			}
-		}()
-		return takePackets(*device, func(release func()) {
-			due := time.Now().Add(*roundTrip / 2)
-			wire <- func() { time.Sleep(time.Until(due)); release() }
-		})
-	}
-}
-
 // takePackets calls take for each packet that enters the device, with a function that forwards that packet.
-func takePackets(device string, take func(release func())) error {
+func takePackets(device string, take func(packet []byte, release func())) error {
 	tun, err := unix.Open("/dev/net/tun", unix.O_RDWR, 0)
 	if err != nil {
 		return err
@@ -68,6 +51,6 @@ func takePackets(device string, take func(release func())) error {
 			return err
 		}
 		packet := slices.Clone(buffer[:length])
-		take(func() { unix.Write(tun, packet) })
+		take(packet, func() { unix.Write(tun, packet) })
 	}
 }

@@ -4,9 +4,8 @@ import dataclasses
 import unittest
 from pathlib import Path
 
-from cluster import Cluster
-
 import mendlog
+from cluster import Cluster
 
 
 class PemFiles(unittest.TestCase):
