@@ -151,7 +151,12 @@ impl Bench {
         let mut places = 0..self.tabled_accounts();
         let mut listed = 0;
         while !places.is_empty() {
-            let page = listing.time(1, || self.ledger.account_table_page(&mut places, SLICE));
+            let page = listing.time(1, || {
+                let mut accounts = places
+                    .by_ref()
+                    .flat_map(|it| self.ledger.opened_accounts(it..it + 1));
+                mendlog_ledger::account_table_page(&mut accounts, SLICE)
+            });
             restoring
                 .time(1, || restore.load_account_page(&page))
                 .unwrap();

@@ -139,6 +139,16 @@ impl Accounts {
         }
     }
 
+    /// Creates a table of accounts that were loaded in bulk. `seed` must have keyed `index`.
+    pub fn of(seed: u64, records: Slab<Record>, index: Index, by_bank: BankAccounts) -> Self {
+        Self {
+            records,
+            by_bank,
+            index: AccountIndex::new(index, Hasher::new(seed)),
+            ..Self::new(seed)
+        }
+    }
+
     /// Returns the bytes of memory used by the records and their indexes.
     pub fn bytes(&self) -> usize {
         self.records.bytes() + self.index.bytes() + self.by_bank.bytes()

@@ -8,14 +8,17 @@ use mendlog_base::hash_table::{Hasher, Index, Pages, Slab, Slot};
 
 use crate::BankId;
 
-/// Marks the end of a bank's list. Slot 0 can serve as the marker because it holds the oldest
-/// account, which is never the next account in any list.
-const END: Slot = 0;
+/// A bank's list, or a stretch of it.
+pub(crate) struct List {
+    pub bank: BankId,
+    pub first: Slot,
+    pub last: Slot,
+}
 
-struct List {
-    bank: BankId,
-    first: Slot,
-    last: Slot,
+impl List {
+    /// Marks the end of a list. Slot 0 can serve as the marker because it holds the oldest account,
+    /// which is never the next account in any list.
+    pub const END: Slot = 0;
 }
 
 /// One linked list of accounts for each bank.
@@ -48,20 +51,35 @@ impl BankAccounts {
     /// order.
     #[inline]
     pub fn push(&mut self, bank: BankId) {
-        let slot = self.links.push(END);
-        match self.find(bank) {
+        let slot = self.links.push(List::END);
+        self.append(List {
+            bank,
+            first: slot,
+            last: slot,
+        });
+    }
+
+    /// Joins stretches of lists, which must come in order. `links` has the links within each.
+    pub fn joined(seed: u64, links: Slab<Slot>, stretches: impl Iterator<Item = List>) -> Self {
+        let mut joined = Self {
+            links,
+            ..Self::new(seed)
+        };
+        stretches.for_each(|it| joined.append(it));
+        joined
+    }
+
+    #[inline]
+    fn append(&mut self, stretch: List) {
+        match self.find(stretch.bank) {
             Some(number) => {
-                let previous = std::mem::replace(&mut self.lists[number].last, slot);
-                self.links[previous] = slot;
+                let previous = std::mem::replace(&mut self.lists[number].last, stretch.last);
+                self.links[previous] = stretch.first;
             }
             None => {
-                let tag = self.hasher.tag([bank.0.into()]);
+                let tag = self.hasher.tag([stretch.bank.0.into()]);
                 self.index.insert(tag, self.lists.len() as Slot);
-                self.lists.push(List {
-                    bank,
-                    first: slot,
-                    last: slot,
-                });
+                self.lists.push(stretch);
             }
         }
     }
@@ -73,7 +91,7 @@ impl BankAccounts {
 
     /// Returns the slot of the account that the same bank opened after the one in `slot`.
     pub fn next(&self, slot: Slot) -> Option<Slot> {
-        Some(self.links[slot]).filter(|&next| next != END)
+        Some(self.links[slot]).filter(|&next| next != List::END)
     }
 
     #[inline]

@@ -43,11 +43,16 @@ pub(crate) struct Holds {
 impl Holds {
     /// Creates an empty table. `seed` keys its hash function.
     pub fn new(seed: u64) -> Self {
+        Self::with_pages(seed, Pages::Small)
+    }
+
+    /// Like [`Self::new`], with this kind of memory for the records and their index.
+    pub fn with_pages(seed: u64, pages: Pages) -> Self {
         let hasher = Hasher::new(seed);
         Self {
-            records: Slab::new(Pages::Small),
+            records: Slab::new(pages),
             vacant: Slab::new(Pages::Small),
-            index: Index::new(Pages::Small),
+            index: Index::new(pages),
             hasher,
             queues: ExpiryQueues::new(seed),
         }

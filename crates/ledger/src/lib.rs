@@ -52,6 +52,7 @@ pub use ids::{AccountId, BankId, Caller, Currency, TransferId};
 pub use incarnation::IncarnationFlags;
 pub use ledger::{
     Applied, EntryContext, Ledger, Lookahead, PlacedHold, ScanId, SnapshotLoader, UndatedIds,
+    account_table_page, parts,
 };
 pub use limits::{Limit, Limits, SetLimit};
 pub use operation::{

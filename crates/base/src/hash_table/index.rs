@@ -8,8 +8,11 @@
 //! Whoever learns the hash seed can make thousands of keys that no split separates. Those go to an
 //! overflow list, so they slow down searches for the same tag, and do no other harm.
 
+mod builder;
+
 use std::collections::BTreeSet;
 
+pub use self::builder::IndexBuilder;
 use super::{Pages, Slab, Slot, Tag};
 use crate::memory::Burst;
 
@@ -182,7 +185,7 @@ impl Page {
 
     /// Returns the bucket that holds the wanted slot, and its index in that bucket.
     #[inline(always)]
-    fn find(&self, tag: Tag, wanted: impl Fn(Slot) -> bool) -> Option<(usize, usize)> {
+    fn find(&self, tag: Tag, mut wanted: impl FnMut(Slot) -> bool) -> Option<(usize, usize)> {
         for at in probe(tag) {
             let bucket = &self.0[at];
             let equal = (0..=BUCKET_SIZE).fold(0, |bits, lane| {

@@ -11,8 +11,8 @@ mod index;
 mod slab;
 
 pub use hasher::{Hasher, Tag};
-pub use index::Index;
-pub use slab::{Pages, Slab};
+pub use index::{Index, IndexBuilder};
+pub use slab::{Pages, Slab, SlabBuilder, SlabRange};
 
 /// The index of a record in its [`Slab`].
 pub type Slot = u32;

@@ -4,8 +4,11 @@
 //! memory only as it fills. So growing copies nothing, a small slab uses little memory, and a large
 //! one wastes only address space.
 
+mod builder;
+
 use std::ops;
 
+pub use self::builder::{SlabBuilder, SlabRange};
 use super::Slot;
 use crate::memory::{HUGE_PAGE, prefer_huge_pages, will_write};
 

@@ -61,6 +61,17 @@ impl ClientsScan {
         }
         self.groups.is_empty()
     }
+
+    /// Returns the whole snapshot, in pieces that stay the same until one of their clients changes.
+    pub fn pieces(mut self) -> Vec<Vec<u8>> {
+        let groups = std::mem::take(&mut self.groups);
+        let mut pieces = vec![Vec::new(); 1 + groups.len()];
+        self.scan(&mut pieces[0], 0);
+        for (group, piece) in groups.iter().rev().zip(&mut pieces[1..]) {
+            group.iter().for_each(|client| put_client(piece, client));
+        }
+        pieces
+    }
 }
 
 /// Loads a client table from the bytes that [`ClientsScan::scan`] wrote. They may arrive in chunks

@@ -17,7 +17,7 @@ pub use self::lists::PlacedHold;
 pub use self::lookahead::Lookahead;
 pub use self::rules::EntryContext;
 use self::snapshot::Scans;
-pub use self::snapshot::{ScanId, SnapshotLoader};
+pub use self::snapshot::{ScanId, SnapshotLoader, account_table_page, parts};
 use self::transfer_ids::NewIds;
 pub use self::transfer_ids::UndatedIds;
 use crate::accounts::Accounts;
@@ -66,6 +66,8 @@ pub struct Ledger {
     pub(crate) window_shares: WindowShares,
     pub(crate) id_use: IdUse,
     pub(crate) scans: Scans,
+    /// What has changed since [`Self::swap_changes`] was last called.
+    pub(crate) changes: Option<parts::Changes>,
     /// The position of the last entry that may have changed the ledger. After loading a snapshot,
     /// this is the position of the newest transfer on any account.
     pub(crate) applied: Position,
@@ -90,6 +92,7 @@ impl Ledger {
             window_shares: WindowShares::default(),
             id_use: IdUse::default(),
             scans: Scans::default(),
+            changes: None,
             applied: Position(0),
             level: Level::FIRST,
         }

@@ -149,7 +149,9 @@ impl Ledger {
         match self.check_transfer(context, transfer, hints, taken, 0) {
             Ok(change) => {
                 self.scans.preserve(&change);
-                self.apply_change(&change, context.position)
+                let posting = self.apply_change(&change, context.position);
+                self.record(&change);
+                posting
             }
             Err(refusal) => refusal.into(),
         }
@@ -198,8 +200,24 @@ impl Ledger {
                 }
             }
         }
-        made.iter().for_each(|change| self.scans.preserve(change));
+        for change in &made {
+            self.scans.preserve(change);
+            self.record(change);
+        }
         out
+    }
+
+    /// Records a change for the next checkpoint, once it has been applied for good.
+    #[inline(always)]
+    fn record(&mut self, change: &Change) {
+        let Some(changes) = &mut self.changes else {
+            return;
+        };
+        for slot in [change.debit.0, change.credit.0] {
+            changes.add_account(slot, &self.accounts.records[slot]);
+        }
+        change.opened.iter().for_each(|it| changes.add_opened(it));
+        change.closed.iter().for_each(|it| changes.add_closed(it));
     }
 
     /// Decides whether a transfer is accepted, without changing anything. `chain_total` is the

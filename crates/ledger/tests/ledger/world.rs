@@ -130,7 +130,12 @@ impl World {
     pub fn account_table(&self, accounts: u32) -> Vec<Vec<u8>> {
         let mut places = 0..accounts;
         std::iter::from_fn(|| {
-            (!places.is_empty()).then(|| self.ledger.account_table_page(&mut places, 64))
+            (!places.is_empty()).then(|| {
+                let mut accounts = places
+                    .by_ref()
+                    .flat_map(|it| self.ledger.opened_accounts(it..it + 1));
+                mendlog_ledger::account_table_page(&mut accounts, 64)
+            })
         })
         .collect()
     }

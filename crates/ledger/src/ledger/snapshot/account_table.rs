@@ -5,19 +5,23 @@
 use std::ops::Range;
 
 use super::records::MAX_ATTRIBUTES_SIZE;
-use crate::Ledger;
+use crate::{Account, Ledger};
 
 impl Ledger {
-    /// Returns one page of an account table, of at most `room` bytes. Encodes accounts from the
-    /// front of `places`, and removes them from the range. Accounts are numbered from 0 in the
-    /// order of opening, and every account in the range must exist.
-    pub fn account_table_page(&self, places: &mut Range<u32>, room: usize) -> Vec<u8> {
-        let mut page = Vec::with_capacity(room);
-        while page.len() + MAX_ATTRIBUTES_SIZE <= room
-            && let Some(place) = places.next()
-        {
-            self.accounts.as_opened(place).encode(&mut page);
-        }
-        page
+    /// The attributes that the accounts in `places` were opened with. Accounts are numbered from 0
+    /// in the order of opening, and every account in the range must exist.
+    pub fn opened_accounts(&self, places: Range<u32>) -> impl Iterator<Item = Account> {
+        places.map(|place| self.accounts.as_opened(place))
     }
+}
+
+/// Encodes accounts for as long as another is sure to fit in `room` bytes.
+pub fn account_table_page(accounts: &mut impl Iterator<Item = Account>, room: usize) -> Vec<u8> {
+    let mut page = Vec::with_capacity(room);
+    while page.len() + MAX_ATTRIBUTES_SIZE <= room
+        && let Some(account) = accounts.next()
+    {
+        account.encode(&mut page);
+    }
+    page
 }

@@ -7,6 +7,7 @@
 
 use std::sync::Arc;
 
+use mendlog_base::Position;
 use mendlog_base::hash_table::Slot;
 
 use super::records::{Counts, Digest, take_balances, take_hold, take_window};
@@ -15,6 +16,7 @@ use crate::accounts::Balances;
 use crate::chunks::{BadSnapshot, ChunkBuffer, require};
 use crate::codec::take_u32;
 use crate::expiry::ExpiryKey;
+use crate::holds::Hold;
 use crate::restores::Fork;
 use crate::{Account, BankId, Caller, Ledger, Limit, MAX_AMOUNT, PackedLink, SetLimit, TransferId};
 
@@ -23,7 +25,7 @@ const PREFETCH_COUNT: usize = 64;
 
 const BEYOND_LIMIT: &str = "an account is beyond its overdraft limit";
 
-/// Loads a ledger. Give it the pages from [`Ledger::account_table_page`] first, and then the bytes
+/// Loads a ledger. Give it the pages from [`account_table_page`](super::account_table_page) first, and then the bytes
 /// from [`Ledger::scan`], in chunks of any size.
 pub struct SnapshotLoader {
     chunks: ChunkBuffer,
@@ -33,16 +35,28 @@ pub struct SnapshotLoader {
 impl SnapshotLoader {
     /// Starts loading. `seed` is as for [`Ledger::new`].
     pub fn new(seed: u64) -> Self {
+        Self::with(Ledger::new(seed), Tally::default(), None)
+    }
+
+    /// Goes on with a ledger that has its accounts and holds.
+    pub(super) fn after_holds(ledger: Ledger, tally: Tally) -> Self {
+        let none = Counts {
+            accounts: 0,
+            tabled_accounts: 0,
+            holds: 0,
+        };
+        Self::with(ledger, tally, Some(none))
+    }
+
+    fn with(ledger: Ledger, tally: Tally, left: Option<Counts>) -> Self {
         let reader = Reader {
-            ledger: Ledger::new(seed),
-            left: None,
+            ledger,
+            left,
             next_account: 0,
             last_newest: PackedLink::default(),
             waiting: Vec::new(),
-            held: Vec::new(),
-            held_in_all: 0,
+            tally,
             last_hold: ExpiryKey::default(),
-            overdrawn: Vec::new(),
             scheme: SchemeReader::default(),
             settings_left: None,
             last_setting: None,
@@ -88,14 +102,8 @@ struct Reader {
     next_account: Slot,
     last_newest: PackedLink,
     waiting: Vec<(Account, Balances)>,
-    /// Each account's held amount as the snapshot records it, if nonzero. The loader also
-    /// recomputes the held amounts from the holds, and `finish` checks that the two agree.
-    held: Vec<(Slot, u64)>,
-    held_in_all: u128,
+    tally: Tally,
     last_hold: ExpiryKey,
-    /// The accounts that are overdrawn beyond the limit that they were opened with. `finish` checks
-    /// that the snapshot has an amendment for each of these accounts.
-    overdrawn: Vec<Slot>,
     scheme: SchemeReader,
     /// How many limit settings are still to be read. `None` until their count has been read.
     settings_left: Option<u32>,
@@ -217,24 +225,10 @@ impl Reader {
         bytes: &mut &[u8],
         account: Account,
     ) -> Result<Balances, BadSnapshot> {
-        let mut balances =
+        let balances =
             take_balances(bytes, &mut self.last_newest).ok_or(BadSnapshot::UNREADABLE)?;
-        let overdraft = i128::from(balances.held) - i128::from(balances.balance);
-        require(overdraft <= i128::from(MAX_AMOUNT), BEYOND_LIMIT)?;
-        if overdraft > i128::from(account.overdraft_limit) {
-            self.overdrawn.push(self.next_account);
-        }
-        let newest = balances.newest.position();
-        require(
-            balances.count <= newest.0,
-            "an account's count of transfers does not fit its newest one",
-        )?;
-
-        self.ledger.applied = self.ledger.applied.max(newest);
-        if balances.held > 0 {
-            self.held
-                .push((self.next_account, std::mem::take(&mut balances.held)));
-        }
+        self.tally
+            .add_account(self.next_account, &account, &balances)?;
         self.next_account += 1;
         Ok(balances)
     }
@@ -264,85 +258,130 @@ impl Reader {
     }
 
     fn read_hold(&mut self, bytes: &mut &[u8]) -> Result<(), BadSnapshot> {
-        let Ledger {
-            accounts,
-            holds,
-            applied,
-            ..
-        } = &self.ledger;
-        let account =
-            |slot| (slot < accounts.records.len()).then(|| accounts.records[slot].account);
+        let records = &self.ledger.accounts.records;
         // A hold on an account that does not exist is refused below.
-        let bank_of = |slot| account(slot).map_or(BankId(0), |account| account.bank);
+        let bank_of = |slot| match slot < records.len() {
+            true => records[slot].account.bank,
+            false => BankId(0),
+        };
         let hold = take_hold(bytes, self.last_hold, bank_of).ok_or(BadSnapshot::UNREADABLE)?;
-        let currency = |slot| account(slot).map(|account| account.currency);
-        let between_accounts = hold.debit != hold.credit
-            && currency(hold.debit).is_some_and(|it| Some(it) == currency(hold.credit));
-        let well_formed = hold.id != TransferId::NIL && (1..=MAX_AMOUNT).contains(&hold.amount);
-        let logged = (1..=applied.0).contains(&hold.expiry_key.position.0);
-        require(
-            between_accounts && well_formed && logged,
-            "a hold could never have been opened",
-        )?;
-        require(
-            hold.expiry_key > self.last_hold,
-            "the holds are out of order",
-        )?;
-        let bank = Caller::Bank(accounts.records[hold.debit].account.bank);
-        require(
-            [bank, Caller::Operator].contains(&hold.sender),
-            "a hold was placed by another bank",
-        )?;
-        let ambiguous = self
-            .ledger
-            .hold_between(hold.id, hold.debit, hold.credit)
-            .is_some();
-        require(
-            holds.get(hold.sender, hold.id).is_none() && !ambiguous,
-            "two holds have one ID",
-        )?;
-
-        let held = &mut self.ledger.accounts.records[hold.debit].balances.held;
-        *held = held.saturating_add(hold.amount);
-        self.held_in_all += u128::from(hold.amount);
-        if let Some((row, _)) = self.ledger.rows_between(hold.debit, hold.credit) {
-            self.ledger.banks.rows[row as usize].position.held += u128::from(hold.amount);
-        }
-        self.last_hold = hold.expiry_key;
-        self.ledger.holds.open(hold);
-        Ok(())
+        let last = std::mem::replace(&mut self.last_hold, hold.expiry_key);
+        require(hold.expiry_key > last, "the holds are out of order")?;
+        add_hold(&mut self.ledger, &mut self.tally, hold)
     }
 
-    fn finish(self) -> Result<Ledger, BadSnapshot> {
+    fn finish(mut self) -> Result<Ledger, BadSnapshot> {
         if self.settings_left != Some(0) || self.forks_left > Some(0) {
             return Err(BadSnapshot::TOO_SHORT);
         }
-        let each = self
-            .held
-            .iter()
-            .all(|&(slot, held)| self.ledger.accounts.records[slot].balances.held == held);
-        let no_other = self
-            .held
-            .iter()
-            .map(|&(_, held)| u128::from(held))
-            .sum::<u128>()
-            == self.held_in_all;
         require(
-            each && no_other,
+            self.tally.unexplained == 0,
             "what an account holds is not the sum of its holds",
         )?;
         let records = &self.ledger.accounts.records;
+        let mut overdrawn = self.tally.overdrawn.iter();
         require(
-            self.overdrawn.iter().all(|&slot| records[slot].is_amended),
+            overdrawn.all(|&slot| records[slot].is_amended),
             BEYOND_LIMIT,
         )?;
         SchemeReader::check_positions(&self.ledger)?;
+        self.ledger.applied = self.tally.newest;
         Ok(self.ledger)
     }
 }
 
+/// What some accounts say that can only be checked against the rest of the snapshot.
+#[derive(Default)]
+pub(super) struct Tally {
+    /// The position of their newest transfer.
+    newest: Position,
+    /// Their held amounts less the holds so far, each times a factor that depends on its account.
+    unexplained: u128,
+    /// Those that are beyond the limit that they were opened with. Each needs an amendment.
+    overdrawn: Vec<Slot>,
+}
+
+impl Tally {
+    /// Checks an account, as far as that can be done alone.
+    #[inline(always)]
+    pub fn add_account(
+        &mut self,
+        slot: Slot,
+        account: &Account,
+        balances: &Balances,
+    ) -> Result<(), BadSnapshot> {
+        let overdraft = i128::from(balances.held) - i128::from(balances.balance);
+        require(overdraft <= i128::from(MAX_AMOUNT), BEYOND_LIMIT)?;
+        if overdraft > i128::from(account.overdraft_limit) {
+            self.overdrawn.push(slot);
+        }
+        let newest = balances.newest.position();
+        self.newest = self.newest.max(newest);
+        self.unexplained = self.unexplained.wrapping_add(weigh(slot, balances.held));
+        require(
+            balances.count <= newest.0,
+            "an account's count of transfers does not fit its newest one",
+        )
+    }
+
+    /// Adds the tally of other accounts.
+    pub fn merge(&mut self, mut other: Self) {
+        self.newest = self.newest.max(other.newest);
+        self.unexplained = self.unexplained.wrapping_add(other.unexplained);
+        self.overdrawn.append(&mut other.overdrawn);
+    }
+}
+
+/// An amount times a hash of its account, so that errors on different accounts do not cancel.
+#[inline(always)]
+fn weigh(slot: Slot, amount: u64) -> u128 {
+    let mixed = (u64::from(slot) + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let factor = (mixed ^ mixed >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    u128::from(factor) * u128::from(amount)
+}
+
+/// Checks a hold, and opens it in a ledger that has all its accounts.
 #[inline]
-fn take_attributes(bytes: &mut &[u8]) -> Result<Account, BadSnapshot> {
+pub(super) fn add_hold(
+    ledger: &mut Ledger,
+    tally: &mut Tally,
+    hold: Hold,
+) -> Result<(), BadSnapshot> {
+    let records = &ledger.accounts.records;
+    let currency = |slot| (slot < records.len()).then(|| records[slot].account.currency);
+    let between_accounts = hold.debit != hold.credit
+        && currency(hold.debit).is_some_and(|it| Some(it) == currency(hold.credit));
+    let well_formed = hold.id != TransferId::NIL && (1..=MAX_AMOUNT).contains(&hold.amount);
+    let logged = (1..=tally.newest.0).contains(&hold.expiry_key.position.0);
+    require(
+        between_accounts && well_formed && logged,
+        "a hold could never have been opened",
+    )?;
+    let bank = Caller::Bank(records[hold.debit].account.bank);
+    require(
+        [bank, Caller::Operator].contains(&hold.sender),
+        "a hold was placed by another bank",
+    )?;
+    let ambiguous = ledger
+        .hold_between(hold.id, hold.debit, hold.credit)
+        .is_some();
+    require(
+        ledger.holds.get(hold.sender, hold.id).is_none() && !ambiguous,
+        "two holds have one ID",
+    )?;
+
+    tally.unexplained = tally
+        .unexplained
+        .wrapping_sub(weigh(hold.debit, hold.amount));
+    if let Some((row, _)) = ledger.rows_between(hold.debit, hold.credit) {
+        ledger.banks.rows[row as usize].position.held += u128::from(hold.amount);
+    }
+    ledger.holds.open(hold);
+    Ok(())
+}
+
+#[inline]
+pub(super) fn take_attributes(bytes: &mut &[u8]) -> Result<Account, BadSnapshot> {
     let account = Account::take(bytes).ok_or(BadSnapshot::UNREADABLE)?;
     require(
         account.flaw().is_none(),

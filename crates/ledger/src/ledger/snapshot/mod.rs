@@ -12,10 +12,12 @@
 mod account_table;
 mod id_use;
 mod loader;
+pub mod parts;
 mod records;
 mod scan;
 mod scheme;
 
+pub use account_table::account_table_page;
 pub use loader::SnapshotLoader;
 pub use scan::ScanId;
 pub(crate) use scan::Scans;

@@ -124,7 +124,7 @@ impl Ledger {
         );
         let ended = scan.next_account == scan.counts.accounts
             && scan.holds_left == 0
-            && scan.scheme.write(out, end);
+            && scan.scheme.write(out, |out, _| out.len() > end);
         if let Some(limits) = scan.limits.take_if(|_| ended) {
             put_window(out, scan.window);
             put_limits(out, &limits);
@@ -141,10 +141,14 @@ impl Ledger {
     /// Estimates the total `budget`, in bytes, that a whole scan would use. The estimate is the
     /// same on every replica.
     pub fn scan_size_hint(&self) -> u64 {
-        let others = self.accounts.amendments.len() + self.returns.totals.len();
         self.account_count() as u64 * ACCOUNT_WEIGHT
             + self.hold_count() as u64 * USUAL_HOLD_SIZE
-            + others as u64 * USUAL_RECORD_SIZE
+            + self.rest_size_hint()
+    }
+
+    /// The part of [`Self::scan_size_hint`] that is for neither accounts nor holds.
+    pub fn rest_size_hint(&self) -> u64 {
+        (self.accounts.amendments.len() + self.returns.totals.len()) as u64 * USUAL_RECORD_SIZE
     }
 }
 

@@ -121,15 +121,16 @@ impl SchemeScan {
         }
     }
 
-    /// Appends records until `out` is longer than `end`. Returns true when all have been written.
-    pub fn write(&mut self, out: &mut Vec<u8>, end: usize) -> bool {
+    /// Appends records until `is_enough` says so, given `out` and the last record's place or position.
+    /// Returns true when all have been written.
+    pub fn write(&mut self, out: &mut Vec<u8>, is_enough: impl Fn(&[u8], u64) -> bool) -> bool {
         out.append(&mut self.header);
         for (slot, amendment) in self.amendments.after(self.last_amendment) {
             varint::put(out, slot.into());
             out.push(amendment.status.to_bits());
             varint::put(out, amendment.overdraft_limit);
             self.last_amendment = Some(slot);
-            if out.len() > end {
+            if is_enough(out, slot.into()) {
                 return false;
             }
         }
@@ -139,7 +140,7 @@ impl SchemeScan {
             varint::put(out, returned.amount);
             varint::put(out, returned.sender.number());
             self.last_return = Some((time, position));
-            if out.len() > end {
+            if is_enough(out, position.0) {
                 return false;
             }
         }

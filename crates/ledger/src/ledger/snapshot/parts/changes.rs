@@ -1,0 +1,205 @@
+//! What each accepted transfer changes, recorded as it is applied.
+//!
+//! Recording only appends values that are already in the cache. All sorting and encoding is left to
+//! another thread, which never has to look at the ledger. So a checkpoint cannot hold up applying,
+//! and applying cannot starve a checkpoint.
+
+use std::collections::BTreeMap;
+
+use mendlog_base::Position;
+use mendlog_base::hash_table::Slot;
+
+use super::balances::put_patch;
+use super::holds::{HoldPart, StoredHold, cancel, distribute};
+use crate::Ledger;
+use crate::accounts::{Balances, Record};
+use crate::holds::Hold;
+
+/// How many items a chunk of a [`Journal`] has.
+const CHUNK: usize = 1 << 14;
+
+/// A list that never moves much memory to grow, and keeps its memory when it is cleared.
+struct Journal<T> {
+    full: Vec<Vec<T>>,
+    last: Vec<T>,
+    spare: Vec<Vec<T>>,
+}
+
+impl<T> Default for Journal<T> {
+    fn default() -> Self {
+        Self {
+            full: Vec::new(),
+            last: Vec::new(),
+            spare: Vec::new(),
+        }
+    }
+}
+
+impl<T: Copy> Journal<T> {
+    #[inline(always)]
+    fn push(&mut self, item: T) {
+        if self.last.len() == CHUNK {
+            self.begin_chunk();
+        }
+        self.last.push(item);
+    }
+
+    #[cold]
+    fn begin_chunk(&mut self) {
+        let next = self.spare.pop();
+        let next = next.unwrap_or_else(|| Vec::with_capacity(CHUNK));
+        self.full.push(std::mem::replace(&mut self.last, next));
+    }
+
+    fn len(&self) -> usize {
+        self.full.len() * CHUNK + self.last.len()
+    }
+
+    #[inline]
+    fn get(&self, index: usize) -> T {
+        self.full.get(index / CHUNK).unwrap_or(&self.last)[index % CHUNK]
+    }
+
+    fn iter(&self) -> impl Iterator<Item = T> {
+        self.full.iter().flatten().chain(&self.last).copied()
+    }
+
+    /// Empties the list, and frees the chunks that it did not need this time.
+    fn clear(&mut self) {
+        self.spare = std::mem::take(&mut self.full);
+        self.spare.iter_mut().for_each(Vec::clear);
+        self.last.clear();
+    }
+}
+
+/// The changes that a stretch of the log has made, in the order in which it made them.
+#[derive(Default)]
+pub struct Changes {
+    balances: Journal<(Slot, Balances)>,
+    opened: Journal<StoredHold>,
+    /// The positions that had opened the holds that were closed.
+    closed: Journal<Position>,
+    digest: u64,
+}
+
+impl Ledger {
+    /// Whether [`Self::swap_changes`] has been called.
+    pub fn is_recording(&self) -> bool {
+        self.changes.is_some()
+    }
+
+    /// Returns the changes since the last call, and records later ones in `next`. Nothing is
+    /// recorded before the first call.
+    pub fn swap_changes(&mut self, next: Changes) -> Option<Changes> {
+        self.changes.replace(next)
+    }
+}
+
+impl Changes {
+    /// Records an account as an accepted transfer has left it.
+    #[inline(always)]
+    pub(crate) fn add_account(&mut self, slot: Slot, record: &Record) {
+        self.balances.push((slot, record.balances));
+        let account = &record.account;
+        let [a, b, c] = account.currency.0;
+        let owner = u64::from(account.bank.0) << 32 | u64::from(u32::from_le_bytes([a, b, c, 0]));
+        let attributes = account.id.0 ^ owner ^ account.overdraft_limit;
+        let mixed = (self.digest ^ attributes).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        self.digest = mixed.rotate_left(32);
+    }
+
+    /// Records the hold that an accepted transfer has opened.
+    #[inline(always)]
+    pub(crate) fn add_opened(&mut self, hold: &Hold) {
+        self.opened.push(hold.into());
+    }
+
+    /// Records the hold that an accepted transfer has closed.
+    #[inline(always)]
+    pub(crate) fn add_closed(&mut self, hold: &Hold) {
+        self.closed.push(StoredHold::from(hold).position);
+    }
+
+    /// Sorts and encodes the changes, for parts of `size` accounts. That leaves this value empty,
+    /// with its memory ready to record more.
+    pub fn pack(&mut self, size: u32) -> Delta {
+        let mut delta = Delta {
+            balances: self.pack_balances(size),
+            digest: std::mem::take(&mut self.digest),
+            opened: Vec::with_capacity(self.opened.len()),
+            closed: self.closed.iter().collect(),
+        };
+        delta.opened.extend(self.opened.iter());
+        delta.closed.sort_unstable();
+        cancel(&mut delta.opened, &mut delta.closed);
+        self.balances.clear();
+        self.opened.clear();
+        self.closed.clear();
+        delta
+    }
+
+    fn pack_balances(&self, size: u32) -> BTreeMap<u32, Vec<u8>> {
+        // Each key is a slot, and then an index into the journal.
+        let mut keys = Vec::with_capacity(self.balances.len());
+        (self.balances.iter()).for_each(|it| keys.push(u64::from(it.0) << 32 | keys.len() as u64));
+        keys.sort_unstable();
+
+        let mut patches = BTreeMap::new();
+        let mut accounts = Vec::new();
+        let mut keys = &keys[..];
+        while let Some(&key) = keys.first() {
+            let part = (key >> 32) as Slot / size;
+            let count = keys.partition_point(|it| (it >> 32) as Slot / size == part);
+            let in_part = keys.split_off(..count).expect("within the slice");
+            // Gather in a loop of its own, so that the cache misses overlap.
+            let by_account = in_part.chunk_by(|a, b| a >> 32 == b >> 32);
+            accounts
+                .extend(by_account.map(|it| self.balances.get(it[it.len() - 1] as u32 as usize)));
+            let mut patch = Vec::with_capacity(accounts.len() * 12);
+            let count = accounts.len();
+            put_patch(
+                &mut patch,
+                count,
+                accounts.drain(..).map(|it| (it.0 - part * size, it.1)),
+            );
+            patches.insert(part, patch);
+        }
+        patches
+    }
+}
+
+/// What a stretch of the log adds to the parts.
+#[derive(Default)]
+pub struct Delta {
+    /// The patches for each part of balances that has any, by its number.
+    pub balances: BTreeMap<u32, Vec<u8>>,
+    /// A checksum of the changed accounts' attributes, as they were in memory. It makes the
+    /// checkpoint of a replica whose memory has gone wrong differ from its peers'.
+    pub digest: u64,
+    /// The holds that have opened and are still open, in order.
+    pub(super) opened: Vec<StoredHold>,
+    /// The earlier holds that have closed, in order.
+    pub(super) closed: Vec<Position>,
+}
+
+impl Delta {
+    /// Adds the next stretch of the log.
+    pub fn append(&mut self, mut later: Self) {
+        for (part, mut patch) in later.balances {
+            match self.balances.get_mut(&part) {
+                Some(patches) => patches.append(&mut patch),
+                None => _ = self.balances.insert(part, patch),
+            }
+        }
+        self.digest = self.digest.rotate_left(1) ^ later.digest;
+        cancel(&mut self.opened, &mut later.closed);
+        self.opened.append(&mut later.opened);
+        self.closed.append(&mut later.closed);
+        self.closed.sort();
+    }
+
+    /// Brings the parts of holds up to date. A part takes new holds until it has `size` open ones.
+    pub fn patch_holds(&self, parts: &mut Vec<HoldPart>, size: u32) {
+        distribute(parts, &self.closed, &self.opened, size);
+    }
+}
