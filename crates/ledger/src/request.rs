@@ -40,6 +40,9 @@ pub struct Invalid(pub String);
 pub struct Request {
     id: RequestId,
     count: u16,
+    /// Worked out where the request is made or decoded, so that the primary need not scan it.
+    #[borsh(skip)]
+    first_hold_step: Option<crate::HoldStep>,
     /// Each operation's encoding, after a byte that gives its length.
     items: Few<u8, ONE_ITEM>,
     /// The serial number of the sender's certificate. It is boxed to keep other requests small,
@@ -68,6 +71,7 @@ impl Request {
         Ok(Self {
             id,
             count: operations.len() as u16,
+            first_hold_step: first_hold_step(&items),
             items: items.into(),
             certificate: None,
         })
@@ -109,7 +113,7 @@ impl Request {
 
     /// The earliest step of a hold that any of the request's transfers takes.
     pub fn first_hold_step(&self) -> Option<crate::HoldStep> {
-        self.items().filter_map(crate::codec::hold_step).min()
+        self.first_hold_step
     }
 
     /// Whether any of the request's operations is a [`Control::SetAccess`].
@@ -189,10 +193,12 @@ impl Request {
 /// Validates the request again, because a peer that forwards it is trusted no more than a client.
 impl BorshDeserialize for Request {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (id, count, items, certificate) = BorshDeserialize::deserialize_reader(reader)?;
+        let (id, count, items, certificate): (_, _, Few<u8, ONE_ITEM>, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
         let request = Self {
             id,
             count,
+            first_hold_step: first_hold_step(&items),
             items,
             certificate,
         };
@@ -214,6 +220,11 @@ const USUAL_ITEM_SIZE: usize = 64;
 fn take_item<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
     let length = *rest.split_off_first()?;
     rest.split_off(..usize::from(length))
+}
+
+fn first_hold_step(mut items: &[u8]) -> Option<crate::HoldStep> {
+    let items = std::iter::from_fn(|| take_item(&mut items));
+    items.filter_map(crate::codec::hold_step).min()
 }
 
 fn check_heading(id: RequestId, count: usize) -> Result<(), Invalid> {

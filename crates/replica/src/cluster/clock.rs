@@ -177,11 +177,10 @@ impl Clocks {
 
     /// As much of the memory as the clocks of enough peers confirm. Together with this replica they
     /// include a machine whose clocks are right.
-    fn confirmed_memory(&self, cx: &Context, reachable: ReplicaSet) -> Option<Timestamp> {
+    fn confirmed_memory(&self, cx: &Context, peers: &[Time]) -> Option<Timestamp> {
         let wrong = cx.quorums.witnesses() - 1;
-        let peers = self.recent_peer_clocks(cx, reachable);
-        let mut clocks: Vec<_> = peers.map(|clock| clock.earliest).collect();
-        clocks.push(self.memory(cx)?);
+        let peers = peers.iter().map(|clock| clock.earliest);
+        let mut clocks: Vec<_> = peers.chain([self.memory(cx)?]).collect();
         clocks.sort_unstable();
         clocks.into_iter().nth_back(wrong)
     }
@@ -190,7 +189,8 @@ impl Clocks {
     /// restarted would not know it, and one whose clock is right cannot confirm its own memory.
     pub fn remembered(&self, cx: &Context, reachable: ReplicaSet) -> Option<Timestamp> {
         let proven = self.proven?;
-        let by_clocks = self.combine_with(cx, reachable, None, Timestamp(0))?;
+        let peers = self.recent_peer_clocks(cx, reachable).collect();
+        let by_clocks = self.combine_with(cx, peers, None, Timestamp(0))?;
         (proven - by_clocks.earliest > MAX_CLOCK_SKEW).then_some(proven)
     }
 
@@ -368,14 +368,16 @@ impl Clocks {
     /// The bounds that follow from the recent readings, the remembered bound and the log. Returns
     /// `None` if too few clocks have been read to give a lower bound.
     fn combine(&self, cx: &Context, reachable: ReplicaSet, logged: Timestamp) -> Option<Time> {
-        let proven = self.proven.max(self.confirmed_memory(cx, reachable));
-        self.combine_with(cx, reachable, proven, logged)
+        let mut peers = Vec::with_capacity(REPLICAS);
+        peers.extend(self.recent_peer_clocks(cx, reachable));
+        let proven = self.proven.max(self.confirmed_memory(cx, &peers));
+        self.combine_with(cx, peers, proven, logged)
     }
 
     fn combine_with(
         &self,
         cx: &Context,
-        reachable: ReplicaSet,
+        mut clocks: Vec<Time>,
         proven: Option<Timestamp>,
         logged: Timestamp,
     ) -> Option<Time> {
@@ -384,10 +386,7 @@ impl Clocks {
             latest: Some(self.own.wall),
             possible: None,
         };
-        let clocks = self
-            .recent_peer_clocks(cx, reachable)
-            .chain([own])
-            .collect();
+        clocks.push(own);
         bound(clocks, cx.quorums.witnesses() - 1, proven, logged)
     }
 
