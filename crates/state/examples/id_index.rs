@@ -10,10 +10,10 @@ use std::error::Error;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use mendlog_base::Position;
+use mendlog_base::{Level, Position, Timestamp};
 use mendlog_ledger::{Caller, TransferId};
 use mendlog_state::BoxedWork;
-use mendlog_state::index::{Key, Memtable, Run, look_up, schedule};
+use mendlog_state::index::{Directories, Flush, Key, Memtable, Run, look_up, open, schedule};
 use mendlog_store::{BLOCK_SIZE, Disk, Fault, FileName, Geometry, LedgerId, MemoryDisk, Store};
 
 const BATCH: u64 = 8000;
@@ -48,8 +48,10 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let oldest = look_up(&index.store, &index.runs, &[key(0)])?;
     let mut opening = Cost::default();
-    for run in &index.runs {
-        opening.finish(Run::open(&index.store, run.table()))?;
+    let tables: Vec<_> = index.runs.iter().map(Run::table).collect();
+    let directories = Directories::new(index.store.geometry());
+    for part in open(&index.store, &directories, &tables, index.segments) {
+        opening.finish(part)?;
     }
     println!(
         "The oldest ID is at {:?}. Opening every run takes {:.2?}.",
@@ -84,7 +86,7 @@ impl Cost {
         result
     }
 
-    fn finish(&mut self, mut work: BoxedWork<Run>) -> Result<Run, Fault> {
+    fn finish<T>(&mut self, mut work: BoxedWork<T>) -> Result<T, Fault> {
         loop {
             if let Some(run) = self.time(|| work.step())? {
                 return Ok(run);
@@ -107,6 +109,7 @@ struct Index {
     disk: Arc<MemoryDisk>,
     store: Store,
     memtable: Memtable,
+    directories: Directories,
     runs: Vec<Run>,
     segments: u32,
     keys: u64,
@@ -123,6 +126,7 @@ impl Index {
             disk,
             store,
             memtable,
+            directories: Directories::new(Geometry::default()),
             runs: Vec::new(),
             segments: 0,
             keys: 0,
@@ -157,10 +161,16 @@ impl Index {
             &mut self.memtable,
             Memtable::new(self.keys),
         ));
+        let flush = Flush {
+            segment: self.segments,
+            level: Level::FINALITY,
+            times: Timestamp(0)..=Timestamp(0),
+            memtable: full,
+        };
         let run = self
             .costs
             .write
-            .finish(Run::write(&self.store, self.segments, full))?;
+            .finish(Run::write(&self.store, &self.directories, flush))?;
         self.costs.blocks_written += run.table().blocks();
         self.runs.push(run);
         self.segments += 1;
@@ -173,10 +183,11 @@ impl Index {
                 .count();
             if parts > 1 {
                 let inputs: Vec<Run> = self.runs.drain(nth..nth + parts).collect();
-                let run = self
-                    .costs
-                    .merge
-                    .finish(Run::compact(&self.store, inputs.clone()))?;
+                let run = self.costs.merge.finish(Run::compact(
+                    &self.store,
+                    &self.directories,
+                    inputs.clone(),
+                ))?;
                 self.costs.blocks_written += run.table().blocks();
                 self.runs.insert(nth, run);
                 inputs
@@ -214,7 +225,7 @@ impl Index {
             blocks_read as f64 * 1e6 / keys as f64,
             (blocks_written as usize * BLOCK_SIZE) as f64 / keys as f64,
             kept(|run| run.table().blocks() as usize * BLOCK_SIZE),
-            kept(Run::memory),
+            kept(Run::memory) + self.directories.memory() as f64 / self.keys as f64,
         );
     }
 }

@@ -10,7 +10,7 @@ use mendlog_base::{Head, Position, Timestamp};
 use mendlog_store::{Damage, Geometry, Store, Table};
 
 use crate::client_table::ClientTables;
-use crate::index::{self, Key, Run};
+use crate::index::{self, Directories, Key, Run};
 use crate::kept_ids::KeptIds;
 use crate::open_segment::OpenSegment;
 use crate::{Epoch, SegmentIndex};
@@ -32,6 +32,8 @@ pub(crate) struct Catalog {
     /// Runs from before the window stay here until their epoch has been compacted into a single
     /// run, and its undated IDs are in `kept_ids`.
     pub runs: Vec<Run>,
+    /// The directories that list these runs, and those of `kept_ids`. Every catalog has the same.
+    pub directories: Directories,
     pub kept_ids: KeptIds,
     /// The kept part of each of `runs` that is before the ID window, and not yet in `kept_ids`.
     pub uncopied: Vec<Run>,

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use mendlog_store::{Store, TableKind, TableName};
 
-use crate::index::{Run, schedule};
+use crate::index::{Directories, Run, schedule};
 use crate::work::{self, BoxedWork};
 
 /// The sets of runs that this replica has written and may still need, by how many epochs they cover.
@@ -49,7 +49,13 @@ impl KeptIds {
 
     /// Writes the set that covers `epochs` epochs, from the newest set and the index's runs. Returns
     /// `None` while an epoch that it adds has not been compacted into one run.
-    pub fn write(&self, store: &Store, epochs: u32, index: &[Run]) -> Option<BoxedWork<Vec<Run>>> {
+    pub fn write(
+        &self,
+        store: &Store,
+        directories: &Directories,
+        epochs: u32,
+        index: &[Run],
+    ) -> Option<BoxedWork<Vec<Run>>> {
         let geometry = store.geometry();
         let size = geometry.epoch_segments();
         let (covered, newest) = self.at_most(epochs);
@@ -70,7 +76,10 @@ impl KeptIds {
                 return Some(work::steps(move || Ok(parts.pop())));
             }
             let store = store.clone();
-            Some(work::lazily(move || Run::merge(&store, name, parts)))
+            let directories = directories.clone();
+            Some(work::lazily(move || {
+                Run::merge(&store, &directories, name, parts)
+            }))
         };
         let runs = schedule::kept_runs(epochs, geometry).filter_map(write_run);
         Some(work::each(runs.collect()))

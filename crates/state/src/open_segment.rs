@@ -16,7 +16,7 @@ use parking_lot::RwLock;
 use crate::annotations::Annotations;
 use crate::bank_index::{self, BankKey, Recipients};
 use crate::cycles::ClosedCycles;
-use crate::index::{AnyBankKey, Key, Memtable, Run};
+use crate::index::{AnyBankKey, Key, Memtable};
 use crate::outcome::OutcomeRecord;
 use crate::segment_index::{RECORDS_PER_LEAF, ROWS_PER_LEAF, Row, SegmentIndex};
 use crate::work::{self, BoxedWork, STEP_BLOCKS};
@@ -333,9 +333,9 @@ impl OpenSegment {
         }
     }
 
-    /// Writes the segment's index run. The segment must be finished.
-    pub fn write_run(&self, store: &Store) -> BoxedWork<Run> {
-        Run::write(store, self.number, self.keys.read().clone())
+    /// Returns the segment's memtable. The segment must be finished.
+    pub fn memtable(&self) -> Arc<Memtable> {
+        self.keys.read().clone()
     }
 }
 

@@ -56,6 +56,11 @@ impl Filter {
         }
     }
 
+    /// How many keys the complete filter has.
+    pub(super) fn keys(&self) -> usize {
+        self.keys
+    }
+
     /// Returns how many shards and tiles the complete filter has.
     pub(super) fn size(&self) -> (usize, usize) {
         let full = self.keys / SHARD_KEYS;
@@ -185,14 +190,14 @@ pub(super) struct FilterBuilder {
 }
 
 impl FilterBuilder {
-    /// Starts a filter for at most `most_keys` keys.
-    pub(super) fn new(most_keys: usize, planes: usize) -> Self {
-        let mut filter = Filter::new(most_keys, planes);
+    /// Starts a filter, with room for `expected` keys. It grows if there are more.
+    pub(super) fn new(expected: usize, planes: usize) -> Self {
+        let mut filter = Filter::new(expected, planes);
         filter.reserve();
         filter.keys = 0;
         Self {
             filter,
-            shard: Vec::with_capacity(most_keys.min(SHARD_KEYS)),
+            shard: Vec::with_capacity(expected.min(SHARD_KEYS)),
         }
     }
 

@@ -140,6 +140,12 @@ impl Key {
         matches!(self.kind(), 0 | BANK_TRANSFER)
     }
 
+    /// Whether the key is a skip key or a closing, for which no payment searches.
+    #[inline]
+    pub(super) fn is_for_queries(self) -> bool {
+        self.kind() == 2
+    }
+
     /// Scrambles the bits with three Feistel rounds, which are invertible whatever the round
     /// function is.
     fn scrambled(kind: u8, high: u64, low: u64) -> Self {
@@ -220,7 +226,8 @@ pub(super) fn scale(word: u64, range: u64) -> u64 {
 }
 
 /// A key and the log position that it maps to, packed in three words. Pairs sort by key, and then
-/// by position. The last word has the key's kind, the position, and [`Pair::is_kept`].
+/// by position. The last word has the key's kind, the position, [`Pair::is_timely`] and
+/// [`Pair::is_kept`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Pair {
     high: u64,
@@ -229,15 +236,15 @@ pub(super) struct Pair {
 }
 
 impl Pair {
-    /// The highest position that fits in a pair, which allows for 35,000 years of entries at two
+    /// The highest position that fits in a pair, which allows for 18,000 years of entries at two
     /// million a second.
-    pub(super) const LAST_POSITION: u64 = u64::MAX >> 3;
+    pub(super) const LAST_POSITION: u64 = u64::MAX >> 4;
 
     /// Packs a key and a position.
     #[inline]
     pub(super) fn new(key: Key, position: Position) -> Self {
         let kind_and_position =
-            u64::from(key.kind()) << 62 | position.0.min(Self::LAST_POSITION) << 1;
+            u64::from(key.kind()) << 62 | position.0.min(Self::LAST_POSITION) << 2;
         Self {
             high: key.high,
             low: key.low,
@@ -254,7 +261,7 @@ impl Pair {
     /// Returns the position.
     #[inline]
     pub(super) fn position(&self) -> Position {
-        Position(self.kind_and_position >> 1 & Self::LAST_POSITION)
+        Position(self.kind_and_position >> 2 & Self::LAST_POSITION)
     }
 
     /// Whether the key is a transfer ID that must be kept after its entry has left the ID window.
@@ -269,41 +276,73 @@ impl Pair {
         self.kind_and_position |= u64::from(is_kept);
         self
     }
+
+    /// Whether the key is [timely](super::timely).
+    #[inline]
+    pub(super) fn is_timely(&self) -> bool {
+        self.kind_and_position & 2 == 2
+    }
+
+    /// Returns this pair, marked as [timely](Self::is_timely) if `is_timely` is true.
+    #[inline]
+    pub(super) fn timely_if(mut self, is_timely: bool) -> Self {
+        self.kind_and_position |= u64::from(is_timely) << 1;
+        self
+    }
 }
 
-/// Sorts pairs by bucket sort, in linear time, if their keys are spread evenly over some range.
-/// Otherwise it falls back to a comparison sort.
-pub(super) fn sort(pairs: &mut Vec<Pair>) {
-    const CROWDED: u32 = 32;
-    let (least, most) = pairs.iter().fold((u64::MAX, 0), |(a, b), pair| {
-        (pair.high.min(a), pair.high.max(b))
-    });
-    let stretch = (most.wrapping_sub(least) | 1).leading_zeros();
-    let buckets = 3 * pairs.len();
-    let bucket = |pair: &Pair| scale((pair.high - least) << stretch, buckets as u64) as usize;
+/// Sorts pairs, and keeps its working memory for the next time.
+#[derive(Default)]
+pub(super) struct Sorter {
+    places: Vec<u16>,
+    sorted: Vec<Pair>,
+}
 
-    let mut places = vec![0u32; buckets];
-    pairs.iter().for_each(|pair| places[bucket(pair)] += 1);
-    if places
-        .iter()
-        .fold(false, |any, &count| any | (count > CROWDED))
-    {
-        return pairs.sort_unstable();
-    }
-    places
-        .iter_mut()
-        .fold(0, |before, place| before + std::mem::replace(place, before));
-    let mut sorted = vec![Pair::default(); pairs.len()];
-    for pair in pairs.iter() {
-        let place = &mut places[bucket(pair)];
-        sorted[*place as usize] = *pair;
-        *place += 1;
-    }
-    for mut nth in 1..sorted.len() {
-        while nth > 0 && sorted[nth] < sorted[nth - 1] {
-            sorted.swap(nth, nth - 1);
-            nth -= 1;
+impl Sorter {
+    /// Sorts a few thousand pairs by bucket sort, in linear time, if their keys are spread evenly
+    /// over some range. Otherwise it falls back to a comparison sort.
+    pub(super) fn sort(&mut self, pairs: &mut Vec<Pair>) {
+        const CROWDED: u16 = 32;
+        if pairs.len() > u16::MAX.into() {
+            return pairs.sort_unstable();
         }
+        let (least, most) = pairs.iter().fold((u64::MAX, 0), |(a, b), pair| {
+            (pair.high.min(a), pair.high.max(b))
+        });
+        let buckets = 4 * pairs.len();
+        let width = u128::from(most.wrapping_sub(least)) + 1;
+        let factor = u64::try_from(((buckets as u128) << 64) / width).unwrap_or(u64::MAX);
+        let bucket = |pair: &Pair| scale(pair.high - least, factor) as usize;
+
+        self.places.clear();
+        self.places.resize(buckets, 0);
+        let places = &mut self.places[..];
+        pairs.iter().for_each(|pair| places[bucket(pair)] += 1);
+        if places
+            .iter()
+            .fold(false, |any, &count| any | (count > CROWDED))
+        {
+            return pairs.sort_unstable();
+        }
+        places
+            .iter_mut()
+            .fold(0, |before, place| before + std::mem::replace(place, before));
+        self.sorted.resize(pairs.len(), Pair::default());
+        let sorted = &mut self.sorted[..];
+        for pair in pairs.iter() {
+            let place = &mut places[bucket(pair)];
+            sorted[usize::from(*place)] = *pair;
+            *place += 1;
+        }
+        for mut nth in 1..sorted.len() {
+            while nth > 0
+                && sorted[nth].high <= sorted[nth - 1].high
+                && sorted[nth] < sorted[nth - 1]
+            {
+                sorted.swap(nth, nth - 1);
+                nth -= 1;
+            }
+        }
+        std::mem::swap(pairs, &mut self.sorted);
     }
-    *pairs = sorted;
 }

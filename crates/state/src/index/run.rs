@@ -5,39 +5,50 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-use mendlog_store::{Damage, Fault, Store, Table};
+use mendlog_store::{Geometry, Table, TableName};
 
 use super::key::Pair;
-use super::layout::{Shape, Summary, garbled};
-use crate::{BoxedWork, Work};
+use super::layout::Shape;
+use super::summary::{Bloom, Summary};
 
 /// How many leaves one step reads or writes: a megabyte.
 pub(super) const STEP_LEAVES: usize = 256;
 
-/// An open run, with its filter and fence pointers in memory. Clones share that memory.
+/// An open run, with its summary in memory. Clones share that memory.
 #[derive(Clone)]
 pub struct Run {
     pub(super) table: Table,
     pub(super) summary: Arc<Summary>,
+    /// The filter of the run's timely keys, while the run [is recent](is_recent).
+    pub(super) bloom: Option<Bloom>,
     /// Whether this value stands only for the run's [kept part](Self::kept_part).
     pub(super) only_kept: bool,
 }
 
+/// Whether a run ends within the last half epoch of a log with `segments` segments. IDs that were
+/// delayed on their way often fall within such a run's ranges.
+pub(super) fn is_recent(name: TableName, segments: u32, geometry: Geometry) -> bool {
+    segments.saturating_sub(name.end) < geometry.epoch_segments() / 2
+}
+
 impl Run {
-    /// Loads the filter and fences of a run that is on disk.
-    pub fn open(store: &Store, table: Table) -> BoxedWork<Self> {
-        Box::new(Opening {
-            store: store.clone(),
-            table,
-            summary: None,
-            unread: 0..0,
-        })
+    /// Frees the filter of the run's timely keys, once a log of `segments` segments has left the run
+    /// far enough behind.
+    pub fn unload_if_old(&mut self, segments: u32, geometry: Geometry) {
+        self.bloom
+            .take_if(|_| !is_recent(self.table.name, segments, geometry));
+    }
+
+    /// The shape of the run's leaves of pairs.
+    #[inline]
+    pub(super) fn shape(&self) -> Shape {
+        self.summary.header.shape
     }
 
     /// Returns a view of the run that has only the transfer IDs which are kept for good, or `None`
     /// if there are none.
     pub(crate) fn kept_part(&self) -> Option<Self> {
-        self.summary.shape.has_kept.then(|| Self {
+        self.shape().has_kept.then(|| Self {
             only_kept: true,
             ..self.clone()
         })
@@ -61,13 +72,27 @@ impl Run {
 
     /// Returns the number of keys.
     pub fn keys(&self) -> usize {
-        self.summary.shape.keys
+        self.shape().keys
     }
 
-    /// The bytes of memory used by the run's filter and fence pointers.
+    /// The bytes of memory used by the run, apart from its directory.
     pub fn memory(&self) -> usize {
-        let Summary { fences, filter, .. } = &*self.summary;
-        size_of_val(&fences[..]) + size_of_val(&filter.shards[..]) + size_of_val(&filter.tiles[..])
+        let Summary {
+            fences,
+            filter,
+            ranges,
+            ..
+        } = &*self.summary;
+        fences.memory()
+            + size_of_val(&filter.shards[..])
+            + size_of_val(&filter.tiles[..])
+            + size_of_val(&ranges.by_series[..])
+            + self.bloom.as_ref().map_or(0, |it| size_of_val(&it[..]))
+    }
+
+    /// The bytes of memory that the run's fingerprints use in its directory.
+    pub fn directory_memory(&self) -> usize {
+        self.summary.header.part_words * size_of::<u64>()
     }
 }
 
@@ -79,58 +104,5 @@ impl fmt::Debug for Run {
             self.keys(),
             self.segments()
         )
-    }
-}
-
-struct Opening {
-    store: Store,
-    table: Table,
-    summary: Option<Summary>,
-    unread: Range<usize>,
-}
-
-impl Opening {
-    /// Reads the run's shape from its last leaf, and allocates an empty summary of that shape.
-    fn begin(&mut self) -> Result<Summary, Damage> {
-        let last = self
-            .table
-            .block(&self.store, u64::from(self.table.leaves.saturating_sub(1)))?;
-        let mut summary = Summary::new(Shape::read(&last)?, self.table.name);
-        self.unread = summary.leaves();
-        if self.unread.end != self.table.leaves as usize {
-            return Err(garbled(&last));
-        }
-        summary.filter.reserve();
-        // A failure to reserve is harmless: the vector then grows as the fences are read.
-        let _ = summary
-            .fences
-            .try_reserve_exact(summary.shape.pair_leaves());
-        Ok(summary)
-    }
-}
-
-impl Work for Opening {
-    type Output = Run;
-
-    fn step(&mut self) -> Result<Option<Run>, Fault> {
-        let summary = match self.summary.take() {
-            Some(summary) => summary,
-            None => self.begin()?,
-        };
-        let summary = self.summary.insert(summary);
-        let next = self.unread.start as u64;
-        for leaf in self
-            .table
-            .read_leaves(&self.store, next..next + STEP_LEAVES as u64)?
-        {
-            summary.load_leaf(&leaf)?;
-            self.unread.start += 1;
-        }
-        let whole = self.summary.take_if(|_| self.unread.is_empty());
-        Ok(whole.map(|summary| Run {
-            table: self.table,
-            summary: Arc::new(summary),
-            only_kept: false,
-        }))
     }
 }

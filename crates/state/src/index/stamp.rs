@@ -18,9 +18,12 @@ impl Stamp {
     /// The stamp of a key that says nothing about its age.
     pub(super) const NONE: Self = Self(0);
     /// The series of the closings, whose moments are positions. Other moments are milliseconds.
-    const CLOSINGS: u64 = (1 << 14) - 1;
+    const CLOSINGS: u64 = 0;
     /// In a search, this series stands for every sender's.
-    const ANY_SENDER: u64 = Self::CLOSINGS - 1;
+    const ANY_SENDER: u64 = 1;
+    /// The other series are senders'.
+    const FIRST_SENDER: u64 = 2;
+    const SENDERS: u64 = (1 << 14) - Self::FIRST_SENDER;
 
     #[inline]
     fn new(series: u64, moment: u64) -> Self {
@@ -38,7 +41,7 @@ impl Stamp {
     /// The stamp of a sender's transfer ID.
     #[inline]
     pub(super) fn of_id(sender: Caller, id: TransferId) -> Self {
-        Self::in_series(sender.number() % Self::ANY_SENDER, id)
+        Self::in_series(Self::FIRST_SENDER + sender.number() % Self::SENDERS, id)
     }
 
     /// The stamp with which to search for an ID, whoever sent it.
@@ -50,5 +53,35 @@ impl Stamp {
     #[inline]
     pub(super) fn of_closing(hold: Position) -> Self {
         Self::new(Self::CLOSINGS, hold.0)
+    }
+
+    /// The stamp's series.
+    #[inline]
+    pub(super) fn series(self) -> usize {
+        (self.0 >> MOMENT_BITS) as usize
+    }
+
+    /// The stamp's moment.
+    #[inline]
+    pub(super) fn moment(self) -> u64 {
+        self.0 & LAST_MOMENT
+    }
+
+    /// The date in milliseconds, if this is the stamp of a version 7 ID.
+    #[inline]
+    pub(super) fn date(self) -> Option<u64> {
+        (self.series() as u64 != Self::CLOSINGS).then(|| self.moment())
+    }
+
+    /// Whether this is the stamp of a hold's closing.
+    #[inline]
+    pub(super) fn is_of_closing(self) -> bool {
+        self != Self::NONE && self.series() as u64 == Self::CLOSINGS
+    }
+
+    /// Whether this came from [`Self::of_any_sender`].
+    #[inline]
+    pub(super) fn is_of_any_sender(self) -> bool {
+        self.series() as u64 == Self::ANY_SENDER
     }
 }

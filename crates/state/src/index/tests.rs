@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use mendlog_base::{Hash, Position};
+use mendlog_base::{Hash, Level, Position, Timestamp};
 use mendlog_ledger::{AccountId, BankId, Caller, ClientId, RequestId, TransferId};
 use mendlog_store::{
     Address, BLOCK_SIZE, Damage, Disk, Fault, FileName, Flaw, Geometry, LedgerId, MemoryDisk,
@@ -13,8 +13,8 @@ use mendlog_store::{
 };
 
 use super::key::mix;
-use super::{AnyBankKey, Key, Memtable, Run, look_up, look_up_any_bank};
-use crate::BoxedWork;
+use super::{AnyBankKey, Directories, Flush, Key, Memtable, Run, look_up, look_up_any_bank};
+use crate::{BoxedWork, work};
 
 /// An in-memory disk that can be told to fail every few calls.
 #[derive(Default)]
@@ -79,6 +79,31 @@ fn store() -> Store {
     store_on(TestDisk::default(), 4096).0
 }
 
+fn write_at(level: Level, store: &Store, segment: u32, memtable: Arc<Memtable>) -> BoxedWork<Run> {
+    let flush = Flush {
+        segment,
+        level,
+        times: Timestamp(0)..=Timestamp(0),
+        memtable,
+    };
+    Run::write(store, &Directories::new(store.geometry()), flush)
+}
+
+fn write(store: &Store, segment: u32, memtable: Arc<Memtable>) -> BoxedWork<Run> {
+    write_at(Level::FINALITY, store, segment, memtable)
+}
+
+fn compact(store: &Store, runs: Vec<Run>) -> BoxedWork<Run> {
+    Run::compact(store, &Directories::new(store.geometry()), runs)
+}
+
+fn open(store: &Store, table: Table) -> BoxedWork<Run> {
+    let parts = super::open(store, &Directories::new(store.geometry()), &[table], 0);
+    work::map(work::each(parts), |mut results| {
+        results.pop().unwrap().unwrap().remove(0)
+    })
+}
+
 fn key(id: u64) -> Key {
     Key::transfer(Caller::Operator, TransferId(id.into()))
 }
@@ -95,12 +120,18 @@ fn memtable(ids: Range<u64>) -> Arc<Memtable> {
 }
 
 fn run(store: &Store, segment: u32, ids: Range<u64>) -> Run {
-    Run::write(store, segment, memtable(ids)).finish().unwrap()
+    write(store, segment, memtable(ids)).finish().unwrap()
 }
 
 /// Writes a run for each segment of keys, and checks each run, and the result of merging them,
 /// against a `BTreeMap`.
 fn assert_agrees_with_a_map(segments: &[Vec<Key>], absent_keys: &[Key]) {
+    for level in [Level::SAFEGUARDS, Level::FINALITY] {
+        assert_agrees_at(level, segments, absent_keys);
+    }
+}
+
+fn assert_agrees_at(level: Level, segments: &[Vec<Key>], absent_keys: &[Key]) {
     let store = store();
     let mut map = BTreeMap::new();
     let mut runs = Vec::new();
@@ -113,13 +144,13 @@ fn assert_agrees_with_a_map(segments: &[Vec<Key>], absent_keys: &[Key]) {
             map.entry(key).or_insert(position);
         }
         runs.push(
-            Run::write(&store, segment, Arc::new(memtable))
+            write_at(level, &store, segment, Arc::new(memtable))
                 .finish()
                 .unwrap(),
         );
     }
-    let merged = Run::compact(&store, runs.clone()).finish().unwrap();
-    let reopened = Run::open(&store, merged.table()).finish().unwrap();
+    let merged = compact(&store, runs.clone()).finish().unwrap();
+    let reopened = open(&store, merged.table()).finish().unwrap();
     assert_eq!(
         (merged.keys(), reopened.memory()),
         (map.len(), merged.memory())
@@ -155,9 +186,9 @@ fn an_id_is_found_for_one_bank_and_for_all_that_have_used_it() {
     let runs = memtables
         .iter()
         .zip(0..)
-        .map(|(keys, segment)| Run::write(&store, segment, keys.clone()));
+        .map(|(keys, segment)| write(&store, segment, keys.clone()));
     let runs: Vec<Run> = runs.map(|mut work| work.finish().unwrap()).collect();
-    let merged = [Run::compact(&store, runs.clone()).finish().unwrap()];
+    let merged = [compact(&store, runs.clone()).finish().unwrap()];
 
     for id in 1..=IDS + 1 {
         let wanted = AnyBankKey::new(TransferId(id.into()));
@@ -189,7 +220,7 @@ fn a_banks_new_id_costs_no_read() {
     let (store, disk) = store_on(TestDisk::default(), 0);
     let mut memtable = Memtable::new(0);
     (1..=20_000).for_each(|id| assert!(memtable.claim(bank_key(id), Position(id))));
-    let runs = [Run::write(&store, 0, Arc::new(memtable)).finish().unwrap()];
+    let runs = [write(&store, 0, Arc::new(memtable)).finish().unwrap()];
 
     let before = disk.calls.load(Relaxed);
     let found = look_up(
@@ -285,7 +316,7 @@ fn a_crowd_of_hostile_keys_costs_other_searches_nothing() {
             Position(id),
         );
     }
-    let run = Run::write(&store, 0, Arc::new(memtable)).finish().unwrap();
+    let run = write(&store, 0, Arc::new(memtable)).finish().unwrap();
 
     let found = look_up(&store, &[run], &keys(40_000..540_000)).unwrap();
     assert!(found.iter().all(Option::is_none));
@@ -299,14 +330,15 @@ fn a_crowd_of_hostile_keys_costs_other_searches_nothing() {
 }
 
 #[test]
-fn a_long_run_takes_under_two_bytes_of_memory_a_key_and_one_leaf_to_find_one() {
-    let (store, disk) = store_on(TestDisk::default(), 4096);
-    let runs = (0..32)
-        .map(|nth| run(&store, nth as u32, nth * 2000..(nth + 1) * 2000))
+fn a_long_run_takes_few_bytes_a_key_and_one_leaf_to_find_one() {
+    let disk = Arc::new(TestDisk::default());
+    let store = Store::new(disk.clone(), LedgerId(7), Geometry::TINY, 4096);
+    let runs = (0..8)
+        .map(|nth| run(&store, nth as u32, nth * 6000..(nth + 1) * 6000))
         .collect();
-    let merged = Run::compact(&store, runs).finish().unwrap();
-    assert!(merged.memory() * 10 < merged.keys() * 18);
-    assert!(merged.table().blocks() as usize * BLOCK_SIZE < merged.keys() * 22);
+    let merged = compact(&store, runs).finish().unwrap();
+    assert!((merged.memory() + merged.directory_memory()) * 10 < merged.keys() * 23);
+    assert!(merged.table().blocks() as usize * BLOCK_SIZE < merged.keys() * 23);
 
     merged.table().names(&store, 0..u64::MAX).unwrap();
     let before = disk.memory.blocks_read();
@@ -323,7 +355,7 @@ fn the_bytes_depend_on_neither_the_seed_nor_the_order_of_claims() {
     (0..60_000)
         .rev()
         .for_each(|id| assert!(backwards.claim(key(id), Position(id))));
-    let table = Run::write(&store(), 3, Arc::new(backwards))
+    let table = write(&store(), 3, Arc::new(backwards))
         .finish()
         .unwrap()
         .table();
@@ -334,11 +366,20 @@ fn the_bytes_depend_on_neither_the_seed_nor_the_order_of_claims() {
 fn the_bytes_are_those_that_clusters_already_hold() {
     let store = store();
     let runs = (0..17)
-        .map(|nth| run(&store, nth as u32, nth * 2000..(nth + 1) * 2000))
+        .map(|nth| {
+            write_at(
+                Level::SAFEGUARDS,
+                &store,
+                nth as u32,
+                memtable(nth * 2000..(nth + 1) * 2000),
+            )
+            .finish()
+            .unwrap()
+        })
         .collect::<Vec<_>>();
     let tables = [
         runs[0].table(),
-        Run::compact(&store, runs).finish().unwrap().table(),
+        compact(&store, runs).finish().unwrap().table(),
     ];
     let leaves = tables
         .map(|table| table.read_leaves(&store, 0..u64::MAX).unwrap())
@@ -375,10 +416,10 @@ fn work_that_keeps_failing_ends_with_the_same_bytes() {
     let inputs = [(0, 0..70_000), (1, 70_000..140_000)];
     let runs = inputs
         .clone()
-        .map(|(segment, ids)| persist(Run::write(&flaky, segment, memtable(ids))));
-    let merged = persist(Run::compact(&flaky, runs.into()));
+        .map(|(segment, ids)| persist(write(&flaky, segment, memtable(ids))));
+    let merged = persist(compact(&flaky, runs.into()));
     assert_eq!(
-        persist(Run::open(&flaky, merged.table())).memory(),
+        persist(open(&flaky, merged.table())).memory(),
         merged.memory()
     );
     assert!(failures >= 3);
@@ -387,7 +428,7 @@ fn work_that_keeps_failing_ends_with_the_same_bytes() {
     let runs = inputs.map(|(segment, ids)| run(&honest, segment, ids));
     assert_eq!(
         merged.table(),
-        Run::compact(&honest, runs.into()).finish().unwrap().table()
+        compact(&honest, runs.into()).finish().unwrap().table()
     );
 }
 
@@ -396,7 +437,7 @@ fn damage_to_any_block_is_named_and_work_goes_on_once_it_is_repaired() {
     let (store, disk) = store_on(TestDisk::default(), 0);
     let runs = vec![run(&store, 0, 0..300), run(&store, 1, 300..3000)];
     let victim = runs[1].table();
-    let merged = Run::compact(&store, runs.clone()).finish().unwrap().table();
+    let merged = compact(&store, runs.clone()).finish().unwrap().table();
 
     for index in 0..victim.blocks() {
         let flip = || {
@@ -410,11 +451,11 @@ fn damage_to_any_block_is_named_and_work_goes_on_once_it_is_repaired() {
             noticed += 1;
         };
         for (mut work, expected) in [
-            (Run::compact(&store, runs.clone()), merged),
-            (Run::open(&store, victim), victim),
+            (compact(&store, runs.clone()), merged),
+            (open(&store, victim), victim),
         ] {
             flip();
-            let first = work.step();
+            let first = work.finish().map(Some);
             flip();
             let run = first.unwrap_or_else(|fault| {
                 let Fault::Damage(damage) = fault else {
@@ -439,8 +480,27 @@ fn damage_to_any_block_is_named_and_work_goes_on_once_it_is_repaired() {
 
 #[test]
 fn malformed_bytes_with_good_hashes_are_damage_and_never_a_panic() {
+    for level in [Level::SAFEGUARDS, Level::FINALITY] {
+        assert_malformed_bytes_are_damage(level);
+    }
+}
+
+fn assert_malformed_bytes_are_damage(level: Level) {
+    let store = || {
+        Store::new(
+            Arc::new(TestDisk::default()),
+            LedgerId(7),
+            Geometry::TINY,
+            4096,
+        )
+    };
     let honest = store();
-    let table = run(&honest, 0, 0..500).table();
+    let mut memtable = Memtable::new(0);
+    (0..500).for_each(|nth| assert!(memtable.claim(any_key(nth), Position(nth))));
+    let table = write_at(level, &honest, 0, Arc::new(memtable))
+        .finish()
+        .unwrap()
+        .table();
     let leaves = table.read_leaves(&honest, 0..u64::MAX).unwrap();
     let mut refused = 0;
     for seed in 0..2000 {
@@ -483,9 +543,21 @@ fn malformed_bytes_with_good_hashes_are_damage_and_never_a_panic() {
     assert!(refused > 500);
 }
 
+/// Keys of each sort in turn: random, timely at time 0, and for queries.
+fn any_key(nth: u64) -> Key {
+    match nth % 3 {
+        0 => key(nth),
+        1 => Key::transfer(
+            Caller::Operator,
+            TransferId(u128::from(nth) << 80 | 7 << 76 | 2 << 62),
+        ),
+        _ => Key::skip_key(AccountId(1), nth),
+    }
+}
+
 fn use_in_every_way(store: &Store, table: Table) -> Result<(), Fault> {
-    let runs = vec![Run::open(store, table).finish()?, run(store, 1, 500..510)];
-    let found = look_up(store, &runs, &keys(0..100));
-    Run::compact(store, runs).finish()?;
+    let runs = vec![open(store, table).finish()?, run(store, 1, 500..510)];
+    let found = look_up(store, &runs, &Vec::from_iter((0..100).map(any_key)));
+    compact(store, runs).finish()?;
     Ok(found.map(drop)?)
 }

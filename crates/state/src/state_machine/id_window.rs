@@ -56,7 +56,9 @@ impl StateMachine {
     pub fn kept_id_bytes(&self) -> u64 {
         let catalog = self.catalog();
         let (_, runs) = catalog.kept_ids.at_most(catalog.horizon_epochs);
-        runs.iter().map(|run| run.memory() as u64).sum()
+        runs.iter()
+            .map(|run| (run.memory() + run.directory_memory()) as u64)
+            .sum()
     }
 
     /// Returns the furthest point to which an entry at `position` and `time` may advance the start

@@ -156,7 +156,7 @@ impl StateMachine {
     pub fn index_bytes(&self) -> u64 {
         let catalog = self.catalog();
         let runs = catalog.kept_ids.all().chain(&catalog.runs);
-        runs.map(|run| run.memory() as u64).sum()
+        (runs.map(|run| run.memory()).sum::<usize>() + catalog.directories.memory()) as u64
     }
 
     /// Returns expiry transfers for up to `MAX_EXPIRIES` overdue holds, shared fairly among banks.

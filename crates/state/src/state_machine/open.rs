@@ -13,7 +13,7 @@ use super::snapshot::{self, CheckpointMark};
 use super::{Shared, State};
 use crate::catalog::Catalog;
 use crate::client_table::ClientTables;
-use crate::index::Run;
+use crate::index::{self, Directories, Run};
 use crate::kept_ids::KeptIds;
 use crate::open_segment::OpenSegment;
 use crate::work::{self, BoxedWork};
@@ -35,8 +35,8 @@ struct Loaded {
     seed: u64,
     manifest: Manifest,
     snapshot: Option<(Ledger, Clients)>,
-    /// The index runs that have been loaded, in the order in which they finished loading.
-    runs: Vec<Run>,
+    directories: Directories,
+    runs: Option<Vec<Run>>,
 }
 
 impl Loaded {
@@ -44,11 +44,8 @@ impl Loaded {
     /// more.
     fn add(&mut self, put: impl FnOnce(&mut Self)) -> Option<Handles> {
         put(self);
-        let has_all_runs =
-            self.runs.len() == self.manifest.runs.len() + self.manifest.kept_ids.len();
-        let (ledger, clients) = self.snapshot.take_if(|_| has_all_runs)?;
-        let mut runs = std::mem::take(&mut self.runs);
-        runs.sort_by_key(|run| run.segments().start);
+        let (ledger, clients) = self.snapshot.take_if(|_| self.runs.is_some())?;
+        let runs = self.runs.take()?;
         let manifest = Some(self.manifest.clone());
         Some(Handles::new(
             self.store.clone(),
@@ -56,6 +53,7 @@ impl Loaded {
             ledger,
             clients,
             manifest,
+            self.directories.clone(),
             runs,
         ))
     }
@@ -66,7 +64,7 @@ impl StateMachine {
     /// in-memory hash tables, so that an attacker cannot choose colliding IDs, and has no effect on
     /// any result.
     ///
-    /// Loading reads only the account tables, the snapshot and the runs' filters. The checkpoint's
+    /// Loading reads only the account tables, the snapshot and the runs' summaries. The checkpoint's
     /// other blocks need not be on this disk yet.
     pub fn open(store: &Store, manifest: Option<Manifest>, seed: u64) -> BoxedWork<Handles> {
         let parts = work::each(Self::open_in_parts(store, manifest, seed));
@@ -81,7 +79,7 @@ impl StateMachine {
     /// Like [`open`](Self::open), but split into parts that may run in parallel. The part that
     /// finishes last returns the state machine. The longest parts come first in the list.
     ///
-    /// Parallel loading is needed because the filters of a full ID window take 9 GB, which one
+    /// Parallel loading is needed because the fingerprints of a full ID window take 13 GB, which one
     /// thread could not read and verify within the time allowed for a restart.
     pub fn open_in_parts(
         store: &Store,
@@ -98,29 +96,30 @@ impl StateMachine {
                     Ledger::new(seed),
                     clients,
                     None,
+                    Directories::new(store.geometry()),
                     Vec::new(),
                 );
                 Ok(Some(Some(empty)))
             })];
         };
         let snapshot = snapshot::load(&store, &manifest, seed);
-        let runs: Vec<_> = manifest
-            .kept_ids
-            .iter()
-            .chain(&manifest.runs)
-            .map(|&table| Run::open(&store, table))
-            .collect();
+        let directories = Directories::new(store.geometry());
+        let tables = [&manifest.kept_ids[..], &manifest.runs].concat();
+        let segments = manifest.checkpoint.manifest.name.end;
+        let runs = index::open(&store, &directories, &tables, segments);
         let loaded = Arc::new(Mutex::new(Loaded {
             store,
             seed,
             manifest,
             snapshot: None,
-            runs: Vec::new(),
+            directories,
+            runs: None,
         }));
         let of_runs = runs.into_iter().map(|opening| {
             let loaded = loaded.clone();
-            work::map(opening, move |run| {
-                loaded.lock().add(|it| it.runs.push(run))
+            work::map(opening, move |runs| {
+                let runs = runs?;
+                loaded.lock().add(|it| it.runs = Some(runs))
             })
         });
         let of_runs: Vec<_> = of_runs.collect();
@@ -138,6 +137,7 @@ impl Handles {
         mut ledger: Ledger,
         clients: Clients,
         manifest: Option<Manifest>,
+        directories: Directories,
         runs: Vec<Run>,
     ) -> Self {
         let checkpoint = manifest.as_ref().map(|manifest| manifest.checkpoint);
@@ -200,6 +200,7 @@ impl Handles {
                     epochs,
                     segments,
                     runs,
+                    directories,
                     kept_ids: KeptIds::new(horizon_epochs, kept),
                     uncopied: Vec::new(),
                     open_segments,

@@ -46,7 +46,9 @@ impl Maintainer {
     pub(super) fn compaction_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
         let (output, inputs) = maintenance.next_compaction()?;
         maintenance.index.compacting.push(output);
-        let compacting = self.lazily(|maintainer| Run::compact(&maintainer.shared.store, inputs));
+        let directories = maintenance.catalog.directories.clone();
+        let compacting = self
+            .lazily(move |maintainer| Run::compact(&maintainer.shared.store, &directories, inputs));
         Some(self.task(
             MaintenanceKind::Compaction,
             compacting,
@@ -89,9 +91,12 @@ impl Maintainer {
         let epochs = of_checkpoints
             .chain([horizon, horizon + 1])
             .find(|&epochs| epochs > written)?;
-        let writing = catalog
-            .kept_ids
-            .write(&self.shared.store, epochs, &catalog.runs)?;
+        let writing = catalog.kept_ids.write(
+            &self.shared.store,
+            &catalog.directories,
+            epochs,
+            &catalog.runs,
+        )?;
         maintenance.index.is_writing_kept_ids = true;
         let install = move |maintainer: &Self, runs| {
             let mut maintenance = maintainer.shared.maintenance.lock();

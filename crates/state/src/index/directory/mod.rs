@@ -1,0 +1,181 @@
+//! Directories, which say in one probe which of a whole tier's runs may have a key.
+//!
+//! A run stores a sorted list of its keys' fingerprints. A directory interleaves the lists of all
+//! the runs of one size, so a probe costs two dependent memory accesses however many runs there are.
+//!
+//! A directory is never saved: it is built from the runs' verified blocks. It also cannot be stale.
+//! A [`Run`](super::Run) comes into being only after its fingerprints are in, and they are taken out
+//! only after its last clone has been dropped.
+
+mod grid;
+mod part;
+mod shard;
+
+use std::sync::{Arc, Weak};
+
+use mendlog_base::memory::Burst;
+use mendlog_store::{Geometry, TableName};
+use parking_lot::Mutex;
+
+pub(super) use self::grid::Grid;
+pub(super) use self::part::{Part, PartsBuilder};
+use self::shard::Shard;
+use super::Key;
+
+/// How many keys go through each stage of a probe together, so that their cache misses overlap.
+const PROBES_IN_FLIGHT: usize = 64;
+
+/// The directory of each tier of one index. Clones share them.
+#[derive(Clone)]
+pub struct Directories {
+    geometry: Geometry,
+    tiers: Arc<[Arc<Directory>]>,
+}
+
+impl Directories {
+    /// Creates the directories of an index that has no runs.
+    pub fn new(geometry: Geometry) -> Self {
+        let tier = |tier| Arc::new(Directory::new(Grid::of_tier(tier, geometry)));
+        Self {
+            geometry,
+            tiers: (0..=geometry.epoch_tiers).map(tier).collect(),
+        }
+    }
+
+    /// The bytes of memory used.
+    pub fn memory(&self) -> usize {
+        self.tiers.iter().map(|it| it.current().memory).sum()
+    }
+
+    /// Makes a run a member of its tier's directory, as yet with no fingerprints.
+    pub(super) fn admit(&self, name: TableName) -> Membership {
+        let tier = grid::tier_of(name, self.geometry);
+        Membership {
+            directory: self.tiers[usize::from(tier)].clone(),
+            alive: Arc::new(()),
+        }
+    }
+}
+
+/// Keeps a run's fingerprints in its directory, until all clones are dropped.
+#[derive(Clone)]
+pub(super) struct Membership {
+    pub directory: Arc<Directory>,
+    alive: Arc<()>,
+}
+
+impl Membership {
+    /// What a probe calls this run.
+    pub fn id(&self) -> MemberId {
+        MemberId(Arc::as_ptr(&self.alive).addr())
+    }
+}
+
+/// Tells a directory's members apart. It is an address, so nothing may depend on its order.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct MemberId(usize);
+
+impl MemberId {
+    fn of(run: &Weak<()>) -> Self {
+        Self(run.as_ptr().addr())
+    }
+}
+
+/// The fingerprints of one tier's runs.
+pub(super) struct Directory {
+    pub grid: Grid,
+    /// It is replaced as a whole, so a probe holds no lock while it reads.
+    current: Mutex<Arc<Shards>>,
+    /// For each shard, a lock that is held while it is rewritten.
+    rewriting: Vec<Mutex<()>>,
+    /// Held while `current` is copied and replaced.
+    replacing: Mutex<()>,
+}
+
+#[derive(Clone)]
+struct Shards {
+    /// `None` for a shard that has no fingerprints.
+    shards: Vec<Option<Arc<Shard>>>,
+    memory: usize,
+}
+
+impl Directory {
+    fn new(grid: Grid) -> Self {
+        let empty = Shards {
+            shards: vec![None; grid.shards()],
+            memory: 0,
+        };
+        Self {
+            grid,
+            current: Mutex::new(Arc::new(empty)),
+            rewriting: (0..grid.shards()).map(|_| Mutex::new(())).collect(),
+            replacing: Mutex::new(()),
+        }
+    }
+
+    fn current(&self) -> Arc<Shards> {
+        self.current.lock().clone()
+    }
+
+    /// Adds these members' parts to one shard, and takes out those of runs that have been dropped.
+    /// Returns whether that changed anything.
+    pub fn insert<'a>(
+        &self,
+        shard: usize,
+        parts: impl IntoIterator<Item = (&'a Membership, Part)>,
+    ) -> bool {
+        let parts = parts.into_iter().filter(|(_, part)| part.len() > 0);
+        let added: Vec<_> = parts
+            .map(|(run, part)| (Arc::downgrade(&run.alive), part))
+            .collect();
+        let _rewriting = self.rewriting[shard].lock();
+        let old = self.current().shards[shard].clone();
+        if added.is_empty() && !old.as_deref().is_some_and(Shard::has_dropped_member) {
+            return false;
+        }
+        let new = match &old {
+            Some(old) => old.rewritten(added),
+            None => Shard::empty(self.grid).rewritten(added),
+        };
+
+        let _replacing = self.replacing.lock();
+        let before = self.current();
+        let mut after = Shards::clone(&before);
+        after.memory += new.as_ref().map_or(0, Shard::memory);
+        after.memory -= old.as_deref().map_or(0, Shard::memory);
+        after.shards[shard] = new.map(Arc::new);
+        let after = Arc::new(after);
+        *self.current.lock() = after;
+        true
+    }
+
+    /// Calls `perhaps` with the index of a key and a member, for each member that may have that key.
+    pub fn probe_all(&self, keys: &[Key], mut perhaps: impl FnMut(usize, MemberId)) {
+        let current = self.current();
+        if current.memory == 0 {
+            return;
+        }
+        let mut probes = Vec::with_capacity(keys.len().min(PROBES_IN_FLIGHT));
+        for (chunk, keys) in keys.chunks(PROBES_IN_FLIGHT).enumerate() {
+            Burst::of(|burst| {
+                for (key, nth) in keys.iter().zip(chunk * PROBES_IN_FLIGHT..) {
+                    let print = self.grid.fingerprint(key.high);
+                    if let Some(shard) = current.shards[print.shard].as_deref() {
+                        shard.prefetch_start(print.bucket, burst);
+                        probes.push((nth, shard, print, 0..0));
+                    }
+                }
+            });
+            Burst::of(|burst| {
+                for (_, shard, print, range) in &mut probes {
+                    *range = shard.bucket(print.bucket, burst);
+                }
+            });
+            for (nth, shard, print, range) in probes.drain(..) {
+                if shard.may_have(range.clone(), print.remainder) {
+                    shard.members_with(print.bucket, range, print.remainder, |it| perhaps(nth, it));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! One shard of a directory: several runs' fingerprints, interleaved bucket by bucket.
+
+use std::ops::Range;
+use std::sync::Weak;
+
+use mendlog_base::memory::{Burst, prefer_huge_pages};
+
+use super::part::{Buckets, Part};
+use super::{Grid, MemberId};
+use crate::index::near_linear::NearLinear;
+
+/// How many remainders are compared at once.
+const LANES: usize = 16;
+/// How many remainders fill a cache line. That many are copied at once.
+const LINE: usize = 32;
+
+/// An immutable shard.
+///
+/// A bucket has the remainders of the first member, then those of the second, and so on. A search
+/// reads only those, and nearly always finds nothing. Nothing beside a remainder says whose it is:
+/// after a match, the members' own [`Buckets`] give that.
+pub(super) struct Shard {
+    /// Where each bucket begins in `remainders`, and where the last ends.
+    starts: NearLinear,
+    /// The remainders, and then [`LINE`] of padding.
+    remainders: Vec<u16>,
+    members: Vec<Member>,
+}
+
+#[derive(Clone)]
+struct Member {
+    /// Alive for as long as anything can still search the run.
+    run: Weak<()>,
+    buckets: Buckets,
+}
+
+impl Member {
+    fn is_dropped(&self) -> bool {
+        self.run.strong_count() == 0
+    }
+}
+
+impl Shard {
+    /// Creates a shard with no members.
+    pub fn empty(grid: Grid) -> Self {
+        Self {
+            starts: NearLinear::new(&vec![0; grid.buckets() + 1]),
+            remainders: vec![0; LINE],
+            members: Vec::new(),
+        }
+    }
+
+    /// Whether the shard has the fingerprints of a run that nothing can search any more.
+    pub fn has_dropped_member(&self) -> bool {
+        self.members.iter().any(Member::is_dropped)
+    }
+
+    /// Prefetches what [`Self::bucket`] reads.
+    #[inline]
+    pub fn prefetch_start(&self, bucket: usize, burst: &mut Burst) {
+        self.starts.prefetch(bucket, burst);
+    }
+
+    /// Returns where a bucket's remainders are, and prefetches them.
+    #[inline]
+    pub fn bucket(&self, bucket: usize, burst: &mut Burst) -> Range<usize> {
+        let range = self.starts.get(bucket) as usize..self.starts.get(bucket + 1) as usize;
+        let last = range.start + (range.len().saturating_sub(1) | (LANES - 1));
+        let mut index = range.start;
+        while index < last {
+            burst.add(&self.remainders[index]);
+            index += LINE;
+        }
+        burst.add(&self.remainders[last]);
+        range
+    }
+
+    /// Whether `remainder` may be in `range`. It also compares a few that follow, to save branches.
+    #[inline]
+    pub fn may_have(&self, range: Range<usize>, remainder: u16) -> bool {
+        let mut matches = [0_u16; LANES];
+        let mut index = range.start;
+        loop {
+            let lanes = &self.remainders[index..index + LANES];
+            for lane in 0..LANES {
+                matches[lane] |= u16::from(lanes[lane] == remainder).wrapping_neg();
+            }
+            index += LANES;
+            if index >= range.end {
+                return matches != [0; LANES];
+            }
+        }
+    }
+
+    /// Calls `found` with each member that has `remainder` in `bucket`, which is at `range`.
+    #[cold]
+    pub fn members_with(
+        &self,
+        bucket: usize,
+        range: Range<usize>,
+        remainder: u16,
+        mut found: impl FnMut(MemberId),
+    ) {
+        let mut rest = &self.remainders[range];
+        // Recent IDs are the likeliest to be repeated, so start with the newest member.
+        let mut members = self.members.iter().rev();
+        while let Some(index) = rest.iter().rposition(|&it| it == remainder) {
+            let owner = members.find(|member| {
+                rest = &rest[..rest.len() - member.buckets.count_in(bucket)];
+                rest.len() <= index
+            });
+            found(MemberId::of(
+                &owner.expect("each remainder is a member's").run,
+            ));
+        }
+    }
+
+    /// Returns a copy without the dropped members and with the `added` ones, unless it is empty.
+    pub fn rewritten(&self, added: Vec<(Weak<()>, Part)>) -> Option<Self> {
+        // Members are dropped oldest first, which cuts the front off each bucket. Any live member
+        // among them moves to the back, where it is not in the way next time.
+        let last_dropped = self.members.iter().rposition(Member::is_dropped);
+        let (cut, staying) = self.members.split_at(last_dropped.map_or(0, |it| it + 1));
+        let old_starts: Vec<u32> = (0..self.starts.len())
+            .map(|it| self.starts.get(it))
+            .collect();
+        let mut cursors = old_starts.clone();
+        let moved = cut
+            .iter()
+            .filter_map(|it| self.take_front(it, &mut cursors));
+        let appended: Vec<_> = moved.chain(added).collect();
+
+        let mut members = staying.to_vec();
+        let mut starts = vec![0; old_starts.len()];
+        for (run, part) in &appended {
+            part.buckets.for_each(|_, bucket| starts[bucket] += 1);
+            members.push(Member {
+                run: run.clone(),
+                buckets: part.buckets.clone(),
+            });
+        }
+        let len: usize = members.iter().map(|it| it.buckets.len()).sum();
+        assert!(u32::try_from(len).is_ok(), "one shard has {len} keys");
+        if len == 0 {
+            return None;
+        }
+        let mut remainders = Vec::with_capacity(len + LINE);
+        prefer_huge_pages(remainders.spare_capacity_mut());
+        remainders.resize(len + LINE, 0);
+        self.copy_buckets(&old_starts[1..], &mut cursors, &mut starts, &mut remainders);
+        starts[old_starts.len() - 1] = len as u32;
+        for (_, part) in &appended {
+            part.buckets.for_each(|nth, bucket| {
+                remainders[cursors[bucket] as usize] = part.remainder(nth);
+                cursors[bucket] += 1;
+            });
+        }
+        Some(Self {
+            starts: NearLinear::new(&starts),
+            remainders,
+            members,
+        })
+    }
+
+    /// Moves each bucket's cursor past the remainders of `member`. Returns those if it is alive.
+    fn take_front(&self, member: &Member, cursors: &mut [u32]) -> Option<(Weak<()>, Part)> {
+        if member.is_dropped() {
+            member.buckets.for_each(|_, bucket| cursors[bucket] += 1);
+            return None;
+        }
+        let mut remainders = Vec::with_capacity(member.buckets.len());
+        member.buckets.for_each(|_, bucket| {
+            remainders.push(self.remainders[cursors[bucket] as usize]);
+            cursors[bucket] += 1;
+        });
+        let part = Part::new(member.buckets.clone(), &remainders);
+        Some((member.run.clone(), part))
+    }
+
+    /// Copies each bucket, from its cursor to its end, into `copy`, and leaves as much room after it
+    /// as its place in `starts` says. That place then has its start, and its cursor is at the room.
+    fn copy_buckets(
+        &self,
+        ends: &[u32],
+        cursors: &mut [u32],
+        starts: &mut [u32],
+        copy: &mut [u16],
+    ) {
+        let mut next = 0;
+        for ((&end, cursor), start) in ends.iter().zip(cursors).zip(starts) {
+            let from = *cursor as usize;
+            let len = (end - *cursor) as usize;
+            // A copy of fixed length is quicker. Whatever it takes too much is overwritten later.
+            if len <= LINE {
+                copy[next..next + LINE].copy_from_slice(&self.remainders[from..from + LINE]);
+            } else {
+                copy[next..next + len].copy_from_slice(&self.remainders[from..from + len]);
+            }
+            let room = std::mem::replace(start, next as u32);
+            *cursor = (next + len) as u32;
+            next += len + room as usize;
+        }
+    }
+
+    /// The bytes of memory used.
+    pub fn memory(&self) -> usize {
+        let members = self.members.iter();
+        let buckets: usize = members
+            .map(|it| size_of::<Member>() + it.buckets.memory())
+            .sum();
+        self.starts.memory() + size_of_val(&self.remainders[..]) + buckets
+    }
+}
