@@ -41,4 +41,8 @@ every range ran before the last fix. Seeds are given without their first six dig
 
 On ff996897, seed 030000863 made a second restore after the operator had deleted an unreadable object of the first incarnation's log. The planner refused, and asked which of two logs to keep.
 The hole may have left them impossible to compare. Later builds take another course with this seed, so its passing shows nothing.
-Seed 050000432 fails with the same message on the last build. It was not diagnosed.
+Seed 050000432 fails with the same message on the last build.
+
+That seed was diagnosed later, on 9588f56d. Its first restore kept one block, and recorded the last hash of the log that it gave up. The simulated operator then deleted an unreadable object of that log, blocks 81 to 83.
+What came before the gap now ended at a hash that no list names, so the planner was right to ask. The simulated operator now answers in just that case, and
+`a_log_that_was_given_up_is_asked_about_again_once_it_loses_its_end` scripts it. Seed 030000863 fits that description, but could not be replayed.

@@ -269,8 +269,7 @@ async fn a_fork_from_two_restores_ago_keeps_the_ledger_closed_and_sends_feeds_ba
 }
 
 #[tokio::test]
-#[should_panic(expected = "different logs")]
-async fn known_bug_h11_a_store_passes_its_check_once_its_other_log_is_given_up() {
+async fn a_store_passes_its_check_once_its_other_log_is_given_up() {
     let (cluster, _) = fork_of_an_earlier_incarnation_given_up().await;
     uploaded(&cluster).await;
 

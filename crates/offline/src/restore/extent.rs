@@ -1,10 +1,11 @@
 //! Splits the blocks that a checkpoint refers to into extents, which can be read or copied
 //! independently.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex};
-use mendlog_store::{Address, Block, BlockRef, Damage, Table};
+use mendlog_store::{Address, Block, BlockRef, Damage, FileName, Table};
 
 use super::source::Source;
 use super::{History, Host, RestoreError, Stage, map_in_waves};
@@ -154,6 +155,31 @@ pub(super) fn newest_usable(
     Ok(None)
 }
 
+/// How many epochs a restore without an archive must leave out: up to the last archived one that the
+/// disks have pruned, so that they lack both some of its indexes and some of its log.
+pub(super) fn pruned_epochs(source: &Source, manifest: &Manifest) -> Result<usize, RestoreError> {
+    let mut files = BTreeSet::new();
+    for disk in source.disks() {
+        files.extend(disk.disk().list()?);
+    }
+    let file_blocks = u64::from(source.store().geometry().log_file_blocks);
+    let archived = &manifest.epochs[..History::Recent.first_epoch(manifest)];
+    for (nth, epoch) in archived.iter().enumerate().rev() {
+        let mut log = epoch.start.blocks / file_blocks..epoch.end.blocks.div_ceil(file_blocks);
+        if log.all(|it| files.contains(&FileName::LogFile(it))) {
+            continue;
+        }
+        let segments = epoch
+            .segments(source.store())
+            .map_err(|it| source.explain(it));
+        let is_held = |it: &SegmentIndex| files.contains(&FileName::Table(it.table.name));
+        if !super::unless_missing(segments)?.is_some_and(|it| it.iter().all(is_held)) {
+            return Ok(nth + 1);
+        }
+    }
+    Ok(0)
+}
+
 fn check_tables(
     source: &Source,
     host: &dyn Host,
@@ -161,12 +187,11 @@ fn check_tables(
 ) -> Result<(), RestoreError> {
     let manifest =
         Manifest::read_listing(source.store(), checkpoint).map_err(|it| source.explain(it))?;
-    let history = if source.archives().is_empty() {
-        History::All
-    } else {
-        History::Recent
+    let first_epoch = match source.archives().is_empty() {
+        true => pruned_epochs(source, &manifest)?,
+        false => History::Recent.first_epoch(&manifest),
     };
-    let needed = Needed::of(source, &manifest, history.first_epoch(&manifest))?;
+    let needed = Needed::of(source, &manifest, first_epoch)?;
     let extents = Extent::of_tables(source, needed.tables);
     map_in_waves(
         host,

@@ -12,6 +12,7 @@ use mendlog_store::{Batch, Block, LogBlock};
 use super::chain::{Chain, Run, Target};
 use super::extent::parts;
 use super::source::{ATTEMPTS, Source};
+use super::walk::Walk;
 use super::{Host, PARTS_AT_ONCE, RestoreError, Stage, map_all};
 
 impl Run {
@@ -31,9 +32,10 @@ struct Successors {
 }
 
 impl Successors {
-    /// Adds some blocks. Fails if two different ones continue the same log.
-    fn add(&mut self, blocks: Vec<Block>) -> Result<(), RestoreError> {
-        for block in blocks.into_iter().filter_map(LogBlock::parse) {
+    /// Adds the blocks that come after `start`. Fails if two different ones continue the same log.
+    fn add(&mut self, start: Head, blocks: Vec<Block>) -> Result<(), RestoreError> {
+        let blocks = blocks.into_iter().filter_map(LogBlock::parse);
+        for block in blocks.filter(|it| it.index() >= start.blocks) {
             if let Some(level) = mendlog_state::raised_level(&block) {
                 self.raises
                     .insert(block.block().hash(), (block.stamp().first, level));
@@ -62,6 +64,57 @@ impl Successors {
 }
 
 impl Chain {
+    /// The log from `start` to `end`, if the hashes lead back from one to the other.
+    pub fn between(
+        source: &Source,
+        host: &dyn Host,
+        start: Head,
+        end: Head,
+    ) -> Result<Option<Self>, RestoreError> {
+        let walk = Walk {
+            source,
+            host,
+            checkpoints: &[],
+        };
+        let mut raises = Vec::new();
+        let note = |it: &LogBlock| {
+            raises.extend(Some(it.stamp().first).zip(mendlog_state::raised_level(it)))
+        };
+        let chain = walk
+            .back_from(end, start.blocks, |_| Ok(false), note)?
+            .chain;
+        Ok((chain.start.hash == start.hash).then_some(Self {
+            start,
+            raises,
+            ..chain
+        }))
+    }
+
+    /// Like [`follow`](Self::follow), for a log that is `known` to have some head. That decides between
+    /// any two logs before it.
+    pub fn follow_through(
+        source: &Source,
+        host: &dyn Host,
+        start: Head,
+        known: Head,
+        limit: u64,
+    ) -> Result<(Self, u64), RestoreError> {
+        let followed = Self::follow(source, host, start, Target::End, limit);
+        if !matches!(followed, Err(RestoreError::TwoLogs(_))) {
+            return followed;
+        }
+        let Some(mut chain) = Self::between(source, host, start, known)? else {
+            return followed;
+        };
+        if known.blocks >= limit {
+            return Ok((chain, known.blocks));
+        }
+        let (rest, listed_end) = Self::follow(source, host, known, Target::End, limit)?;
+        chain.waypoints.extend(rest.waypoints);
+        chain.raises.extend(rest.raises);
+        Ok((chain, listed_end))
+    }
+
     /// Follows the archive's log from `start` until it ends, has a hole, or passes the target. The
     /// search goes no further than the part that holds block `limit`.
     ///
@@ -89,19 +142,19 @@ impl Chain {
             let read_first_store = |part: &Range<u64>| {
                 let mut successors = Successors::default();
                 if let Some(archive) = source.archives().first() {
-                    successors.add(archive.log_part(part.start / part_blocks)?)?;
+                    successors.add(start, archive.log_part(part.start / part_blocks)?)?;
                 }
                 Ok(successors)
             };
             for (part, mut successors) in wave.iter().zip(map_all(host, wave, read_first_store)?) {
                 for archive in (0..ATTEMPTS).flat_map(|_| source.archives().iter().rev()) {
                     if successors.furthest(chain.end()).blocks < part.end {
-                        successors.add(archive.log_part(part.start / part_blocks)?)?;
+                        successors.add(start, archive.log_part(part.start / part_blocks)?)?;
                     }
                 }
                 let reached = successors.furthest(chain.end());
                 if reached.blocks < part.end && target.keeps(reached) {
-                    successors.add(source.splice_archived(reached.blocks..part.end)?)?;
+                    successors.add(start, source.splice_archived(reached.blocks..part.end)?)?;
                 }
                 chain.raises.extend(successors.raises_after(chain.end()));
                 chain.push(successors.furthest(chain.end()));

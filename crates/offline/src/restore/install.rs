@@ -22,7 +22,7 @@ use mendlog_store::{Address, Block, BlockRef, Disk, PruneFloor, Store};
 use mendlog_vsr::{HardState, Quorums};
 
 use super::chain::Run;
-use super::extent::{Extent, Needed};
+use super::extent::{Extent, Needed, pruned_epochs};
 use super::marker::{FLAG_BLOCK, Marker, write_padded};
 use super::source::{Source, Sources};
 use super::{History, Host, Plan, RestoreError, Stage, map_in_waves};
@@ -160,12 +160,10 @@ impl Plan {
         if let Some(base) = self.base {
             let manifest =
                 Manifest::read_listing(source.store(), base).map_err(|it| source.explain(it))?;
-            let history = if self.has_archive {
-                history
-            } else {
-                History::All
+            let first_epoch = match self.has_archive {
+                true => history.first_epoch(&manifest),
+                false => pruned_epochs(&source, &manifest)?,
             };
-            let first_epoch = history.first_epoch(&manifest);
             floor = manifest.epochs[..first_epoch]
                 .last()
                 .map_or(floor, |epoch| epoch.floor_after());

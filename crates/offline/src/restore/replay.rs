@@ -13,7 +13,7 @@ use mendlog_store::{
     Address, Batch, Block, Disk, Fault, FileName, Store, Table, TableKind, TableName,
 };
 
-use super::chain::{Chain, Run, Target};
+use super::chain::{Chain, Run};
 use super::extent::{Extent, newest_usable, parts};
 
 use super::source::Source;
@@ -189,7 +189,8 @@ impl<'a> Replay<'a> {
         host: &dyn Host,
     ) -> Result<(), RestoreError> {
         let source = &self.check.source;
-        let (chain, _) = Chain::follow(source, host, epoch.start, Target::End, epoch.end.blocks)?;
+        let (chain, _) =
+            Chain::follow_through(source, host, epoch.start, epoch.end, epoch.end.blocks)?;
         if chain.end().blocks < epoch.end.blocks {
             return Err(RestoreError::Missing(Address::Log(chain.end().blocks)));
         }

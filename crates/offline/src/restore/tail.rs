@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use mendlog_base::{Head, ReplicaSet, View};
 use mendlog_datadir::Founding;
-use mendlog_store::LogBlock;
+use mendlog_store::{Address, BlockRef, LogBlock};
 use mendlog_vsr::{Availability, BootId, Cause, Choice, Logs, Part, Quorums, TrustLevel, Witness};
 
 use super::pool::{Claim, Pool};
@@ -78,7 +78,7 @@ impl Tail {
             generation: views
                 .map(Founding::generation_of)
                 .fold(claim.generation, u64::max),
-            prefixes: walk.compare(committed, heads)?,
+            prefixes: prefixes(pool, walk, committed, &Vec::from_iter(heads))?,
             complete: tree.extensions(committed),
             tree,
             disks,
@@ -157,6 +157,35 @@ impl Tail {
             rebuilt,
         })
     }
+}
+
+/// Which of `heads` the committed log begins with. No hash leads past a block that is lost everywhere,
+/// so before one, the blocks of a disk that has committed it stand in. The hole is on the list.
+fn prefixes(
+    pool: &Pool,
+    walk: Walk,
+    committed: Head,
+    heads: &[Head],
+) -> Result<Prefixes, RestoreError> {
+    let mut prefixes = walk.compare(committed, heads.iter().copied())?;
+    for survey in pool.disks.iter().map(|it| &it.survey) {
+        let metadata = &survey.evidence.metadata;
+        for &head in heads.iter().filter(|_| metadata.commit() == committed) {
+            if prefixes.includes(head).is_none() {
+                let address = Address::Log(head.blocks - 1);
+                let store = metadata.store(&survey.disk, &pool.cluster)?;
+                if store.check(&[BlockRef {
+                    address,
+                    hash: head.hash,
+                }])[0]
+                    .is_ok()
+                {
+                    prefixes.assume(head);
+                }
+            }
+        }
+    }
+    Ok(prefixes)
 }
 
 /// Whether no store, superblock or plan names the incarnation of this view. It may be a rehearsal.

@@ -14,7 +14,7 @@ use mendlog_datadir::Founding;
 use mendlog_state::{Epoch, Manifest};
 use mendlog_store::{Address, Geometry, Table};
 
-use super::chain::{Chain, Target};
+use super::chain::Chain;
 use super::contents::Contents;
 use super::extent::Extent;
 use super::source::{Epochs, Source, Sources};
@@ -174,7 +174,7 @@ impl ArchiveCheck {
             self.read(&extents, host, &mut checked)?;
         }
         let (chain, listed_end) = self.follow_tail(host)?;
-        if source.forked_from()?.is_some() {
+        if source.forked_from()?.is_some() && !self.are_forks_settled(chain.start(), host)? {
             return Err(RestoreError::TwoLogs(Vec::new()));
         }
         RestoreError::expect_level(chain.raised_level().unwrap_or_default())?;
@@ -237,7 +237,28 @@ impl ArchiveCheck {
             .epochs()
             .last()
             .map_or(Head::GENESIS, |epoch| epoch.end);
-        Chain::follow(&self.source, host, start, Target::End, u64::MAX)
+        Chain::follow_through(&self.source, host, start, self.inherited_head()?, u64::MAX)
+    }
+
+    /// The end of the log that the incarnation took over from its parent.
+    fn inherited_head(&self) -> Result<Head, RestoreError> {
+        let mut head = Head::GENESIS;
+        for archive in self.source.archives() {
+            let fork = mendlog_archive::MetadataError::allow_lost(archive.origin())?
+                .and_then(|it| it.parent);
+            head = fork.map_or(head, |it| head.max(it.head));
+        }
+        Ok(head)
+    }
+
+    /// Whether every recorded fork is an earlier incarnation's, and `start` is on the side that was kept.
+    fn are_forks_settled(&self, start: Head, host: &dyn Host) -> Result<bool, RestoreError> {
+        for archive in self.source.archives() {
+            if archive.has_record_of_fork()? {
+                return Ok(false);
+            }
+        }
+        Ok(Chain::between(&self.source, host, start, self.inherited_head()?)?.is_some())
     }
 
     fn read(

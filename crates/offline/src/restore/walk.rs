@@ -173,6 +173,11 @@ pub(super) struct Prefixes {
 }
 
 impl Prefixes {
+    /// Takes the log to begin with the one that ends at `head`, unless its hash there is known.
+    pub fn assume(&mut self, head: Head) {
+        self.hashes.entry(head.blocks).or_insert(head.hash);
+    }
+
     /// Whether the log begins with the one that ends at `head`, if its hash there could be read.
     pub fn includes(&self, head: Head) -> Option<bool> {
         if head.blocks > self.end {

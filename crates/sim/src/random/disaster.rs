@@ -70,6 +70,9 @@ pub fn simulate_disaster(seed: u64, replicas: u8, trace: Trace) -> Run {
     if seed % 4 == 1 {
         coverage.add(&super::simulate_slips(seed, replicas, trace));
     }
+    if seed % 4 == 3 {
+        super::simulate_sites(seed, replicas, trace);
+    }
     let entries = world.truth.commit_position().0;
     let shipped_timeouts = world.setup.has_shipped_timeouts();
     Run {

@@ -75,9 +75,12 @@ impl Nemesis {
             target: self.draw_target(&cluster.world),
             ..Settings::default()
         };
+        let mut has_new_tip = false;
         for tries in 0.. {
             if tries == TRIES {
+                let before = earlier_log_objects(&cluster.world);
                 mend_buckets(&mut cluster.world);
+                has_new_tip = earlier_log_objects(&cluster.world) < before;
             }
             let result = Plan::new(&cluster.restore_sources(&*salvaged), &settings, &Sequential);
             cluster.world.ignore_operators_calls();
@@ -94,6 +97,12 @@ impl Nemesis {
                 Err(
                     RestoreError::Salvage(..) | RestoreError::NoLedger | RestoreError::TwoLogs(_),
                 ) if !salvaged.is_empty() => salvaged.clear(),
+                // A log that was given up now ends at a block that no list names.
+                Err(RestoreError::TwoLogs(branches))
+                    if has_new_tip && settings.branch.is_none() =>
+                {
+                    settings.branch = Some(branches[0].hash);
+                }
                 Err(error) => Guarantee::Live.broken(format_args!("no plan: {error}")),
             }
         }
@@ -149,6 +158,13 @@ impl Nemesis {
         }
         unreachable!()
     }
+}
+
+/// How many log objects the buckets have of the incarnations before the present one.
+fn earlier_log_objects(world: &World) -> usize {
+    let own = format!("-{:016x}/", world.recovered.map_or(0, |it| it.incarnation));
+    let keys = world.buckets.iter().flat_map(|it| it.keys("/log/"));
+    keys.filter(|it| !it.contains(&own)).count()
 }
 
 /// Heals the buckets, and deletes each unreadable object that no other bucket has, since a restore never

@@ -21,8 +21,8 @@ use mendlog_offline::restore::{
 };
 use mendlog_replica::{Call, Founding, Reply};
 use mendlog_sim::{
-    Cluster, Coverage, Image, Mark, Rng, Setup, Trace, millis, replicas, seconds, simulate_slips,
-    transfer,
+    Cluster, Cover, Coverage, Image, Mark, Rng, Setup, Trace, millis, replicas, seconds,
+    simulate_sites, simulate_slips, transfer,
 };
 use mendlog_store::{FileName, MemoryDisk};
 
@@ -477,5 +477,20 @@ fn no_slip_of_the_operator_gives_up_a_payment_in_silence() {
     }
     for mark in [Mark::SlipRefused, Mark::SlipLostEntries] {
         assert!(coverage.reached(mark) > 0, "never reached: {mark:?}");
+    }
+}
+
+#[test]
+fn sites_that_act_alone_give_up_no_payment_that_a_confirmed_list_does_not_cover() {
+    let covers = seeds("0..20").flat_map(|seed| simulate_sites(seed, 6, Trace::Off));
+    let covers = Vec::from_iter(covers);
+    for cover in [
+        Cover::Inherited,
+        Cover::GivenUp,
+        Cover::NotRead,
+        Cover::Copies,
+        Cover::NoTrace,
+    ] {
+        assert!(covers.contains(&cover), "never reached: {cover:?}");
     }
 }

@@ -1993,8 +1993,7 @@ fn a_disk_is_recovered_although_its_newest_manifest_is_beyond_its_recorded_commi
 }
 
 #[test]
-#[should_panic(expected = "TwoLogs")]
-fn known_bug_h35_one_log_needs_no_branch_although_its_last_commit_is_damaged() {
+fn one_log_needs_no_branch_although_its_last_commit_is_damaged() {
     let mut cluster = Cluster::led_by(A, Setup::of(5));
     cluster.commit_blocks(3).run_for(seconds(1)).stop([D, E]);
     let last = cluster.commit(transfer(1, 2, 100));
@@ -2008,7 +2007,14 @@ fn known_bug_h35_one_log_needs_no_branch_although_its_last_commit_is_damaged() {
 
     let sources = cluster.recovery_sources(cluster.all()).unwrap();
 
-    Cluster::plan_in_place(&sources, None).unwrap();
+    let plan = Cluster::plan_in_place(&sources, None).unwrap();
+
+    assert_eq!(plan.kept.position, last.position);
+    assert!(
+        plan.report()
+            .given_up()
+            .any(|it| it.kind == restore::LossKind::Hole)
+    );
 }
 
 #[test]

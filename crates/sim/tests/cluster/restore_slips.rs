@@ -2,7 +2,7 @@
 
 use mendlog_archive::OutageCause;
 use mendlog_offline::restore::{
-    History, LossKind, Plan, RestoreError, Sequential, Settings, Sources, Target, Unknown,
+    Caution, History, LossKind, Plan, RestoreError, Sequential, Settings, Sources, Target, Unknown,
 };
 use mendlog_sim::{Cluster, Image, Setup, seconds, transfer};
 use mendlog_store::{Disk, FileName};
@@ -217,8 +217,8 @@ fn disks_from_before_a_restore_do_not_rule_out_its_payments() {
     assert_eq!(undone.report().old_disks_tolerated(), None);
 }
 
-/// The plan of a restore from pruned disks without their store, and a position that they have pruned.
-fn plan_from_pruned_disks() -> (Plan, mendlog_base::Position) {
+/// The plan of a restore from pruned disks without their store, the cluster, and those disks.
+fn plan_from_pruned_disks() -> (Plan, Cluster, Vec<Image>) {
     let setup = Setup {
         buckets: 1,
         ..archived(6, seconds(0))
@@ -230,25 +230,64 @@ fn plan_from_pruned_disks() -> (Plan, mendlog_base::Position) {
     let mut sources = cluster.restore_sources(&disks);
     sources.buckets.clear();
     let plan = Plan::new(&sources, &Settings::default(), &Sequential);
-    (plan.unwrap(), paid)
+    (plan.unwrap(), cluster, disks)
 }
 
 #[test]
 fn a_plan_that_a_hole_cuts_short_lists_the_stores_that_the_rest_of_the_log_records() {
-    let (plan, _) = plan_from_pruned_disks();
+    let (plan, ..) = plan_from_pruned_disks();
 
     assert_eq!(plan.report().census.unread_stores, ["sim://0"]);
 }
 
 #[test]
-#[should_panic(expected = "the disks' checkpoints were not used")]
-fn known_bug_h12_a_restore_from_pruned_disks_keeps_their_balances() {
-    let (plan, paid) = plan_from_pruned_disks();
+fn a_restore_from_pruned_disks_keeps_their_balances() {
+    let (plan, mut cluster, disks) = plan_from_pruned_disks();
+    assert!(plan.kept.position >= cluster.world.truth.commit_position());
+    assert!(matches!(
+        plan.report().cautions[..],
+        [Caution::LostHistory(_)]
+    ));
+    let mut sources = cluster.restore_sources(&disks);
+    sources.buckets.clear();
+    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
 
-    assert!(
-        plan.kept.position >= paid,
-        "the disks' checkpoints were not used"
-    );
+    let installed = cluster.carry_out_restore(&plan, &sources, ALL, History::All);
+
+    assert_eq!(installed.unwrap().lost_blocks, []);
+    cluster.accept_restore(&plan, cluster.world.setup.everyone(), &disks);
+    cluster.start(ALL).waive_stores().open(&plan);
+    let balance = cluster.balance(2);
+    cluster.commit(transfer(1, 2, 7));
+    assert!(balance >= 100 && cluster.balance(2) == balance + 7);
+}
+
+#[test]
+fn a_log_that_was_given_up_is_asked_about_again_once_it_loses_its_end() {
+    let mut cluster = with_buckets(1);
+    let kept = cluster.world.truth.commit_position();
+    for _ in 0..2 {
+        cluster.commit(transfer(1, 2, 100));
+        cluster.run_for(seconds(3)).assert_archived();
+    }
+    let last = cluster.bucket(0).keys("/log/").pop().unwrap();
+    let cut = Settings {
+        target: Target::Position(kept),
+        ..Settings::default()
+    };
+    cluster.destroy_all_disks();
+    let first = cluster.restore(&cut, &[]);
+    cluster.bucket(0).remove(&last);
+
+    let Err(RestoreError::TwoLogs(branches)) = plan(&cluster, &Settings::default(), &[]) else {
+        panic!("no hash shows that what is left was on the list");
+    };
+
+    let named = Settings {
+        branch: Some(branches[0].hash),
+        ..Settings::default()
+    };
+    assert_eq!(plan(&cluster, &named, &[]).unwrap().kept, first.head());
 }
 
 /// Starts the stopped cluster while every store is down, makes two payments, and stops it. Returns
