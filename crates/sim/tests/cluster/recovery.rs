@@ -1456,7 +1456,12 @@ fn a_salvage_does_not_keep_a_longest_log_that_has_pruned_the_others_commit_point
     let mut sources = cluster.restore_sources(&disks);
     sources.buckets.clear();
     let planned = restore::Plan::new(&sources, &Default::default(), &restore::Sequential);
-    let plan = planned.unwrap();
+    assert!(matches!(planned, Err(RestoreError::TwoLogs(_))));
+    let named = restore::Settings {
+        branch: Some(last_committed(&cluster).hash),
+        ..Default::default()
+    };
+    let plan = restore::Plan::new(&sources, &named, &restore::Sequential).unwrap();
     assert!(plan.kept == last_committed(&cluster) && !given_up(&plan, F).is_empty());
 }
 
