@@ -382,14 +382,14 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [H31](H31.md) | After a cold start, a write is told of an overload instead of a lost entry | fixed |
 | [H32](H32.md) | `recover` refuses a sound disk that stopped just after a checkpoint | fixed |
 | [H33](H33.md) | A full disk that has vouched for a view can panic after a restart | fixed |
-| [H35](H35.md) | `recover` can ask for `--branch` although there is one log | **open, untouched** |
+| [H35](H35.md) | `recover` can ask for `--branch` although there is one log | fixed |
 | [H36](H36.md) | A plan from disks of just after a recovery can omit a store that was left out | fixed |
 
 | Bug | Found by reviews of the planner and of cold starts | Status |
 |---|---|---|
 | [H10](H10.md) | A cursor from a fork of an earlier incarnation is accepted | fixed |
-| [H11](H11.md) | `archive verify` fails on a fork that was given up on purpose | **open, untouched** |
-| [H12](H12.md) | A restore from pruned disks keeps nothing without their store | **open, untouched** |
+| [H11](H11.md) | `archive verify` fails on a fork that was given up on purpose | fixed |
+| [H12](H12.md) | A restore from pruned disks keeps nothing without their store | fixed |
 | [H13](H13.md) | A restore that joins two sites ignores the other's recovery in place | fixed |
 | [H14](H14.md) | An undo without an archive silently loses the undone cluster's payments | fixed |
 | [H15](H15.md) | A restore takes a copy of a store for the store | fixed |

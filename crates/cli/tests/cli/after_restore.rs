@@ -55,8 +55,9 @@ pub fn restore_closed(cluster: &mut Cluster, target: &str) {
     let line = format!("restore {} {target}", archive_flag(cluster));
     let plan = json_of(cluster, &line);
     let token = plan["token"].as_str().unwrap();
+    // A restored replica may have been stopped before it recorded its address.
     cluster
-        .run(&format!("{line} --confirm {token} --data 0"))
+        .run(&format!("{line} --confirm {token} --gone 0 --data 0"))
         .assert_ok();
     cluster.start([0]);
 }
