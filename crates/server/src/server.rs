@@ -165,9 +165,8 @@ impl Server {
         let handle = Handle::default();
         let watch = DirectoryWatch::start(disk.clone(), data, receipt_key, handle.clone())?;
         let inbox = handle.clone();
-        let (writer, io) = Writer::start(disk.clone(), io, &runtimes.live, move |done| {
-            inbox.send(Input::Done(done))
-        })?;
+        let (writer, io) =
+            Writer::start(disk.clone(), io, move |done| inbox.send(Input::Done(done)))?;
         let connections = rpc::Connections::within(open_files);
         let metrics = Arc::new(Metrics::default());
         metrics.events.lock().start(&config, version);

@@ -12,7 +12,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use mendlog_store::FORMAT_VERSION;
-use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, RenameFlags, ResolveFlags, StatxFlags};
+use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, RenameFlags, StatxFlags};
 use rustix::io::Errno;
 
 use crate::config::{ASYNC_WRITES_POLL, ASYNC_WRITES_WAIT};
@@ -168,23 +168,10 @@ impl Directory {
         }
     }
 
-    /// Whether the kernel supports non-blocking name look-ups (`RESOLVE_CACHED`).
-    pub fn has_cached_lookups(&self) -> bool {
-        let flags = OFlags::PATH | OFlags::CLOEXEC;
-        matches!(
-            rustix::fs::openat2(self, ".", flags, Mode::empty(), ResolveFlags::CACHED),
-            Ok(_) | Err(Errno::AGAIN)
-        )
-    }
-
-    /// Looks up a file's inode number and length without blocking. `None` if there is no such file,
-    /// or if the answer is not in the kernel's caches.
-    pub fn cached_inode_and_length(&self, name: &str) -> Option<(u64, u64)> {
-        let flags = OFlags::PATH | OFlags::CLOEXEC;
-        let file =
-            rustix::fs::openat2(self, name, flags, Mode::empty(), ResolveFlags::CACHED).ok()?;
-        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        let stat = rustix::fs::statx(file, "", flags, StatxFlags::INO | StatxFlags::SIZE).ok()?;
+    /// A file's inode number and length, or `None` if they cannot be looked up.
+    pub fn inode_and_length(&self, name: &str) -> Option<(u64, u64)> {
+        let fields = StatxFlags::INO | StatxFlags::SIZE;
+        let stat = rustix::fs::statx(self, name, AtFlags::empty(), fields).ok()?;
         Some((stat.stx_ino, stat.stx_size))
     }
 

@@ -276,21 +276,26 @@ impl RingFile {
         self.name
     }
 
-    /// Whether the file is certain to still have its name in the directory, and `extent` lies
-    /// within its current length. This never blocks.
+    /// Whether the file is certain to still have its name in the directory, and `extents` lie
+    /// within its current length.
     ///
     /// An extent that passes this check cannot collide with the zeros that another thread may be
     /// writing ahead of the log, since those go only past the end of the file.
-    pub fn holds(&self, directory: &Directory, extent: &Extent) -> bool {
-        let Some((inode, length)) = directory.cached_inode_and_length(&self.path) else {
+    pub fn holds(&self, directory: &Directory, extents: &[Extent]) -> bool {
+        let Some((inode, length)) = directory.inode_and_length(&self.path) else {
             return false;
         };
-        let end = offset(
-            extent
-                .first_block
-                .saturating_add(extent.blocks.len() as u64),
-        );
-        inode == self.inode && extent.file == self.name && end.is_ok_and(|end| end <= length)
+        let is_within = |extent: &Extent| {
+            let blocks = extent.blocks.len() as u64;
+            let end = offset(extent.first_block.saturating_add(blocks));
+            extent.file == self.name && end.is_ok_and(|end| end <= length)
+        };
+        inode == self.inode && extents.iter().all(is_within)
+    }
+
+    /// Makes the ring's finished writes to the file durable.
+    pub fn flush(&self) -> io::Result<()> {
+        self.file.sync_data()
     }
 }
 

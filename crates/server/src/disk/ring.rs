@@ -1,26 +1,22 @@
-//! Durable writes through io_uring, submitted from the driver's thread, which must never block.
+//! Durable writes through io_uring, which sends all the extents of a write to the device at once.
 //!
-//! Each extent is one direct write with `RWF_DSYNC`, which one of the kernel's own workers makes and
-//! flushes. The ring handles only the common case: a small write over allocated space, in an
-//! open file whose directory entry is durable. It declines everything else, and the
-//! [writer](super::writer) then uses its blocking thread.
+//! Each extent is one direct write, and each file is flushed once. The ring handles only the common
+//! case: a write over allocated space, in an open file whose directory entry is durable. It declines
+//! everything else, and the [writer](super::writer) then makes ordinary calls.
 
 use std::io;
 use std::mem::ManuallyDrop;
 use std::os::fd::AsRawFd;
 
 use bytes::BufMut;
-use io_uring::{IoUring, Probe, opcode, squeue, types};
+use io_uring::{EnterFlags, IoUring, Probe, opcode, types};
 use mendlog_store::{BLOCK_SIZE, DurableWrite, Extent};
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
 
 use super::FileDisk;
 use super::file::{Pages, RingFile};
 
-/// The largest write that the ring accepts, in blocks. The blocks are copied on the driver's
-/// thread, and for a larger write that costs more than the saved wake-up.
-const MAX_BLOCKS: usize = 64;
+/// The largest write that the ring accepts, in blocks. A larger one nearly always extends its file.
+const MAX_BLOCKS: usize = 128;
 /// The most extents in one write. A superblock update has three, for two slots and the stamp, and
 /// an append within one file has two.
 const MAX_EXTENTS: u32 = 3;
@@ -29,7 +25,7 @@ const MAX_EXTENTS: u32 = 3;
 pub enum Outcome {
     /// The write is durable, or has failed.
     Finished(io::Result<()>),
-    /// The whole write must be repeated with blocking calls. No part of it is still in flight.
+    /// The whole write must be repeated with ordinary calls. No part of it is still in flight.
     Declined,
     /// Like `Declined`, and the ring must not be used again.
     Broken(io::Error),
@@ -37,150 +33,195 @@ pub enum Outcome {
 
 /// An io_uring that makes one durable write at a time.
 pub struct Ring {
-    ring: AsyncFd<IoUring>,
-    /// The data being written. It is never freed, so the kernel cannot read freed memory even if a
-    /// write's future is dropped.
+    ring: IoUring,
+    /// The data being written. It is never freed, so the kernel cannot read freed memory even if
+    /// this thread panics.
     buffer: ManuallyDrop<Pages>,
 }
 
+/// A write that has been offered to the kernel.
+struct InFlight<'a> {
+    /// Each file that is written, with its extents.
+    parts: Vec<(&'a RingFile, &'a [Extent])>,
+    /// For each extent that has not completed, the index of its part and its size in bytes.
+    pending: Vec<Option<(usize, usize)>>,
+    /// How many flushes had failed on the disk when the write began.
+    failed_flushes: u64,
+    /// The result so far.
+    outcome: Outcome,
+}
+
 impl Ring {
-    /// Creates a ring that is registered with the current Tokio runtime. Fails if the kernel
-    /// forbids io_uring or is too old.
+    /// Creates a ring. Fails if the kernel forbids io_uring or is too old.
     pub fn new(disk: &FileDisk) -> io::Result<Self> {
         let ring = IoUring::new(MAX_EXTENTS)?;
         let mut probe = Probe::new();
         ring.submitter().register_probe(&mut probe)?;
-        if !probe.is_supported(opcode::Write::CODE) || !disk.directory.has_cached_lookups() {
+        if !probe.is_supported(opcode::Write::CODE) || !ring.params().is_feature_native_workers() {
             return Err(io::Error::other("it needs Linux 5.12 or later"));
         }
         // Register the lock's file with the ring. The kernel then keeps it open, and so locked,
         // until the ring's last write has ended, even if this process is killed.
         let lock = disk.directory.lock_for_async_writes()?;
         ring.submitter().register_files(&[lock.as_raw_fd()])?;
-        // SAFETY: an `IoUring` keeps the same descriptor open until it is dropped, and nothing here
-        // replaces it.
-        let ring = unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) }?;
         Ok(Self {
             ring,
             buffer: ManuallyDrop::new(Pages::zeroed(MAX_BLOCKS)?),
         })
     }
 
-    /// Writes durably to `files`, or declines if the write is not the common case.
-    pub async fn write(
+    /// Writes durably to `files`, or declines if the write is not the common case. It blocks until
+    /// no part of the write is in flight.
+    pub fn write(&mut self, disk: &FileDisk, files: &[RingFile], write: &DurableWrite) -> Outcome {
+        match self.begin(disk, files, write) {
+            Some(in_flight) => self.finish(disk, in_flight),
+            None => Outcome::Declined,
+        }
+    }
+
+    fn begin<'a>(
         &mut self,
         disk: &FileDisk,
-        files: &[RingFile],
-        write: &DurableWrite,
-    ) -> Outcome {
-        let is_in_place = || {
-            let holds =
-                |extent| file_of(files, extent).is_some_and(|it| it.holds(&disk.directory, extent));
-            write.extents.iter().all(holds)
+        files: &'a [RingFile],
+        write: &'a DurableWrite,
+    ) -> Option<InFlight<'a>> {
+        if write.blocks() > MAX_BLOCKS || write.extents.len() > MAX_EXTENTS as usize {
+            return None;
+        }
+        let mut parts = Vec::new();
+        for extents in write.extents.chunk_by(|one, next| one.file == next.file) {
+            let file = files.iter().find(|it| it.name() == extents[0].file)?;
+            parts.push((file, extents));
+        }
+        let mut in_flight = InFlight {
+            parts,
+            pending: Vec::new(),
+            failed_flushes: disk.unflushed.failures(),
+            outcome: Outcome::Finished(Ok(())),
         };
-        let is_small = write.blocks() <= MAX_BLOCKS && write.extents.len() <= MAX_EXTENTS as usize;
-        if !is_small || !is_in_place() {
-            return Outcome::Declined;
+        if !in_flight.is_in_place(disk) {
+            return None;
         }
-        let failed_flushes = disk.unflushed.failures();
-        self.queue(files, write);
-        let (submitted, refusal) = self.submit(write.extents.len());
-        let mut results = Vec::with_capacity(submitted);
-        while results.len() < submitted {
-            results.push(self.next_completion().await);
+        self.queue(&mut in_flight);
+        if let Err(error) = self.submit() {
+            let submitted = in_flight.pending.len() - self.ring.submission().len();
+            in_flight.pending.truncate(submitted);
+            in_flight.outcome = Outcome::Broken(error);
         }
-        if let Some(error) = refusal {
-            return Outcome::Broken(error);
-        }
+        Some(in_flight)
+    }
 
-        let mut is_whole = true;
-        for (extent, result) in results {
-            match result {
-                Ok(bytes) => is_whole &= bytes == write.extents[extent].blocks.len() * BLOCK_SIZE,
-                Err(error) => {
-                    // The failure may also have lost other threads' unflushed writes to this file.
-                    disk.unflushed.lose(write.extents[extent].file);
-                    return Outcome::of_error(error);
-                }
+    fn finish(&mut self, disk: &FileDisk, mut write: InFlight) -> Outcome {
+        for part in 0..write.parts.len() {
+            while write.pending.iter().flatten().any(|it| it.0 == part) {
+                self.complete(disk, &mut write, part);
+            }
+            let (file, extents) = write.parts[part];
+            if !flushes_itself(extents)
+                && let Err(error) = file.flush()
+            {
+                write.fail(disk, part, error);
             }
         }
         // If another thread's flush failed, or the file was deleted, while this write was in
         // flight, the data may have been lost. Decline the write in that case, so that it is
-        // repeated with blocking calls.
-        let is_undisturbed = disk.unflushed.failures() == failed_flushes;
-        if is_whole && is_undisturbed && is_in_place() {
-            Outcome::Finished(Ok(()))
-        } else {
-            Outcome::Declined
+        // repeated with ordinary calls.
+        let is_undisturbed = disk.unflushed.failures() == write.failed_flushes;
+        if !is_undisturbed || !write.is_in_place(disk) {
+            write.conclude(Outcome::Declined);
         }
+        write.outcome
     }
 
-    fn queue(&mut self, files: &[RingFile], write: &DurableWrite) {
+    fn queue(&mut self, write: &mut InFlight) {
         let mut free = self.buffer.as_mut();
-        for (nth, extent) in write.extents.iter().enumerate() {
-            let (bytes, rest) = free.split_at_mut(extent.blocks.len() * BLOCK_SIZE);
-            free = rest;
-            let mut unfilled = &mut *bytes;
-            extent
-                .blocks
-                .iter()
-                .for_each(|block| unfilled.put_slice(block));
-            let file = file_of(files, extent).expect("the extent is in place");
-            let entry = opcode::Write::new(
-                types::Fd(file.as_raw_fd()),
-                bytes.as_ptr(),
-                bytes.len() as u32,
-            )
-            .offset(extent.first_block * BLOCK_SIZE as u64)
-            .rw_flags(libc::RWF_DSYNC)
-            .build()
-            // Without this flag the kernel starts the write inside the submitting call, where ext4
-            // may wait for its journal. A stalled device would then block the driver.
-            .flags(squeue::Flags::ASYNC)
-            .user_data(nth as u64);
-            // SAFETY: the buffer is never freed, and is not touched again until this write has
-            // completed. The caller keeps the file open until then.
-            unsafe { self.ring.get_mut().submission().push(&entry) }
-                .expect("the last write has left the queue");
+        for (part, &(file, extents)) in write.parts.iter().enumerate() {
+            let flags = if flushes_itself(extents) {
+                libc::RWF_DSYNC
+            } else {
+                0
+            };
+            for extent in extents {
+                let (bytes, rest) = free.split_at_mut(extent.blocks.len() * BLOCK_SIZE);
+                free = rest;
+                let mut unfilled = &mut *bytes;
+                extent
+                    .blocks
+                    .iter()
+                    .for_each(|block| unfilled.put_slice(block));
+                let file = types::Fd(file.as_raw_fd());
+                let entry = opcode::Write::new(file, bytes.as_ptr(), bytes.len() as u32)
+                    .offset(extent.first_block * BLOCK_SIZE as u64)
+                    .rw_flags(flags)
+                    .build()
+                    .user_data(write.pending.len() as u64);
+                write.pending.push(Some((part, bytes.len())));
+                // SAFETY: the buffer is never freed, and is not touched again until this write has
+                // completed. The caller keeps the file open until then.
+                unsafe { self.ring.submission().push(&entry) }
+                    .expect("the last write has left the queue");
+            }
         }
     }
 
-    /// Submits the queued entries. Returns how many the kernel accepted, and the error if that was
-    /// not all.
-    fn submit(&mut self, queued: usize) -> (usize, Option<io::Error>) {
+    /// Submits the queued entries. After an error, some are still in the queue.
+    fn submit(&mut self) -> io::Result<()> {
         loop {
-            let result = self.ring.get_ref().submit();
-            let waiting = self.ring.get_mut().submission().len();
+            let result = self.ring.submit();
             match result {
-                _ if waiting == 0 => return (queued, None),
-                Ok(0) => return (queued - waiting, Some(io::ErrorKind::WriteZero.into())),
-                Err(error) if error.kind() != io::ErrorKind::Interrupted => {
-                    return (queued - waiting, Some(error));
-                }
+                _ if self.ring.submission().is_empty() => return Ok(()),
+                Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+                Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
                 _ => {}
             }
         }
     }
 
-    /// Waits for a completion. Returns the index of its extent, and how many bytes were written.
-    async fn next_completion(&mut self) -> (usize, io::Result<usize>) {
-        loop {
-            if let Some(entry) = self.ring.get_mut().completion().next() {
-                let result = usize::try_from(entry.result())
-                    .map_err(|_| io::Error::from_raw_os_error(-entry.result()));
-                return (entry.user_data() as usize, result);
+    /// Waits for as many completions as `part` still needs, and handles those that have come.
+    fn complete(&mut self, disk: &FileDisk, write: &mut InFlight, part: usize) {
+        let awaited = write.pending.iter().flatten().filter(|it| it.0 == part);
+        let flags = EnterFlags::GETEVENTS.bits();
+        // Submit nothing, since a write that the kernel has refused must never start. Whatever ends
+        // the wait early, the caller has to wait again.
+        let submitter = self.ring.submitter();
+        // SAFETY: with no argument, the call is given no pointer.
+        unsafe { submitter.enter::<libc::sigset_t>(0, awaited.count() as u32, flags, None) }.ok();
+        for entry in self.ring.completion() {
+            let extent = write.pending[entry.user_data() as usize].take();
+            let (part, size) = extent.expect("an extent completes once");
+            match usize::try_from(entry.result()) {
+                Ok(written) if written == size => {}
+                Ok(_) => write.conclude(Outcome::Declined),
+                Err(_) => write.fail(disk, part, io::Error::from_raw_os_error(-entry.result())),
             }
-            self.ring
-                .readable()
-                .await
-                .expect("the runtime is never shut down")
-                .clear_ready();
         }
     }
 }
 
-fn file_of<'a>(files: &'a [RingFile], extent: &Extent) -> Option<&'a RingFile> {
-    files.iter().find(|file| file.name() == extent.file)
+/// Whether a file's extents are one synchronous write. Several share a flush instead, since on most
+/// devices each synchronous write would cost one.
+fn flushes_itself(extents: &[Extent]) -> bool {
+    extents.len() == 1
+}
+
+impl InFlight<'_> {
+    fn is_in_place(&self, disk: &FileDisk) -> bool {
+        let mut parts = self.parts.iter();
+        parts.all(|(file, extents)| file.holds(&disk.directory, extents))
+    }
+
+    fn fail(&mut self, disk: &FileDisk, part: usize, error: io::Error) {
+        // The failure may also have lost other threads' unflushed writes to this file.
+        disk.unflushed.lose(self.parts[part].0.name());
+        self.conclude(Outcome::of_error(error));
+    }
+
+    /// Keeps the first outcome that is not a success.
+    fn conclude(&mut self, outcome: Outcome) {
+        if matches!(self.outcome, Outcome::Finished(Ok(()))) {
+            self.outcome = outcome;
+        }
+    }
 }
 
 impl Outcome {
@@ -188,7 +229,7 @@ impl Outcome {
         match error.kind() {
             // The kernel could not start a worker, as when the process is at its limit on threads.
             _ if error.raw_os_error() == Some(libc::ECANCELED) => Self::Broken(error),
-            // Repeat the write with blocking calls. Unlike the ring, those can release reserved
+            // Repeat the write with ordinary calls. Unlike the ring, those can release reserved
             // disk space (the ballast) if the disk is full, and can wait.
             io::ErrorKind::StorageFull
             | io::ErrorKind::QuotaExceeded
@@ -208,7 +249,6 @@ mod tests {
     use std::time::Duration;
 
     use bytes::Bytes;
-    use futures::FutureExt;
     use mendlog_store::{Disk, FileName};
     use tempfile::TempDir;
 
@@ -244,24 +284,18 @@ mod tests {
         Some((directory, disk, ring, [file]))
     }
 
-    #[tokio::test]
-    async fn it_writes_within_a_file_and_declines_to_extend_one() {
+    #[test]
+    fn it_writes_within_a_file_and_declines_to_extend_one() {
         let Some((_directory, disk, mut ring, file)) = disk_with_ring() else {
             return;
         };
 
-        // Retry, because the ring may decline any write, for example when a mount elsewhere on the
-        // machine invalidates the kernel's name cache.
-        let mut attempts = 0;
-        while !matches!(
-            ring.write(&disk, &file, &write_at(&[2, 1])).await,
-            Outcome::Finished(Ok(()))
-        ) {
-            attempts += 1;
-            assert!(attempts < 10, "the ring takes no writes");
-        }
         assert!(matches!(
-            ring.write(&disk, &file, &write_at(&[4])).await,
+            ring.write(&disk, &file, &write_at(&[2, 1])),
+            Outcome::Finished(Ok(()))
+        ));
+        assert!(matches!(
+            ring.write(&disk, &file, &write_at(&[4])),
             Outcome::Declined
         ));
 
@@ -271,27 +305,8 @@ mod tests {
         );
     }
 
-    /// Whatever the submitting thread does inside the file system can block it. The kernel counts a
-    /// direct write's bytes against the thread that makes it.
-    #[tokio::test]
-    async fn the_submitting_thread_does_none_of_the_writing() {
-        let Some((_directory, disk, mut ring, file)) = disk_with_ring() else {
-            return;
-        };
-        let written = || {
-            let counters = fs::read_to_string("/proc/thread-self/io").unwrap_or_default();
-            let line = counters.lines().find(|it| it.starts_with("write_bytes"));
-            line.map(str::to_owned)
-        };
-        let before = written();
-        for _ in 0..50 {
-            ring.write(&disk, &file, &write_at(&[3])).await;
-        }
-        assert_eq!(written(), before);
-    }
-
-    #[tokio::test]
-    async fn it_leaves_alone_a_file_that_has_been_replaced() {
+    #[test]
+    fn it_leaves_alone_a_file_that_has_been_replaced() {
         let Some((directory, disk, mut ring, file)) = disk_with_ring() else {
             return;
         };
@@ -300,7 +315,7 @@ mod tests {
         fs::copy(&old, &path).unwrap();
 
         assert!(matches!(
-            ring.write(&disk, &file, &write_at(&[1])).await,
+            ring.write(&disk, &file, &write_at(&[1])),
             Outcome::Declined
         ));
 
@@ -309,36 +324,28 @@ mod tests {
 
     /// Runs `disturb` while a write is in flight, and checks that the ring does not report the
     /// write as durable.
-    async fn assert_declined_after(disturb: impl Fn(&TempDir, &FileDisk)) {
-        // An in-memory file system may complete a write immediately. The test needs a write that is
-        // still in flight, so try until there is one.
-        for _ in 0..100 {
-            let Some((directory, disk, mut ring, file)) = disk_with_ring() else {
-                return;
-            };
-            let write = write_at(&[1]);
-            let mut in_flight = Box::pin(ring.write(&disk, &file, &write));
-            if (&mut in_flight).now_or_never().is_none() {
-                disturb(&directory, &disk);
-                return assert!(matches!(in_flight.await, Outcome::Declined));
-            }
-        }
+    fn assert_declined_after(disturb: impl Fn(&TempDir, &FileDisk)) {
+        let Some((directory, disk, mut ring, file)) = disk_with_ring() else {
+            return;
+        };
+        let write = write_at(&[1]);
+        let in_flight = ring.begin(&disk, &file, &write).unwrap();
+        disturb(&directory, &disk);
+        assert!(matches!(ring.finish(&disk, in_flight), Outcome::Declined));
     }
 
-    #[tokio::test]
-    async fn a_write_whose_file_is_deleted_in_flight_is_not_called_durable() {
+    #[test]
+    fn a_write_whose_file_is_deleted_in_flight_is_not_called_durable() {
         assert_declined_after(|directory, _| {
             fs::remove_file(directory.path().join(FILE.to_string())).unwrap()
-        })
-        .await;
+        });
     }
 
-    #[tokio::test]
-    async fn a_write_in_flight_during_another_threads_failed_flush_is_not_called_durable() {
+    #[test]
+    fn a_write_in_flight_during_another_threads_failed_flush_is_not_called_durable() {
         assert_declined_after(|_, disk| {
             drop(disk.unflushed.flush(FILE, || Err(io::Error::other("EIO"))))
-        })
-        .await;
+        });
     }
 
     #[test]
@@ -349,8 +356,8 @@ mod tests {
         assert!(disk.open_for_ring(FILE, None).is_none());
     }
 
-    #[tokio::test]
-    async fn a_directory_is_not_opened_again_until_its_last_ring_has_gone() {
+    #[test]
+    fn a_directory_is_not_opened_again_until_its_last_ring_has_gone() {
         let Some((directory, disk, ring, _file)) = disk_with_ring() else {
             return;
         };

@@ -1,8 +1,8 @@
 //! Performs the replica's durable writes: log appends, and the superblock updates that follow them.
 //!
-//! The writer is a task on the driver's thread, and makes one write at a time. It offers each write
-//! to the [io_uring](super::ring), if there is one. Whatever the ring declines goes to a dedicated
-//! thread, which makes blocking calls to the [`FileDisk`]. Rare cases, such as a new file or a full
+//! The writer is a thread, which makes one write at a time, so that the driver makes no call to the
+//! file system. It offers each write to the [io_uring](super::ring), if there is one. Whatever the
+//! ring declines goes to the [`FileDisk`] as ordinary calls. Rare cases, such as a new file or a full
 //! disk, therefore have only one implementation.
 
 use std::sync::{Arc, mpsc};
@@ -10,8 +10,6 @@ use std::{fmt, io, thread};
 
 use mendlog_replica::{Done, Write};
 use mendlog_store::FileName;
-use tokio::runtime;
-use tokio::sync::{mpsc as async_mpsc, oneshot};
 
 use super::FileDisk;
 use super::file::RingFile;
@@ -50,19 +48,16 @@ impl fmt::Display for IoInUse {
     }
 }
 
-/// The driver's handle to the writer. The writer's task and thread end when this is dropped.
-pub struct Writer(async_mpsc::UnboundedSender<Write>);
+/// The driver's handle to the writer. The writer's thread ends when this is dropped.
+pub struct Writer(mpsc::Sender<Write>);
 
 impl Writer {
-    /// Starts the writer's task on `runtime`. The task calls `on_done` once for each finished
-    /// write.
+    /// Starts the writer's thread, which calls `on_done` once for each finished write.
     pub fn start(
         disk: Arc<FileDisk>,
         mode: IoMode,
-        runtime: &runtime::Handle,
         on_done: impl Fn(Done) + Send + 'static,
     ) -> io::Result<(Self, IoInUse)> {
-        let _inside = runtime.enter();
         let (ring, in_use) = match (mode != IoMode::Thread).then(|| Ring::new(&disk)) {
             None => (None, IoInUse::Thread),
             Some(Ok(ring)) => (Some(ring), IoInUse::Uring),
@@ -73,19 +68,20 @@ impl Writer {
                 )));
             }
         };
-        let mut task = Task {
-            thread: spawn_thread(disk.clone())?,
+        let mut worker = Worker {
             disk,
             ring,
             files: RingFiles::default(),
         };
-        let (sender, mut writes) = async_mpsc::unbounded_channel();
-        runtime.spawn(async move {
-            while let Some(write) = writes.recv().await {
-                let done = task.write(write).await;
-                on_done(done);
-            }
-        });
+        let (sender, writes) = mpsc::channel();
+        thread::Builder::new()
+            .name("writer".into())
+            .spawn(move || {
+                ThreadPriority::Commit.apply();
+                for write in writes {
+                    on_done(worker.write(write));
+                }
+            })?;
         Ok((Self(sender), in_use))
     }
 
@@ -93,34 +89,24 @@ impl Writer {
     pub fn submit(&self, write: Write) {
         self.0
             .send(write)
-            .expect("the task runs for as long as its handle lives");
+            .expect("the thread runs for as long as its handle lives");
     }
 }
 
-struct Task {
+struct Worker {
     disk: Arc<FileDisk>,
     ring: Option<Ring>,
     files: RingFiles,
-    thread: mpsc::Sender<BlockingWrite>,
 }
 
-/// The files that the ring may write. Opening or closing a file can block, so only the blocking
-/// thread opens or replaces these files.
+/// The files that the ring may write.
 #[derive(Default)]
 struct RingFiles(Vec<RingFile>);
 
-/// A write for the blocking thread. If io_uring is in use, its set of open files is passed along
-/// too, because opening a file can block, and so only this thread may update the set.
-struct BlockingWrite {
-    write: Write,
-    files: Option<RingFiles>,
-    reply: oneshot::Sender<(Done, Option<RingFiles>)>,
-}
-
-impl Task {
-    async fn write(&mut self, write: Write) -> Done {
+impl Worker {
+    fn write(&mut self, write: Write) -> Done {
         if let Some(ring) = &mut self.ring {
-            match ring.write(&self.disk, &self.files.0, write.data()).await {
+            match ring.write(&self.disk, &self.files.0, write.data()) {
                 Outcome::Finished(result) => return write.finish(result),
                 Outcome::Declined => {}
                 Outcome::Broken(error) => {
@@ -129,20 +115,11 @@ impl Task {
                 }
             }
         }
-        let (reply, replied) = oneshot::channel();
-        let files = self.ring.is_some().then(|| std::mem::take(&mut self.files));
-        self.thread
-            .send(BlockingWrite {
-                write,
-                files,
-                reply,
-            })
-            .expect("the thread outlives the task");
-        let (done, files) = replied.await.expect("the thread answers every write");
-        if let Some(files) = files {
-            self.files = files;
+        let result = write.data().perform(&*self.disk);
+        if self.ring.is_some() {
+            self.files.open_for(&self.disk, &write);
         }
-        done
+        write.finish(result)
     }
 }
 
@@ -161,26 +138,4 @@ impl RingFiles {
             self.0.extend(disk.open_for_ring(name, earlier));
         }
     }
-}
-
-fn spawn_thread(disk: Arc<FileDisk>) -> io::Result<mpsc::Sender<BlockingWrite>> {
-    let (sender, writes) = mpsc::channel();
-    thread::Builder::new()
-        .name("writer".into())
-        .spawn(move || {
-            ThreadPriority::Commit.apply();
-            for BlockingWrite {
-                write,
-                mut files,
-                reply,
-            } in writes
-            {
-                let result = write.data().perform(&*disk);
-                if let Some(files) = &mut files {
-                    files.open_for(&disk, &write);
-                }
-                reply.send((write.finish(result), files)).ok();
-            }
-        })?;
-    Ok(sender)
 }
