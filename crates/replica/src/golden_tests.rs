@@ -680,6 +680,15 @@ fn protocol_messages() -> Vec<vsr::Message> {
             replica: ReplicaId(3),
         },
         Sent { view, blocks: 0xd1 },
+        Reached {
+            view,
+            ack: Some(head(1)),
+            recorded: 0xd2,
+        },
+        RecordWithAck {
+            view,
+            head: head(1),
+        },
         Recovery { asker },
         RecoveryResponse {
             asker,

@@ -112,9 +112,12 @@ impl SuperblockWriter {
     /// The flushed hard state and head, which are what the protocol may rely on for promises and
     /// acks.
     pub fn durable(&self) -> Durable {
+        let state = self.state();
+        let vouched = state.critical.hard_state.vouched_commit();
         Durable {
-            hard_state: self.state().critical.hard_state,
-            head: self.state().head,
+            hard_state: state.critical.hard_state,
+            head: state.head,
+            recorded: state.hints.commit.max(vouched).blocks,
         }
     }
 

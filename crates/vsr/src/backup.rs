@@ -1,8 +1,9 @@
 //! The backup's role: installing a view's log, acking it, and catching up after a restart so that
 //! its acks count in quorums again.
 
-use mendlog_base::{Head, ReplicaId, ReplicaSet, View};
+use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
+use crate::commit::{CommitTracker, Reached};
 use crate::common::{Common, RetryTimer};
 use crate::{BootId, Effect, LogState, Message, Progress};
 
@@ -22,6 +23,13 @@ pub(crate) struct Backup {
     /// What the last `PrepareOk` said. It is reset to `None` when a heartbeat arrives, so that the
     /// next poll answers even if nothing has changed.
     last_sent: Option<Progress>,
+    commits: CommitTracker,
+    /// The highest head that is known to lack only this replica's ack, or to have had a majority.
+    pub lacks_own_ack: Head,
+    /// This backup tells the others how far it has got for as long as the primary does, until this time.
+    shares_until: Instant,
+    /// What it last told them.
+    shared: Option<Reached>,
 }
 
 /// The way in which a backup catches up after a restart, so that its acks count again. Until it has
@@ -64,6 +72,14 @@ impl Backup {
             round: 0,
             path,
             last_sent: None,
+            commits: CommitTracker::new(
+                common.members,
+                start,
+                Some(common.members.primary_of(view)),
+            ),
+            lacks_own_ack: Head::GENESIS,
+            shares_until: common.now,
+            shared: None,
         }
     }
 
@@ -78,6 +94,41 @@ impl Backup {
         }
         if commit.blocks > self.start.blocks {
             common.catch_up_timeouts = 0;
+        }
+    }
+
+    /// Notes how far the primary or another backup has got in this view.
+    pub fn on_reached(&mut self, common: &Common, from: ReplicaId, reached: Reached) {
+        self.commits.on_reached(from, reached);
+        if from == common.members.primary_of(self.view) {
+            self.shares_until = common.now + common.timing.timeout;
+        }
+    }
+
+    /// The highest head that this backup can tell a majority to have acked in this view.
+    pub fn acked(&self, common: &Common) -> Option<Head> {
+        let own = self.commits.ack_of(common.me);
+        let completed = own.map(|own| own.min(self.lacks_own_ack));
+        let completed = completed.filter(|it| it.blocks >= self.start.blocks);
+        completed
+            .into_iter()
+            .chain(self.commits.acked())
+            .reduce(Head::max)
+    }
+
+    /// Commits what a majority is known to have recorded, and passes this backup's own progress on.
+    fn count(&mut self, common: &mut Common, log_state: &LogState) {
+        let own = common.reached(self.view, log_state);
+        self.commits.on_reached(common.me, own);
+        if common.now < self.shares_until && self.shared.replace(own) != Some(own) {
+            common.tell_backups(self.view, own);
+        }
+        let earlier = self.commits.committed();
+        if self.commits.advance() {
+            let lacking = self.commits.lacks_only_ack_of(common.me);
+            self.lacks_own_ack = self.lacks_own_ack.max(lacking.unwrap_or_default());
+            let commit = self.commits.committed().filter(|&it| Some(it) != earlier);
+            common.effects.extend(commit.map(Effect::Commit));
         }
     }
 
@@ -130,6 +181,7 @@ impl Backup {
                 },
             );
         }
+        self.count(common, log_state);
     }
 
     /// Panics if this backup has acked while suspect (rule 1), before installing the view (rule 9),

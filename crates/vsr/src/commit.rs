@@ -6,22 +6,27 @@
 //! Without the second step, a power cut could leave no disk that says the batch was committed. A
 //! later view on a disk from a copy of the cluster would then seem to have rightly dropped it.
 //!
+//! Neither step depends on who counts. The primary always does. Between distant sites the backups
+//! do too, which saves a round trip.
+//!
 //! The numbered rules are in `docs/design/protocol.md`.
 
-use std::collections::VecDeque;
+mod tracker;
 
-use mendlog_base::{Head, ReplicaId};
+use mendlog_base::{Head, ReplicaId, ReplicaSet};
 
 use crate::Membership;
 
-/// How far one replica's current process has got in the primary's view.
-#[derive(Clone, Copy, Debug, Default)]
-struct Reached {
+pub(crate) use tracker::CommitTracker;
+
+/// How far one replica's current process has got in a view.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Reached {
     /// The highest head that it has acked. A replica acks only once it has caught up, and has
     /// installed the view.
-    ack: Option<Head>,
+    pub ack: Option<Head>,
     /// How many blocks its superblock says are committed.
-    recorded: u64,
+    pub recorded: u64,
 }
 
 /// The two steps of the commit rule.
@@ -49,6 +54,32 @@ fn commit_point(members: Membership, start: Head, replicas: &[Reached]) -> Optio
     (acked.blocks >= start.blocks).then_some(CommitPoint { acked, recorded })
 }
 
+/// The highest head that a majority will have acked once `replica` has. The superblock that acks
+/// that head may also record it as committed, since the ack and the record become durable together.
+fn lacks_only_ack_of(
+    members: Membership,
+    replica: ReplicaId,
+    replicas: &[Reached],
+) -> Option<Head> {
+    let ack_of = |id: ReplicaId| replicas[id.index()].ack;
+    let others = || members.voters().without(replica).iter();
+    let is_enough = |head: &Head| {
+        let has_it = |&id: &ReplicaId| ack_of(id).is_some_and(|ack| ack.blocks >= head.blocks);
+        let holders: ReplicaSet = others().filter(has_it).collect();
+        members.is_majority(holders.with(replica))
+    };
+    others()
+        .filter_map(ack_of)
+        .filter(is_enough)
+        .reduce(Head::max)
+}
+
+/// How many blocks a backup may commit by its own count. It goes no further than the ack that the
+/// primary has sent it, so that the primary knows how much a read must cover.
+fn limit_of_backup(primary: Reached) -> u64 {
+    primary.ack.map_or(0, |ack| ack.blocks)
+}
+
 fn reached_by_majority(
     members: Membership,
     replicas: &[Reached],
@@ -59,82 +90,6 @@ fn reached_by_majority(
         members.is_majority(members.voters().iter().filter(has_it).collect())
     };
     replicas.iter().filter_map(blocks).filter(is_reached).max()
-}
-
-/// The acks and records that the primary of one view has heard of.
-pub(crate) struct CommitTracker {
-    members: Membership,
-    start: Head,
-    replicas: Vec<Reached>,
-    /// The highest head that a majority has acked.
-    acked: Option<Head>,
-    /// The heads that a majority has acked and has yet to record, oldest first.
-    unrecorded: VecDeque<Head>,
-    /// The highest head that a majority has recorded.
-    committed: Option<Head>,
-}
-
-impl CommitTracker {
-    /// Begins a view whose log starts as `start`.
-    pub fn new(members: Membership, start: Head) -> Self {
-        Self {
-            members,
-            start,
-            replicas: vec![Reached::default(); members.voters().len()],
-            acked: None,
-            unrecorded: VecDeque::new(),
-            committed: None,
-        }
-    }
-
-    /// The highest head that a replica has acked since it last started.
-    pub fn ack_of(&self, replica: ReplicaId) -> Option<Head> {
-        self.replicas[replica.index()].ack
-    }
-
-    /// Notes an ack. An older one that arrives late changes nothing.
-    pub fn on_ack(&mut self, from: ReplicaId, ack: Head) {
-        let known = &mut self.replicas[from.index()].ack;
-        *known = Some(known.map_or(ack, |earlier| earlier.max(ack)));
-    }
-
-    /// Drops a replica's ack, because the replica has restarted and its disk may have been rolled
-    /// back since the ack.
-    pub fn forget_ack(&mut self, replica: ReplicaId) {
-        self.replicas[replica.index()].ack = None;
-    }
-
-    /// Notes how many blocks a replica's current process has recorded. Returns whether that is news.
-    pub fn set_recorded(&mut self, replica: ReplicaId, blocks: u64) -> bool {
-        std::mem::replace(&mut self.replicas[replica.index()].recorded, blocks) != blocks
-    }
-
-    /// Brings [`acked`](Self::acked) and [`committed`](Self::committed) up to date.
-    pub fn advance(&mut self) {
-        let Some(point) = commit_point(self.members, self.start, &self.replicas) else {
-            return;
-        };
-        if self.acked.is_none_or(|it| it.blocks < point.acked.blocks) {
-            self.acked = Some(point.acked);
-            self.unrecorded.push_back(point.acked);
-        }
-        while let Some(head) = self
-            .unrecorded
-            .pop_front_if(|it| it.blocks <= point.recorded)
-        {
-            self.committed = Some(head);
-        }
-    }
-
-    /// The highest head that a majority has acked in this view, and so may be recorded.
-    pub fn acked(&self) -> Option<Head> {
-        self.acked
-    }
-
-    /// The highest head that a majority has recorded in this view.
-    pub fn committed(&self) -> Option<Head> {
-        self.committed
-    }
 }
 
 #[cfg(test)]
@@ -168,6 +123,18 @@ mod tests {
             });
             let point = commit_point(Membership::of(6), head(1), &replicas);
             assert_eq!(point.map(|it| (it.acked.blocks, it.recorded)), expected);
+
+            // Counting its own ack in advance gives a replica just what that ack then gives it.
+            for flushed in [1, 2] {
+                let early = lacks_only_ack_of(Membership::of(6), ReplicaId(0), &replicas);
+                let mut later = replicas;
+                later[0].ack = Some(head(flushed));
+                let later = commit_point(Membership::of(6), head(0), &later);
+                assert_eq!(
+                    early.map(|it| it.blocks.min(flushed)),
+                    later.map(|it| it.acked.blocks.min(flushed))
+                );
+            }
         }
     }
 }

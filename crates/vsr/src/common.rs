@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
+use crate::commit::Reached;
 use crate::{
     BootId, HardState, Lineage, LogState, Membership, Message, Quorums, Reason, Remnant, Report,
     Stalemate, Timing, TrustLevel, Vouched,
@@ -133,6 +134,27 @@ impl Common {
         if !to.is_empty() {
             self.effects.push(Effect::Send(to, message));
         }
+    }
+
+    /// What this replica has durably acked and recorded in `view`.
+    pub fn reached(&self, view: View, log_state: &LogState) -> Reached {
+        Reached {
+            ack: log_state.held_in(view).filter(|_| self.caught_up),
+            recorded: log_state.durable.recorded,
+        }
+    }
+
+    /// Tells the other backups of `view` how far this replica has got.
+    pub fn tell_backups(&mut self, view: View, Reached { ack, recorded }: Reached) {
+        let backups = self.peers().without(self.members.primary_of(view));
+        self.broadcast(
+            backups,
+            Message::Reached {
+                view,
+                ack,
+                recorded,
+            },
+        );
     }
 
     /// The timeout for one step of a view change, including `extra_timeout`. See

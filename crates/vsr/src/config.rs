@@ -7,6 +7,13 @@ use std::time::Duration;
 /// is full, the oldest request is dropped, and its sender will ask again.
 pub(crate) const MAX_PENDING_READS: usize = 4096;
 
+/// A majority counts as distant if it answers so many of a view's first timed heartbeats slowly. The
+/// very first may be slow only because the backups are installing the view.
+pub(crate) const FAR_AFTER_FIRST_ROUNDS: u32 = 3;
+
+/// The most uncommitted heads that a backup remembers. Beyond that it leaves the oldest to the primary.
+pub(crate) const MAX_UNRECORDED_HEADS: usize = 1024;
+
 /// How long a primary that hears its backups may go without a commit before it resigns, as a
 /// multiple of the timeout for one step of a view change. The wait is long because slow disks are
 /// the likely cause, and a view change would add to their load.

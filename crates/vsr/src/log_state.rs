@@ -78,6 +78,8 @@ pub struct Durable {
     pub hard_state: HardState,
     /// The end of the flushed log.
     pub head: Head,
+    /// How many blocks are recorded as committed, in the log or in one that the replica vouches for.
+    pub recorded: u64,
 }
 
 impl Durable {

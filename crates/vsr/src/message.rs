@@ -116,7 +116,7 @@ pub enum Progress {
 /// | `PrepareOk` | PrepareOk | Cumulative, sent only after a flush, and also answers heartbeats |
 /// | `Recovery`, `RecoveryResponse` | The same | The nonce is the boot ID, and the log is pulled separately |
 /// | `ReadIndex`, `ReadIndexOk` | | Added, as in Raft |
-/// | `Refuse`, `Resign`, `Ack`, `Sent`, `Successor` | | Added |
+/// | `Refuse`, `Resign`, `Sent`, `Successor`, `Reached`, `RecordWithAck` | | Added |
 ///
 /// The paper's Prepare, GetState and NewState are the caller's `Prepare`, `Pull` and `Pulled`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -280,6 +280,25 @@ pub enum Message {
         /// The replica that the primary has chosen.
         replica: ReplicaId,
     },
+
+    /// To the backups, while sites are distant: what the sender's superblock says. With these a
+    /// backup records and commits a batch without waiting to be told.
+    Reached {
+        /// The sender's view.
+        view: View,
+        /// The sender's ack. It is `None` until the sender has caught up and installed the view.
+        ack: Option<Head>,
+        /// How many blocks the sender has recorded as committed.
+        recorded: u64,
+    },
+    /// From the primary: the receiver's ack would give `head` a majority. So the superblock that acks
+    /// it should record it as committed too.
+    RecordWithAck {
+        /// The primary's view.
+        view: View,
+        /// What enough other replicas have acked.
+        head: Head,
+    },
 }
 
 impl Message {
@@ -300,7 +319,8 @@ impl Message {
             Self::RecoveryResponse { .. } => "recovery-response",
             Self::ReadIndex { .. } => "read-index",
             Self::ReadIndexOk { .. } => "read-index-ok",
-            Self::Ack { .. } => "ack",
+            Self::Ack { .. } | Self::Reached { .. } => "ack",
+            Self::RecordWithAck { .. } => "record-commit",
             Self::Sent { .. } => "sent",
             Self::Successor { .. } => "successor",
         }
@@ -328,7 +348,7 @@ impl Message {
                 progress: Progress::CaughtUp { ack, .. },
                 ..
             } => ack,
-            Self::Ack { head, .. } => Some(head),
+            Self::Reached { ack, .. } => ack,
             _ => None,
         }
     }

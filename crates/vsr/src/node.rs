@@ -7,6 +7,7 @@ use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
 use crate::backup::Backup;
 use crate::candidate::{Candidate, ViewChangeResult};
+use crate::commit::Reached;
 use crate::common::Common;
 use crate::election_timer::ElectionTimer;
 use crate::primary::Primary;
@@ -208,7 +209,7 @@ impl Node {
         }
     }
 
-    /// On a primary, notes how many blocks a replica's superblock says are committed, as far as that
+    /// On a primary, notes how many blocks a backup's superblock says are committed, as far as that
     /// replica's current process has said. Returns whether the node must be polled again.
     pub fn set_recorded(&mut self, replica: ReplicaId, blocks: u64) -> bool {
         match &mut self.role {
@@ -217,11 +218,25 @@ impl Node {
         }
     }
 
-    /// On a primary, the highest head that a majority has acked in this view. The caller must have the
-    /// replicas record it as committed, until it is also [`recorded`](Self::recorded).
+    /// The highest head that a majority is known to have acked in this view. The caller must record
+    /// it as committed. On a primary, it must also ask the backups to, until the head is
+    /// [`recorded`](Self::recorded).
     pub fn acked(&self) -> Option<Head> {
         match &self.role {
             Role::Primary(primary) => primary.commits.acked(),
+            Role::Backup(backup) => backup.acked(&self.common),
+            _ => None,
+        }
+    }
+
+    /// The highest head that lacks no ack but this replica's. The next superblock may record as much
+    /// of it as that superblock acks.
+    pub fn lacks_own_ack(&self) -> Option<Head> {
+        let Common { hard_state, me, .. } = self.common;
+        let may_ack = self.common.caught_up && hard_state.log_view == hard_state.view;
+        match &self.role {
+            Role::Primary(primary) if may_ack => primary.commits.lacks_only_ack_of(me),
+            Role::Backup(backup) if may_ack => Some(backup.lacks_own_ack),
             _ => None,
         }
     }
@@ -401,6 +416,21 @@ impl Node {
             }
             (Message::Successor { view, replica }, _) if view == common.hard_state.view => {
                 common.successor = Some((view, replica));
+            }
+            (
+                Message::Reached {
+                    view,
+                    ack,
+                    recorded,
+                },
+                Role::Backup(backup),
+            ) if view == backup.view => {
+                backup.on_reached(common, from, Reached { ack, recorded });
+            }
+            (Message::RecordWithAck { view, head }, Role::Backup(backup))
+                if view == backup.view && from == common.members.primary_of(view) =>
+            {
+                backup.lacks_own_ack = backup.lacks_own_ack.max(head);
             }
             (Message::Resign { view }, _) if view == common.hard_state.view => {
                 self.election_timer.expire(common)

@@ -4,9 +4,9 @@
 //! commits, it resigns. So a primary that can send but not receive is replaced as quickly as a dead
 //! one.
 //!
-//! A backup that has recorded a commit point applies it if it restarts, perhaps before the primary
-//! has committed that far. A read index must cover such entries too, which is the purpose of
-//! `Primary::backup_may_be_ahead`.
+//! A backup may apply entries before the primary has committed them: a distant one counts the
+//! records itself, and one that restarts applies its own record. A read index must cover such
+//! entries too, which is the purpose of `Primary::backup_may_be_ahead`.
 //!
 //! The numbered rules are in `docs/design/protocol.md`.
 
@@ -16,7 +16,7 @@ use std::time::Duration;
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
 use crate::candidate::Election;
-use crate::commit::CommitTracker;
+use crate::commit::{CommitTracker, Reached};
 use crate::common::Common;
 use crate::config::{MAX_CATCH_UP_BACKOFFS, MAX_PENDING_READS, NO_PROGRESS_STEPS};
 use crate::quorum_rtt::QuorumRtt;
@@ -33,6 +33,8 @@ pub(crate) struct Primary {
     counted: Vec<BootId>,
     peers: [Peer; ReplicaId::LIMIT as usize],
     pub commits: CommitTracker,
+    /// What the primary last told the backups of its own progress.
+    shared: Reached,
     pub quorum_rtt: QuorumRtt,
     /// The number of the last heartbeat. Backups echo the number, which shows that they were still
     /// in this view when that heartbeat arrived.
@@ -66,6 +68,8 @@ struct Peer {
     /// The most blocks that the backup has ever acked in this view. Unlike the backup's entry in
     /// `commits`, this is kept when the backup restarts.
     acked: u64,
+    /// How many blocks the backup has been asked to record together with its ack.
+    offered: u64,
 }
 
 /// A request for a read index that has not been answered.
@@ -75,7 +79,7 @@ struct WaitingRead {
     read: ReadId,
     /// The first round of heartbeats that began after the request arrived.
     round: u64,
-    /// How many blocks a backup may already have recorded as committed when the request arrived.
+    /// How many blocks a backup may already have applied when the request arrived.
     blocks: u64,
 }
 
@@ -105,6 +109,7 @@ impl Primary {
             answered: 0,
             confirmed_round: 0,
             acked: 0,
+            offered: 0,
         };
         Self {
             view,
@@ -112,7 +117,8 @@ impl Primary {
             commit,
             counted,
             peers: [peer; ReplicaId::LIMIT as usize],
-            commits: CommitTracker::new(common.members, start),
+            commits: CommitTracker::new(common.members, start, None),
+            shared: Reached::default(),
             quorum_rtt: QuorumRtt::new(common),
             round: 0,
             round_began: common.now,
@@ -165,12 +171,13 @@ impl Primary {
         if self.reads.len() == MAX_PENDING_READS {
             self.reads.pop_front();
         }
+        let shared = self.shared.ack.map_or(0, |head| head.blocks);
         self.reads.push_back(WaitingRead {
             from,
             asker,
             read,
             round: self.round + 1,
-            blocks: self.acked_blocks(),
+            blocks: self.acked_blocks().max(shared),
         });
     }
 
@@ -304,11 +311,15 @@ impl Primary {
 
     /// Commits what a majority has acked and then recorded.
     fn count_acks(&mut self, common: &mut Common, log_state: &LogState) {
-        if let Some(own) = log_state.held_in(self.view).filter(|_| common.caught_up) {
-            self.commits.on_ack(common.me, own);
+        let own = common.reached(self.view, log_state);
+        if own.ack.is_some() {
+            self.commits.on_reached(common.me, own);
+            self.share(common, own.recorded);
         }
         let was_recording = self.acked_blocks() > self.commit.blocks;
-        self.commits.advance();
+        if self.commits.advance() {
+            self.offer_records(common);
+        }
         // Recording a commit is a step of its own, so on slow disks it gets its own time.
         if !was_recording && self.acked_blocks() > self.commit.blocks {
             self.progressed_at = common.now;
@@ -322,6 +333,34 @@ impl Primary {
             common.failed_view_changes = 0;
             common.catch_up_timeouts = 0;
             common.effects.push(Effect::Commit(head));
+        }
+    }
+
+    /// Sends the primary's ack and record to distant backups, so that they count for themselves. In
+    /// one site that would save less than its messages cost.
+    fn share(&mut self, common: &mut Common, recorded: u64) {
+        let ack = self.commits.ack_of(common.me);
+        let own = Reached { ack, recorded };
+        if own != self.shared && self.quorum_rtt.is_far(common) {
+            self.shared = own;
+            common.tell_backups(self.view, own);
+        }
+    }
+
+    /// Tells each backup whose ack would complete a majority. The slowest disk that a commit needs
+    /// then writes one superblock for it, and not two.
+    fn offer_records(&mut self, common: &mut Common) {
+        let acked = self.acked_blocks();
+        for backup in common.peers().iter() {
+            let offered = &mut self.peers[backup.index()].offered;
+            if self.commits.ack_of(backup).is_some()
+                && let Some(head) = self.commits.lacks_only_ack_of(backup)
+                && head.blocks > acked.max(*offered)
+            {
+                *offered = head.blocks;
+                let view = self.view;
+                common.send(backup, Message::RecordWithAck { view, head });
+            }
         }
     }
 
@@ -389,17 +428,20 @@ impl Primary {
             && common.members.is_majority(answered.with(common.me))
     }
 
-    /// Whether a backup may have recorded a later commit point than the primary has, by the
-    /// time that heartbeat `round` began.
+    /// Whether a backup may have shown more than the primary has committed, by the time that
+    /// heartbeat `round` began.
     ///
-    /// No backup can be ahead if every majority includes a backup that answered the round and had
-    /// acked nothing beyond the primary's commit point. This check lets reads continue when full
-    /// disks have left a batch uncommitted.
+    /// None can have if every majority includes a replica that had recorded no more. That is so of a
+    /// backup that answered the round and had acked no more, and of the primary if it knows of no
+    /// more acks by a majority. This check lets reads continue when full disks have left a batch
+    /// uncommitted.
     fn backup_may_be_ahead(&self, common: &Common, round: u64) -> bool {
         let short = |peer: &Peer| peer.confirmed_round >= round && peer.acked <= self.commit.blocks;
-        !common
-            .members
-            .is_witness_set(select(&self.peers, common, short))
+        let mut short = select(&self.peers, common, short);
+        if self.acked_blocks().max(self.shared.recorded) <= self.commit.blocks {
+            short.insert(common.me);
+        }
+        !common.members.is_witness_set(short)
     }
 
     /// Returns a reason to resign, if there is one (rule 15).

@@ -5,6 +5,7 @@ use std::time::Duration;
 use mendlog_base::Instant;
 
 use crate::common::Common;
+use crate::config::FAR_AFTER_FIRST_ROUNDS;
 
 /// Measures how long a majority takes to answer the primary's heartbeats.
 pub(crate) struct QuorumRtt {
@@ -12,7 +13,9 @@ pub(crate) struct QuorumRtt {
     timing: Option<(u64, Instant)>,
     /// When a majority last answered a heartbeat quickly, meaning within
     /// [`Timing::far`](crate::Timing::far).
-    near_at: Instant,
+    near_at: Option<Instant>,
+    /// How many rounds have been timed.
+    timed_rounds: u32,
     /// When a majority last answered a round within [`Timing::timeout`](crate::Timing::timeout).
     within_timeout_at: Instant,
     /// How long the last timed round took.
@@ -20,11 +23,12 @@ pub(crate) struct QuorumRtt {
 }
 
 impl QuorumRtt {
-    /// Creates the measurement, assuming at first that a majority answers quickly.
+    /// Creates the measurement.
     pub fn new(common: &Common) -> Self {
         Self {
             timing: None,
-            near_at: common.now,
+            near_at: None,
+            timed_rounds: 0,
             within_timeout_at: common.now,
             round_trip: None,
         }
@@ -41,9 +45,10 @@ impl QuorumRtt {
         let timed = self.timing.take_if(|&mut (round, _)| is_answered(round));
         if let Some((_, began)) = timed {
             self.round_trip = Some(common.now - began);
+            self.timed_rounds = self.timed_rounds.saturating_add(1);
         }
         if timed.is_some_and(|(_, began)| common.now - began < common.timing.far) {
-            self.near_at = common.now;
+            self.near_at = Some(common.now);
         }
         if timed.is_some_and(|(_, began)| common.now - began < common.timing.timeout) {
             self.within_timeout_at = common.now;
@@ -52,7 +57,10 @@ impl QuorumRtt {
 
     /// Whether a majority has answered heartbeats slowly for long enough to count as distant.
     pub fn is_far(&self, common: &Common) -> bool {
-        common.now - self.near_at > common.timing.far_after()
+        match self.near_at {
+            Some(near_at) => common.now - near_at > common.timing.far_after(),
+            None => self.timed_rounds >= FAR_AFTER_FIRST_ROUNDS,
+        }
     }
 
     /// Whether a majority has not answered any timed round of heartbeats within the timeout, for

@@ -7,7 +7,7 @@
 //! reads that arrived before the request was sent.
 //!
 //! Unlike in Raft, the primary's own commit point is not always enough. Distant backups commit by
-//! counting acks themselves (see `ack_tracker`), so they may acknowledge a write before the primary
+//! counting records themselves (see `commit`), so they may acknowledge a write before the primary
 //! knows that it is committed. The primary delays its answer until its commit point covers any such
 //! write.
 //!

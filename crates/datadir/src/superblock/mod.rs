@@ -193,6 +193,8 @@ pub struct RecordedLog {
     pub log_view: View,
     /// The end of the log.
     pub head: Head,
+    /// How much of the log, or of the vouched log, is recorded as committed.
+    pub commit: Head,
     /// The log that the replica reports in place of its own, if its disk had no room for a view.
     pub vouched: Option<Vouched>,
     /// Where the local log begins, after pruning.
@@ -217,6 +219,7 @@ impl RecordedLog {
             view: state.critical.hard_state.view,
             log_view: state.critical.hard_state.log_view,
             head: state.head,
+            commit: (state.hints.commit).max(state.critical.hard_state.vouched_commit()),
             vouched: state.critical.hard_state.vouched_log(),
             floor: state.critical.floor,
             required_level: state.critical.levels.required,

@@ -73,9 +73,7 @@ fn forged_messages_and_superblocks_panic_no_replica_in_any_role() {
         "ChangingView",
         "Recovering",
     ];
-    let mut reached = [&MESSAGE_KINDS[..], &others].concat();
-    // No replica sends these while only the primary counts acks.
-    reached.retain(|kind| !["ack", "batch-slots"].contains(kind));
+    let reached = [&MESSAGE_KINDS[..], &others].concat();
     fuzz("cluster", 600, &reached);
 }
 

@@ -2,7 +2,7 @@
 //! recorded in the superblocks, and tells the primary's protocol which have been (rule 17).
 //!
 //! A point that is being recorded has its four acks, and so is truly committed. It is not applied
-//! until the primary says so, since a retry, a read or a feed would show it too. But a replica that
+//! until four have recorded it, since a retry, a read or a feed would show it too. But a replica that
 //! restarts applies what its own superblock has recorded, and a new view applies what any one has.
 //! A replica shows nobody such a state until a read index covers it.
 
@@ -20,12 +20,14 @@ use crate::message::Body;
 pub(crate) struct CommitRecorder {
     /// The view to which the next two fields belong.
     view: Option<View>,
-    /// The last commit point that the primary has asked to be recorded.
+    /// The furthest point that a majority has acked, by the primary's word or this replica's count.
     asked: Head,
     /// When the primary next repeats its request.
     send_at: Instant,
     /// The furthest point that was asked for, and that this replica's log was seen to have.
     proven: Head,
+    /// A flushed point that has a majority as soon as a superblock acks it.
+    with_ack: Head,
     /// On a backup: how many blocks it last reported as recorded in this view.
     reported: Option<u64>,
     peers: [Option<Peer>; ReplicaId::LIMIT as usize],
@@ -100,11 +102,17 @@ impl CommitRecorder {
         commit <= self.confirmed || commit > self.doubted || !is_on(cx)
     }
 
-    /// The commit point for the superblock.
+    /// The furthest flushed point that a majority has acked.
     pub fn commit(&self, log: &Log) -> Head {
         let proven = Some(self.proven).filter(|&it| log.tail().has(it));
         let commit = log.commit().max(proven.unwrap_or(Head::GENESIS));
         commit.min(log.flushed())
+    }
+
+    /// The commit point for a superblock whose head is the end of the flushed log.
+    pub fn commit_for_superblock(&self, log: &Log) -> Head {
+        let with_ack = Some(self.with_ack).filter(|&it| log.tail().has(it));
+        self.commit(log).max(with_ack.unwrap_or(Head::GENESIS))
     }
 
     /// Whether the primary is waiting for a superblock that goes from one state to the other.
@@ -126,17 +134,23 @@ impl CommitRecorder {
         if !is_on(cx) {
             return false;
         }
+        // What a superblock has recorded with its own ack must stay in every later one.
+        self.proven = self.proven.max(durable.hints.commit);
+        let matched = log.matched().filter(|_| log.is_anchored());
+        let with_ack = node.lacks_own_ack().zip(matched);
+        self.with_ack = with_ack.map_or(Head::GENESIS, |(head, it)| head.min(it.flushed));
         let has_changed;
         match node.role_info() {
             RoleInfo::Primary { view, .. } => {
                 self.enter(view);
-                has_changed = self.pass_on_records(cx, node, recorded(durable));
+                has_changed = self.pass_on_records(cx, node);
                 self.ask(cx, node, view);
                 let confirmed = node.recorded().map_or(0, |head| head.blocks);
                 self.confirmed = self.confirmed.max(confirmed);
             }
             RoleInfo::Backup { view, primary, .. } => {
                 self.enter(view);
+                self.asked = self.asked.max(node.acked().unwrap_or_default());
                 let blocks = recorded(durable);
                 let wanted = blocks.min(self.asked.blocks);
                 if self.reported.is_none_or(|it| it < wanted) {
@@ -152,7 +166,6 @@ impl CommitRecorder {
             node.commit_vouched_log(view);
         }
         // The log's commit point takes over from a vouched one before the replica installs a view.
-        let matched = log.matched().filter(|_| log.is_anchored());
         for point in [node.hard_state().vouched_commit(), self.asked] {
             if matched.is_some_and(|it| it.head.blocks >= point.blocks) && log.tail().has(point) {
                 self.proven = self.proven.max(point);
@@ -195,9 +208,9 @@ impl CommitRecorder {
         }
     }
 
-    /// Tells the primary's protocol what each replica has recorded. Returns whether any of it is news.
-    fn pass_on_records(&self, cx: &Context, node: &mut Node, own: u64) -> bool {
-        let mut has_changed = node.set_recorded(cx.me, own);
+    /// Tells the primary's protocol what each backup has recorded. Returns whether any of it is news.
+    fn pass_on_records(&self, cx: &Context, node: &mut Node) -> bool {
+        let mut has_changed = false;
         for peer in cx.peers().iter() {
             let blocks = self.peers[peer.index()].map_or(0, |it| it.recorded);
             has_changed |= node.set_recorded(peer, blocks);

@@ -216,7 +216,10 @@ impl Body {
     fn since(&self) -> WireVersion {
         match self {
             Self::Protocol(
-                mendlog_vsr::Message::Sent { .. } | mendlog_vsr::Message::Successor { .. },
+                mendlog_vsr::Message::Sent { .. }
+                | mendlog_vsr::Message::Successor { .. }
+                | mendlog_vsr::Message::Reached { .. }
+                | mendlog_vsr::Message::RecordWithAck { .. },
             )
             | Self::Place(_) => WireVersion::FINALITY,
             Self::ForwardChecked { .. } => WireVersion::FINALITY,

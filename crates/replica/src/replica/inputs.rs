@@ -209,7 +209,7 @@ impl Replica {
                     support
                         .apply
                         .on_finished(cx, finished, replication.log_mut(), repairer);
-                requests.on_applied(cx, replication.node(), applied);
+                requests.on_applied(cx, &support.permits, applied);
             }
             Finished::FreeSpace(_) | Finished::NoteWritten(NoteKind::Time, _) => {
                 support.cluster.on_finished(cx, finished)

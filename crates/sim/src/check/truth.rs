@@ -10,6 +10,9 @@
 //! may ignore blocks beyond the superblock's head. Every view must start with all the entries that
 //! earlier views committed.
 //!
+//! The same quorum must cover whatever a superblock records as committed. And a backup that commits
+//! before its primary must have a quorum of such records.
+//!
 //! So a protocol error is caught when it is made, even if no later fault exposes it to a client.
 
 use std::collections::BTreeMap;
@@ -40,6 +43,8 @@ pub struct GroundTruth {
     /// For each view, the highest head that each caught-up replica has flushed in a superblock of
     /// that view.
     recorded: BTreeMap<View, BTreeMap<ReplicaId, Head>>,
+    /// For each replica, the highest commit point that it has recorded while caught up.
+    records: Vec<Head>,
     committed: Vec<LogBlock>,
     pruned: Position,
     /// For each view, the head of the log that the view started from.
@@ -71,6 +76,7 @@ impl GroundTruth {
             flushed_while_suspect: vec![Vec::new(); usize::from(setup.replicas)],
             flushed_superblocks: vec![None; usize::from(setup.replicas)],
             recorded: BTreeMap::new(),
+            records: vec![Head::GENESIS; usize::from(setup.replicas)],
             committed: Vec::new(),
             pruned: Position(0),
             starts: BTreeMap::new(),
@@ -184,6 +190,37 @@ impl GroundTruth {
                 .or_insert(superblock.head);
             *head = superblock.head.max(*head);
         }
+        if let Some(superblock) = flushed {
+            self.observe_record(replica, superblock.commit, superblock.view);
+        }
+    }
+
+    fn observe_record(&mut self, replica: ReplicaId, commit: Head, view: View) {
+        self.records[replica.index()] = self.record_of(replica).max(commit);
+        if commit.blocks > self.committed.len() as u64 {
+            let covered_by = self.covered_by(commit, view);
+            ensure!(
+                covered_by.len() >= self.quorum,
+                Guarantee::Durable,
+                "replica {replica} has recorded {commit:?}, but only {covered_by:?} have flushed a superblock that covers it"
+            );
+        }
+    }
+
+    /// The highest commit point that a replica has flushed in a superblock while it was caught up.
+    pub fn record_of(&self, replica: ReplicaId) -> Head {
+        self.records[replica.index()]
+    }
+
+    /// Checks that a backup which is the first to commit `head` has a quorum of records for it.
+    pub(crate) fn check_counted_commit(&self, backup: ReplicaId, head: Head) {
+        let records = self.records.iter().filter(|it| it.blocks >= head.blocks);
+        let count = records.count();
+        ensure!(
+            count >= self.quorum,
+            Guarantee::Durable,
+            "backup {backup} has committed {head:?}, but only {count} replicas have recorded it"
+        );
     }
 
     /// Makes the log that ends at `kept` the committed log, after an offline recovery or a restore.
@@ -208,6 +245,7 @@ impl GroundTruth {
         self.starts.clear();
         // A restore reuses the view numbers of a recovery that never reached the archive.
         self.recorded.clear();
+        self.records.fill(Head::GENESIS);
         self.commits = BTreeMap::from([(View(0), kept)]);
         shared
     }

@@ -401,13 +401,16 @@ impl World {
         } else {
             process.replica.committed()
         };
+        let mut is_counted_by_backup = false;
         self.truth.observe_commit(me, committed, || {
             let status = process.replica.status();
-            if status.role == Role::Backup {
-                self.coverage.reach(Mark::AcksCountedByBackup);
-            }
+            is_counted_by_backup = status.role == Role::Backup;
             status.view
         });
+        if is_counted_by_backup {
+            self.coverage.reach(Mark::AcksCountedByBackup);
+            self.truth.check_counted_commit(me, committed);
+        }
         self.real_time
             .observe_commit(&self.setup, self.truth.commit_position(), self.now);
         for effect in effects.drain(..) {

@@ -180,20 +180,24 @@ fn limits_and_counts_of_holds_come_back_from_a_checkpoint_and_reach_an_empty_dis
 
 #[test]
 fn a_backlog_of_expiries_delays_neither_another_banks_expiry_nor_its_payments() {
-    // A recorded commit takes two round trips.
-    expire_beside_a_backlog(six(), millis(20));
+    assert!(expire_beside_a_backlog(millis(20), Duration::ZERO) < millis(200));
+    // Backups count acks only once the primary has found that they are far away.
+    expire_beside_a_backlog(millis(40), Duration::ZERO);
 }
 
-/// Only the payments are too slow, which is checked last.
 #[test]
-#[should_panic(expected = "the slowest payment took")]
-fn known_bug_a180_a_payment_beside_a_backlog_of_expiries_takes_under_200_ms_between_far_sites() {
-    expire_beside_a_backlog(six(), millis(40));
+fn a_payment_beside_a_backlog_of_expiries_takes_under_200_ms_between_far_sites() {
+    let slowest = expire_beside_a_backlog(millis(40), millis(700));
+    assert!(
+        slowest < millis(200),
+        "the slowest payment took {slowest:?}"
+    );
 }
 
-fn expire_beside_a_backlog(cluster: Cluster, delay: Duration) {
+/// Returns the time of the slowest payment. The links get their `delay` a `notice` before the first.
+fn expire_beside_a_backlog(delay: Duration, notice: Duration) -> Duration {
     const FLOOD: usize = 40_000;
-    let mut cluster = with_two_banks(cluster);
+    let mut cluster = with_two_banks(six());
     // Place a flood of holds from two senders: bank 1 and the operator. The operator's holds are on
     // an account of bank 2, the honest bank whose own hold must still expire on time.
     for _ in 0..FLOOD / 20_000 {
@@ -206,7 +210,10 @@ fn expire_beside_a_backlog(cluster: Cluster, delay: Duration) {
 
     // With this delay a commit takes 80 ms. The floods then take over 1.5 s to expire, and are
     // still expiring when the honest hold is due.
-    cluster.run_for(millis(1900)).delay(ALL, ALL, delay);
+    cluster
+        .run_for(millis(1900) - notice)
+        .delay(ALL, ALL, delay)
+        .run_for(notice);
     let mut slowest = Duration::ZERO;
     for _ in 0..8 {
         let began = cluster.world.now();
@@ -244,10 +251,7 @@ fn expire_beside_a_backlog(cluster: Cluster, delay: Duration) {
     // A recorded commit adds three messages to a backup's payment. The backlog may add no more to
     // that than it may to the others.
     assert!(slowest < millis(200) + delay * 3, "a backlog delayed it");
-    assert!(
-        slowest < millis(200),
-        "the slowest payment took {slowest:?}"
-    );
+    slowest
 }
 
 #[test]

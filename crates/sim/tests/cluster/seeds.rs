@@ -26,6 +26,14 @@ fn clusters_of_six_keep_every_guarantee_through_every_kind_of_fault() {
         shipped * 10 >= runs.len(),
         "only {shipped} ran with the shipped timeouts"
     );
+    let cross_site = runs
+        .iter()
+        .filter(|run| run.committed_across_sites())
+        .count();
+    assert!(
+        cross_site * 3 >= runs.len(),
+        "only {cross_site} took the cross-site commit path"
+    );
 
     let mut coverage = Coverage::default();
     runs.iter().for_each(|run| coverage.add(&run.coverage));

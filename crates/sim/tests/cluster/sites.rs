@@ -1,7 +1,7 @@
-//! The cross-site commit path: three sites, far enough apart that backups count acks and answer
-//! writes from their own state. They do so only under a primary of the previous release, which does
-//! not wait for commits to be recorded (rule 17). Each test runs under this release's primary too.
+//! The cross-site commit path: three sites, far enough apart that backups count acks and
+//! records, and answer writes from their own state.
 
+use mendlog_base::ReplicaId;
 use mendlog_ledger::{AccountId, Caller, Operation, Request, Transfer, TransferId};
 use mendlog_replica::{Call, Lane, Rejection, Reply};
 use mendlog_sim::{Cluster, Messages, millis, seconds, transfer};
@@ -28,13 +28,13 @@ fn early_answers(cluster: &Cluster) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "through 0")]
-fn known_bug_a180_a_recorded_payment_through_any_site_takes_one_round_trip_and_not_two() {
+fn a_recorded_payment_through_any_site_takes_at_most_one_and_a_half_round_trips() {
     let mut cluster = three_sites();
     for frontend in ALL {
         let token = cluster.submit(frontend, transfer(1, 2, 1));
+        let limit = if frontend <= B { 17 } else { 22 };
         assert!(
-            cluster.run_for(millis(17)).is_answered(token),
+            cluster.run_for(millis(limit)).is_answered(token),
             "through {frontend}"
         );
         cluster.run_for(millis(20));
@@ -43,9 +43,9 @@ fn known_bug_a180_a_recorded_payment_through_any_site_takes_one_round_trip_and_n
 }
 
 #[test]
-fn recording_a_payment_takes_one_more_round_trip_even_while_others_are_being_recorded() {
+fn recording_a_payment_takes_no_round_trip_of_its_own_even_while_others_are_being_recorded() {
     let mut cluster = three_sites();
-    for (frontend, limit) in [(A, 32), (C, 42)] {
+    for (frontend, limit) in [(A, 22), (C, 32)] {
         let mut tokens = Vec::new();
         for elapsed in 0..100 {
             tokens.push(cluster.submit(frontend, transfer(1, 2, 1)));
@@ -53,7 +53,7 @@ fn recording_a_payment_takes_one_more_round_trip_even_while_others_are_being_rec
             cluster.run_for(millis(1));
         }
     }
-    assert_eq!(early_answers(&cluster), 0);
+    assert!(early_answers(&cluster) > 0);
     cluster.assert_converges().assert_guarantees_hold();
 }
 
@@ -85,10 +85,8 @@ fn replicas_that_are_close_leave_the_counting_to_the_primary() {
     assert_eq!(cluster.held(&Messages::all()), 0);
 }
 
-/// The frontend does answer nothing on three acks, but then it needs the primary's answer.
 #[test]
-#[should_panic(expected = "Unavailable(Deadline)")]
-fn known_bug_a180_a_frontend_answers_a_recorded_payment_from_its_own_state() {
+fn a_frontend_answers_a_recorded_payment_from_its_own_state() {
     let mut cluster = three_sites();
     cluster.stall([B, E, F], Lane::Superblock);
     let token = cluster.submit(C, transfer(1, 2, 1));
@@ -104,16 +102,18 @@ fn known_bug_a180_a_frontend_answers_a_recorded_payment_from_its_own_state() {
 #[test]
 fn a_frontend_answers_nothing_until_four_have_acked_and_four_have_recorded() {
     let mut cluster = three_sites();
+    // B will ack, but will not hear that the others have.
+    for kind in ["record-commit", "ack"] {
+        cluster.hold(Messages::of(kind).to([B]));
+    }
     cluster.stall([B, E, F], Lane::Superblock);
     let token = cluster.submit(C, transfer(1, 2, 1));
     cluster.assert_unanswered(token, millis(100));
 
-    cluster.hold(Messages::of("record-commit").to([B]));
     cluster.unstall([B], Lane::Superblock);
     cluster.assert_unanswered(token, millis(60));
     cluster.release(Messages::of("record-commit"));
     cluster.response(token).unwrap();
-    assert_eq!(early_answers(&cluster), 0);
 }
 
 #[test]
@@ -140,19 +140,22 @@ fn a_backup_commits_no_further_than_the_primary_has_acked_to_it() {
 
 #[test]
 fn rule_12_a_read_waits_for_what_a_backup_may_have_answered_before_the_primary_knew() {
+    read_what_the_primary_has_missed("prepare-ok", &[F]);
+    read_what_the_primary_has_missed("commit-recorded", &[E, F]);
+}
+
+/// The `stalled` answer heartbeats but never ack. C's and D's acks, or their records, do not reach the primary.
+fn read_what_the_primary_has_missed(kind: &'static str, stalled: &[u8]) {
     let mut cluster = three_sites();
-    // E and F answer heartbeats but never ack. C's and D's records do not reach the primary.
-    let kind = "commit-recorded";
     cluster
-        .stall([E, F], Lane::Superblock)
+        .stall(stalled.iter().copied(), Lane::Superblock)
         .hold(Messages::of(kind).from([C, D]));
     let payment = Transfer {
         id: TransferId(7),
         ..transfer(1, 2, 1)
     };
     let write = cluster.submit(C, payment);
-    // C has recorded the commit by then, and would apply it if it restarted.
-    cluster.assert_unanswered(write, millis(30));
+    assert!(cluster.run_for(millis(30)).is_answered(write));
 
     let read = cluster.call(
         A,
@@ -187,12 +190,24 @@ fn reads_go_on_when_full_disks_block_a_batch_whose_ack_the_primary_has_shared() 
     assert_eq!(cluster.status(A).view, view);
 }
 
-/// The primary has asked nobody to record the batch, so nobody can have shown it.
+#[test]
+fn an_uncommitted_batch_that_a_silent_replica_may_have_acked_is_settled_by_a_new_view() {
+    let mut cluster = three_sites();
+    assert_eq!(
+        read_beside_a_batch_that_full_disks_block(&mut cluster, &[E, F]),
+        1
+    );
+}
+
+/// The primary and two backups have not recorded the batch, so nobody can have shown it.
 #[test]
 fn an_unrecorded_batch_that_a_silent_replica_may_have_acked_holds_up_no_read() {
     let mut cluster = three_sites();
     let view = cluster.status(A).view;
-    assert_eq!(read_beside_a_batch_that_full_disks_block(&mut cluster), 0);
+    assert_eq!(
+        read_beside_a_batch_that_full_disks_block(&mut cluster, &[F]),
+        0
+    );
     assert_eq!(cluster.status(A).view, view);
 
     // A new view still settles it, although the disks are full and F is silent.
@@ -201,8 +216,8 @@ fn an_unrecorded_batch_that_a_silent_replica_may_have_acked_holds_up_no_read() {
     cluster.assert_guarantees_hold();
 }
 
-/// Returns the payee's balance, as it is read once F has stopped.
-fn read_beside_a_batch_that_full_disks_block(cluster: &mut Cluster) -> i64 {
+/// Returns the payee's balance, as it is read once some replicas have stopped.
+fn read_beside_a_batch_that_full_disks_block(cluster: &mut Cluster, stopped: &[u8]) -> i64 {
     let little = cluster.world.setup.tuning.reserve_bytes / 4;
     for kind in ["prepare", "pulled"] {
         cluster.lose(Messages::of(kind).to([D, E, F]));
@@ -213,7 +228,7 @@ fn read_beside_a_batch_that_full_disks_block(cluster: &mut Cluster) -> i64 {
     assert_eq!(cluster.response(write), Err(Rejection::DisksFull));
 
     cluster
-        .stop([F])
+        .stop(stopped.iter().copied())
         .clear_rules_for("prepare")
         .clear_rules_for("pulled")
         .balance(2)
@@ -241,12 +256,85 @@ fn a_number_that_two_frontends_use_at_once_for_other_contents_is_refused_to_one(
 }
 
 #[test]
-fn rule_12_no_ack_is_sent_to_a_distant_backup_if_commits_are_recorded() {
+fn rule_12_a_backup_counts_no_ack_from_an_earlier_view() {
     let mut cluster = three_sites();
-    cluster.tap(Messages::of("ack"));
-    cluster.commit(transfer(1, 2, 1));
+    // A and B ack two batches that no other replica gets. Their acks to F are held back.
+    cluster.hold(Messages::of("ack").from([A, B]).to([F]));
     cluster.write_uncommitted(A, [B], transfer(1, 2, 7));
-    assert_eq!(cluster.run_for(millis(20)).held(&Messages::all()), 0);
+    cluster.write_uncommitted(A, [B], transfer(1, 2, 7));
+    let old_acks = cluster.run_for(millis(20)).take_held(Messages::of("ack"));
+    for sender in [A, B] {
+        assert!(old_acks.iter().any(|ack| ack.from.0 == sender));
+    }
+
+    // The next view leaves those batches out. Run it for long enough that its backups count acks.
+    cluster
+        .crash([A, B])
+        .clear_rules_for("prepare")
+        .clear_rules_for("pulled")
+        .nominate(C)
+        .run_until_leading(C)
+        .run_for(seconds(2));
+    let record = |it: &Cluster| it.world.truth.record_of(ReplicaId(F));
+    let before = record(&cluster);
+    let write = cluster
+        .stall([D, E], Lane::Superblock)
+        .submit(F, transfer(1, 2, 1));
+
+    // F has only its own ack and C's. The acks from the old view are for longer logs, so if F
+    // wrongly counted them, it would have a quorum of four.
+    cluster
+        .run_for(millis(30))
+        .deliver(old_acks)
+        .assert_unanswered(write, millis(60));
+    assert_eq!(record(&cluster), before);
+    cluster.unstall([D, E], Lane::Superblock);
+    assert!(cluster.response(write).is_ok());
+}
+
+#[test]
+fn rule_17_a_frontend_does_not_answer_what_a_new_view_applies_before_four_have_recorded_it() {
+    let mut cluster = three_sites();
+    let before = cluster.status(C).applied;
+    for kind in ["record-commit", "ack"] {
+        cluster.lose(Messages::of(kind).to([C, D, E, F]));
+    }
+    let write = cluster.submit(C, transfer(1, 2, 1));
+    cluster.assert_unanswered(write, millis(40));
+
+    cluster.crash([A]).nominate(B);
+    cluster.run_until("C has applied B's record", |it| {
+        it.status(C).applied > before
+    });
+    cluster.assert_unanswered(write, millis(40));
+    assert!(cluster.heal().response(write).is_ok());
+}
+
+#[test]
+fn with_a_site_down_a_payment_through_the_far_site_takes_two_round_trips() {
+    let mut cluster = three_sites();
+    cluster.stop([E, F]).run_for(seconds(1));
+    for (frontend, limit) in [(A, 17), (B, 17), (C, 27)] {
+        let token = cluster.submit(frontend, transfer(1, 2, 1));
+        assert!(
+            cluster.run_for(millis(limit)).is_answered(token),
+            "through {frontend}"
+        );
+        cluster.run_for(millis(20));
+    }
+}
+
+#[test]
+fn rule_12_the_last_disk_of_a_majority_acks_and_records_in_one_superblock() {
+    for mut cluster in [six(), three_sites()] {
+        cluster.stop([E, F]).run_for(seconds(1));
+        let writes = |it: &Cluster| it.status(D).counters.superblock_flushes.count();
+        let before = writes(&cluster);
+        let token = cluster.stall([D], Lane::Log).submit(A, transfer(1, 2, 1));
+        cluster.assert_unanswered(token, millis(30));
+        cluster.unstall([D], Lane::Log).response(token).unwrap();
+        assert_eq!(writes(&cluster), before + 1);
+    }
 }
 
 #[test]

@@ -85,6 +85,7 @@ impl Rig {
         };
         let log_state = LogState {
             durable: Durable {
+                recorded: 0,
                 hard_state,
                 head: head(5),
             },

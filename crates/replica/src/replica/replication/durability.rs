@@ -62,7 +62,7 @@ impl Replication {
             id_window: support.apply.formatted_id_window(),
         };
         let hints = Hints {
-            commit: self.commit_recorder.commit(&self.log),
+            commit: self.commit_recorder.commit_for_superblock(&self.log),
             scrubbed: support.upkeep.scrubber().hint(),
         };
         State {

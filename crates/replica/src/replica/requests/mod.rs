@@ -21,6 +21,7 @@ use crate::cluster::clock::Arrival;
 use crate::context::Context;
 use crate::job::Finished;
 use crate::message::Body;
+use crate::permits::Permits;
 use crate::request::{
     CallSource, DivisionNote, Frontend, NO_ARCHIVE, QueryScheduler, Sequencer, TailReader,
     WindowRoom,
@@ -225,8 +226,9 @@ impl Requests {
     }
 
     /// Answers the writes in batches that have just been applied.
-    pub fn on_applied(&mut self, cx: &mut Context, node: &Node, applied: Vec<Applied>) {
-        if node.is_caught_up() {
+    pub fn on_applied(&mut self, cx: &mut Context, permits: &Permits, applied: Vec<Applied>) {
+        // A new view may apply a batch before a majority has recorded it.
+        if permits.reads.is_ok() {
             self.frontend.on_applied(cx, &applied);
         }
         if let Some(sequencer) = &mut self.sequencer {

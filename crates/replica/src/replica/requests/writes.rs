@@ -176,6 +176,9 @@ impl Requests {
                 },
             )
         {
+            if replication.node().are_backups_far() {
+                sequencer.tell_frontends(cx, batch.head());
+            }
             replication.append(cx, support.cluster.peers(), (view, commit), &batch);
         }
         sequencer.shed(cx, true);

@@ -243,6 +243,12 @@ impl Batcher {
         cx.counters.batches += 1;
     }
 
+    /// The calls whose requests are in the last batch, in order, if that batch ends at `head`.
+    pub fn origins_of_last(&self, head: Head) -> &[Origin] {
+        let last = self.inflight.back().filter(|it| it.head == head);
+        last.map_or(&[], |it| &it.origins)
+    }
+
     /// Removes the oldest batch and frees its room, if the state machine has reported it or a later
     /// one as `applied`. Returns its head and its requests.
     pub fn pop_applied(&mut self, cx: &Context, applied: Head) -> Option<(Head, Taken)> {
