@@ -107,7 +107,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [A177](A177.md) | Four replicas wait if three faults on one disk may hide a superblock | **open, proved impossible** |
 | [A178](A178.md) | A note from before a rebuild makes a real disk look like a copy's | **open, untouched** |
 | [A179](A179.md) | The simulator's start after a disaster does not count a disk that may hide a superblock | fixed |
-| [A180](A180.md) | A payment between sites takes two round trips, or three, where it took one | **fixed** |
+| [A180](A180.md) | A payment between sites takes two round trips, or three, where it took one | fixed |
 | [A181](A181.md) | A cold start of four waits if one of them has an idle copy's disk | fixed by a change of the promise; the start still waits |
 | [A182](A182.md) | A copy's disk that has lost its superblock is overwritten | fixed |
 | [A185](A185.md) | `recover` gives up archived payments for the disks of a copy that was itself recovered | fixed |
