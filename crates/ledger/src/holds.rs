@@ -54,7 +54,7 @@ impl Holds {
             vacant: Slab::new(Pages::Small),
             index: Index::new(pages),
             hasher,
-            queues: ExpiryQueues::new(seed),
+            queues: ExpiryQueues::new(),
         }
     }
 

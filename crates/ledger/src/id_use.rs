@@ -4,12 +4,12 @@
 //! for good, so that it can bound them. It also notes when each sender used *random* IDs with a
 //! date. Those are forgotten, and nothing in such an ID says where the archive has it.
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use mendlog_base::Timestamp;
 
 use crate::Caller;
+use crate::bank_map::BankMap;
 
 /// One sender's use of transfer IDs.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -29,7 +29,8 @@ pub(crate) struct IdUse {
     /// Whether [`Limit::UndatedIds`](crate::Limit) applies. It does not until some history has been
     /// archived, since a ledger with no archive keeps all its IDs anyway.
     pub is_bounded: bool,
-    pub senders: BTreeMap<Caller, SenderIds>,
+    /// The keys are from [`Caller::number`].
+    pub senders: BankMap<SenderIds>,
 }
 
 impl IdUse {
@@ -39,7 +40,7 @@ impl IdUse {
         if undated == 0 && !has_dated_random {
             return;
         }
-        let ids = self.senders.entry(sender).or_default();
+        let ids = self.senders.get_or_default(sender.number());
         ids.undated += undated;
         if has_dated_random {
             let first = ids.dated_random.as_ref().map_or(time, |it| *it.start());
@@ -50,17 +51,20 @@ impl IdUse {
     /// How many undated IDs a sender owns.
     #[inline]
     pub fn undated(&self, sender: Caller) -> u64 {
-        self.senders.get(&sender).map_or(0, |ids| ids.undated)
+        self.senders
+            .get(sender.number())
+            .map_or(0, |ids| ids.undated)
     }
 
     /// A range of time with every entry of `sender`, or of all senders, whose random ID is not kept.
     pub fn forgettable(&self, sender: Option<Caller>) -> Option<RangeInclusive<Timestamp>> {
-        let senders = match sender {
-            Some(sender) => self.senders.range(sender..=sender),
-            None => self.senders.range(..),
+        let senders: Vec<_> = match sender {
+            Some(sender) => self.senders.get(sender.number()).into_iter().collect(),
+            None => self.senders.sorted().map(|(_, ids)| ids).collect(),
         };
         senders
-            .filter_map(|(_, ids)| ids.dated_random.clone())
+            .iter()
+            .filter_map(|ids| ids.dated_random.clone())
             .chain(self.raised_at.map(|time| Timestamp(0)..=time))
             .reduce(|a, b| *a.start().min(b.start())..=*a.end().max(b.end()))
     }

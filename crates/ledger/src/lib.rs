@@ -14,6 +14,7 @@
 mod account_index;
 mod accounts;
 mod bank_accounts;
+mod bank_map;
 mod banks;
 mod certificate;
 mod chunked_map;

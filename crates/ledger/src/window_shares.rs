@@ -5,39 +5,53 @@
 //! replicated state, so that a restart or a new primary does not give a bank a fresh start. No
 //! outcome depends on them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use crate::BankId;
+use crate::bank_map::BankMap;
 
 /// Each bank's count of entries, for each epoch of the window in which it sent any, oldest first.
 #[derive(Default)]
-pub(crate) struct WindowShares(BTreeMap<BankId, VecDeque<(u32, u64)>>);
+pub(crate) struct WindowShares(BankMap<Counts>);
+
+/// One bank's epochs, each with its count.
+#[derive(Default)]
+struct Counts {
+    earlier: Vec<(u32, u64)>,
+    /// The newest epoch is kept apart, so that counting a request follows no pointer.
+    last: Option<(u32, u64)>,
+}
 
 impl WindowShares {
     /// Counts entries of `epoch`, which must not be before any epoch that the bank has used.
     #[inline]
     pub fn add(&mut self, bank: BankId, epoch: u32, entries: u64) {
-        let epochs = self.0.entry(bank).or_default();
-        match epochs.back_mut() {
+        let counts = self.0.get_or_default(bank.0.into());
+        match &mut counts.last {
             Some((last, count)) if *last == epoch => *count += entries,
-            _ => epochs.push_back((epoch, entries)),
+            last => counts.earlier.extend(last.replace((epoch, entries))),
         }
+    }
+
+    /// Prefetches what [`Self::add`] changes.
+    #[inline]
+    pub fn prefetch(&self, bank: BankId) {
+        self.0.prefetch(bank.0.into());
     }
 
     /// Forgets the first `count` epochs of the log, which have left the window.
     pub fn forget(&mut self, count: u32) {
-        self.0.retain(|_, epochs| {
-            epochs.retain(|&(epoch, _)| epoch >= count);
-            !epochs.is_empty()
-        });
+        for counts in self.0.values_mut() {
+            counts.earlier.retain(|&(epoch, _)| epoch >= count);
+            counts.last.take_if(|(epoch, _)| *epoch < count);
+        }
     }
 
     /// Iterates over the counts, in order of bank and then of epoch.
     pub fn rows(&self) -> impl Iterator<Item = (BankId, u32, u64)> {
-        self.0.iter().flat_map(|(&bank, epochs)| {
-            epochs
-                .iter()
-                .map(move |&(epoch, count)| (bank, epoch, count))
+        self.0.sorted().flat_map(|(bank, counts)| {
+            let epochs = counts.earlier.iter().chain(&counts.last);
+            epochs.map(move |&(epoch, count)| (BankId(bank as u32), epoch, count))
         })
     }
 

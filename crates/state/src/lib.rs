@@ -25,6 +25,7 @@ mod entry;
 mod epoch;
 pub mod feed;
 mod feed_pages;
+mod id_hashes;
 pub mod index;
 mod kept_ids;
 mod leaf;

@@ -77,10 +77,13 @@ impl Index {
         candidates.map(|&(_, slot)| slot).find(|&slot| wanted(slot))
     }
 
-    /// Prefetches the first bucket that `tag` may be in.
+    /// Prefetches the first two buckets that `tag` may be in. In a page that is nearly ready to split,
+    /// a quarter of the searches go on to the second.
     #[inline(always)]
     pub fn prefetch(&self, tag: Tag, burst: &mut Burst) {
-        burst.add(&self.pages[self.page_of(tag)].0[home(tag)]);
+        let buckets = &self.pages[self.page_of(tag)].0;
+        burst.add(&buckets[home(tag)]);
+        burst.add(&buckets[(home(tag) + 1) % BUCKETS]);
     }
 
     /// Adds a slot under `tag`, splitting its page first if the page has reached its capacity.

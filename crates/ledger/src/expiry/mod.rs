@@ -13,10 +13,11 @@ mod tournament;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use mendlog_base::hash_table::{Hasher, Index, Pages, Slot};
+use mendlog_base::hash_table::Slot;
 use mendlog_base::memory::Burst;
 use mendlog_base::{Position, Timestamp};
 
+use crate::bank_map::BankMap;
 use crate::{BankId, Caller};
 use queue::{Key, Queues};
 use tournament::Tournament;
@@ -95,9 +96,8 @@ pub(crate) struct ExpiryQueues {
     queues: Queues,
     /// Each queue's ID, by its number.
     ids: Vec<QueueId>,
-    /// A hash index from queue ID to queue number, used whenever a hold opens or closes.
-    index: Index,
-    hasher: Hasher<1>,
+    /// Each queue's number, by its ID.
+    numbers: BankMap<usize>,
     /// The mapping from queue ID to queue number in sorted order, for iterating over the queues.
     ordered: BTreeMap<QueueId, usize>,
     earliest: Tournament,
@@ -109,13 +109,12 @@ pub(crate) struct ExpiryQueues {
 }
 
 impl ExpiryQueues {
-    /// Creates an empty set of queues. `seed` keys the hash index.
-    pub fn new(seed: u64) -> Self {
+    /// Creates an empty set of queues.
+    pub fn new() -> Self {
         Self {
             queues: Queues::new(),
             ids: Vec::new(),
-            index: Index::new(Pages::Small),
-            hasher: Hasher::new(seed),
+            numbers: BankMap::default(),
             ordered: BTreeMap::new(),
             earliest: Tournament::default(),
             released: BTreeSet::new(),
@@ -149,6 +148,23 @@ impl ExpiryQueues {
             .take_while(|(id, _)| !id.is_operators())
             .map(|(id, &number)| (id.bank(), self.queues.len(number)))
             .filter(|&(_, count)| count > 0)
+    }
+
+    /// Prefetches what opening or closing a hold reads of its queue. Each `step`, from 0 to 2, reads
+    /// what the step before it fetched.
+    #[inline]
+    pub fn prefetch_queue(&self, id: QueueId, step: usize) {
+        if step == 0 {
+            return self.numbers.prefetch(id.0);
+        }
+        match self.find(id) {
+            Some(number) if step == 1 => {
+                self.queues.prefetch_queue(number);
+                self.earliest.prefetch(number);
+            }
+            Some(number) => self.queues.prefetch_last_chunk(number),
+            None => {}
+        }
     }
 
     /// Adds the hold in `slot` to its queue.
@@ -312,17 +328,14 @@ impl ExpiryQueues {
 
     #[inline]
     fn find(&self, id: QueueId) -> Option<usize> {
-        let is_wanted = |number: Slot| self.ids[number as usize] == id;
-        self.index
-            .find(self.hasher.tag([id.0]), is_wanted)
-            .map(|number| number as usize)
+        self.numbers.get(id.0).copied()
     }
 
     #[cold]
     fn add_queue(&mut self, id: QueueId) -> usize {
         let number = self.queues.add_queue();
         self.ids.push(id);
-        self.index.insert(self.hasher.tag([id.0]), number as Slot);
+        *self.numbers.get_or_default(id.0) = number;
         self.ordered.insert(id, number);
         number
     }

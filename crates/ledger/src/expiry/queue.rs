@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use mendlog_base::hash_table::{Pages, Slab, Slot};
-use mendlog_base::memory::Burst;
+use mendlog_base::memory::{Burst, prefetch, prefetch_all};
 use mendlog_base::{Position, Timestamp};
 
 /// A hold's deadline, and the position of the entry that opened it.
@@ -47,11 +47,13 @@ impl Header {
 }
 
 #[derive(Default)]
+#[repr(align(64))]
 struct Body {
     keys: [Key; LANES as usize],
     slots: [Slot; LANES as usize],
 }
 
+#[repr(align(64))]
 struct Queue {
     len: usize,
     first: ChunkId,
@@ -152,6 +154,20 @@ impl Queues {
             self.merge_if_sparse(chunk);
         }
         queue
+    }
+
+    /// Prefetches a queue's length and ends.
+    #[inline]
+    pub fn prefetch_queue(&self, queue: usize) {
+        prefetch(&self.queues[queue]);
+    }
+
+    /// Prefetches the chunk that a new hold usually joins. Call [`Self::prefetch_queue`] well before it.
+    #[inline]
+    pub fn prefetch_last_chunk(&self, queue: usize) {
+        let chunk = self.queues[queue].last;
+        prefetch(&self.headers[chunk]);
+        prefetch_all(&self.bodies[chunk]);
     }
 
     /// Prefetches the first thing that [`Self::remove`] reads.

@@ -6,6 +6,7 @@
 //! search and no allocation.
 
 use mendlog_base::Timestamp;
+use mendlog_base::memory::prefetch;
 
 /// The deadline that represents an empty queue. No real deadline is this late.
 const NEVER: Timestamp = Timestamp(u64::MAX);
@@ -38,6 +39,14 @@ impl Tournament {
             .get(self.leaves() + queue)
             .copied()
             .filter(|&deadline| deadline != NEVER)
+    }
+
+    /// Prefetches a queue's earliest deadline.
+    #[inline]
+    pub fn prefetch(&self, queue: usize) {
+        if let Some(node) = self.nodes.get(self.leaves() + queue) {
+            prefetch(node);
+        }
     }
 
     /// Sets a queue's earliest deadline, or `None` if it is now empty.

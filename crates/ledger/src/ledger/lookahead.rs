@@ -9,6 +9,7 @@ use std::ops::Range;
 use mendlog_base::hash_table::{Slot, Tag};
 use mendlog_base::memory::{Burst, prefetch_all};
 
+use crate::expiry::QueueId;
 use crate::{Caller, Ledger, Operation, SlotHints, Transfer, TransferKind};
 
 /// How many operations are in a window.
@@ -118,5 +119,26 @@ impl<'a> Lookahead<'a> {
                 self.tags.extend(closed.map(|_| tag));
             }
         }
+    }
+}
+
+impl Ledger {
+    /// How many steps [`Self::prefetch_sender`] has.
+    pub const SENDER_STEPS: usize = 3;
+
+    /// Prefetches what a request reads about its sender. Each `step` reads what the step before it
+    /// fetched, so take them in order, and apply other requests in between.
+    #[inline]
+    pub fn prefetch_sender(&self, sender: Caller, step: usize) {
+        let Caller::Bank(bank) = sender else {
+            return;
+        };
+        if step == 0 {
+            self.id_use.senders.prefetch(sender.number());
+            self.window_shares.prefetch(bank);
+        }
+        self.holds
+            .queues()
+            .prefetch_queue(QueueId::of(sender, bank), step);
     }
 }

@@ -152,10 +152,11 @@ impl Ledger {
 
     /// Iterates, in order, over the senders that own undated IDs.
     pub fn undated_ids(&self) -> impl Iterator<Item = UndatedIds> {
-        let senders = self.id_use.senders.iter();
+        let senders = self.id_use.senders.sorted();
         senders
             .filter(|(_, ids)| ids.undated > 0)
-            .map(|(&sender, ids)| UndatedIds {
+            .filter_map(|(number, ids)| Some((Caller::from_number(number)?, ids)))
+            .map(|(sender, ids)| UndatedIds {
                 sender,
                 count: ids.undated,
                 limit: self.undated_id_limit(sender),

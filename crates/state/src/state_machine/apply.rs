@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use mendlog_base::{Head, Level};
 use mendlog_ledger::{
-    Caller, Clients, Control, EntryContext, Lookahead, Operation, Outcome, TrackedBy,
+    Caller, Clients, Control, EntryContext, Ledger, Lookahead, Operation, Outcome, TrackedBy,
 };
 use mendlog_store::Damage;
 use parking_lot::{Mutex, RwLockWriteGuard};
@@ -25,6 +25,9 @@ use crate::catalog::Catalog;
 use crate::index::Key;
 use crate::open_segment::OpenSegment;
 use crate::{Published, Resolved, StateMachine};
+
+/// How many requests run between two steps of prefetching a later request's sender.
+const PREFETCH_REQUESTS: usize = 3;
 
 /// The handle that applies the log to a state machine.
 pub struct Writer {
@@ -73,11 +76,7 @@ impl Writer {
         let is_quick = batch.unknown_entry().is_none()
             && self.is_current(&catalog, &batch.search_result)
             && !self.ends_segment(catalog.open(), batch.batch().head())
-            && batch
-                .decoded
-                .operations
-                .iter()
-                .all(|operation| operation.as_transfer().is_some());
+            && batch.decoded.has_only_transfers;
         if !is_quick {
             return None;
         }
@@ -269,11 +268,19 @@ impl Writer {
         let time = decoded.batch.stamp().time;
         let batch = &mut Lookahead::new(&decoded.operations, &decoded.hints);
         let epoch = catalog.open().number / catalog.geometry.epoch_segments();
-        for (group, &repeated) in decoded.groups.iter().zip(&search_result.repeated) {
+        for (nth, group) in decoded.groups.iter().enumerate() {
+            for step in 0..Ledger::SENDER_STEPS {
+                let later = decoded
+                    .groups
+                    .get(nth + (Ledger::SENDER_STEPS - step) * PREFETCH_REQUESTS);
+                if let Some(id) = later.and_then(|group| group.request) {
+                    ledger.prefetch_sender(id.caller, step);
+                }
+            }
             if let Some(id) = group.request {
                 ledger.count_entries(id.caller, epoch, group.operations.len());
             }
-            if repeated {
+            if search_result.repeated[nth] {
                 results.request_results.push(RequestResult::Repeated);
                 continue;
             }
@@ -347,10 +354,12 @@ impl Writer {
                 .copied()
                 .unwrap_or(0);
             let offset = decoded.offset(group.first);
-            let owns_first_id = matches!(
-                decoded.operations[group.operations.start],
-                Operation::Transfer(_)
-            ) && !search_result.taken[offset]
+            let is_transfer = decoded.has_only_transfers
+                || decoded.operations[group.operations.start]
+                    .as_transfer()
+                    .is_some();
+            let owns_first_id = is_transfer
+                && !search_result.taken[offset]
                 && results.records[offset].outcome() != Some(Outcome::TooManyUndatedIds);
             if clients.insert(id, flushed) == TrackedBy::IdIndex || !owns_first_id {
                 results.keys.push((Key::request(id), group.first));

@@ -19,6 +19,8 @@ pub(crate) struct Decoded {
     pub operations: Vec<Operation>,
     /// Where each operation's accounts were when the batch was decoded.
     pub hints: Vec<SlotHints>,
+    /// Whether every operation is a transfer.
+    pub has_only_transfers: bool,
     pub unknown_entry: Option<Position>,
     /// The first seed for the ledger's secret key that is logged in the batch, if any.
     pub key_seed: Option<KeySeed>,
@@ -43,6 +45,7 @@ impl Decoded {
         let mut group = None::<Group>;
         let mut expected = None::<Label>;
         let mut unknown_entry = None;
+        let mut has_only_transfers = true;
         let mut key_seed = None;
         for payload in batch.blocks().iter().flat_map(payloads) {
             if let Some(&seed) = payload.key_seed {
@@ -69,6 +72,7 @@ impl Decoded {
                 (Some(group), Some(operation))
                     if is_cluster_written(&operation) == label.is_none() =>
                 {
+                    has_only_transfers &= matches!(operation, Operation::Transfer(_));
                     operations.push(operation);
                     group.operations.end += 1;
                 }
@@ -87,6 +91,7 @@ impl Decoded {
             groups,
             hints: accounts.hints(&operations),
             operations,
+            has_only_transfers,
             unknown_entry,
             key_seed,
         }

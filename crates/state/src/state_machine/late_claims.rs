@@ -100,12 +100,12 @@ fn senders_near_limit(ledger: &Ledger, decoded: &Decoded) -> BTreeSet<Caller> {
     let operations = |group: &Group| &decoded.operations[group.operations.clone()];
     // A control may change the limit, or make it apply, partway through the batch.
     let is_control = |group: &Group| matches!(operations(group)[0], Operation::Control(_));
-    let has_control = decoded.groups.iter().any(is_control);
+    let has_control = !decoded.has_only_transfers && decoded.groups.iter().any(is_control);
     let is_near_limit = |group: &Group, sender| {
         let mut transfers = operations(group).iter().filter_map(Operation::as_transfer);
         ledger.bounds_undated_ids()
-            && transfers.any(|transfer| ledger.is_undated(transfer, time))
             && ledger.room_for_undated_ids(sender) < decoded.entries() as u64
+            && transfers.any(|transfer| ledger.is_undated(transfer, time))
     };
     let sender = |group: &Group| {
         let sender = group.request?.caller;

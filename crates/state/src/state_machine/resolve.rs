@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use mendlog_base::Position;
-use mendlog_ledger::{Caller, Clients, Operation, RequestId, Seen, TransferId};
+use mendlog_ledger::{BankId, Caller, Clients, Operation, RequestId, Seen, TransferId};
 use mendlog_store::{Batch, Damage};
 use parking_lot::RwLockReadGuard;
 
@@ -23,6 +23,7 @@ use super::decode::{Decoded, Group};
 use crate::StateMachine;
 use crate::catalog::Catalog;
 use crate::client_table::ClientHistory;
+use crate::id_hashes::{LANES, hash_ids};
 use crate::index::Key;
 
 /// A decoded batch whose IDs have already been looked up on disk.
@@ -162,20 +163,7 @@ impl StateMachine {
 
         // Collect the transfer IDs to look up, leaving out repeated requests. A repeated request's
         // IDs are all in the index, so looking them up could cost a disk read each.
-        let mut claims = Vec::with_capacity(decoded.operations.len());
-        for (group, _) in groups
-            .iter()
-            .zip(&repeated)
-            .filter(|(_, repeated)| !**repeated)
-        {
-            let operations = decoded.operations[group.operations.clone()].iter().zip(0..);
-            let Some(RequestId { caller, .. }) = group.request else {
-                continue;
-            };
-            claims.extend(
-                operations.filter_map(|(it, nth)| Some((claim_of(caller, it)?, group.first + nth))),
-            );
-        }
+        let claims = claims_of(decoded, &repeated);
         let taken = vec![false; decoded.entries()];
         let state_machine = Arc::downgrade(&self.shared);
         let segments = catalog.open().number;
@@ -261,10 +249,65 @@ impl IdSearchResult {
 /// Returns the index key of an operation's transfer ID, or `None` if the operation has no transfer
 /// ID.
 pub(crate) fn claim_of(sender: Caller, operation: &Operation) -> Option<Key> {
+    claimed_id(operation).map(|id| Key::transfer(sender, id))
+}
+
+#[inline]
+fn claimed_id(operation: &Operation) -> Option<TransferId> {
     match operation {
-        Operation::Transfer(transfer) if transfer.id != TransferId::NIL => {
-            Some(Key::transfer(sender, transfer.id))
-        }
+        Operation::Transfer(transfer) if transfer.id != TransferId::NIL => Some(transfer.id),
         _ => None,
+    }
+}
+
+/// Returns what [`claim_of`] gives for each operation of the requests that are not `repeated`, with
+/// the operation's position.
+fn claims_of(decoded: &Decoded, repeated: &[bool]) -> Vec<(Key, Position)> {
+    let mut claims = Vec::with_capacity(decoded.operations.len());
+    let mut unhashed = UnhashedIds::default();
+    for (group, &is_repeated) in decoded.groups.iter().zip(repeated) {
+        let Some(request) = group.request.filter(|_| !is_repeated) else {
+            continue;
+        };
+        for (operation, nth) in decoded.operations[group.operations.clone()].iter().zip(0..) {
+            let Some(id) = claimed_id(operation) else {
+                continue;
+            };
+            if unhashed.ids.len() == LANES || request.caller == Caller::Operator {
+                unhashed.hash_into(&mut claims);
+            }
+            match request.caller {
+                Caller::Operator => {
+                    claims.push((Key::transfer(Caller::Operator, id), group.first + nth))
+                }
+                Caller::Bank(bank) => {
+                    unhashed.ids.push(id);
+                    unhashed.entries.push((bank, group.first + nth));
+                }
+            }
+        }
+    }
+    unhashed.hash_into(&mut claims);
+    claims
+}
+
+/// Banks' transfer IDs that wait to be hashed together.
+#[derive(Default)]
+struct UnhashedIds {
+    ids: Vec<TransferId>,
+    entries: Vec<(BankId, Position)>,
+}
+
+impl UnhashedIds {
+    #[inline]
+    fn hash_into(&mut self, claims: &mut Vec<(Key, Position)>) {
+        if self.ids.is_empty() {
+            return;
+        }
+        let hashes = hash_ids(&self.ids);
+        let waiting = self.entries.drain(..).zip(self.ids.drain(..)).zip(hashes);
+        claims.extend(waiting.map(|(((bank, position), id), hash)| {
+            (Key::bank_transfer_with_hash(bank, id, hash), position)
+        }));
     }
 }

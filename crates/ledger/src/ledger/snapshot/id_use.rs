@@ -12,8 +12,8 @@ pub(super) fn put_id_use(out: &mut Vec<u8>, id_use: &IdUse) {
     put_optional(out, id_use.raised_at.map(|time| time.0));
     out.push(id_use.is_bounded.into());
     varint::put(out, id_use.senders.len() as u64);
-    for (sender, ids) in &id_use.senders {
-        varint::put(out, sender.number());
+    for (sender, ids) in id_use.senders.sorted() {
+        varint::put(out, sender);
         varint::put(out, ids.undated);
         put_optional(out, ids.dated_random.as_ref().map(|it| it.start().0));
         if let Some(times) = &ids.dated_random {
@@ -27,6 +27,7 @@ pub(super) fn put_id_use(out: &mut Vec<u8>, id_use: &IdUse) {
 pub(super) struct IdUseReader {
     /// How many senders are still to be read. `None` until the header has been read.
     senders_left: Option<u32>,
+    last_sender: Option<Caller>,
 }
 
 impl IdUseReader {
@@ -53,8 +54,8 @@ impl IdUseReader {
         if let Some(first) = take_optional(bytes)? {
             ids.dated_random = Some(Timestamp(first)..=Timestamp(varint::take(bytes)?));
         }
-        let is_in_order = id_use.senders.keys().next_back() < Some(&sender);
-        id_use.senders.insert(sender, ids);
+        let is_in_order = self.last_sender.replace(sender) < Some(sender);
+        *id_use.senders.get_or_default(sender.number()) = ids;
         is_in_order.then_some(())
     }
 }
