@@ -14,8 +14,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use mendlog_base::{Hash, ReplicaId, ReplicaSet, View};
-use mendlog_store::{Address, BLOCK_SIZE, Block, BlockRef, Geometry, LedgerId, LogBlock};
+use mendlog_base::{Hash, Level, ReplicaId, ReplicaSet, View};
+use mendlog_store::{Address, BLOCK_SIZE, Block, BlockRef, Geometry, LedgerId, LogBlock, packed};
 use parking_lot::Mutex;
 
 pub use audit::ListedLog;
@@ -26,7 +26,6 @@ use crate::key::{EpochKey, Prefix};
 use crate::metadata::{self, MetadataError};
 use crate::{
     Bucket, BucketError, EpochMarker, Identity, Object, Origin, Outage, OutageCause, PutMode, Task,
-    unreadable,
 };
 
 /// The most keys to keep in cached listings. This many take about 10 MB. Once the cache has
@@ -273,7 +272,7 @@ impl Archive {
     /// If that block is wrong, the upload is repeated with
     /// [`put_and_verify`](Self::put_and_verify).
     pub fn put_blocks(&self, blocks: &[Block]) -> Result<(), Outage> {
-        let object = self.put(blocks, PutMode::Create)?;
+        let object = self.put(blocks, false, PutMode::Create)?;
         let last = &blocks[blocks.len() - 1..];
         if self.holds(&object, last)? {
             Ok(())
@@ -285,8 +284,18 @@ impl Archive {
     /// Like [`put_blocks`](Self::put_blocks), but reads every block back. If a damaged object
     /// already has the same key, it is overwritten.
     pub fn put_and_verify(&self, blocks: &[Block]) -> Result<(), Outage> {
+        self.put_and_verify_as(blocks, false)
+    }
+
+    /// Like [`put_and_verify`](Self::put_and_verify), for log blocks of a ledger that has reached
+    /// `level`. They are packed if they are mostly padding.
+    pub fn put_log(&self, blocks: &[Block], level: Level) -> Result<(), Outage> {
+        self.put_and_verify_as(blocks, crate::object::should_pack(blocks, level))
+    }
+
+    fn put_and_verify_as(&self, blocks: &[Block], is_packed: bool) -> Result<(), Outage> {
         for mode in [PutMode::Create, PutMode::Overwrite] {
-            let object = self.put(blocks, mode)?;
+            let object = self.put(blocks, is_packed, mode)?;
             if self.holds(&object, blocks)? {
                 return Ok(());
             }
@@ -299,7 +308,7 @@ impl Archive {
 
     /// Uploads consecutive blocks of one part as one object, without reading them back. It is not
     /// an error if the object already exists.
-    fn put(&self, blocks: &[Block], mode: PutMode) -> Result<Object, Outage> {
+    fn put(&self, blocks: &[Block], is_packed: bool, mode: PutMode) -> Result<Object, Outage> {
         let first = blocks[0].address();
         assert!(first.index() % self.part_blocks() + blocks.len() as u64 <= self.part_blocks());
         assert!(
@@ -307,11 +316,15 @@ impl Archive {
                 .windows(2)
                 .all(|pair| pair[1].parent() == pair[0].hash())
         );
-        let object = Object::of(&self.prefix.directory(self.geometry, first), blocks);
-        let mut bytes = Vec::with_capacity(blocks.len() * BLOCK_SIZE);
-        blocks
-            .iter()
-            .for_each(|block| bytes.extend_from_slice(block.bytes()));
+        let object = Object::of(
+            &self.prefix.directory(self.geometry, first),
+            blocks,
+            is_packed,
+        );
+        let bytes = match is_packed {
+            true => packed::pack(blocks),
+            false => Vec::from_iter(blocks.iter().map(|it| &it.bytes()[..])).concat(),
+        };
         match self.bucket.put(&object.key, bytes.into(), mode) {
             Err(BucketError::Unavailable(outage)) => Err(outage),
             _ => Ok(object),
@@ -550,9 +563,7 @@ impl Archive {
 
     /// Downloads whatever an object has in the places of the blocks at `indexes`.
     fn get_bytes(&self, object: &Object, indexes: Range<u64>) -> Result<Bytes, Outage> {
-        let offset = |index: u64| (index - object.blocks.start) * BLOCK_SIZE as u64;
-        let range = offset(indexes.start)..offset(indexes.end);
-        match unreadable::get(self.bucket(), &object.key, Some(range)) {
+        match object.read(self.bucket(), indexes) {
             Err(BucketError::NotFound) => Ok(Bytes::new()),
             other => other.map_err(BucketError::into_outage),
         }

@@ -12,7 +12,7 @@
 //! L-I/origin                                   a copy of incarnations/L-I, if it names a parent
 //! L-I/filled-R                                 the restore has made a directory for replica R
 //! L-I/twin-N                                   shows whether two URLs lead to one bucket
-//! L-I/log/GROUP/PART/FIRST-END-HASH            log blocks FIRST..END
+//! L-I/log/GROUP/PART/FIRST-END-HASH[.packed]   log blocks FIRST..END
 //! L-I/tables/KIND/GROUP/NAME/FIRST-END-HASH    blocks FIRST..END of a table
 //! L-I/epochs/COUNT-ROOT                        the epoch marker of a base checkpoint
 //! L-I/epochs/COUNT-ROOT-read-by-R              replica R has read that epoch back
@@ -32,6 +32,7 @@ pub(crate) const IDENTITY: &str = "mendlog-identity";
 /// The key prefix of the objects that describe incarnations.
 pub(crate) const INCARNATIONS: &str = "incarnations/";
 const SUPERSEDED: &str = "-superseded";
+const PACKED: &str = ".packed";
 const READ_BY: &str = "-read-by-";
 
 /// The most blocks in an object (4 MiB). This size keeps the overhead of each request small, while
@@ -230,12 +231,13 @@ pub struct Object {
 
 impl Object {
     /// The object that holds these consecutive blocks.
-    pub(crate) fn of(directory: &str, blocks: &[Block]) -> Self {
+    pub(crate) fn of(directory: &str, blocks: &[Block], is_packed: bool) -> Self {
+        let suffix = if is_packed { PACKED } else { "" };
         let first = blocks[0].address().index();
         let end = first + blocks.len() as u64;
         let root = blocks[blocks.len() - 1].hash();
         Self {
-            key: format!("{directory}{first:013}-{end:013}-{root}"),
+            key: format!("{directory}{first:013}-{end:013}-{root}{suffix}"),
             blocks: first..end,
             root,
         }
@@ -243,8 +245,9 @@ impl Object {
 
     /// Parses the key of a data object. Returns `None` for a key that mendlog would not have
     /// written.
-    pub(crate) fn parse(key: String) -> Option<Self> {
-        let mut fields = key.rsplit('/').next()?.split('-');
+    pub fn parse(key: String) -> Option<Self> {
+        let name = key.rsplit('/').next()?;
+        let mut fields = name.strip_suffix(PACKED).unwrap_or(name).split('-');
         let first: u64 = fields.next()?.parse().ok()?;
         let end: u64 = fields.next()?.parse().ok()?;
         let root = parse_hash(fields.next()?)?;
@@ -255,6 +258,11 @@ impl Object {
             blocks: first..end,
             root,
         })
+    }
+
+    /// Whether the object holds its blocks [`packed`](mendlog_store::packed).
+    pub(crate) fn is_packed(&self) -> bool {
+        self.key.ends_with(PACKED)
     }
 }
 

@@ -21,6 +21,7 @@ mod bucket;
 mod key;
 mod memory;
 mod metadata;
+mod object;
 mod reader;
 mod roster;
 mod unreadable;
@@ -34,4 +35,3 @@ pub use metadata::{
 };
 pub use reader::Reader;
 pub use roster::{Addresses, Roster};
-pub use unreadable::get as get_object;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use mendlog_archive::{
     Archive, Bucket, BucketError, ListedEpochMarker, MetadataError, Object, Outage, OutageCause,
-    Task, get_object,
+    Task,
 };
 use mendlog_base::{Hash, ReplicaId, ReplicaSet};
 use mendlog_state::Checkpoint;
@@ -166,12 +166,10 @@ impl Prefix {
 
     /// What an object has in the place of each block at `indexes`.
     pub fn read(&self, object: &Object, indexes: Range<u64>) -> Result<Vec<Found>, CheckError> {
-        let offset = |index: u64| (index - object.blocks.start) * BLOCK_SIZE as u64;
         let blank = |index| Found::Damaged(index, Bytes::new());
         let mut found: Vec<Found> = indexes.clone().map(blank).collect();
         for _ in 0..READ_ATTEMPTS {
-            let range = offset(indexes.start)..offset(indexes.end);
-            let bytes = match get_object(self.archive.bucket(), &object.key, Some(range)) {
+            let bytes = match object.read(self.archive.bucket(), indexes.clone()) {
                 Ok(bytes) => bytes,
                 Err(BucketError::NotFound) => continue,
                 Err(error) => {
@@ -229,9 +227,13 @@ impl Prefix {
         let (first, rest) = name.split_once('-')?;
         let (end, root) = rest.split_once('-')?;
         // A number with other padding would sort out of order.
-        let index = |text: &str| text.parse().ok().filter(|_| text.len() == INDEX_DIGITS);
+        let index = |text: &str| {
+            text.parse()
+                .ok()
+                .filter(|it: &u64| format!("{it:0INDEX_DIGITS$}") == text)
+        };
         let blocks: Range<u64> = index(first)?..index(end)?;
-        let root = parse_hash(root)?;
+        let root = parse_hash(root.strip_suffix(".packed").unwrap_or(root))?;
         let size = self.archive.part_blocks();
         let part = blocks.start / size;
         let is_in_place = !blocks.is_empty()

@@ -24,6 +24,7 @@ mod geometry;
 mod memory;
 mod overflow;
 mod overlay;
+pub mod packed;
 mod repair;
 mod set_aside;
 mod splice;

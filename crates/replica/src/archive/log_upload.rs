@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use mendlog_archive::{Archive, BucketId};
-use mendlog_base::{Instant, ReplicaSet};
+use mendlog_base::{Instant, Level, ReplicaSet};
 use mendlog_state::SegmentIndex;
 use mendlog_store::{BlockRef, LogBlock, Store};
 
@@ -231,7 +231,13 @@ impl Upload {
     /// Reads the blocks from the disk, uploads them, and downloads them again to verify them.
     /// Verifying at once matters because a restore stops at the first bad block, and the epoch's
     /// own read-back may be a long time away.
-    pub fn run(self, store: &Store, archive: &Archive, id: BucketId) -> Result<LogEnd, Failure> {
+    pub fn run(
+        self,
+        store: &Store,
+        archive: &Archive,
+        id: BucketId,
+        level: Level,
+    ) -> Result<LogEnd, Failure> {
         let end = self.blocks().end;
         let names = match self {
             Self::Tail(names) => names,
@@ -242,7 +248,7 @@ impl Upload {
         let mut put = Ok(());
         let mut identity = Ok(());
         archive.bucket().run_concurrently(vec![
-            Box::new(|| put = archive.put_and_verify(&blocks)),
+            Box::new(|| put = archive.put_log(&blocks, level)),
             Box::new(|| identity = archive.expect_bucket(id)),
         ]);
         put.and(identity)?;

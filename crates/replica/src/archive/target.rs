@@ -610,10 +610,11 @@ impl Target {
         {
             self.log_jobs += 1;
             let first = upload.blocks().start;
+            let level = cx.levels.in_force();
             self.spawn(cx, "upload log", move |store, archive| Outcome::Uploaded {
                 id,
                 first,
-                result: upload.run(store, archive, id),
+                result: upload.run(store, archive, id, level),
             });
         }
     }

@@ -228,13 +228,20 @@ impl Scene {
                 None => vec![now],
             };
             let objects = BTreeMap::from_iter(parts.iter().flat_map(|it| it.stores[nth].clone()));
-            let log = objects.iter().filter(|it| it.0.contains("/log/"));
-            let chunks =
-                log.flat_map(|(_, all)| all.chunks(BLOCK_SIZE).map(|it| all.slice_ref(it)));
-            given
-                .blocks
-                .insert(link.name().into(), chunks.flat_map(Block::verify).collect());
+            let log = objects.keys().filter(|it| it.contains("/log/"));
+            let log = Vec::from_iter(log.cloned().filter_map(mendlog_archive::Object::parse));
             bucket.objects.with_objects(|it| *it = objects);
+            let mut blocks = Vec::new();
+            for object in log {
+                let all = object
+                    .read(&*bucket.objects, object.blocks.clone())
+                    .expect("it was just put there");
+                blocks.extend(
+                    all.chunks(BLOCK_SIZE)
+                        .flat_map(|it| Block::verify(all.slice_ref(it))),
+                );
+            }
+            given.blocks.insert(link.name().into(), blocks);
             given.sources.buckets.push(link);
         }
         Ok(given)

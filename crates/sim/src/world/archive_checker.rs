@@ -107,7 +107,7 @@ impl World {
                 "replica {replica} wrote {key} to another ledger's bucket"
             );
             if key.contains("/log/") {
-                let mut fields = key.rsplit('-');
+                let mut fields = key.trim_end_matches(".packed").rsplit('-');
                 let (hash, end) = (
                     fields.next(),
                     fields.next().and_then(|end| end.parse::<usize>().ok()),

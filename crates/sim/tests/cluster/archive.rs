@@ -908,3 +908,18 @@ fn a_cluster_stops_when_the_archive_says_that_it_has_been_restored_elsewhere() {
         );
     }
 }
+
+#[test]
+fn single_payments_take_a_small_part_of_a_block_in_the_archive() {
+    let mut cluster = with_buckets(1);
+    for _ in 0..1000 {
+        cluster.commit(transfer(1, 2, 1));
+    }
+    cluster.run_for(MAX_LAG).assert_archived();
+
+    let size: usize = cluster
+        .bucket(0)
+        .objects
+        .with_objects(|it| it.values().map(Bytes::len).sum());
+    assert!(size < 1000 * 250, "{size}");
+}
