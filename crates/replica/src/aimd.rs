@@ -25,8 +25,11 @@ pub(crate) struct AimdConfig {
     pub ceiling: f64,
     /// What is added to the limit after each report of normal latency.
     pub step: f64,
-    /// Latency counts as high if it exceeds the baseline by more than 50%, and also by more than
-    /// this duration.
+    /// The fraction of the limit that is added as well, for a limit with no known ceiling.
+    pub growth: f64,
+    /// Latency counts as high only if it exceeds the baseline by more than this fraction.
+    pub tolerance: f64,
+    /// It must also exceed the baseline by more than this duration.
     pub headroom: Duration,
 }
 
@@ -58,13 +61,15 @@ impl Aimd {
             floor,
             ceiling,
             step,
+            growth,
+            tolerance,
             headroom,
         } = self.config;
         let Some(median) = self.median(latency) else {
             return self.limit;
         };
         let baseline = self.baseline.get_or_insert(median);
-        let is_congested = median > *baseline + headroom.max(*baseline / 2);
+        let is_congested = median > *baseline + headroom.max(baseline.mul_f64(tolerance));
         if median < *baseline {
             *baseline -= (*baseline - median) / 16;
         } else if used.min(self.limit) <= floor {
@@ -73,9 +78,15 @@ impl Aimd {
         self.limit = (if is_congested {
             self.limit * DECREASE_FACTOR
         } else {
-            self.limit + step
+            self.limit * (1.0 + growth) + step
         })
         .clamp(floor, ceiling);
+        self.limit
+    }
+
+    /// Lowers the limit to `most`, if the floor allows.
+    pub fn cap(&mut self, most: f64) -> f64 {
+        self.limit = self.limit.min(most.max(self.config.floor));
         self.limit
     }
 
@@ -97,6 +108,8 @@ mod tests {
         floor: 10.0,
         ceiling: 100.0,
         step: 5.0,
+        growth: 0.0,
+        tolerance: 0.5,
         headroom: Duration::from_millis(2),
     };
 

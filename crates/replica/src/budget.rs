@@ -1,9 +1,9 @@
 //! The budget for background I/O: how much disk bandwidth may be used by anything other than
 //! commits and point reads.
 //!
-//! An [`Aimd`] controller watches the latency of commits, and sets a *share* between 0 and 1. The
-//! share scales the speed of state transfer and scrubbing, and the number of scans that run at
-//! once. None of them is ever stopped altogether.
+//! Two [`Aimd`] controllers watch the latency of commits. One sets the speed of state transfer and
+//! scrubbing, which has no ceiling but the hardware's. The other sets a *share* between 0 and 1, which
+//! scales the number of scans that run at once. None of these is ever stopped altogether.
 //!
 //! Flushes, compactions and checkpoints cannot be postponed, but gain nothing by finishing early.
 //! They are paced by the growth of the log, slightly faster than is needed to keep up.
@@ -15,20 +15,58 @@ use mendlog_base::{Instant, Position};
 use crate::aimd::{Aimd, AimdConfig};
 use crate::config::{
     ARCHIVE_BYTES_PER_ENTRY, COMPACTION_BYTES_PER_ENTRY, HEAVY_LOAD_RATE, MAX_SCAN_JOBS,
-    MAX_SWEEP_RATE, MIN_ARCHIVE_RATE, MIN_MAINTENANCE_RATE, MIN_SNAPSHOT_RATE, MIN_SWEEP_RATE,
-    SEGMENT_BYTES_PER_ENTRY, SNAPSHOT_BYTES_PER_ENTRY,
+    MIN_ARCHIVE_RATE, MIN_MAINTENANCE_RATE, MIN_SNAPSHOT_RATE, MIN_SWEEP_RATE, MIN_TRANSFER_RATE,
+    SEGMENT_BYTES_PER_ENTRY, SNAPSHOT_BYTES_PER_ENTRY, TRANSFER_BYTES_PER_ENTRY,
 };
 use crate::context::Context;
 
-/// The AIMD controller's settings. They let background work add a few milliseconds to commit
-/// latency, because throttling it harder would make a replica slow to catch up, which is also a
-/// risk.
+/// The settings for scans. They let background work add a few milliseconds to commit
+/// latency.
 const SHARE: AimdConfig = AimdConfig {
     floor: 0.05,
     ceiling: 1.0,
     step: 0.05,
+    growth: 0.0,
+    tolerance: 0.5,
     headroom: Duration::from_millis(3),
 };
+
+/// The settings for sweeps, in bytes a second. The rate doubles in half a second. It turns back well
+/// before latency is up by half, since the reports that show a rise are a few periods old.
+const SWEEPS: AimdConfig = AimdConfig {
+    floor: MIN_SWEEP_RATE,
+    ceiling: f64::MAX,
+    step: MIN_SWEEP_RATE / 4.0,
+    growth: 0.12,
+    tolerance: 0.3,
+    headroom: Duration::from_millis(2),
+};
+
+/// What sweeps are doing, and how much the cluster can bear.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SweepMode {
+    /// Fetching what this replica lacks, which must outrun the ledger's growth.
+    Transfer,
+    /// Scrubbing, while a commit can do without any one replica.
+    Scrub,
+    /// Scrubbing, while every commit waits for every disk. Finding out how much more a disk could take
+    /// would delay payments, so the rate stays at its lowest.
+    NoneToSpare,
+}
+
+impl SweepMode {
+    /// The rate for the next period. `swept` is the last period's, and `entries` is the log's.
+    fn rate(self, aimd: &mut Aimd, latency: Duration, swept: f64, entries: f64) -> f64 {
+        aimd.adjust(latency, swept);
+        // A limit far above what is being used has not been shown to be harmless.
+        match self {
+            Self::Transfer => (aimd.cap(2.0 * swept))
+                .max(MIN_TRANSFER_RATE.max(TRANSFER_BYTES_PER_ENTRY * entries)),
+            Self::Scrub => aimd.cap(2.0 * swept),
+            Self::NoneToSpare => aimd.cap(0.0),
+        }
+    }
+}
 
 /// Paces work to a rate in bytes a second. The default has no limit.
 #[derive(Clone, Copy, Default)]
@@ -87,6 +125,7 @@ pub(crate) struct Budget {
     /// The upload rate for each of the archive's buckets, in bytes a second. `None` for no limit.
     pub archive_rate: Option<f64>,
     aimd: Aimd,
+    sweep_aimd: Aimd,
     /// The share of full speed (0 to 1) that the AIMD controller allows, or `None` while there is
     /// no client traffic to protect.
     share: Option<f64>,
@@ -131,6 +170,7 @@ impl Budget {
             snapshots: RateLimit::default(),
             archive_rate: None,
             aimd: Aimd::new(SHARE),
+            sweep_aimd: Aimd::new(SWEEPS),
             share: None,
             scans_used: 0,
             applied: Speed::default(),
@@ -138,7 +178,7 @@ impl Budget {
         }
     }
 
-    /// The fraction of their full speed that state transfer, scrubbing and scans are allowed.
+    /// The fraction of their full speed that scans are allowed.
     pub fn share(&self) -> f64 {
         self.share.unwrap_or(SHARE.ceiling)
     }
@@ -161,6 +201,7 @@ impl Budget {
         latency: Duration,
         applied: Position,
         commit: Position,
+        mode: SweepMode,
     ) {
         let entries = self.applied.observe(cx, applied);
         let maintenance = |bytes: f64| {
@@ -169,13 +210,16 @@ impl Budget {
         // Base the rate limit for snapshots on how fast entries are committed, not on how fast they
         // are applied. During the replay after a restart, entries are applied very fast. A higher
         // limit would then let snapshot writing compete with the replay and slow it down.
-        let snapshots = self.committed.observe(cx, commit) * SNAPSHOT_BYTES_PER_ENTRY;
-        let used = self.take_used_share(cx);
+        let committed = self.committed.observe(cx, commit);
+        let snapshots = committed * SNAPSHOT_BYTES_PER_ENTRY;
+        let used =
+            std::mem::take(&mut self.scans_used).saturating_sub(1) as f64 / MAX_SCAN_JOBS as f64;
+        let swept =
+            std::mem::take(&mut self.sweeps.spent) as f64 / cx.tuning.gossip_period().as_secs_f64();
         let limited = cx.tuning.throttles_background_work && !latency.is_zero();
         self.share = limited.then(|| self.aimd.adjust(latency, used));
-        self.sweeps.bytes_per_second = self
-            .share
-            .map(|share| MIN_SWEEP_RATE.max(share * MAX_SWEEP_RATE));
+        self.sweeps.bytes_per_second =
+            limited.then(|| mode.rate(&mut self.sweep_aimd, latency, swept, committed));
         self.segments.bytes_per_second = limited.then_some(maintenance(SEGMENT_BYTES_PER_ENTRY));
         self.compactions.bytes_per_second =
             limited.then_some(maintenance(COMPACTION_BYTES_PER_ENTRY));
@@ -183,19 +227,45 @@ impl Budget {
         self.archive_rate =
             limited.then_some(MIN_ARCHIVE_RATE.max(ARCHIVE_BYTES_PER_ENTRY * entries));
     }
+}
 
-    /// The share of full speed that background work actually used in the last gossip period, or
-    /// zero if it stayed within the minimum rates.
-    fn take_used_share(&mut self, cx: &Context) -> f64 {
-        let swept =
-            std::mem::take(&mut self.sweeps.spent) as f64 / cx.tuning.gossip_period().as_secs_f64();
-        let sweeps = if swept > MIN_SWEEP_RATE {
-            swept / MAX_SWEEP_RATE
-        } else {
-            0.0
-        };
-        let scans =
-            std::mem::take(&mut self.scans_used).saturating_sub(1) as f64 / MAX_SCAN_JOBS as f64;
-        sweeps.max(scans)
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The mean rate from the fifth second to the tenth, and the highest, on a disk that triples the
+    /// latency of commits beyond `room` bytes a second.
+    fn rates(mode: SweepMode, room: f64) -> (f64, f64) {
+        let mut aimd = Aimd::new(SWEEPS);
+        let mut rate = 0.0;
+        let rates = Vec::from_iter((0..100).map(|_| {
+            let latency = Duration::from_millis(if rate > room { 15 } else { 5 });
+            rate = mode.rate(&mut aimd, latency, rate, 150e3);
+            rate
+        }));
+        (
+            rates[50..].iter().sum::<f64>() / 50.0,
+            rates.into_iter().fold(0.0, f64::max),
+        )
+    }
+
+    #[test]
+    fn a_sweep_takes_most_of_what_a_slow_or_a_fast_disk_has_left() {
+        for (mode, room) in [
+            (SweepMode::Scrub, 50e6),
+            (SweepMode::Scrub, 2e9),
+            (SweepMode::Transfer, 2e9),
+        ] {
+            let (mean, highest) = rates(mode, room);
+            assert!(
+                mean > 0.6 * room && highest < 1.7 * room,
+                "{room}: {mean}, {highest}"
+            );
+        }
+    }
+
+    #[test]
+    fn with_none_to_spare_a_scrub_yields_before_latency_rises() {
+        assert_eq!(rates(SweepMode::NoneToSpare, 2e9).1, MIN_SWEEP_RATE);
     }
 }

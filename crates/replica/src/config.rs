@@ -865,7 +865,7 @@ pub(crate) const SHORT_REPLAY_ENTRIES: u64 = 1_000_000;
 /// How many parts of a checkpoint are loaded at once. The value is high enough that the ID index's
 /// filters load as quickly as the accounts do, and low enough to leave some background threads for
 /// repairs.
-pub(crate) const MAX_LOADING_JOBS: usize = 10;
+pub(crate) const MAX_LOADING_JOBS: usize = 28;
 /// A batch of at least this many blocks is not appended to a log write that has a smaller batch, so
 /// that single payments do not wait for a later bulk request to be written.
 ///
@@ -952,8 +952,8 @@ pub(crate) const MAX_PASS_STEPS: usize = 6;
 /// it can catch up. The log is always uploaded in full.
 pub(crate) const UPLOAD_ALL_EPOCHS_WITHIN: u32 = 4;
 
-/// How fast the whole cluster may read from each bucket to scrub it, in bytes a second. The value
-/// comes to 2 TB a day.
+/// How fast the whole cluster may read from each bucket to scrub it, in bytes a second, unless the
+/// archive grows faster than this. The value comes to 2 TB a day.
 pub(crate) const ARCHIVE_SCRUB_RATE: f64 = 24e6;
 
 /// How long a replica rests after a survey of a bucket, for each listing call that it made. At this
@@ -1208,12 +1208,13 @@ pub(crate) const MAINTENANCE_STEP_BLOCKS: u64 = 256;
 // The budget for background I/O, which `budget.rs` explains.
 
 const MB: f64 = 1e6;
-/// The lowest rate of state transfer and scrubbing under client load, in bytes a second. It is
-/// still faster than the log grows at usual loads, so a replica can always catch up.
-pub(crate) const MIN_SWEEP_RATE: f64 = 64.0 * MB;
-/// The highest rate of state transfer and scrubbing under client load, in bytes a second. It
-/// rebuilds 2 TB in under two hours.
-pub(crate) const MAX_SWEEP_RATE: f64 = 320.0 * MB;
+/// The lowest rate of a requested scrub under client load, in bytes a second.
+pub(crate) const MIN_SWEEP_RATE: f64 = 16.0 * MB;
+/// The lowest rate of state transfer under client load, in bytes a second.
+pub(crate) const MIN_TRANSFER_RATE: f64 = 64.0 * MB;
+/// State transfer also gets at least this many bytes for each entry committed, which is more than
+/// the entry adds to the ledger. So a replica can catch up at any load.
+pub(crate) const TRANSFER_BYTES_PER_ENTRY: f64 = 200.0;
 /// How many scan jobs may run at once when background work is not being throttled.
 pub(crate) const MAX_SCAN_JOBS: usize = 8;
 /// The I/O allowance for writing segment indexes, account tables and client tables, in bytes per
@@ -1230,9 +1231,9 @@ pub(crate) const COMPACTION_BYTES_PER_ENTRY: f64 = 60.0;
 /// with the load, and are doubled at this many entries a second. Under such a load latency matters
 /// less, and a maintenance backlog would use scarce memory.
 pub(crate) const HEAVY_LOAD_RATE: f64 = 1e6;
-/// The I/O allowance for writing a snapshot, in bytes per entry committed. Each account in the
-/// snapshot uses 26 bytes of the allowance. So about 6 million entries are committed while a
-/// snapshot of 40 million accounts is written, and a restart must replay those entries.
+/// The I/O allowance for writing a snapshot, in bytes per entry committed. From level 4 a snapshot
+/// needs at most about 50, so it is written long before the next is due. Below that level, each
+/// account uses 26 bytes of the allowance.
 pub(crate) const SNAPSHOT_BYTES_PER_ENTRY: f64 = 180.0;
 /// The lowest value of the rate limit on writing a snapshot, in bytes a second.
 pub(crate) const MIN_SNAPSHOT_RATE: f64 = 24.0 * MB;

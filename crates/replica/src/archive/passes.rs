@@ -597,6 +597,8 @@ impl Passes {
         let [upload, read_back, scrub, ..] = &self.slots;
         let jobs: usize = self.slots.iter().map(|slot| slot.jobs).sum();
         let free_steps = MAX_PASS_STEPS - (jobs - scrub.jobs);
+        // The allowance for uploads is four times the archive's growth.
+        let scrub_rate = ARCHIVE_SCRUB_RATE.max(rate.unwrap_or_default() / 4.0);
         let is_shared = upload.pass.is_some() && read_back.pass.is_some();
         for (goal, slot) in GOALS.into_iter().zip(&mut self.slots) {
             let is_wanted = only.is_none_or(|only| only == goal);
@@ -607,7 +609,7 @@ impl Passes {
                 Goal::Scrub => (
                     1,
                     &mut self.scrub_pacer,
-                    Some(ARCHIVE_SCRUB_RATE / cx.members.voters().len() as f64),
+                    Some(scrub_rate / cx.members.voters().len() as f64),
                 ),
                 _ if free_steps == 0 => continue,
                 _ if is_shared => (MAX_PASS_STEPS / 2, &mut *pacer, rate),

@@ -8,6 +8,7 @@ use mendlog_state::Manifest;
 use mendlog_store::BLOCK_SIZE;
 
 use super::Replica;
+use crate::budget::SweepMode;
 use crate::log::CommitRecorder;
 use crate::message::Gossip;
 use crate::{MemoryStatus, Role, Status};
@@ -178,11 +179,23 @@ impl Replica {
             .map(|(_, gossip)| Duration::from_micros(gossip.latency_micros))
             .max();
         let latency = own_latency.or(sent_alarms).unwrap_or_default();
+        let peers = self.support.cluster.peers().gossip(&self.cx);
+        let others_serving = peers.filter(|(_, it)| is_serving(it.role)).map(|it| it.0);
+        let mode = if self.support.apply.checkpoints().gap.is_some() {
+            SweepMode::Transfer
+        } else if self.cx.members.is_majority(others_serving.collect())
+            || self.cx.members.voters().len() == 1
+        {
+            SweepMode::Scrub
+        } else {
+            SweepMode::NoneToSpare
+        };
         self.support.upkeep.observe_latency(
             &self.cx,
             latency,
             gossip.applied,
             self.replication.log().heard_commit().position,
+            mode,
         );
     }
 

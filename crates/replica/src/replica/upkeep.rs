@@ -13,7 +13,7 @@ use super::apply::Apply;
 use super::cluster::Cluster;
 use crate::apply::{CheckpointSet, ReloadAction, Swept};
 use crate::archive::{Archiver, Conditions, Discovery, Pruner, ReplicaContext};
-use crate::budget::Budget;
+use crate::budget::{Budget, SweepMode};
 use crate::cluster::gossip::Peers;
 use crate::cluster::health::Health;
 use crate::config::MAX_BLOCK_INDEX;
@@ -130,8 +130,9 @@ impl Upkeep {
         latency: Duration,
         applied: Position,
         commit: Position,
+        mode: SweepMode,
     ) {
-        self.budget.observe(cx, latency, applied, commit);
+        self.budget.observe(cx, latency, applied, commit, mode);
     }
 
     /// Tells the budget how many scans are running.

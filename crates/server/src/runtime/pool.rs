@@ -38,7 +38,7 @@ fn width(lane: Lane) -> usize {
         Lane::Log | Lane::Superblock | Lane::Apply => 1,
         Lane::Resolve => 8,
         Lane::Read => 30,
-        Lane::Background => 12,
+        Lane::Background => 30,
         Lane::Archive => 26,
         Lane::OldRead => 208,
     }
