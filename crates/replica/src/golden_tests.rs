@@ -855,6 +855,7 @@ fn bodies() -> Vec<Body> {
         Body::Place(crate::message::Place {
             distance_micros: 0xd2,
             is_preferred: true,
+            neighbours: ReplicaSet::NONE.with(ReplicaId(3)),
         }),
         Body::Archived { epochs: 1 },
         Body::Clock {

@@ -10,6 +10,7 @@ use mendlog_store::PruneFloor;
 
 use crate::PeerStatus;
 use crate::cluster::failure_detector::{FailureDetector, is_recent};
+use crate::cluster::sites::Sites;
 use crate::context::Context;
 use crate::message::{Alarms, Body, Gossip};
 
@@ -18,6 +19,8 @@ use crate::message::{Alarms, Body, Gossip};
 pub(crate) struct Peers {
     /// The failure detector. Only gossip from the peers that it considers reachable is used.
     pub detector: FailureDetector,
+    /// Which replicas share a site.
+    pub sites: Sites,
     peers: [Peer; ReplicaId::LIMIT as usize],
     /// The alarms (the urgent conditions, such as a full disk) in the last gossip that this replica
     /// sent.

@@ -10,5 +10,6 @@ pub(crate) mod gossip;
 pub(crate) mod health;
 pub(crate) mod placement;
 mod pull_rate;
+pub(crate) mod sites;
 pub(crate) mod straggling;
 pub(crate) mod time_note;

@@ -70,7 +70,7 @@ impl Placement {
         if let Some(view) = active {
             self.observe_view(cx, view);
         }
-        if let Some((primary, place)) = primary.filter(|&it| it != cx.me).zip(self.own(cx)) {
+        if let Some((primary, place)) = primary.filter(|&it| it != cx.me).zip(self.own(cx, peers)) {
             cx.send(primary, Body::Place(place));
         }
         let is_outplaced = primary == Some(cx.me) && self.better_placed(cx, peers).is_some();
@@ -101,7 +101,7 @@ impl Placement {
     }
 
     fn better_placed(&self, cx: &Context, peers: &Peers) -> Option<(ReplicaId, Reason)> {
-        let own = self.own(cx)?;
+        let own = self.own(cx, peers)?;
         let margin = cx.tuning.heartbeat;
         let nearer = self
             .fit_backups(cx, peers)
@@ -125,12 +125,13 @@ impl Placement {
         })
     }
 
-    fn own(&self, cx: &Context) -> Option<Place> {
+    fn own(&self, cx: &Context, peers: &Peers) -> Option<Place> {
         let mut distances = Vec::from(self.distances.clone());
         distances.sort_unstable();
         (distances.len() == PERIODS).then(|| Place {
             distance_micros: distances[PERIODS / 2].as_micros() as u64,
             is_preferred: cx.tuning.is_preferred_primary,
+            neighbours: peers.sites.neighbours(cx),
         })
     }
 

@@ -12,6 +12,9 @@ use mendlog_store::Batch;
 
 use crate::config::{LARGE_PULL_BLOCKS, MAX_PULL_TIME, MAX_TIMED_PULLS};
 
+/// How many times the timeout doubles as one pull is repeated to one peer.
+const MAX_DOUBLINGS: usize = 2;
+
 /// The pulls that have not been answered, of any view, and the time that the last large one took.
 #[derive(Default)]
 pub(crate) struct PullTimer {
@@ -61,11 +64,20 @@ impl PullTimer {
         }
     }
 
-    /// The least time to wait for an answer, when this many blocks are missing.
-    pub fn timeout(&self, now: Instant, missing_blocks: u64) -> Duration {
-        if missing_blocks < LARGE_PULL_BLOCKS || now - self.measured_at > MAX_PULL_TIME {
-            return Duration::ZERO;
+    /// How long to wait for the answer to the newest pull, when this many blocks are missing. A short
+    /// answer gets the `usual` time.
+    pub fn timeout(&self, now: Instant, missing_blocks: u64, usual: Duration) -> Duration {
+        if missing_blocks < LARGE_PULL_BLOCKS {
+            return usual;
         }
-        self.took * 2
+        // The answers to earlier copies of this pull may all be on their way, so back off.
+        let mut pulls = self.unanswered.iter().map(|(pull, _)| pull);
+        let newest = pulls.next_back();
+        let repeats = pulls.filter(|&pull| Some(pull) == newest).count();
+        let backed_off = usual * (1 << repeats.min(MAX_DOUBLINGS));
+        if now - self.measured_at > MAX_PULL_TIME {
+            return backed_off;
+        }
+        backed_off.max(self.took * 2)
     }
 }

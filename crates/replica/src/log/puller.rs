@@ -124,7 +124,8 @@ impl LogPuller {
     /// Asks a peer for the log from block `from` on, unless the log has reached `target`, a relay
     /// is bringing that block, or a pull is still outstanding.
     fn pull(&mut self, cx: &mut Context, peers: &Peers, view: View, from: u64, target: u64) {
-        if self.expected.is_coming(cx, peers, from) {
+        let primary = cx.members.primary_of(view);
+        if self.expected.is_coming(cx, peers, primary, from) {
             self.pull = None;
             self.failures = 0;
             return;
@@ -140,7 +141,6 @@ impl LogPuller {
             Some(_) => return,
             None => {}
         }
-        let primary = cx.members.primary_of(view);
         let far = target - from > cx.tuning.long_pull_blocks();
         // If this backup is far behind and its first pull from another backup has failed, ask the
         // primary next. If this backup went on making no progress, the primary might resign for
@@ -167,7 +167,7 @@ impl LogPuller {
         self.pull = Some(Pull {
             source_peer: Some(source_peer),
             from,
-            over_at: cx.now + usual.max(self.timer.timeout(cx.now, target - from)),
+            over_at: cx.now + self.timer.timeout(cx.now, target - from, usual),
         });
         cx.send(source_peer, Body::Pull { view, from });
     }

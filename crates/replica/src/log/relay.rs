@@ -1,12 +1,15 @@
-//! Relaying, which gets a large batch to all the backups while the primary sends it only once.
+//! Relaying, which gets a batch to all the backups without sending it twice over one link.
 //!
-//! Without relaying, the primary's network link would limit the cluster's throughput. The primary
-//! sends the batch to one backup, chosen in turn, and that *relay* passes it on. The other backups
-//! are told to expect the batch, so that they do not pull it when later batches overtake it. Small
-//! batches go directly to every backup, which saves a hop. Between distant sites the hop costs
-//! milliseconds, so medium-sized batches also go directly there, as long as little of the log is
-//! uncommitted. If the primary's link cannot keep up, the uncommitted log grows, and relaying
-//! resumes.
+//! The primary sends the batch to one backup of a group, chosen in turn, and that *relay* passes it
+//! on. The group's other backups are told to expect the batch, so that they do not pull it when later
+//! batches overtake it.
+//!
+//! In a cluster at one site, the primary's own link would limit the throughput, so all the backups
+//! are one group. Otherwise the lines between sites are the limit, and a second crossing would cost
+//! milliseconds. Each other site is then a group, and the primary's neighbours get their own copies.
+//!
+//! Small batches go directly to every backup, which saves a hop, except at a site that has fallen
+//! behind.
 //!
 //! Safety does not depend on the relay: a batch is accepted only if its hash chains to the log, and
 //! acks go directly to the primary. A backup that waits too long pulls the batch instead. A dead or
@@ -25,7 +28,12 @@ use crate::message::Body;
 /// The primary's side: chooses how each batch is sent.
 #[derive(Default)]
 pub(crate) struct RelayPicker {
-    last: Option<ReplicaId>,
+    /// How many batches have been relayed, and what that count was after each peer's last turn.
+    turns: u64,
+    last_turn: [u64; ReplicaId::LIMIT as usize],
+    /// The log's length at the last two samples, the older first, and when the newer was taken.
+    samples: [u64; 2],
+    sampled_at: Instant,
 }
 
 /// The backups that a batch is sent to.
@@ -33,12 +41,21 @@ pub(crate) struct Audience {
     pub all: ReplicaSet,
     /// The backups that have every committed block, and so may act as the relay.
     pub caught_up: ReplicaSet,
-    /// Whether a majority of the replicas is a long round trip from the primary.
-    pub is_far: bool,
+    /// The backups that have [`RelayPicker::due_blocks`].
+    pub keeping_up: ReplicaSet,
 }
 
 impl RelayPicker {
-    /// Sends a new batch to the backups, through a relay if it is large.
+    /// How many blocks a backup has if its line is not congested, now that the log ends at `head`.
+    pub fn due_blocks(&mut self, cx: &Context, head: Head) -> u64 {
+        if cx.now - self.sampled_at >= cx.tuning.heartbeat_overdue() {
+            self.samples = [self.samples[1], head.blocks];
+            self.sampled_at = cx.now;
+        }
+        self.samples[0].max(head.blocks.saturating_sub(cx.tuning.far_direct_blocks()))
+    }
+
+    /// Sends a new batch to the backups, through relays where that helps.
     pub fn send(
         &mut self,
         cx: &mut Context,
@@ -48,7 +65,18 @@ impl RelayPicker {
         batch: &Batch,
     ) {
         let mut direct = backups_with.all;
-        if let Some((relay, onward)) = self.choose(cx, peers, &backups_with, commit, batch) {
+        let is_large = batch.blocks().len() as u64 >= cx.tuning.relay_blocks;
+        let mut groups = peers.sites.remote(cx, backups_with.all);
+        if groups.is_empty() {
+            groups.extend(is_large.then_some(backups_with.all));
+        } else if !is_large {
+            groups.retain(|site| !site.minus(backups_with.keeping_up).is_empty());
+        }
+        for group in groups {
+            let Some((relay, onward)) = self.choose(cx, peers, group, backups_with.caught_up)
+            else {
+                continue;
+            };
             direct = direct.without(relay).minus(onward);
             let to_relay = ReplicaSet::NONE.with(relay);
             push(cx, to_relay, batch, |batch| Body::Prepare {
@@ -78,36 +106,30 @@ impl RelayPicker {
         });
     }
 
-    /// Picks the next relay in rotation, among the backups that are caught up and recently heard
-    /// from. Returns the relay and the backups that can hear it, or `None` if the batch should be
-    /// sent directly.
+    /// Picks a group's next relay, among its backups that were recently heard from. Returns the relay
+    /// and the others of the group that can hear it, or `None` if the batch should be sent directly.
+    ///
+    /// A backup that is not `caught_up` is the last choice. The farthest site may have no other.
     fn choose(
         &mut self,
         cx: &Context,
         peers: &Peers,
-        backups_with: &Audience,
-        commit: Head,
-        batch: &Batch,
+        group: ReplicaSet,
+        caught_up: ReplicaSet,
     ) -> Option<(ReplicaId, ReplicaSet)> {
-        let is_small = (batch.blocks().len() as u64) < cx.tuning.relay_blocks;
-        let uncommitted = batch.head().blocks - commit.blocks;
-        if is_small || backups_with.is_far && uncommitted < cx.tuning.far_direct_blocks() {
-            return None;
-        }
         let punctual = peers.detector.punctual(cx);
-        let last = self.last.unwrap_or(cx.me);
-        let fit = backups_with
-            .caught_up
+        let relay = group
             .iter()
-            .filter(|&peer| punctual.contains(peer) && backups_with.all.contains(peer));
-        let relay = fit.min_by_key(|&peer| cx.quorums.turn(last, peer))?;
-        self.last = Some(relay);
+            .filter(|&peer| punctual.contains(peer))
+            .min_by_key(|&peer| (!caught_up.contains(peer), self.last_turn[peer.index()]))?;
+        self.turns += 1;
+        self.last_turn[relay.index()] = self.turns;
         let listeners = peers
             .gossip(cx)
             .filter(|(_, gossip)| gossip.hears.contains(relay));
         let onward = listeners
             .map(|(peer, _)| peer)
-            .filter(|&peer| peer != relay && backups_with.all.contains(peer));
+            .filter(|&peer| peer != relay && group.contains(peer));
         Some((relay, onward.collect()))
     }
 }
@@ -140,6 +162,8 @@ pub(crate) struct PendingRelays {
     usual: Duration,
     /// The relays that have timed out, and have passed nothing on since.
     failed: ReplicaSet,
+    /// For each relay, the first block of the latest batch that it has passed on.
+    passed: [u64; ReplicaId::LIMIT as usize],
 }
 
 impl PendingRelays {
@@ -158,6 +182,7 @@ impl PendingRelays {
     /// the estimate of how long relaying takes.
     pub fn on_passed(&mut self, cx: &Context, start: u64, relay: ReplicaId) {
         self.failed = self.failed.without(relay);
+        self.passed[relay.index()] = start;
         if let Some((_, announced_at)) = self.batches.remove(&start) {
             self.usual = (self.usual * 7 / 8)
                 .max(cx.now - announced_at)
@@ -168,11 +193,27 @@ impl PendingRelays {
     /// Whether the batch that starts at block `start` is still expected from a relay. Waiting is
     /// better than pulling when the links are merely saturated, since a pull would add to their
     /// load.
-    pub fn is_coming(&mut self, cx: &mut Context, peers: &Peers, start: u64) -> bool {
+    pub fn is_coming(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        primary: ReplicaId,
+        start: u64,
+    ) -> bool {
         let Some(&(relay, announced_at)) = self.batches.get(&start) else {
             return false;
         };
-        let wait = cx.tuning.relay_timeout(self.usual);
+        // A neighbour that is running, and has not skipped the batch, is probably still receiving it
+        // over the very line that a pull would use.
+        let shares_the_line = peers.sites.neighbours(cx).contains(relay)
+            && !peers.sites.neighbours(cx).contains(primary)
+            && peers.detector.punctual(cx).contains(relay)
+            && self.passed[relay.index()] <= start;
+        let wait = if shares_the_line {
+            cx.tuning.max_queue_delay
+        } else {
+            cx.tuning.relay_timeout(self.usual)
+        };
         if !peers.detector.reachable(cx).contains(relay) || cx.due(announced_at + wait) {
             self.failed.insert(relay);
         }

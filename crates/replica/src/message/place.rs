@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::ReplicaSet;
 
 /// What a backup tells the primary about its place.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -10,6 +11,8 @@ pub(crate) struct Place {
     pub distance_micros: u64,
     /// Whether the operator wants the primary here.
     pub is_preferred: bool,
+    /// The peers at the sender's site.
+    pub neighbours: ReplicaSet,
 }
 
 impl Place {

@@ -154,7 +154,10 @@ impl Cluster {
                     .on_gossip(cx, from, &gossip, self.applied, viewless_since);
                 self.peers.on_gossip(cx, from, *gossip);
             }
-            Body::Place(place) => self.placement.on_place(cx, from, place),
+            Body::Place(place) => {
+                self.peers.sites.on_report(from, place.neighbours);
+                self.placement.on_place(cx, from, place);
+            }
             Body::Clock {
                 sample,
                 wants_reply,
@@ -459,12 +462,17 @@ impl Cluster {
     /// Measures how well this replica is placed to lead. Call it once in each gossip period.
     pub fn measure_place(&mut self, cx: &mut Context) {
         let reachable = self.peers.detector.reachable(cx);
-        let timed = self.clocks.peer_statuses().into_iter();
-        let round_trips = timed
-            .filter(|it| reachable.contains(it.replica))
-            .map(|it| it.round_trip);
+        let mut round_trips = Vec::new();
+        for timed in self.clocks.peer_statuses() {
+            if reachable.contains(timed.replica) {
+                self.peers
+                    .sites
+                    .on_round_trip(cx, timed.replica, timed.round_trip);
+                round_trips.push(timed.round_trip);
+            }
+        }
         self.placement
-            .end_period(cx, &self.peers, self.active, round_trips.collect());
+            .end_period(cx, &self.peers, self.active, round_trips);
     }
 
     /// Which replica is best placed to lead.

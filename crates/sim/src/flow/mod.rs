@@ -8,6 +8,7 @@
 //!
 //! Processors are infinitely fast here, so a disk or a link is always the bottleneck.
 
+mod congestion;
 mod traffic;
 
 use std::fmt;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use mendlog_replica::{Event, Tuning};
 
 use crate::{Cluster, Rng, Setup, Trace, micros, millis, seconds};
+pub use congestion::{LoadedSites, Service};
 use traffic::{Mix, Offer, Traffic};
 
 const REPLICAS: u8 = 6;

@@ -1,10 +1,14 @@
 //! The simulated network: a one-way link between each pair of replicas, random message faults, and
 //! rules with which a test can drop or hold chosen messages.
 
+mod trunk;
+
 use std::time::Duration;
 
 use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_replica::Message;
+
+use trunk::Trunk;
 
 use super::{Input, World, WorldEvent};
 use crate::check::{Guarantee, ensure};
@@ -105,6 +109,7 @@ pub enum RuleAction {
 }
 
 const LIMIT: usize = ReplicaId::LIMIT as usize;
+const SITES: usize = crate::setup::SITES as usize;
 
 /// The links between the replicas, and the faults and rules that apply to them.
 #[derive(Default)]
@@ -116,6 +121,8 @@ pub struct Network {
     /// For each sender and receiver, the arrival time of the last message sent between them. This
     /// keeps messages in order, and is used only if bandwidth is limited.
     last_arrival: [[Duration; LIMIT]; LIMIT],
+    /// For each sending and receiving site, the line between them, if it is narrow or lossy.
+    trunks: [[Option<Trunk>; SITES]; SITES],
     /// The rates of random faults on all links.
     pub fault_rates: MessageFaultRates,
     /// Message filters, each with an action. The last rule that matches a message applies, whatever
@@ -128,6 +135,14 @@ pub struct Network {
 }
 
 impl Network {
+    /// Makes each line between two sites carry `megabits` a second each way, and lose packets with the
+    /// probability `packet_loss`.
+    pub fn set_trunks(&mut self, megabits: f64, packet_loss: f64) {
+        self.trunks
+            .as_flattened_mut()
+            .fill(Some(Trunk::new(megabits, packet_loss)));
+    }
+
     /// The link from one replica to another.
     pub fn link(&mut self, from: ReplicaId, to: ReplicaId) -> &mut Link {
         &mut self.links[from.index()][to.index()]
@@ -215,11 +230,27 @@ impl World {
         if let Some(rate) = self.setup.link_bytes_per_second {
             delay = self.transmit(&packet, rate, delay) - self.now;
         }
+        delay = self.cross_trunk(&packet, delay);
         self.schedule(
             delay,
             packet.to,
             WorldEvent::Input(Input::Message(packet.from, packet.message)),
         );
+    }
+
+    /// Returns a message's delay on the line between its sites. It is `latency` if that line is perfect.
+    fn cross_trunk(&mut self, packet: &Packet, latency: Duration) -> Duration {
+        let [from, to] = [packet.from, packet.to].map(|it| self.setup.site(it) as usize);
+        let Some(trunk) = self.network.trunks[from][to]
+            .as_mut()
+            .filter(|_| from != to)
+        else {
+            return latency;
+        };
+        let mut bytes = Vec::new();
+        packet.message.encode(self.cluster, &mut bytes);
+        let connection = (packet.from, packet.to, packet.message.link());
+        trunk.carry(self.now, connection, bytes.len(), latency, &mut self.rng) - self.now
     }
 
     /// Queues a message behind everything that its sender has not sent yet, and returns the time at

@@ -14,6 +14,7 @@ mod branches;
 mod checkpoints;
 mod clocks;
 mod cold_start;
+mod congestion;
 mod damaged_start;
 mod denials;
 mod disk_faults;

@@ -1,6 +1,8 @@
 //! Replicating large batches: relaying them through a backup, and limiting how many are uncommitted
 //! at once.
 
+use std::time::Duration;
+
 use mendlog_ledger::Operation;
 use mendlog_replica::Call;
 use mendlog_sim::{Cluster, Messages, Setup, millis, seconds, transfer};
@@ -9,8 +11,15 @@ use crate::fixtures::*;
 
 /// Starts six replicas that relay every batch, however small.
 fn six_relaying() -> Cluster {
+    relaying_across(Duration::ZERO)
+}
+
+fn relaying_across(site_latency: Duration) -> Cluster {
     let mut setup = Setup::of(6);
     setup.tuning.relay_blocks = 1;
+    // This keeps each link in order, as TCP does.
+    setup.link_bytes_per_second = Some(1 << 30);
+    setup.site_latency = site_latency;
     let mut cluster = Cluster::led_by(A, setup);
     cluster.run_for(seconds(1));
     cluster
@@ -53,6 +62,15 @@ fn the_primary_sends_one_copy_and_the_backups_share_the_rest() {
     assert_eq!(copies_for_ten(&mut cluster), [10, 8, 8, 8, 8, 8]);
     assert_eq!(cluster.held(&Messages::of("pull")), 0);
     cluster.assert_converges();
+}
+
+#[test]
+fn a_batch_crosses_each_line_between_sites_once() {
+    let mut cluster = relaying_across(millis(5));
+    cluster.run_for(seconds(1)).tap(Messages::of("passed"));
+    assert_eq!(copies_for_ten(&mut cluster), [30, 0, 5, 5, 5, 5]);
+    let passed = cluster.take_held(Messages::of("passed"));
+    assert!(passed.iter().all(|it| it.from.0 / 2 == it.to.0 / 2));
 }
 
 #[test]

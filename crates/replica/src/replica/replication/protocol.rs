@@ -61,7 +61,9 @@ impl Replication {
                 .node
                 .backups_with(batch.start().saturating_sub(cx.tuning.max_lag_blocks())),
             caught_up: self.node.backups_with(commit.blocks),
-            is_far: self.node.are_backups_far(),
+            keeping_up: self
+                .node
+                .backups_with(self.relay_picker.due_blocks(cx, batch.head())),
         };
         self.relay_picker
             .send(cx, peers, backups_with, (view, commit), batch);
