@@ -31,7 +31,7 @@ pub use name::{KeyName, Origin};
 pub use proof::{Consistency, Receipt};
 pub use text::MAX_TEXT_SIZE;
 pub use tree::{
-    Frontier, Subtree, TreeHash, consistency_proof, inclusion_proof, leaf_hash, node_hash,
-    root_hash,
+    CompactRange, Frontier, Subtree, TreeHash, consistency_proof, inclusion_proof, leaf_hash,
+    node_hash, root_hash,
 };
 pub use verify::{Keys, VerifiedCheckpoint, VerifiedLeaf};

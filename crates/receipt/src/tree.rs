@@ -69,44 +69,81 @@ impl Frontier {
     }
 
     /// Appends a leaf's hash.
-    #[inline]
     pub fn push(&mut self, leaf: TreeHash) {
-        let mut hash = leaf;
-        for _ in 0..self.size.trailing_ones() {
-            let left = self.hashes.pop().expect("each set bit has a hash");
-            hash = node_hash(&left, &hash);
-        }
-        self.hashes.push(hash);
-        self.size += 1;
+        self.push_subtree(0, leaf, |_, _| {});
     }
 
-    /// Appends many leaves' hashes, faster than [`push`](Self::push) would. Calls `completed` with
-    /// each subtree that they complete, level by level from the leaves up.
-    pub fn extend(&mut self, leaves: Vec<TreeHash>, mut completed: impl FnMut(Subtree, &TreeHash)) {
-        let old_size = self.size;
-        self.size += leaves.len() as u64;
-        let mut unpaired = Vec::new();
-        let (mut level, mut row) = (0, leaves);
-        while !row.is_empty() {
-            let first = old_size >> level;
-            for (index, hash) in (first..).zip(&row) {
-                completed(Subtree { level, index }, hash);
-            }
-            if first % 2 == 1 {
-                row.insert(0, self.hashes.pop().expect("each set bit has a hash"));
-            }
-            let (pairs, rest) = row.as_chunks::<2>();
-            unpaired.extend_from_slice(rest);
-            row = sha256_each::<2, _>(pairs.len(), |i| [&[NODE_PREFIX], pairs[i].as_flattened()]);
-            level += 1;
+    /// Appends a range of leaves, which must start at the tree's size. Calls `completed` with each
+    /// subtree that begins before the range and ends in it.
+    pub fn append(&mut self, range: CompactRange, mut completed: impl FnMut(Subtree, &TreeHash)) {
+        assert_eq!(range.start, self.size, "ranges are appended in order");
+        for (level, hash) in range.subtrees {
+            self.push_subtree(level, hash, &mut completed);
         }
-        self.hashes.extend(unpaired.iter().rev());
+    }
+
+    fn push_subtree(
+        &mut self,
+        level: u32,
+        mut hash: TreeHash,
+        mut completed: impl FnMut(Subtree, &TreeHash),
+    ) {
+        for level in level + 1..=level + (self.size >> level).trailing_ones() {
+            let left = self.hashes.pop().expect("each set bit has a hash");
+            hash = node_hash(&left, &hash);
+            let index = self.size >> level;
+            completed(Subtree { level, index }, &hash);
+        }
+        self.hashes.push(hash);
+        self.size += 1 << level;
     }
 
     /// The tree's root hash.
     pub fn root(&self) -> TreeHash {
         join(&self.hashes)
     }
+}
+
+/// Consecutive leaves, reduced to the fewest complete subtrees that cover them. A range needs no
+/// earlier hash, so many can be hashed at once and then [appended](Frontier::append) in order.
+#[derive(Clone, Debug)]
+pub struct CompactRange {
+    start: u64,
+    /// Each subtree's level and hash, from the left.
+    subtrees: Vec<(u32, TreeHash)>,
+}
+
+impl CompactRange {
+    /// Hashes `leaves`, of which the first has index `start`. Calls `completed` with each subtree
+    /// that lies within them, level by level from the leaves up.
+    pub fn new(
+        start: u64,
+        leaves: Vec<TreeHash>,
+        mut completed: impl FnMut(Subtree, &TreeHash),
+    ) -> Self {
+        let mut subtrees = Vec::new();
+        let mut right_edge = Vec::new();
+        let mut level = 0;
+        let mut row = leaves;
+        while !row.is_empty() {
+            let first = start.div_ceil(1 << level);
+            for (index, hash) in (first..).zip(&row) {
+                completed(Subtree { level, index }, hash);
+            }
+            let (left, middle) = row.split_at((first % 2) as usize);
+            let (pairs, right) = middle.as_chunks::<2>();
+            subtrees.extend(left.iter().map(|&hash| (level, hash)));
+            right_edge.extend(right.iter().map(|&hash| (level, hash)));
+            row = parents(pairs);
+            level += 1;
+        }
+        subtrees.extend(right_edge.iter().rev());
+        Self { start, subtrees }
+    }
+}
+
+fn parents(pairs: &[[TreeHash; 2]]) -> Vec<TreeHash> {
+    sha256_each::<2, _>(pairs.len(), |i| [&[NODE_PREFIX], pairs[i].as_flattened()])
 }
 
 /// Combines the hashes of adjacent complete subtrees, given from the largest to the smallest.
@@ -292,15 +329,28 @@ mod tests {
         wrong
     }
 
+    fn extend(
+        frontier: &mut Frontier,
+        leaves: Vec<TreeHash>,
+        mut completed: impl FnMut(Subtree, &TreeHash),
+    ) {
+        let range = CompactRange::new(frontier.size(), leaves, &mut completed);
+        frontier.append(range, completed);
+    }
+
     #[test]
     fn a_frontier_has_the_root_and_the_subtrees_that_the_rfc_defines() {
         let mut frontier = Frontier::default();
         let mut stored = BTreeMap::new();
         for size in 1..=LEAVES {
-            frontier.extend(vec![defined_root(size - 1..size)], |subtree, hash| {
-                assert_eq!(*hash, defined_root(subtree.leaves()));
-                stored.insert(subtree, *hash);
-            });
+            extend(
+                &mut frontier,
+                vec![defined_root(size - 1..size)],
+                |subtree, hash| {
+                    assert_eq!(*hash, defined_root(subtree.leaves()));
+                    stored.insert(subtree, *hash);
+                },
+            );
             assert_eq!(frontier.root(), defined_root(0..size));
             let from_stored = root_hash(size, |subtree| stored.get(&subtree).copied().ok_or(()));
             assert_eq!(from_stored, Ok(frontier.root()));
@@ -316,8 +366,10 @@ mod tests {
             let mut frontier = Frontier::default();
             let mut subtrees = BTreeMap::new();
             for leaves in leaves.chunks(group) {
-                frontier.extend(Vec::new(), |_, _| panic!("no subtree is completed"));
-                frontier.extend(leaves.to_vec(), |subtree, hash| {
+                extend(&mut frontier, Vec::new(), |_, _| {
+                    panic!("no subtree is completed")
+                });
+                extend(&mut frontier, leaves.to_vec(), |subtree, hash| {
                     assert_eq!(*hash, defined_root(subtree.leaves()));
                     assert_eq!(subtrees.insert(subtree, *hash), None);
                 });

@@ -65,6 +65,16 @@ impl OpenSegment {
     /// Creates an empty segment that begins after `start`, while settlement cycle `cycle` is open.
     /// `seed` keys its memtable.
     pub fn new(number: u32, start: Head, cycle: u64, seed: u64) -> Self {
+        Self::with_memtable(number, start, cycle, Memtable::new(seed))
+    }
+
+    /// Creates the empty segment that follows this one, while settlement cycle `cycle` is open.
+    pub fn successor(&self, cycle: u64, seed: u64) -> Self {
+        let memtable = self.keys.read().successor(seed);
+        Self::with_memtable(self.number + 1, self.end(), cycle, memtable)
+    }
+
+    fn with_memtable(number: u32, start: Head, cycle: u64, memtable: Memtable) -> Self {
         let contents = RwLock::new(Contents {
             end: start,
             rows: Vec::new(),
@@ -77,7 +87,7 @@ impl OpenSegment {
             number,
             start,
             contents,
-            keys: RwLock::new(Arc::new(Memtable::new(seed))),
+            keys: RwLock::new(Arc::new(memtable)),
             tree_nodes: RwLock::default(),
         }
     }
@@ -153,8 +163,10 @@ impl OpenSegment {
     pub fn claim(&self, claims: &[(Key, Position)], mut lost: impl FnMut(Position)) {
         let mut keys = self.keys.write();
         let keys = Arc::get_mut(&mut keys).expect("only the open segment takes keys");
+        let mut unfetched = claims.iter().map(|&(key, _)| key);
+        keys.prefetch(unfetched.by_ref().take(PREFETCH_KEYS));
         for claims in claims.chunks(PREFETCH_KEYS) {
-            keys.prefetch(claims.iter().map(|&(key, _)| key));
+            keys.prefetch(unfetched.by_ref().take(PREFETCH_KEYS));
             for &(key, position) in claims {
                 if !keys.claim(key, position) {
                     lost(position);

@@ -1,52 +1,92 @@
 //! The memtable: the index keys of one segment, in memory.
 //!
-//! The apply thread inserts every key, so no insert may take long. An ordinary hash table is
-//! unsuitable, because it rehashes everything when it grows. Instead, key-position pairs are
-//! appended to chunks that never move, and are found through [`Index`], which grows one page at a
-//! time.
+//! The apply thread inserts every key, so an insert must be cheap, and must not pause. Pairs are
+//! appended to chunks that never move, and are found through a flat hash table of four bytes an
+//! entry. That table is sized from the previous segment's, so it seldom has to grow, and its memory
+//! is reused, so that it takes no page faults.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use mendlog_base::Position;
-use mendlog_base::hash_table::{Index, Pages, Slot, Tag};
-use mendlog_base::memory::Burst;
+use mendlog_base::memory::{Burst, prefer_huge_pages};
+use parking_lot::Mutex;
 
 use super::key::{AnyBankKey, Key, Pair, mix};
 use super::stamp::Stamp;
 
 const CHUNK_PAIRS: usize = 4096;
 
+/// The size of the smallest hash table.
+const MIN_ENTRIES: usize = 64;
+
 /// An insert-only map from a [`Key`] to the position of the first entry that used the key.
 pub struct Memtable {
     seed: u64,
-    /// The pairs, in insertion order.
-    chunks: Vec<Vec<Pair>>,
-    /// The stamp of each pair's key, in chunks of the same size.
-    stamps: Vec<Vec<Stamp>>,
+    /// The pairs, in insertion order, each with its key's stamp.
+    chunks: Vec<Vec<(Pair, Stamp)>>,
     len: usize,
-    /// A hash index from a tag, which is a short hash of a key, to the first pair with that tag.
-    index: Index,
-    /// The second and later pairs whose keys have the same tag (short hash). They are kept outside
-    /// `index` because [`Index`] limits how many slots may share a tag. There is no such limit
-    /// here, since all the banks that use one transfer ID get the same tag.
-    collisions: BTreeMap<Tag, Vec<Slot>>,
+    /// A power of two of entries, searched by linear probing. An unused entry is 0. Any other has a
+    /// pair's index plus 1 in its low bits, and bits of the key's hash in the rest.
+    table: Vec<u32>,
+    /// All the banks that use one transfer ID have keys with the same hash, so `table` has only
+    /// the first of them. This has the others, by the first one's index and their own low words.
+    shared_ids: BTreeMap<(usize, u64), Position>,
+    /// The cleared table of an earlier segment, for a later one to use.
+    spare: Arc<Mutex<Vec<u32>>>,
     /// A bitmap of the entries whose transfer IDs are kept for good. Its first bit stands for the
     /// position `first_kept`.
     kept: Vec<u64>,
     first_kept: Position,
 }
 
+/// The result of searching [`Memtable::table`].
+enum Probe {
+    /// The index of the first pair whose key is the wanted one, or differs only in its bank.
+    Found(usize),
+    /// There is no such pair. One would go in entry `place`, with these bits of its hash.
+    Vacant { place: usize, hash_bits: u32 },
+}
+
+impl Drop for Memtable {
+    fn drop(&mut self) {
+        self.table.fill(0);
+        *self.spare.lock() = std::mem::take(&mut self.table);
+    }
+}
+
+fn empty_table(entries: usize) -> Vec<u32> {
+    let mut table = Vec::with_capacity(entries);
+    prefer_huge_pages(table.spare_capacity_mut());
+    table.resize(entries, 0);
+    table
+}
+
 impl Memtable {
     /// Creates an empty memtable. The seed prevents an attacker from choosing IDs whose hashes
     /// collide, and has no effect on any result.
     pub fn new(seed: u64) -> Self {
+        Self::with_table(mix(seed), empty_table(MIN_ENTRIES), Arc::default())
+    }
+
+    /// Creates an empty memtable for the next segment, with room for half as many keys again.
+    pub fn successor(&self, seed: u64) -> Self {
+        let entries = (2 * self.len).next_power_of_two().max(MIN_ENTRIES);
+        let mut table = std::mem::take(&mut *self.spare.lock());
+        if !(entries..=2 * entries).contains(&table.len()) {
+            table = empty_table(entries);
+        }
+        Self::with_table(mix(seed), table, self.spare.clone())
+    }
+
+    fn with_table(seed: u64, table: Vec<u32>, spare: Arc<Mutex<Vec<u32>>>) -> Self {
         Self {
-            seed: mix(seed),
+            seed,
             chunks: Vec::new(),
-            stamps: Vec::new(),
             len: 0,
-            index: Index::new(Pages::Small),
-            collisions: BTreeMap::new(),
+            table,
+            shared_ids: BTreeMap::new(),
+            spare,
             kept: Vec::new(),
             first_kept: Position(0),
         }
@@ -62,12 +102,12 @@ impl Memtable {
         self.len == 0
     }
 
-    /// Prefetches the buckets of these keys, to speed up a `claim` or `get` that follows soon.
+    /// Prefetches the entries of these keys, to speed up a `claim` or `get` that follows soon.
     #[inline]
     pub fn prefetch(&self, keys: impl Iterator<Item = Key>) {
         Burst::of(|burst| {
             for key in keys {
-                self.index.prefetch(self.tag(key), burst);
+                burst.add(&self.table[self.hash(key) as usize & (self.table.len() - 1)]);
             }
         });
     }
@@ -75,42 +115,46 @@ impl Memtable {
     /// Returns the position of the first entry that used `key`.
     #[inline]
     pub fn get(&self, key: Key) -> Option<Position> {
-        let mut pairs = self.pairs_with(self.tag(key))?;
-        let pair = pairs.find(|pair| pair.key() == key)?;
-        Some(pair.position())
+        let Probe::Found(first) = self.probe(key) else {
+            return None;
+        };
+        let pair = self.pair(first);
+        if pair.key() == key {
+            return Some(pair.position());
+        }
+        self.shared_ids.get(&(first, key.low)).copied()
     }
 
-    /// Appends to `found` the position of every key that matches `wanted`.
+    /// Appends to `found` the position of every key that matches `wanted`, in order.
     pub fn get_any_bank(&self, wanted: AnyBankKey, found: &mut Vec<Position>) {
-        if let Some(pairs) = self.pairs_with(self.tag(wanted.last)) {
-            let matching = pairs.filter(|pair| wanted.matches(pair.key()));
-            found.extend(matching.map(|pair| pair.position()));
+        if let Probe::Found(first) = self.probe(wanted.last) {
+            let start = found.len();
+            found.push(self.pair(first).position());
+            let others = self.shared_ids.range((first, 0)..=(first, u64::MAX));
+            found.extend(others.map(|(_, position)| position));
+            found[start..].sort_unstable();
         }
     }
 
     /// Maps `key` to `position`, unless it is already in the table. Returns whether it was
     /// inserted.
-    #[inline]
+    #[inline(always)]
     pub fn claim(&mut self, key: Key, position: Position) -> bool {
-        let tag = self.tag(key);
-        let slot = Slot::try_from(self.len).expect("a segment has far fewer than 2^32 keys");
-        let has_key = self
-            .pairs_with(tag)
-            .map(|mut pairs| pairs.any(|pair| pair.key() == key));
-        match has_key {
-            Some(true) => return false,
-            Some(false) => self.collisions.entry(tag).or_default().push(slot),
-            None => self.index.insert(tag, slot),
+        if self.len >= self.table.len() / 4 * 3 {
+            self.grow();
         }
-
+        match self.probe(key) {
+            Probe::Vacant { place, hash_bits } => {
+                self.table[place] = hash_bits | (self.len as u32 + 1)
+            }
+            Probe::Found(_) if self.get(key).is_some() => return false,
+            Probe::Found(first) => _ = self.shared_ids.insert((first, key.low), position),
+        }
         if self.len.is_multiple_of(CHUNK_PAIRS) {
             self.chunks
                 .push(Vec::with_capacity(self.len.min(CHUNK_PAIRS)));
-            self.stamps
-                .push(Vec::with_capacity(self.len.min(CHUNK_PAIRS)));
         }
-        self.stamps[self.len / CHUNK_PAIRS].push(key.stamp());
-        self.chunks[self.len / CHUNK_PAIRS].push(Pair::new(key, position));
+        self.chunks[self.len / CHUNK_PAIRS].push((Pair::new(key, position), key.stamp()));
         self.len += 1;
         true
     }
@@ -149,26 +193,59 @@ impl Memtable {
     /// Returns the pairs of one chunk, in insertion order, each with its key's stamp.
     pub(super) fn chunk(&self, nth: usize) -> impl Iterator<Item = (Pair, Stamp)> {
         let pairs = self.chunks[nth].iter();
-        pairs
-            .map(|pair| pair.kept_if(self.is_kept(pair.key(), pair.position())))
-            .zip(self.stamps[nth].iter().copied())
+        pairs.map(|&(pair, stamp)| {
+            (
+                pair.kept_if(self.is_kept(pair.key(), pair.position())),
+                stamp,
+            )
+        })
     }
 
     #[inline]
-    fn tag(&self, key: Key) -> Tag {
-        mix(key.hash(self.seed)) as Tag
+    fn hash(&self, key: Key) -> u64 {
+        mix(key.hash(self.seed))
     }
 
-    /// Returns the pairs whose keys have this tag, in insertion order, or `None` if there are none.
     #[inline]
-    fn pairs_with(&self, tag: Tag) -> Option<impl Iterator<Item = &Pair>> {
-        let first = self.index.find(tag, |_| true)?;
-        let later = self.collisions.get(&tag).into_iter().flatten().copied();
-        let slots = std::iter::once(first).chain(later);
-        Some(
-            slots
-                .map(|slot| &self.chunks[slot as usize / CHUNK_PAIRS][slot as usize % CHUNK_PAIRS]),
-        )
+    fn pair(&self, index: usize) -> Pair {
+        self.chunks[index / CHUNK_PAIRS][index % CHUNK_PAIRS].0
+    }
+
+    #[inline(always)]
+    fn probe(&self, key: Key) -> Probe {
+        let mask = (self.table.len() - 1) as u32;
+        let hash = self.hash(key);
+        let hash_bits = (hash >> 32) as u32 & !mask;
+        let is_same_id = |other: Key| {
+            other.high == key.high && other.kind() == key.kind() && self.hash(other) == hash
+        };
+        let mut place = hash as usize;
+        loop {
+            place &= mask as usize;
+            let entry = self.table[place];
+            if entry == 0 {
+                return Probe::Vacant { place, hash_bits };
+            }
+            let index = (entry & mask) as usize - 1;
+            if entry & !mask == hash_bits && is_same_id(self.pair(index).key()) {
+                return Probe::Found(index);
+            }
+            place += 1;
+        }
+    }
+
+    #[cold]
+    fn grow(&mut self) {
+        self.table = empty_table(2 * self.table.len());
+        for start in (0..self.len).step_by(MIN_ENTRIES) {
+            let indexes = start..self.len.min(start + MIN_ENTRIES);
+            self.prefetch(indexes.clone().map(|index| self.pair(index).key()));
+            for index in indexes {
+                if let Probe::Vacant { place, hash_bits } = self.probe(self.pair(index).key()) {
+                    self.table[place] = hash_bits | (index as u32 + 1);
+                }
+            }
+        }
     }
 }
 
@@ -177,6 +254,20 @@ mod tests {
     use mendlog_ledger::{BankId, Caller, TransferId};
 
     use super::*;
+
+    #[test]
+    fn a_reused_table_has_none_of_the_earlier_keys() {
+        let key = |id: u64| Key::transfer(Caller::Operator, TransferId(id.into()));
+        let mut memtable = Memtable::new(1);
+        for count in [1000, 1000, 1000, 5000, 10, 10, 1000] {
+            for id in 1..=count {
+                assert!(memtable.claim(key(id), Position(id)));
+            }
+            assert!((1..=count).all(|id| memtable.get(key(id)) == Some(Position(id))));
+            assert_eq!(memtable.get(key(count + 1)), None);
+            memtable = memtable.successor(1);
+        }
+    }
 
     #[test]
     fn more_banks_than_fit_in_a_page_may_use_one_id() {

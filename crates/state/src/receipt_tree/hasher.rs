@@ -2,6 +2,9 @@
 //!
 //! The queue holds each batch and its outcomes in memory, so hashing reads nothing and cannot fail.
 //! The replica bounds the queue, by applying nothing while it is long.
+//!
+//! Several tasks hash consecutive ranges of entries at once. Their results join the tree in order,
+//! which takes a few hashes for each task.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -9,7 +12,7 @@ use std::sync::Arc;
 use mendlog_base::memory::Burst;
 use mendlog_base::{Head, Level};
 use mendlog_ledger::MacKey;
-use mendlog_receipt::{Frontier, TreeHash};
+use mendlog_receipt::{CompactRange, Frontier, Subtree, TreeHash};
 use mendlog_store::Batch;
 
 use super::segment::STORED_LEVEL;
@@ -24,6 +27,9 @@ use crate::work::STEP_BLOCKS;
 /// A task starts once this many blocks are queued, or sooner if a tree head is wanted or a segment
 /// has ended. Fewer, longer tasks wake a thread less often.
 const MIN_TASK_BLOCKS: usize = 128;
+/// How many tasks may have begun and not yet joined the tree. One thread hashes about two million
+/// entries a second.
+const MAX_TASKS: usize = 4;
 /// How many of the newest tree heads are kept for the replica to sign.
 const UNSIGNED_HEADS: usize = 2;
 /// While the log's time stands still, the tree is signed once in this many log blocks, instead of
@@ -64,8 +70,12 @@ impl Step {
 pub(crate) struct TreeQueue {
     /// `None` until the tree has begun.
     start: Option<TreeStart>,
-    /// The tree's right edge. A running task takes it, so that only one task runs at a time.
-    frontier: Option<Frontier>,
+    /// The tree's right edge, after the tasks that have joined it.
+    frontier: Frontier,
+    /// How many tasks have joined the tree.
+    joined: u64,
+    /// The later tasks in order, each with its result once it has finished.
+    begun: VecDeque<Option<Vec<Piece>>>,
     steps: VecDeque<Step>,
     /// How many blocks the batches in `steps` have.
     blocks: usize,
@@ -77,19 +87,48 @@ pub(crate) struct TreeQueue {
     heads: Vec<TreeHead>,
 }
 
-/// Some steps that have been taken from the queue, and the tree that they extend.
+/// Some steps that have been taken from the queue.
 pub(crate) struct Task {
-    tree: TreeState,
+    number: u64,
+    start: TreeStart,
     steps: Vec<Step>,
 }
 
 /// The result of a [`Task`].
 pub(crate) struct Hashed {
-    frontier: Frontier,
-    heads: Vec<TreeHead>,
-    /// The tree at the end of each segment that ended during the task. The key is the segment's
-    /// number plus one, which is how many segments the log then had.
-    pub ended: BTreeMap<u32, TreeState>,
+    number: u64,
+    pieces: Vec<Piece>,
+}
+
+/// What is left to do for one or more [`Step`]s once their entries have been hashed.
+enum Piece {
+    Leaves {
+        range: CompactRange,
+        /// The nodes within `range` that the segment stores.
+        nodes: StoredNodes,
+        segment: Arc<OpenSegment>,
+        begins_segment: bool,
+    },
+    Sign,
+    EndSegment(u32),
+}
+
+/// Subtrees at [`STORED_LEVEL`] or above, with their hashes.
+#[derive(Default)]
+struct StoredNodes(Vec<(Subtree, TreeHash)>);
+
+impl StoredNodes {
+    fn add(&mut self, node: Subtree, hash: &TreeHash) {
+        if node.level >= STORED_LEVEL {
+            self.0.push((node, *hash));
+        }
+    }
+
+    /// Puts the nodes in the order in which one leaf at a time would complete them.
+    fn sort(&mut self) {
+        self.0
+            .sort_by_key(|(node, _)| (node.leaves().end, node.level));
+    }
 }
 
 impl TreeQueue {
@@ -98,7 +137,9 @@ impl TreeQueue {
     pub fn new(tree: Option<TreeState>, segments: u32) -> Self {
         Self {
             start: tree.as_ref().map(|tree| tree.start),
-            frontier: Some(tree.map(|tree| tree.frontier).unwrap_or_default()),
+            frontier: tree.map(|tree| tree.frontier).unwrap_or_default(),
+            joined: 0,
+            begun: VecDeque::new(),
             steps: VecDeque::new(),
             blocks: 0,
             urgent: 0,
@@ -168,13 +209,14 @@ impl TreeQueue {
         }
     }
 
-    /// Takes the next steps, if there are enough for a task and no task is running.
+    /// Takes the next steps, if there are enough for a task and too many tasks have not begun.
     pub fn next_task(&mut self) -> Option<Task> {
         let is_due = self.urgent > 0 || self.blocks >= MIN_TASK_BLOCKS;
-        let tree = TreeState {
-            start: self.start.filter(|_| is_due)?,
-            frontier: self.frontier.take()?,
-        };
+        let start = self
+            .start
+            .filter(|_| is_due && self.begun.len() < MAX_TASKS)?;
+        let number = self.joined + self.begun.len() as u64;
+        self.begun.push_back(None);
         let mut steps = Vec::new();
         let blocks_left = self.blocks.checked_sub(STEP_BLOCKS);
         while Some(self.blocks) > blocks_left
@@ -186,18 +228,66 @@ impl TreeQueue {
             }
             steps.push(step);
         }
-        Some(Task { tree, steps })
+        Some(Task {
+            number,
+            start,
+            steps,
+        })
     }
 
-    /// Stores the result of the running task, which lets the next task start.
-    pub fn finish(&mut self, hashed: Hashed) {
-        self.frontier = Some(hashed.frontier);
-        if let Some(&segments) = hashed.ended.keys().next_back() {
-            self.hashed_segments = segments;
+    /// Takes a task's result, and adds to the tree every result that no longer waits for an earlier
+    /// one. Returns the tree at the end of each segment that this completes. The key is the
+    /// segment's number plus one, which is how many segments the log then had.
+    pub fn finish(&mut self, hashed: Hashed) -> BTreeMap<u32, TreeState> {
+        self.begun[(hashed.number - self.joined) as usize] = Some(hashed.pieces);
+        let mut ended = BTreeMap::new();
+        while let Some(pieces) = self.begun.pop_front_if(|it| it.is_some()).flatten() {
+            self.joined += 1;
+            pieces
+                .into_iter()
+                .for_each(|piece| self.join(piece, &mut ended));
         }
-        self.heads.extend(hashed.heads);
         self.heads
             .drain(..self.heads.len().saturating_sub(UNSIGNED_HEADS));
+        ended
+    }
+
+    fn join(&mut self, piece: Piece, ended: &mut BTreeMap<u32, TreeState>) {
+        match piece {
+            Piece::Leaves {
+                range,
+                mut nodes,
+                segment,
+                begins_segment,
+            } => {
+                if begins_segment {
+                    segment.append_tree_nodes(self.frontier.hashes());
+                }
+                self.frontier
+                    .append(range, |node, hash| nodes.add(node, hash));
+                nodes.sort();
+                let hashes: Vec<_> = nodes.0.iter().map(|&(_, hash)| hash).collect();
+                segment.append_tree_nodes(&hashes);
+            }
+            Piece::Sign => {
+                let tree = self.tree();
+                self.heads.push(TreeHead {
+                    position: tree.last(),
+                    frontier: tree.frontier,
+                });
+            }
+            Piece::EndSegment(number) => {
+                self.hashed_segments = number + 1;
+                ended.insert(number + 1, self.tree());
+            }
+        }
+    }
+
+    fn tree(&self) -> TreeState {
+        TreeState {
+            start: self.start.expect("the tree has begun"),
+            frontier: self.frontier.clone(),
+        }
     }
 
     /// Takes the newest tree heads that have not been taken yet, oldest first.
@@ -220,54 +310,37 @@ fn is_signing_point(parent: Head, head: Head) -> bool {
 }
 
 impl Task {
-    /// Hashes the task's batches, and appends the nodes that are to be stored to their segments.
-    pub fn run(mut self) -> Hashed {
-        let mut leaves = LeafHasher::new(self.tree.start.encoder());
-        let mut heads = Vec::new();
-        let mut ended = BTreeMap::new();
+    /// Hashes the task's batches.
+    pub fn run(self) -> Hashed {
+        let mut leaves = LeafHasher::new(self.start.encoder());
         // Consecutive batches are hashed together. They are all in one segment, because a step
         // that ends the segment would come between them.
         let are_batches = |a: &Step, b: &Step| matches!((a, b), (Step::Batch(..), Step::Batch(..)));
-        for steps in self.steps.chunk_by(are_batches) {
-            match &steps[0] {
-                Step::Batch(batch, _, segment) => {
-                    let frontier = &mut self.tree.frontier;
-                    let mut nodes = Vec::new();
-                    if batch.start() == segment.start.blocks {
-                        nodes.extend_from_slice(frontier.hashes());
-                    }
-                    steps.iter().for_each(|step| step.push_entries(&mut leaves));
-                    nodes.extend(add_leaves(frontier, leaves.take_hashes()));
-                    segment.append_tree_nodes(&nodes);
-                }
-                Step::Sign => heads.push(TreeHead {
-                    position: self.tree.last(),
-                    frontier: self.tree.frontier.clone(),
-                }),
-                Step::EndSegment(number) => {
-                    ended.insert(number + 1, self.tree.clone());
+        let hash = |steps: &[Step]| match &steps[0] {
+            Step::Batch(batch, _, segment) => {
+                steps.iter().for_each(|step| step.push_entries(&mut leaves));
+                let first = batch.stamp().first - self.start.first;
+                let mut nodes = StoredNodes::default();
+                let range = CompactRange::new(first, leaves.take_hashes(), |node, hash| {
+                    nodes.add(node, hash)
+                });
+                // Sorting here makes it quick to sort again while the queue is locked.
+                nodes.sort();
+                Piece::Leaves {
+                    range,
+                    nodes,
+                    segment: segment.clone(),
+                    begins_segment: batch.start() == segment.start.blocks,
                 }
             }
-        }
+            Step::Sign => Piece::Sign,
+            &Step::EndSegment(number) => Piece::EndSegment(number),
+        };
         Hashed {
-            frontier: self.tree.frontier,
-            heads,
-            ended,
+            number: self.number,
+            pieces: self.steps.chunk_by(are_batches).map(hash).collect(),
         }
     }
-}
-
-/// Adds `leaves` to `frontier`. Returns the hash of each subtree at [`STORED_LEVEL`] or above that
-/// they complete, in the order in which one leaf at a time would complete them.
-fn add_leaves(frontier: &mut Frontier, leaves: Vec<TreeHash>) -> impl Iterator<Item = TreeHash> {
-    let mut nodes = Vec::new();
-    frontier.extend(leaves, |node, hash| {
-        if node.level >= STORED_LEVEL {
-            nodes.push((node, *hash));
-        }
-    });
-    nodes.sort_by_key(|(node, _)| (node.leaves().end, node.level));
-    nodes.into_iter().map(|(_, hash)| hash)
 }
 
 #[cfg(test)]

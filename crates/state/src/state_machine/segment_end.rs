@@ -5,7 +5,6 @@ use mendlog_base::Head;
 use super::snapshot::{CheckpointMark, Scan};
 use crate::Writer;
 use crate::client_table::Flush;
-use crate::open_segment::OpenSegment;
 
 /// The memory budget for caching the newest index runs, in bytes per account in the ledger. The
 /// cache is worthwhile because retries, duplicates and look-ups usually concern recent IDs, and a
@@ -56,7 +55,11 @@ impl Writer {
                 .lock()
                 .admit_checkpoint(head.position, ends_epoch))
         .then(|| Scan::begin(&self.shared, account_tables));
-        let next = OpenSegment::new(segments, head, cycle, self.shared.seed);
+        let next = self
+            .shared
+            .catalog()
+            .open()
+            .successor(cycle, self.shared.seed);
         self.shared
             .maintenance
             .lock()

@@ -115,8 +115,8 @@ impl Maintainer {
             hashing,
             |maintainer, hashed| {
                 let mut maintenance = maintainer.shared.maintenance.lock();
-                maintenance.checkpoints.note_trees(&hashed.ended);
-                maintenance.tree.finish(hashed);
+                let ended = maintenance.tree.finish(hashed);
+                maintenance.checkpoints.note_trees(&ended);
                 None
             },
         ))
