@@ -191,7 +191,10 @@ impl Catalog {
 
     /// Every run whose keys are still in use.
     pub fn live_runs(&self) -> impl Iterator<Item = &Run> {
-        self.kept().chain(self.window().runs)
+        let runs = self.kept().chain(self.window().runs);
+        #[cfg(feature = "aged-window")]
+        let runs = index::aged::installed().iter().chain(runs);
+        runs
     }
 
     /// Returns the segment that is being appended to.

@@ -1,7 +1,9 @@
 //! Memory hints for the processor and the kernel. They affect only speed, never results.
 
 mod cache;
+mod huge_array;
 mod pages;
 
 pub use cache::{Burst, prefetch, prefetch_all};
+pub use huge_array::HugeArray;
 pub use pages::{HUGE_PAGE, prefault_forever, prefer_huge_pages, will_write};

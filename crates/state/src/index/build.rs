@@ -176,7 +176,7 @@ fn drain_if_half_full(writer: &mut TableWriter) -> Result<(), Fault> {
 }
 
 /// Appends the summary to a table that has its pairs, and then adds the run to its directory.
-fn finish(mut writer: TableWriter, built: BuiltSummary) -> BoxedWork<Run> {
+pub(super) fn finish(mut writer: TableWriter, built: BuiltSummary) -> BoxedWork<Run> {
     let BuiltSummary {
         summary,
         bloom,

@@ -9,7 +9,8 @@ use super::near_linear::NearLinear;
 pub(super) struct Fences {
     /// How many values a rounded key can have.
     steps: u64,
-    rounded: NearLinear,
+    line: NearLinear,
+    distances: Vec<u16>,
 }
 
 impl Fences {
@@ -19,9 +20,11 @@ impl Fences {
         // are the finest that leave two bytes room for ten times that.
         let steps = (90_000 * (highs.len() as u64).isqrt()).min(u32::MAX.into());
         let rounded: Vec<u32> = highs.iter().map(|&it| scale(it, steps) as u32).collect();
+        let mut distances = vec![0; highs.len()];
         Self {
             steps,
-            rounded: NearLinear::new(&rounded),
+            line: NearLinear::encode(&rounded, &mut distances),
+            distances,
         }
     }
 
@@ -29,16 +32,29 @@ impl Fences {
     /// as one key in 70 does in the run of an epoch.
     pub(super) fn leaves_for(&self, key: Key) -> Range<usize> {
         let value = scale(key.high, self.steps) as u32;
-        let end = self.rounded.partition_point(|fence| fence <= value);
-        if end > 0 && self.rounded.get(end - 1) < value {
+        let end = self.partition_point(|fence| fence <= value);
+        if end > 0 && self.line.get(&self.distances, end - 1) < value {
             return end - 1..end;
         }
-        let below = self.rounded.partition_point(|fence| fence < value);
+        let below = self.partition_point(|fence| fence < value);
         below.saturating_sub(1)..end
+    }
+
+    fn partition_point(&self, is_before: impl Fn(u32) -> bool) -> usize {
+        let mut range = 0..self.distances.len();
+        while !range.is_empty() {
+            let middle = range.start.midpoint(range.end);
+            if is_before(self.line.get(&self.distances, middle)) {
+                range.start = middle + 1;
+            } else {
+                range.end = middle;
+            }
+        }
+        range.start
     }
 
     /// The bytes of memory used.
     pub(super) fn memory(&self) -> usize {
-        self.rounded.memory()
+        self.line.memory() + size_of_val(&self.distances[..])
     }
 }

@@ -186,7 +186,7 @@ impl Pairs<'_> {
     }
 
     /// Decodes a pair, and says whether a replica could have written it.
-    #[inline]
+    #[inline(always)]
     fn decode(&self, bytes: &[u8]) -> (Pair, bool) {
         let [high, low] = words(bytes);
         let [last_word] = words(&bytes[self.size - 8..]);

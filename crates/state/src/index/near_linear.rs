@@ -1,94 +1,56 @@
-//! A compact sequence of numbers that lie close to a straight line.
+//! A compact encoding of numbers that lie close to a straight line.
 
-use mendlog_base::memory::Burst;
-
-/// A sequence of numbers, in two bytes each if they rise evenly, and otherwise in four.
+/// Decodes a sequence of numbers from each one's distance to a line. The caller stores the
+/// distances, in two bytes each.
 ///
 /// Keys are spread evenly, so the number of keys below a value is close to proportional to it.
 /// Chosen keys can spoil that, which costs only memory.
-pub(super) enum NearLinear {
-    /// Each number's distance from the line, whose slope has 24 fractional bits.
-    Narrow {
-        slope: u64,
-        distances: Box<[i16]>,
-    },
-    Wide(Box<[u32]>),
+pub(super) struct NearLinear {
+    /// It has [`SLOPE_BITS`] fractional bits.
+    slope: u64,
+    /// The upper half of each distance. Empty if they are all zero.
+    upper: Box<[u16]>,
 }
 
 const SLOPE_BITS: u32 = 24;
 
-#[inline]
-fn on_line(slope: u64, nth: usize) -> u32 {
-    (slope.wrapping_mul(nth as u64) >> SLOPE_BITS) as u32
-}
-
 impl NearLinear {
-    /// Stores `numbers`, which need not be sorted.
-    pub(super) fn new(numbers: &[u32]) -> Self {
+    /// Fills the first of `distances` from `numbers`, which need not be sorted.
+    pub(super) fn encode(numbers: &[u32], distances: &mut [u16]) -> Self {
         let last = numbers.last().copied().unwrap_or(0);
-        let slope = (u64::from(last) << SLOPE_BITS) / (numbers.len().max(2) - 1) as u64;
-        let mut excess = 0;
-        let distance = |(nth, number): (usize, &u32)| {
-            let distance = number.wrapping_sub(on_line(slope, nth));
-            excess |= distance ^ distance as i16 as u32;
-            distance as i16
+        let mut line = Self {
+            slope: (u64::from(last) << SLOPE_BITS) / (numbers.len().max(2) - 1) as u64,
+            upper: Box::default(),
         };
-        let distances = numbers.iter().enumerate().map(distance).collect();
-        match excess {
-            0 => Self::Narrow { slope, distances },
-            _ => Self::Wide(numbers.into()),
+        let mut excess = 0;
+        for (nth, (number, lower)) in numbers.iter().zip(&mut *distances).enumerate() {
+            let distance = number.wrapping_sub(line.at(nth));
+            *lower = distance as u16;
+            excess |= distance ^ distance as i16 as u32;
         }
+        if excess != 0 {
+            let upper =
+                |nth: usize| (numbers[nth].wrapping_sub(line.get(distances, nth)) >> 16) as u16;
+            line.upper = (0..numbers.len()).map(upper).collect();
+        }
+        line
     }
 
-    /// How many numbers there are.
     #[inline]
-    pub(super) fn len(&self) -> usize {
-        match self {
-            Self::Narrow { distances, .. } => distances.len(),
-            Self::Wide(numbers) => numbers.len(),
-        }
+    fn at(&self, nth: usize) -> u32 {
+        (self.slope.wrapping_mul(nth as u64) >> SLOPE_BITS) as u32
     }
 
     /// Returns the `nth` number.
     #[inline]
-    pub(super) fn get(&self, nth: usize) -> u32 {
-        match self {
-            Self::Narrow { slope, distances } => {
-                on_line(*slope, nth).wrapping_add_signed(distances[nth].into())
-            }
-            Self::Wide(numbers) => numbers[nth],
-        }
+    pub(super) fn get(&self, distances: &[u16], nth: usize) -> u32 {
+        let near = self.at(nth).wrapping_add(distances[nth] as i16 as u32);
+        near.wrapping_add(self.upper.get(nth).map_or(0, |&it| u32::from(it) << 16))
     }
 
-    /// Prefetches the `nth` number.
-    #[inline]
-    pub(super) fn prefetch(&self, nth: usize, burst: &mut Burst) {
-        match self {
-            Self::Narrow { distances, .. } => burst.add(&distances[nth]),
-            Self::Wide(numbers) => burst.add(&numbers[nth]),
-        }
-    }
-
-    /// Like [`slice::partition_point`].
-    pub(super) fn partition_point(&self, is_before: impl Fn(u32) -> bool) -> usize {
-        let mut range = 0..self.len();
-        while !range.is_empty() {
-            let middle = range.start.midpoint(range.end);
-            if is_before(self.get(middle)) {
-                range.start = middle + 1;
-            } else {
-                range.end = middle;
-            }
-        }
-        range.start
-    }
-
-    /// The bytes of memory used.
+    /// The bytes of memory used, apart from the distances.
     pub(super) fn memory(&self) -> usize {
-        match self {
-            Self::Narrow { distances, .. } => size_of_val(&distances[..]),
-            Self::Wide(numbers) => size_of_val(&numbers[..]),
-        }
+        size_of_val(&self.upper[..])
     }
 }
 
@@ -101,17 +63,23 @@ mod tests {
         let even: Vec<u32> = (0..1000).map(|it| it * 4_000_000 + it % 7 * 900).collect();
         let cases = [
             (vec![], 0),
-            (vec![u32::MAX], 2),
-            (vec![0, 32_767, 0], 6),
-            (vec![0, 32_768, 0], 12),
-            (vec![0, 0, 65_536], 6),
-            (vec![0, 0, 65_538], 12),
-            (even, 2000),
+            (vec![u32::MAX], 0),
+            (vec![0, 32_767, 0], 0),
+            (vec![0, 32_768, 0], 6),
+            (vec![0, 0, 65_536], 0),
+            (vec![0, 0, 65_538], 6),
+            (vec![1 << 31, 0, u32::MAX], 6),
+            (even, 0),
         ];
-        for (numbers, bytes) in cases {
-            let stored = NearLinear::new(&numbers);
-            assert!((0..stored.len()).map(|nth| stored.get(nth)).eq(numbers));
-            assert_eq!(stored.memory(), bytes);
+        for (numbers, extra_bytes) in cases {
+            let mut distances = vec![0; numbers.len()];
+            let line = NearLinear::encode(&numbers, &mut distances);
+            assert!(
+                (0..numbers.len())
+                    .map(|nth| line.get(&distances, nth))
+                    .eq(numbers)
+            );
+            assert_eq!(line.memory(), extra_bytes);
         }
     }
 }

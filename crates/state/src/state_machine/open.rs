@@ -140,6 +140,8 @@ impl Handles {
         directories: Directories,
         runs: Vec<Run>,
     ) -> Self {
+        #[cfg(feature = "aged-window")]
+        index::aged::install(&store, &directories);
         let checkpoint = manifest.as_ref().map(|manifest| manifest.checkpoint);
         let head = checkpoint.map_or(Head::GENESIS, |checkpoint| checkpoint.head);
         let written = checkpoint.map_or(0, |checkpoint| checkpoint.manifest.name.end);

@@ -23,7 +23,7 @@ use self::shard::Shard;
 use super::Key;
 
 /// How many keys go through each stage of a probe together, so that their cache misses overlap.
-const PROBES_IN_FLIGHT: usize = 64;
+const PROBES_IN_FLIGHT: usize = 256;
 
 /// The directory of each tier of one index. Clones share them.
 #[derive(Clone)]
@@ -130,7 +130,7 @@ impl Directory {
             .collect();
         let _rewriting = self.rewriting[shard].lock();
         let old = self.current().shards[shard].clone();
-        if added.is_empty() && !old.as_deref().is_some_and(Shard::has_dropped_member) {
+        if added.is_empty() && old.as_deref().is_none_or(|it| it.members_to_cut() == 0) {
             return false;
         }
         let new = match &old {

@@ -142,10 +142,14 @@ impl Part {
     pub(super) fn new(buckets: Buckets, remainders: &[u16]) -> Self {
         let pack = |four: &[u16]| four.iter().rfold(0, |word, &it| word << 16 | u64::from(it));
         let (whole, rest) = remainders.as_chunks::<4>();
-        let last = (!rest.is_empty()).then(|| pack(rest));
+        let word = |nth| {
+            whole
+                .get(nth)
+                .map_or_else(|| pack(rest), |four: &[u16; 4]| pack(four))
+        };
         Self {
             buckets,
-            remainders: whole.iter().map(|four| pack(four)).chain(last).collect(),
+            remainders: (0..remainders.len().div_ceil(4)).map(word).collect(),
         }
     }
 
@@ -186,6 +190,8 @@ pub(in crate::index) struct PartsBuilder {
     parts: Vec<Part>,
     buckets: Vec<u32>,
     remainders: Vec<u16>,
+    /// The bucket and remainder that were last added to the open part.
+    last: Option<u64>,
 }
 
 impl PartsBuilder {
@@ -196,6 +202,7 @@ impl PartsBuilder {
             parts: Vec::new(),
             buckets: Vec::new(),
             remainders: Vec::new(),
+            last: None,
         }
     }
 
@@ -207,10 +214,9 @@ impl PartsBuilder {
         while self.parts.len() < print.shard {
             self.close_part();
         }
-        let bucket = print.bucket as u32;
-        if self.remainders.last() != Some(&print.remainder) || self.buckets.last() != Some(&bucket)
-        {
-            self.buckets.push(bucket);
+        let whole = Some((print.bucket as u64) << 16 | u64::from(print.remainder));
+        if std::mem::replace(&mut self.last, whole) != whole {
+            self.buckets.push(print.bucket as u32);
             self.remainders.push(print.remainder);
         }
     }
@@ -231,11 +237,19 @@ impl PartsBuilder {
             numbered
                 .for_each(|(nth, bucket)| words[nth / 2] |= u64::from(bucket) << (nth % 2 * 32));
         } else {
-            let bits = numbered.map(|(nth, bucket)| nth + bucket as usize);
-            bits.for_each(|bit| words[bit / 64] |= 1 << (bit % 64));
+            // The word stays in a register, so that no bit waits for the previous one's store.
+            let mut word = 0;
+            let mut index = 0;
+            for bit in numbered.map(|(nth, bucket)| nth + bucket as usize) {
+                word =
+                    std::hint::select_unpredictable(bit / 64 == index, word, 0) | 1 << (bit % 64);
+                index = bit / 64;
+                words[index] = word;
+            }
         }
         let buckets = Buckets::new(len, self.grid, words.into()).expect("the keys are in order");
         self.parts.push(Part::new(buckets, &self.remainders));
         self.remainders.clear();
+        self.last = None;
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Weak;
 
-use mendlog_base::memory::{Burst, prefer_huge_pages};
+use mendlog_base::memory::{Burst, HugeArray};
 
 use super::part::{Buckets, Part};
 use super::{Grid, MemberId};
@@ -20,10 +20,11 @@ const LINE: usize = 32;
 /// reads only those, and nearly always finds nothing. Nothing beside a remainder says whose it is:
 /// after a match, the members' own [`Buckets`] give that.
 pub(super) struct Shard {
-    /// Where each bucket begins in `remainders`, and where the last ends.
+    /// The remainders, [`LINE`] of padding, and from `first_start` on the distances of `starts`.
+    cells: HugeArray,
+    first_start: usize,
+    /// Where each bucket begins in `cells`, and where the last ends.
     starts: NearLinear,
-    /// The remainders, and then [`LINE`] of padding.
-    remainders: Vec<u16>,
     members: Vec<Member>,
 }
 
@@ -44,34 +45,63 @@ impl Shard {
     /// Creates a shard with no members.
     pub fn empty(grid: Grid) -> Self {
         Self {
-            starts: NearLinear::new(&vec![0; grid.buckets() + 1]),
-            remainders: vec![0; LINE],
+            cells: HugeArray::zeroed(LINE + grid.buckets() + 1),
+            first_start: LINE,
+            starts: NearLinear::encode(&[], &mut []),
             members: Vec::new(),
         }
     }
 
-    /// Whether the shard has the fingerprints of a run that nothing can search any more.
-    pub fn has_dropped_member(&self) -> bool {
-        self.members.iter().any(Member::is_dropped)
+    /// How many of the first members a rewrite takes out of the buckets. It puts the live ones back.
+    ///
+    /// Runs are dropped oldest first, so this is usually just the dropped ones. A dropped member
+    /// behind many live ones, as a run of kept IDs can be, stays until it reaches the front or such
+    /// members waste a sixteenth of the shard. So the work for each key does not grow with the shard.
+    pub fn members_to_cut(&self) -> usize {
+        let mut live = 0;
+        let mut dropped = 0;
+        let mut cut = 0;
+        let mut freed = 0;
+        for (member, count) in self.members.iter().zip(1..) {
+            if !member.is_dropped() {
+                live += member.buckets.len();
+                continue;
+            }
+            dropped += member.buckets.len();
+            if live <= dropped {
+                cut = count;
+                freed = dropped;
+            }
+        }
+        if 15 * (dropped - freed) > live {
+            self.members.len()
+        } else {
+            cut
+        }
     }
 
     /// Prefetches what [`Self::bucket`] reads.
     #[inline]
     pub fn prefetch_start(&self, bucket: usize, burst: &mut Burst) {
-        self.starts.prefetch(bucket, burst);
+        burst.add(&self.cells[self.first_start + bucket]);
+    }
+
+    #[inline]
+    fn start(&self, bucket: usize) -> u32 {
+        self.starts.get(&self.cells[self.first_start..], bucket)
     }
 
     /// Returns where a bucket's remainders are, and prefetches them.
     #[inline]
     pub fn bucket(&self, bucket: usize, burst: &mut Burst) -> Range<usize> {
-        let range = self.starts.get(bucket) as usize..self.starts.get(bucket + 1) as usize;
+        let range = self.start(bucket) as usize..self.start(bucket + 1) as usize;
         let last = range.start + (range.len().saturating_sub(1) | (LANES - 1));
         let mut index = range.start;
         while index < last {
-            burst.add(&self.remainders[index]);
+            burst.add(&self.cells[index]);
             index += LINE;
         }
-        burst.add(&self.remainders[last]);
+        burst.add(&self.cells[last]);
         range
     }
 
@@ -81,7 +111,7 @@ impl Shard {
         let mut matches = [0_u16; LANES];
         let mut index = range.start;
         loop {
-            let lanes = &self.remainders[index..index + LANES];
+            let lanes = &self.cells[index..index + LANES];
             for lane in 0..LANES {
                 matches[lane] |= u16::from(lanes[lane] == remainder).wrapping_neg();
             }
@@ -101,7 +131,7 @@ impl Shard {
         remainder: u16,
         mut found: impl FnMut(MemberId),
     ) {
-        let mut rest = &self.remainders[range];
+        let mut rest = &self.cells[range];
         // Recent IDs are the likeliest to be repeated, so start with the newest member.
         let mut members = self.members.iter().rev();
         while let Some(index) = rest.iter().rposition(|&it| it == remainder) {
@@ -115,14 +145,11 @@ impl Shard {
         }
     }
 
-    /// Returns a copy without the dropped members and with the `added` ones, unless it is empty.
+    /// Returns a copy with the `added` members and fewer dropped ones, unless it is empty.
     pub fn rewritten(&self, added: Vec<(Weak<()>, Part)>) -> Option<Self> {
-        // Members are dropped oldest first, which cuts the front off each bucket. Any live member
-        // among them moves to the back, where it is not in the way next time.
-        let last_dropped = self.members.iter().rposition(Member::is_dropped);
-        let (cut, staying) = self.members.split_at(last_dropped.map_or(0, |it| it + 1));
-        let old_starts: Vec<u32> = (0..self.starts.len())
-            .map(|it| self.starts.get(it))
+        let (cut, staying) = self.members.split_at(self.members_to_cut());
+        let old_starts: Vec<u32> = (0..self.cells.len() - self.first_start)
+            .map(|it| self.start(it))
             .collect();
         let mut cursors = old_starts.clone();
         let moved = cut
@@ -144,10 +171,10 @@ impl Shard {
         if len == 0 {
             return None;
         }
-        let mut remainders = Vec::with_capacity(len + LINE);
-        prefer_huge_pages(remainders.spare_capacity_mut());
-        remainders.resize(len + LINE, 0);
-        self.copy_buckets(&old_starts[1..], &mut cursors, &mut starts, &mut remainders);
+        let first_start = len + LINE;
+        let mut cells = HugeArray::zeroed(first_start + starts.len());
+        let (remainders, distances) = cells.split_at_mut(first_start);
+        self.copy_buckets(&old_starts[1..], &mut cursors, &mut starts, remainders);
         starts[old_starts.len() - 1] = len as u32;
         for (_, part) in &appended {
             part.buckets.for_each(|nth, bucket| {
@@ -156,8 +183,9 @@ impl Shard {
             });
         }
         Some(Self {
-            starts: NearLinear::new(&starts),
-            remainders,
+            starts: NearLinear::encode(&starts, distances),
+            cells,
+            first_start,
             members,
         })
     }
@@ -170,7 +198,7 @@ impl Shard {
         }
         let mut remainders = Vec::with_capacity(member.buckets.len());
         member.buckets.for_each(|_, bucket| {
-            remainders.push(self.remainders[cursors[bucket] as usize]);
+            remainders.push(self.cells[cursors[bucket] as usize]);
             cursors[bucket] += 1;
         });
         let part = Part::new(member.buckets.clone(), &remainders);
@@ -192,9 +220,9 @@ impl Shard {
             let len = (end - *cursor) as usize;
             // A copy of fixed length is quicker. Whatever it takes too much is overwritten later.
             if len <= LINE {
-                copy[next..next + LINE].copy_from_slice(&self.remainders[from..from + LINE]);
+                copy[next..next + LINE].copy_from_slice(&self.cells[from..from + LINE]);
             } else {
-                copy[next..next + len].copy_from_slice(&self.remainders[from..from + len]);
+                copy[next..next + len].copy_from_slice(&self.cells[from..from + len]);
             }
             let room = std::mem::replace(start, next as u32);
             *cursor = (next + len) as u32;
@@ -208,6 +236,6 @@ impl Shard {
         let buckets: usize = members
             .map(|it| size_of::<Member>() + it.buckets.memory())
             .sum();
-        self.starts.memory() + size_of_val(&self.remainders[..]) + buckets
+        self.starts.memory() + size_of_val(&self.cells[..]) + buckets
     }
 }
