@@ -6,14 +6,13 @@ answer only if it is up to date and can reach a quorum.
 
 import time
 from collections.abc import Callable, Generator
-from concurrent.futures import wait
 from uuid import uuid4
 
 import grpc
 
 from mendlog._errors import StaleCursor
 from mendlog._route import LEDGER, Attempts, Route, Silent, Untrusted, status_of
-from mendlog._threads import in_background
+from mendlog._threads import BackgroundReader
 from mendlog.v1 import ledger_pb2 as api
 
 QUIET = 0.5
@@ -37,11 +36,11 @@ def read_log(
             continue
         start: grpc.UnaryStreamMultiCallable[bytes, bytes] = link.channel.unary_stream(LEDGER + "ReadLog")
         stream = start(request.SerializeToString())
+        # gRPC cannot wait for a stream's next message with a timeout, so another thread does the waiting.
+        messages = BackgroundReader(stream)
         try:
             while True:
-                # gRPC cannot wait for a stream's next message with a timeout, so another thread does the waiting.
-                reading = in_background(lambda: next(iter(stream), None))
-                while not wait([reading], min(QUIET, route.deadline / 2)).done:
+                while not messages.wait(min(QUIET, route.deadline / 2)):
                     probe = api.GetTransfersRequest(ids=[str(uuid4())])
                     link.call(
                         LEDGER + "GetTransfers",
@@ -50,7 +49,7 @@ def read_log(
                         QUIET + attempts.timeout(),
                     )
                     attempts.restart()
-                if (message := reading.result()) is None:
+                if (message := messages.take()) is None:
                     break
                 page = api.ReadLogResponse.FromString(message)
                 if page.incarnation != request.incarnation:
@@ -71,6 +70,7 @@ def read_log(
             code, details = status_of(error)
         finally:
             stream.cancel()
+            messages.close()
         if code == grpc.StatusCode.FAILED_PRECONDITION:
             raise StaleCursor(details)
         # A healthy replica can refuse the feed slowly, as when its archive hangs. Only a feed that follows the log
