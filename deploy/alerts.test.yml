@@ -312,6 +312,7 @@ tests:
       - {series: 'mendlog_refusals_total{cluster="h",replica="0",bank="8",reason="unavailable"}', values: 0+600x30}
       - {series: 'mendlog_refusals_total{cluster="h",replica="0",bank="none",reason="handshake_queue_full"}', values: 0+6000x30}
       - {series: 'mendlog_bank_memory_bytes{cluster="h",replica="0",bank="7"}', values: 3.5e8x30}
+      - {series: 'mendlog_banks_pool_bytes{cluster="h",replica="0"}', values: 536870912x30}
     promql_expr_test:
       - expr: group by (alertname, bank) (ALERTS{alertstate="firing"})
         eval_time: 15m

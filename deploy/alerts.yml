@@ -257,7 +257,7 @@ groups:
           runbook: docs/operations.md#a-misbehaving-bank
 
       - alert: MendlogBankMemoryShort
-        expr: sum by (cluster, replica) (mendlog_bank_memory_bytes{bank!="operator"}) > 320 * 1024 * 1024
+        expr: sum by (cluster, replica) (mendlog_bank_memory_bytes{bank!="operator"}) > 5 / 8 * max by (cluster, replica) (mendlog_banks_pool_bytes)
         for: 5m
         labels: {severity: ticket}
         annotations:

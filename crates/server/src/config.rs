@@ -110,6 +110,13 @@ pub const BBR_RESTART_PERIOD: Duration = Duration::from_secs(8);
 /// Further lists are dropped.
 pub const PEER_ENCODE_QUEUE: usize = 4096;
 
+/// The live links' traffic in one direction, above which that direction leaves the driver's thread.
+/// It takes about a tenth of a core.
+pub const OVERFLOW_BYTES_PER_SECOND: f64 = 24e6;
+
+/// The period over which that traffic is measured.
+pub const OVERFLOW_PERIOD: Duration = Duration::from_millis(50);
+
 /// The initial delay before redialing a peer. It doubles after each failure.
 pub const PEER_FIRST_BACKOFF: Duration = Duration::from_millis(10);
 
@@ -151,9 +158,16 @@ pub const PEER_OUTBOX_AGE: Duration = Duration::from_secs(1);
 // Clients' connections and calls
 // -------------------------------------------------------------------------------------------------
 
-/// The most client connections, over all callers. The server lowers it to a third of its limit on
-/// open files, if that is less.
-pub const MAX_CONNECTIONS: u64 = 16_384;
+/// The most client connections, over all callers. The server lowers it to what its limit on open
+/// files allows.
+pub const MAX_CONNECTIONS: u64 = 65_536;
+
+/// The most descriptors that a replica needs for anything but clients' connections: its handshake
+/// queues, files, threads and peers.
+pub const OWN_DESCRIPTORS: u64 = 6144;
+
+/// How many refused connections may be kept open at once, to be told why.
+pub const MAX_TURNED_AWAY: usize = 16;
 
 /// The most connections that one bank may have to a replica. One connection can carry a bank's
 /// whole traffic, so this allows the bank 64 client machines for each replica.
@@ -276,7 +290,7 @@ pub const STREAM_GRACE: Duration = Duration::from_millis(100);
 /// to the overload.
 pub const STREAM_OVERLOAD_GRACE: Duration = Duration::from_secs(2);
 
-/// How often open reads are checked for having been cancelled. It is small compared with any
+/// How often the driver is told of reads that have been cancelled. It is small compared with any
 /// client's timeout.
 pub const ABANDONED_READ_CHECK_PERIOD: Duration = Duration::from_millis(20);
 
@@ -284,9 +298,15 @@ pub const ABANDONED_READ_CHECK_PERIOD: Duration = Duration::from_millis(20);
 // The memory quota
 // -------------------------------------------------------------------------------------------------
 
-/// The size in bytes of the memory pool that all banks share. With 900 banks, three connections and
-/// one feed for each bank use about half of the pool.
+/// The least size in bytes of the memory pool that all banks share.
 pub const BANKS_POOL_BYTES: usize = 512 << 20;
+
+/// The pool grows to have this much for each bank that has connected. Three connections and a feed
+/// use about half of it.
+pub const POOL_BYTES_PER_BANK: usize = 512 << 10;
+
+/// The pool grows to at most 1/N of the machine's memory, where N is this value.
+pub const POOL_MEMORY_DIVISOR: u64 = 8;
 
 /// The memory pool of all the operator's connections together.
 pub const OPERATOR_POOL_BYTES: usize = 256 << 20;
@@ -335,6 +355,19 @@ pub const RECLAIM_PERIOD: Duration = Duration::from_millis(50);
 // -------------------------------------------------------------------------------------------------
 // Sharing the client threads
 // -------------------------------------------------------------------------------------------------
+
+/// By default, a large machine has one client thread for this many cores.
+pub const CORES_PER_CLIENT_THREAD: usize = 4;
+
+/// The most client threads that are started by default.
+pub const MAX_CLIENT_THREADS: u64 = 16;
+
+/// By default, there is at most one client thread for this many descriptors that the process may have.
+pub const DESCRIPTORS_PER_CLIENT_THREAD: u64 = 512;
+
+/// Another client thread comes into use when those in use have this many connections each. So many
+/// banks' feeds take about a tenth of a core.
+pub const CONNECTIONS_PER_THREAD: usize = 96;
 
 /// How long one bank's tasks may run on a client thread before they yield to other banks. A call
 /// runs in a few steps, and before each step, every other busy bank can delay it by about this
@@ -410,6 +443,13 @@ pub const FEED_OVERLOAD_TIMEOUT: Duration = Duration::from_secs(4);
 /// rounds of waking the feeds. Timer granularity adds up to a millisecond.
 pub const FEED_TICK: Duration = Duration::from_millis(3);
 
+/// How many pages a client thread sends before it looks for calls and replies again.
+pub const PAGES_PER_TURN: usize = 4;
+
+/// A page with more entries than this is encoded on the offload thread. Encoding them takes about as
+/// long as waking that thread.
+pub const OFFLOAD_PAGE_ENTRIES: usize = 32;
+
 /// How many feeds are woken in each [`FEED_TICK`]. This allows about 4,500 pages a second, which
 /// takes less than a tenth of a core.
 pub const WAKES_PER_TICK: usize = 18;
@@ -483,7 +523,7 @@ pub const STOP_CHECK_PERIOD: Duration = Duration::from_millis(500);
 pub const MAX_OPEN_DATA_FILES: usize = 256;
 
 /// A disk keeps at most one file open for every this many descriptors that the process may have.
-/// Each takes up to two. Clients may take a third of all, and each port's handshakes an eighth.
+/// Each takes up to two. If there are few, clients may take a third, and each port's handshakes an eighth.
 pub const DESCRIPTORS_PER_DATA_FILE: u64 = 16;
 
 /// The lowest limit on open files with which a replica starts. Its threads, ports and links to its

@@ -3,19 +3,17 @@
 //! It is unbounded, because each sender is bounded: calls by the memory quota, a peer's messages by
 //! a limit per connection, and job results by the number of jobs that the replica has started.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Instant;
 
 use mendlog_base::ReplicaId;
-use mendlog_ledger::{Credentials, RequestId};
-use mendlog_replica::{Call, Done, Message, Status};
-use mendlog_replica::{Rejection, Reply};
+use mendlog_ledger::Credentials;
+use mendlog_replica::{Call, CallToken, Done, Message, Status};
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
 use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
 
-use crate::metrics::CallKind;
-use crate::quota::Reservation;
+/// A client's call, with the token that its reply will have, and who made it.
+pub(crate) type NewCall = (CallToken, Credentials, Call);
 
 /// An input for the replica, other than a client's call.
 #[allow(
@@ -34,6 +32,8 @@ pub(crate) enum Input {
     Done(Done),
     /// This peer's last open connection for latency-sensitive messages has closed.
     Disconnected(ReplicaId),
+    /// The callers of these reads have disconnected or given up.
+    Abandoned(BTreeSet<CallToken>),
     /// A request for the replica's status.
     Status(oneshot::Sender<Status>),
     /// A request to hand over the primary's role before shutting down. The channel is signaled when
@@ -54,7 +54,7 @@ struct Inbox {
 #[derive(Default)]
 struct Queue {
     inputs: Vec<Input>,
-    calls: Vec<(Call, Waiter)>,
+    calls: Vec<NewCall>,
     sleep: Sleep,
 }
 
@@ -104,7 +104,7 @@ impl Handle {
     }
 
     /// Queues calls for the driver. `calls` is left empty, and keeps its capacity.
-    pub(crate) fn send_calls(&self, calls: &mut Vec<(Call, Waiter)>) {
+    pub(crate) fn send_calls(&self, calls: &mut Vec<NewCall>) {
         self.add(|queue| queue.calls.append(calls));
     }
 
@@ -142,50 +142,10 @@ impl Handle {
     }
 
     /// Takes the queued inputs and calls, by swapping them with these empty vectors.
-    pub(crate) fn collect(&self, inputs: &mut Vec<Input>, calls: &mut Vec<(Call, Waiter)>) {
+    pub(crate) fn collect(&self, inputs: &mut Vec<Input>, calls: &mut Vec<NewCall>) {
         let mut queue = self.0.queue.lock();
         queue.sleep = Sleep::Awake;
         std::mem::swap(&mut queue.inputs, inputs);
         std::mem::swap(&mut queue.calls, calls);
-    }
-}
-
-/// A reply, whose memory stays charged to the caller's quota until the connection's task has taken
-/// the reply.
-pub struct Answered {
-    /// The replica's reply.
-    pub reply: Result<Reply, Rejection>,
-    /// The memory that was reserved for the call and its reply.
-    pub charge: Reservation,
-}
-
-/// Where the reply to a call is delivered.
-pub enum ReplyTo {
-    /// To the task of a unary call.
-    Call(oneshot::Sender<Answered>),
-    /// To a `StreamTransfers` stream, tagged with the request's ID.
-    Stream(RequestId, mpsc::UnboundedSender<(RequestId, Answered)>),
-}
-
-/// What the driver keeps for a call until the replica replies.
-pub struct Waiter {
-    /// The index of the dispatcher that made the call.
-    pub thread: usize,
-    /// Where the reply goes.
-    pub to: ReplyTo,
-    /// Who made the call.
-    pub credentials: Credentials,
-    /// The call's label in the metrics.
-    pub kind: CallKind,
-    /// When the call was accepted.
-    pub since: Instant,
-    /// The memory reserved for the call and its reply.
-    pub charge: Reservation,
-}
-
-impl Waiter {
-    /// Whether this is a unary call that its caller has cancelled or disconnected from.
-    pub fn is_abandoned(&self) -> bool {
-        matches!(&self.to, ReplyTo::Call(call) if call.is_closed())
     }
 }

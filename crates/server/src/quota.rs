@@ -20,7 +20,7 @@ use crate::metrics::CallerMetrics;
 
 /// The memory that a group of callers shares.
 pub struct MemoryPool {
-    size: usize,
+    size: AtomicUsize,
     used: AtomicUsize,
 }
 
@@ -46,7 +46,7 @@ impl MemoryPool {
     /// An empty pool of `size` bytes.
     pub fn new(size: usize) -> Arc<Self> {
         Arc::new(Self {
-            size,
+            size: size.into(),
             used: 0.into(),
         })
     }
@@ -62,6 +62,16 @@ impl MemoryPool {
         })
     }
 
+    /// The pool's size in bytes.
+    pub fn size(&self) -> usize {
+        self.size.load(Relaxed)
+    }
+
+    /// Makes the pool at least `size` bytes large.
+    pub fn grow_to(&self, size: usize) {
+        self.size.fetch_max(size, Relaxed);
+    }
+
     /// The bytes that all the pool's quotas hold.
     pub fn used(&self) -> usize {
         self.used.load(Relaxed)
@@ -71,12 +81,12 @@ impl MemoryPool {
     /// banks must be disconnected to free memory, so that other callers' quotas do not fall below
     /// [`REDUCED_QUOTA`].
     pub fn needs_reclaiming(&self, being_freed: usize) -> bool {
-        self.used().saturating_sub(being_freed) > self.size / 4 * 3
+        self.used().saturating_sub(being_freed) > self.size() / 4 * 3
     }
 
     /// Each caller's quota, in bytes, when `used` bytes of the pool are in use.
     fn quota_at(&self, used: usize) -> usize {
-        match used / (self.size / 8) {
+        match used / (self.size() / 8) {
             0..5 => FULL_QUOTA,
             5..7 => REDUCED_QUOTA,
             7 => MINIMUM_QUOTA,
@@ -125,13 +135,13 @@ impl MemoryQuota {
         // would then be refused.
         used.saturating_sub(self.unread.load(Relaxed)) < quota / 2
             && used + SMALL_RESERVATION < quota
-            && pool_used < self.pool.size / 16 * 13
+            && pool_used < self.pool.size() / 16 * 13
     }
 
     /// Whether the caller is so far over its quota that it must be disconnected.
     pub fn is_overdrawn(&self) -> bool {
         let used = self.used();
-        used > OVERDRAFT_LIMIT || used > NEVER_RECLAIMED && self.pool.used() > self.pool.size
+        used > OVERDRAFT_LIMIT || used > NEVER_RECLAIMED && self.pool.used() > self.pool.size()
     }
 
     /// How many charges have been refused so far.

@@ -29,10 +29,7 @@ use crate::net::peers::{Links, Runtimes};
 use crate::net::security::TlsError;
 use crate::observe::{Monitor, Pages};
 use crate::runtime::{Clock, Driver};
-use crate::threads::{
-    ThreadPriority, default_client_threads, spawn_prefaulters, spawn_purger, spawn_runtime,
-    spawn_runtime_that_blocks,
-};
+use crate::threads::{ThreadPriority, spawn_prefaulters, spawn_purger, spawn_runtime};
 use crate::{DirectoryError, FileDisk, IoInUse, IoMode, Security, net::handshakes, observe, rpc};
 
 /// Everything that is needed to start a replica.
@@ -129,11 +126,7 @@ impl Server {
             return Err(StartError::TooFewFiles(open_files));
         }
         grow_descriptor_table(open_files);
-        let runtimes = Runtimes {
-            live: spawn_runtime_that_blocks("live".into(), ThreadPriority::Commit)?,
-            bulk: spawn_runtime_that_blocks("bulk".into(), ThreadPriority::Background)?,
-            handshakes: spawn_runtime_that_blocks("handshakes".into(), ThreadPriority::Background)?,
-        };
+        let runtimes = Runtimes::start()?;
         let peer_listener = bind(&runtimes.handshakes, "peers", peer_listen).await?;
         let client_listener = bind(&runtimes.handshakes, "clients", listen).await?;
         handshakes::limit_segment_size(&client_listener);
@@ -167,7 +160,7 @@ impl Server {
         let inbox = handle.clone();
         let (writer, io) =
             Writer::start(disk.clone(), io, move |done| inbox.send(Input::Done(done)))?;
-        let connections = rpc::Connections::within(open_files);
+        let connections = rpc::Connections::within(open_files, config.tuning.memory_bytes);
         let metrics = Arc::new(Metrics::default());
         metrics.events.lock().start(&config, version);
         let monitor = Monitor::new(
@@ -191,14 +184,9 @@ impl Server {
             watch.clone(),
             rpc::OpenGate::new(disk.clone()),
         );
-        let client_threads =
-            client_threads.map_or_else(default_client_threads, |threads| threads.get().into());
-        let replies = rpc::start(
-            shared,
-            client_threads,
-            client_listener,
-            &runtimes.handshakes,
-        )?;
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let placement = rpc::Placement::new(client_threads, cores, open_files);
+        let replies = rpc::start(shared, placement, client_listener, &runtimes.handshakes)?;
         runtimes.bulk.spawn(connections.clone().keep_reclaiming());
         let live = runtimes.live.clone();
         let on_sample = {

@@ -707,6 +707,11 @@ fn connections(page: &mut Page, monitor: &Monitor) {
         "Open connections of clients",
         monitor.connections.count() as u64,
     );
+    page.level(
+        "banks_pool_bytes",
+        "The size of the memory pool that all banks' quotas share",
+        monitor.connections.banks_pool_bytes() as u64,
+    );
     page.counter(
         "refused_connections",
         "Connections, to either port, that failed their handshake",

@@ -9,6 +9,7 @@
 use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
+use tokio::sync::Notify;
 
 use crate::config::{COALESCE_GAP, COALESCE_MIN_CALLS, COALESCE_PERIOD};
 
@@ -16,6 +17,7 @@ use crate::config::{COALESCE_GAP, COALESCE_MIN_CALLS, COALESCE_PERIOD};
 pub struct Coalescer {
     state: Mutex<State>,
     interrupted: Condvar,
+    replied: Notify,
 }
 
 struct State {
@@ -24,6 +26,9 @@ struct State {
     calls: usize,
     is_busy: bool,
     has_replies: bool,
+    is_paused: bool,
+    /// Whether replies have ended a pause, and the sockets have not been polled since.
+    owes_poll: bool,
 }
 
 impl State {
@@ -34,6 +39,8 @@ impl State {
             calls: 0,
             is_busy: false,
             has_replies: false,
+            is_paused: false,
+            owes_poll: false,
         }
     }
 
@@ -59,6 +66,7 @@ impl Default for Coalescer {
         Self {
             state: Mutex::new(State::new(Instant::now())),
             interrupted: Condvar::new(),
+            replied: Notify::new(),
         }
     }
 }
@@ -79,15 +87,37 @@ impl Coalescer {
     pub fn end_turn(&self) {
         let mut state = self.state.lock();
         if let Some(until) = state.pauses_until().filter(|&until| until > Instant::now()) {
+            state.is_paused = true;
             self.interrupted.wait_until(&mut state, until);
+            state.is_paused = false;
+            if state.has_replies {
+                // Tokio now runs the woken task without polling the sockets.
+                state.owes_poll = true;
+                self.replied.notify_one();
+            }
         }
     }
 
-    /// Ends the client thread's current pause, or prevents its next pause, because the driver has
-    /// replies for the thread.
-    pub fn interrupt(&self) {
-        self.state.lock().has_replies = true;
-        self.interrupted.notify_one();
+    /// Wakes the client thread, from its pause or otherwise, because the driver has replies for it.
+    pub fn announce_replies(&self) {
+        let mut state = self.state.lock();
+        state.has_replies = true;
+        let is_paused = state.is_paused;
+        drop(state);
+        if is_paused {
+            self.interrupted.notify_one();
+        } else {
+            self.replied.notify_one();
+        }
+    }
+
+    /// Waits until the driver has announced replies.
+    pub async fn replies(&self) {
+        if std::mem::take(&mut self.state.lock().owes_poll) {
+            // This has the sockets polled, once the last replies have been sent.
+            tokio::task::yield_now().await;
+        }
+        self.replied.notified().await;
     }
 }
 

@@ -24,7 +24,8 @@ use super::{CallerContext, encode};
 use crate::config::{
     BANK_CONNECTION_RATE, BANK_CONTROL_FRAME_RATE, BANKS_POOL_BYTES, MAX_BANK_CALLS,
     MAX_BANK_CONNECTIONS, MAX_CONNECTIONS, MAX_HEADER_BYTES, NEVER_RECLAIMED, OPERATOR_POOL_BYTES,
-    RECLAIM_PERIOD, RECONNECT_DELAY, REFUSED_CALL_FRAMES, REFUSED_HEADER_BYTES, USUAL_CONNECTIONS,
+    OWN_DESCRIPTORS, POOL_BYTES_PER_BANK, POOL_MEMORY_DIVISOR, RECLAIM_PERIOD, RECONNECT_DELAY,
+    REFUSED_CALL_FRAMES, REFUSED_HEADER_BYTES, USUAL_CONNECTIONS,
 };
 use crate::metrics::CallerMetrics;
 use crate::quota::{MemoryPool, MemoryQuota, Reservation};
@@ -44,9 +45,18 @@ const CALL_BYTES: usize = 12 << 10;
 /// and 32 bytes each).
 const HEADER_COST: usize = 6;
 
+/// What a caller is told when its connection is refused.
+const TOO_FAST: &str =
+    "this bank is connecting too often, or has just been disconnected for holding too much memory";
+const NO_MEMORY: &str = "this replica has no memory for another connection of this bank; use one that is open, or another replica";
+const NO_ROOM: &str =
+    "this replica has no room for another connection; use one that is open, or another replica";
+
 /// The registry of authenticated client connections.
 pub struct Connections {
     capacity: usize,
+    /// The most that the banks' pool may grow to.
+    largest_pool: usize,
     banks_pool: Arc<MemoryPool>,
     operator_pool: Arc<MemoryPool>,
     register: Mutex<Registry>,
@@ -102,11 +112,15 @@ pub struct Usage {
 }
 
 impl Connections {
-    /// An empty registry for a process that may have `open_files` descriptors. Clients get at most
-    /// a third, which leaves enough for the disk and the peers.
-    pub fn within(open_files: u64) -> Arc<Self> {
+    /// An empty registry for a process that may have `open_files` descriptors and `memory_bytes` of
+    /// memory. Clients get the descriptors that the replica cannot need, and at least a third.
+    pub fn within(open_files: u64, memory_bytes: u64) -> Arc<Self> {
+        let spare = open_files
+            .saturating_sub(OWN_DESCRIPTORS)
+            .max(open_files / 3);
         Arc::new(Self {
-            capacity: MAX_CONNECTIONS.min(open_files / 3) as usize,
+            capacity: MAX_CONNECTIONS.min(spare) as usize,
+            largest_pool: (memory_bytes / POOL_MEMORY_DIVISOR) as usize,
             banks_pool: MemoryPool::new(BANKS_POOL_BYTES),
             operator_pool: MemoryPool::new(OPERATOR_POOL_BYTES),
             register: Mutex::default(),
@@ -116,6 +130,11 @@ impl Connections {
     /// The number of open connections.
     pub fn count(&self) -> usize {
         self.register.lock().count
+    }
+
+    /// The size in bytes of the memory pool that the banks share.
+    pub fn banks_pool_bytes(&self) -> usize {
+        self.banks_pool.size()
     }
 
     /// The current usage of every caller that has ever connected.
@@ -133,19 +152,31 @@ impl Connections {
         self.register.lock().callers.iter().map(usage).collect()
     }
 
-    /// Admits a connection, or counts its refusal and returns `None`.
+    /// How full the replica may be for a caller that has `open` connections to get another. The last
+    /// quarter is for banks that have none, and the end of that for the operator. So callers that hold
+    /// many cannot lock the others out.
+    fn limit(&self, caller: Caller, open: usize) -> usize {
+        match (caller, open) {
+            (Caller::Operator, _) => self.capacity,
+            (Caller::Bank(_), 0) => self.capacity - self.capacity.div_ceil(64),
+            (Caller::Bank(_), _) => self.capacity - self.capacity / 4,
+        }
+    }
+
+    /// Admits a connection, or counts its refusal and returns what to tell the caller.
     ///
-    /// When a limit on the number of connections is reached, an old connection is closed instead of
-    /// the new one being refused: the bank's own oldest at the bank's limit, and at the replica's
-    /// limit the oldest of the caller that has the most. An old connection may well be dead,
-    /// because a crashed machine leaves connections behind that still look open.
+    /// No caller's connection is closed to make room for another's. At a bank's own limit, its oldest
+    /// is closed, because a crashed machine leaves connections behind that still look open.
     pub(super) fn register(
         self: &Arc<Self>,
         caller: Caller,
         metrics: Arc<CallerMetrics>,
         now: Instant,
-    ) -> Option<ConnectionSlot> {
+    ) -> Result<ConnectionSlot, &'static str> {
         let mut register = self.register.lock();
+        let wanted_pool = register.callers.len() * POOL_BYTES_PER_BANK;
+        self.banks_pool.grow_to(wanted_pool.min(self.largest_pool));
+        let count = register.count;
         let own = register
             .callers
             .entry(caller)
@@ -161,20 +192,29 @@ impl Connections {
         } else {
             FULL_CONNECTION_BYTES
         };
-        let (quota, buffers) = match caller {
-            Caller::Operator => (self.operator_pool.quota(metrics), None),
-            Caller::Bank(_) => {
-                let is_within_rate = own
-                    .limits
-                    .handshakes
-                    .lock()
-                    .try_take(now, BANK_CONNECTION_RATE);
-                if !is_within_rate {
-                    metrics.refused("handshake_rate");
-                    return None;
-                }
-                (own.quota.clone(), Some(own.quota.charge(bytes)?))
-            }
+        let is_bank = caller != Caller::Operator;
+        if is_bank
+            && !own
+                .limits
+                .handshakes
+                .lock()
+                .try_take(now, BANK_CONNECTION_RATE)
+        {
+            metrics.refused("handshake_rate");
+            return Err(TOO_FAST);
+        }
+        let replaces_oldest = is_bank && own.open.len() >= MAX_BANK_CONNECTIONS;
+        if !replaces_oldest && count >= self.limit(caller, own.open.len()) {
+            metrics.refused("replica_connections");
+            return Err(NO_ROOM);
+        }
+        let (quota, buffers) = if is_bank {
+            (
+                own.quota.clone(),
+                Some(own.quota.charge(bytes).ok_or(NO_MEMORY)?),
+            )
+        } else {
+            (self.operator_pool.quota(metrics), None)
         };
         let caller_context = CallerContext {
             caller,
@@ -183,12 +223,8 @@ impl Connections {
             certificate: None,
         };
 
-        if caller != Caller::Operator && own.open.len() >= MAX_BANK_CONNECTIONS {
+        if replaces_oldest {
             register.close_oldest(caller, "bank_connections");
-        } else if register.count >= self.capacity {
-            let most = register.callers.iter().max_by_key(|(_, it)| it.open.len());
-            let most = most.map_or(caller, |(&most, _)| most);
-            register.close_oldest(most, "replica_connections");
         }
 
         let id = register.next_id;
@@ -201,7 +237,7 @@ impl Connections {
             .expect("it was entered above")
             .open
             .insert(id, keep_open);
-        Some(ConnectionSlot {
+        Ok(ConnectionSlot {
             connections: self.clone(),
             id,
             evicted,
@@ -396,7 +432,9 @@ mod tests {
     const MODEST: Caller = Caller::Bank(BankId(2));
 
     fn connect(connections: &Arc<Connections>, caller: Caller) -> Option<ConnectionSlot> {
-        connections.register(caller, Arc::default(), Instant::now())
+        connections
+            .register(caller, Arc::default(), Instant::now())
+            .ok()
     }
 
     fn is_open(slot: &mut ConnectionSlot) -> bool {
@@ -405,18 +443,39 @@ mod tests {
 
     #[test]
     fn a_caller_that_fills_the_replica_crowds_out_only_itself() {
-        let connections = Connections::within(30);
+        let connections = Connections::within(30, 0);
         let mut early = connect(&connections, MODEST).unwrap();
         let mut flood: Vec<_> = (0..100)
-            .map(|_| connect(&connections, GREEDY).unwrap())
+            .filter_map(|_| connect(&connections, GREEDY))
             .collect();
-        let mut late = connect(&connections, MODEST).unwrap();
+        let mut late = connect(&connections, Caller::Bank(BankId(3))).unwrap();
+        let refused = connections.register(Caller::Bank(BankId(4)), Arc::default(), Instant::now());
+        let operator = connect(&connections, Caller::Operator).unwrap();
 
-        flood.retain_mut(is_open);
-        assert_eq!((flood.len(), connections.count()), (8, 10));
-        assert!(is_open(&mut early) && is_open(&mut late));
-        drop((flood, early, late));
+        assert_eq!(refused.err(), Some(NO_ROOM));
+        assert_eq!((flood.len(), connections.count()), (7, 10));
+        assert!(flood.iter_mut().chain([&mut early, &mut late]).all(is_open));
+        drop((flood, early, late, operator));
         assert_eq!(connections.count(), 0);
+    }
+
+    #[test]
+    fn nine_thousand_banks_fit_with_three_connections_each_if_the_machine_has_the_memory() {
+        for (gib, do_all_fit) in [(64, true), (4, false)] {
+            let connections = Connections::within(u64::MAX, gib << 30);
+            let banks = (1..=9000).flat_map(|bank| [Caller::Bank(BankId(bank)); 3]);
+            let mut slots: Vec<_> = banks
+                .filter_map(|bank| connect(&connections, bank))
+                .collect();
+            connections.reclaim();
+
+            assert!(slots.iter_mut().all(is_open));
+            assert_eq!(slots.len() == 27_000, do_all_fit);
+            assert_eq!(
+                slots[0].caller_context.quota.charge(40 << 20).is_some(),
+                do_all_fit
+            );
+        }
     }
 
     #[test]
@@ -439,11 +498,11 @@ mod tests {
 
     #[test]
     fn a_bank_is_limited_in_connections_and_handshakes_and_the_operator_is_not() {
-        let connections = Connections::within(u64::MAX);
+        let connections = Connections::within(u64::MAX, 0);
         let now = Instant::now();
         let flood = |caller, now| {
             let mut slots: Vec<_> = (0..5000)
-                .filter_map(|_| connections.register(caller, Arc::default(), now))
+                .filter_map(|_| connections.register(caller, Arc::default(), now).ok())
                 .collect();
             let admitted = slots.len();
             slots.retain_mut(is_open);
@@ -457,11 +516,11 @@ mod tests {
 
     #[test]
     fn a_connection_that_is_over_the_rate_is_counted_against_its_bank() {
-        let connections = Connections::within(u64::MAX);
+        let connections = Connections::within(u64::MAX, 0);
         let metrics = Arc::<CallerMetrics>::default();
         let now = Instant::now();
         for _ in 0..300 {
-            connections.register(GREEDY, metrics.clone(), now);
+            connections.register(GREEDY, metrics.clone(), now).ok();
         }
 
         assert_eq!(metrics.handshakes.load(Relaxed), 300);
@@ -470,7 +529,7 @@ mod tests {
 
     #[test]
     fn a_bank_that_is_disconnected_cannot_come_straight_back() {
-        let connections = Connections::within(u64::MAX);
+        let connections = Connections::within(u64::MAX, 0);
         let before = Instant::now();
         let mut slot = connect(&connections, GREEDY).unwrap();
         connections.disconnect(GREEDY, "memory_overdraft");
@@ -479,18 +538,18 @@ mod tests {
         assert!(
             connections
                 .register(GREEDY, Arc::default(), before + RECONNECT_DELAY / 2)
-                .is_none()
+                .is_err()
         );
         assert!(
             connections
                 .register(GREEDY, Arc::default(), Instant::now() + 2 * RECONNECT_DELAY)
-                .is_some()
+                .is_ok()
         );
     }
 
     #[test]
     fn more_connections_do_not_give_a_bank_more_memory() {
-        let connections = Connections::within(30);
+        let connections = Connections::within(30, 0);
         let [first, second] = [(); 2].map(|()| connect(&connections, GREEDY).unwrap());
         let _all: Vec<_> = std::iter::from_fn(|| first.caller_context.quota.charge(4096)).collect();
 
@@ -508,7 +567,7 @@ mod tests {
 
     #[test]
     fn a_hundred_banks_that_take_all_they_can_leave_an_honest_one_its_share() {
-        let connections = Connections::within(u64::MAX);
+        let connections = Connections::within(u64::MAX, 0);
         let mut honest = connect(&connections, Caller::Bank(BankId(999))).unwrap();
         let mut hostile = Vec::new();
         for bank in 1..=100 {
@@ -526,7 +585,7 @@ mod tests {
 
     #[test]
     fn nine_hundred_banks_fit_with_three_connections_each_and_full_quotas() {
-        let connections = Connections::within(u64::MAX);
+        let connections = Connections::within(u64::MAX, 0);
         let banks = (1..=900).flat_map(|bank| [Caller::Bank(BankId(bank)); 3]);
         let mut slots: Vec<_> = banks
             .map(|bank| connect(&connections, bank).unwrap())

@@ -5,21 +5,25 @@
 //! as one list. Every call passes through here, so this is also where calls are charged to the
 //! memory quota and timed.
 
-use std::mem::swap;
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::mem::{swap, take};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use mendlog_ledger::{AccountState, Credentials, PlacedHold};
-use mendlog_replica::{Call, Overload, Rejection, Reply, Unavailability};
+use mendlog_ledger::{AccountState, Credentials, PlacedHold, RequestId};
+use mendlog_replica::{Call, CallToken, Overload, Rejection, Reply, Unavailability};
 use mendlog_state::{Answer, BankLimits, Entry, HoldStatus, Query};
 
 use parking_lot::Mutex;
 use tokio::runtime;
 use tokio::sync::{Notify, oneshot};
 
+use super::answer_queue::AnswerQueue;
 use super::coalesce::Coalescer;
+use super::waiters::{Waiters, table_of};
 use super::{CallerContext, Shared};
-use crate::inbox::{Answered, ReplyTo, Waiter};
+use crate::config::ABANDONED_READ_CHECK_PERIOD;
+use crate::inbox::{Input, NewCall};
 use crate::metrics::CallKind;
 use crate::quota::Reservation;
 
@@ -45,8 +49,33 @@ pub struct Accepted {
     pub charge: Reservation,
 }
 
+/// A reply, whose memory stays charged to the caller's quota until the connection's task has taken
+/// the reply.
+pub struct Answered {
+    /// The replica's reply.
+    pub reply: Result<Reply, Rejection>,
+    /// The memory that was reserved for the call and its reply.
+    pub charge: Reservation,
+}
+
+/// Where the reply to a call is delivered.
+pub enum ReplyTo {
+    /// To the task of a unary call.
+    Call(oneshot::Sender<Answered>),
+    /// To a `StreamTransfers` stream, tagged with the request's ID.
+    Stream(RequestId, Weak<AnswerQueue<(RequestId, Answered)>>),
+}
+
+/// What a dispatcher keeps for a call until the replica replies. It stays on the client thread.
+struct Waiter {
+    to: ReplyTo,
+    kind: CallKind,
+    since: Instant,
+    charge: Reservation,
+}
+
 /// The replies for one client thread from one poll of the replica.
-type Batch = Vec<(Waiter, Result<Reply, Rejection>)>;
+type Batch = Vec<(CallToken, Result<Reply, Rejection>)>;
 
 /// The driver's side of the dispatchers. It collects the replies for each client thread, and hands
 /// them over in one step.
@@ -55,8 +84,8 @@ pub struct Replies(Vec<(Batch, Arc<Dispatcher>)>);
 
 impl Replies {
     /// Queues the reply to a call. Nothing is delivered until [`Self::flush`].
-    pub fn push(&mut self, waiter: Waiter, reply: Result<Reply, Rejection>) {
-        self.0[waiter.thread].0.push((waiter, reply));
+    pub fn push(&mut self, token: CallToken, reply: Result<Reply, Rejection>) {
+        self.0[table_of(token)].0.push((token, reply));
     }
 
     /// Hands the queued replies to their client threads, and wakes those threads.
@@ -64,8 +93,7 @@ impl Replies {
         for (batch, dispatcher) in self.0.iter_mut().filter(|(batch, _)| !batch.is_empty()) {
             dispatcher.replies.lock().append(batch);
             batch.shrink_to(BUFFERED_CALLS);
-            dispatcher.replied.notify_one();
-            dispatcher.coalescer.interrupt();
+            dispatcher.coalescer.announce_replies();
         }
     }
 }
@@ -75,13 +103,33 @@ impl Replies {
 /// Its buffers are reused, because allocating on one thread and freeing on another is the
 /// allocator's slowest case.
 pub struct Dispatcher {
-    thread: usize,
     shared: Arc<Shared>,
     coalescer: Arc<Coalescer>,
-    calls: Mutex<Vec<(Call, Waiter)>>,
+    waiters: Mutex<Waiters<Waiter>>,
+    calls: Mutex<Vec<NewCall>>,
     called: Notify,
     replies: Mutex<Batch>,
-    replied: Notify,
+    /// The reads that have been abandoned since the driver was last told.
+    abandoned: Mutex<BTreeSet<CallToken>>,
+    has_abandoned: Notify,
+}
+
+/// A read whose caller is waiting. If this is dropped before the reply, the read is cancelled.
+///
+/// A client that gives up on a slow read usually retries it. If the first attempt still ran, a
+/// backlog would fill with reads that nobody wants, and every new read would time out behind them.
+struct AwaitedRead<'a> {
+    dispatcher: &'a Dispatcher,
+    token: Option<CallToken>,
+}
+
+impl Drop for AwaitedRead<'_> {
+    fn drop(&mut self) {
+        if let Some(token) = self.token {
+            self.dispatcher.abandoned.lock().insert(token);
+            self.dispatcher.has_abandoned.notify_one();
+        }
+    }
 }
 
 impl Dispatcher {
@@ -94,17 +142,19 @@ impl Dispatcher {
         replies: &mut Replies,
     ) -> Arc<Self> {
         let dispatcher = Arc::new(Self {
-            thread: replies.0.len(),
+            waiters: Mutex::new(Waiters::new(replies.0.len())),
             shared: shared.clone(),
             coalescer,
             calls: Mutex::default(),
             called: Notify::new(),
             replies: Mutex::default(),
-            replied: Notify::new(),
+            abandoned: Mutex::default(),
+            has_abandoned: Notify::new(),
         });
         replies.0.push((Batch::new(), dispatcher.clone()));
         runtime.spawn(dispatcher.clone().send_calls());
         runtime.spawn(dispatcher.clone().deliver_replies());
+        runtime.spawn(dispatcher.clone().report_abandoned());
         dispatcher
     }
 
@@ -120,9 +170,15 @@ impl Dispatcher {
         call: Call,
     ) -> Result<Reply, Rejection> {
         let (sender, answered) = oneshot::channel();
-        self.submit(self.accept(caller_context, call)?, ReplyTo::Call(sender));
+        let is_read = matches!(call, Call::Read(..));
+        let token = self.submit(self.accept(caller_context, call)?, ReplyTo::Call(sender));
+        let mut awaited = AwaitedRead {
+            dispatcher: self,
+            token: is_read.then_some(token),
+        };
+        let answered = answered.await;
+        awaited.token = None;
         answered
-            .await
             .map_err(|_| Rejection::Unavailable(Unavailability::Disconnected))?
             .reply
     }
@@ -165,19 +221,31 @@ impl Dispatcher {
             charge,
         }: Accepted,
         to: ReplyTo,
-    ) {
-        self.calls.lock().push((
-            call,
-            Waiter {
-                thread: self.thread,
-                to,
-                credentials,
-                kind,
-                since,
-                charge,
-            },
-        ));
-        self.called.notify_one();
+    ) -> CallToken {
+        let token = self.waiters.lock().insert(Waiter {
+            to,
+            kind,
+            since,
+            charge,
+        });
+        let mut calls = self.calls.lock();
+        calls.push((token, credentials, call));
+        if calls.len() == 1 {
+            self.called.notify_one();
+        }
+        token
+    }
+
+    /// The task that tells the driver of abandoned reads, many at a time.
+    async fn report_abandoned(self: Arc<Self>) {
+        loop {
+            self.has_abandoned.notified().await;
+            tokio::time::sleep(ABANDONED_READ_CHECK_PERIOD).await;
+            let reads = take(&mut *self.abandoned.lock());
+            if !reads.is_empty() {
+                self.shared.replica.send(Input::Abandoned(reads));
+            }
+        }
     }
 
     /// The task that moves queued calls to the driver's inbox. When this task is woken, it goes to
@@ -200,20 +268,17 @@ impl Dispatcher {
         let mut batch = Batch::new();
         loop {
             batch.shrink_to(BUFFERED_CALLS);
-            self.replied.notified().await;
+            self.coalescer.replies().await;
             swap(&mut *self.replies.lock(), &mut batch);
             let now = Instant::now();
-            for (
-                Waiter {
+            for (token, reply) in batch.drain(..) {
+                let waiter = self.waiters.lock().remove(token);
+                let Waiter {
                     to,
                     kind,
                     since,
                     charge,
-                    ..
-                },
-                reply,
-            ) in batch.drain(..)
-            {
+                } = waiter.expect("a call gets exactly one reply");
                 self.shared
                     .metrics
                     .calls
@@ -226,7 +291,9 @@ impl Dispatcher {
                 match to {
                     ReplyTo::Call(call) => drop(call.send(Answered { reply, charge })),
                     ReplyTo::Stream(id, stream) => {
-                        drop(stream.send((id, Answered { reply, charge })))
+                        if let Some(stream) = stream.upgrade() {
+                            stream.push((id, Answered { reply, charge }));
+                        }
                     }
                 }
             }

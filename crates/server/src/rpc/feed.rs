@@ -9,7 +9,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use connectrpc::ConnectError;
+use connectrpc::{ConnectError, PreEncoded};
 use futures::{Stream, stream};
 use mendlog_api as api;
 use mendlog_base::{Position, Timestamp};
@@ -20,15 +20,21 @@ use mendlog_state::{Answer, Found, Query};
 use tokio::time::{Instant, sleep};
 
 use super::dispatch::Dispatcher;
+use super::offload_thread::OffloadThread;
+use super::page_pacer::PagePacer;
 use super::subscribers::{Subscribers, Subscription};
 use super::{CallerContext, decode, encode};
-use crate::config::{FEED_OVERLOAD_PAUSE, FEED_OVERLOAD_TIMEOUT, MAX_BANK_SUBSCRIPTIONS};
+use crate::config::{
+    FEED_OVERLOAD_PAUSE, FEED_OVERLOAD_TIMEOUT, MAX_BANK_SUBSCRIPTIONS, OFFLOAD_PAGE_ENTRIES,
+};
 use crate::metrics::PageSource;
 use crate::quota::Reservation;
 
 /// The state of one `ReadLog` call.
 pub struct Feed {
     dispatcher: Arc<Dispatcher>,
+    pacer: PagePacer,
+    offload_thread: OffloadThread,
     subscribers: Arc<Subscribers>,
     caller_context: CallerContext,
     cursor: Cursor,
@@ -48,6 +54,8 @@ impl Feed {
     /// Checks that the caller may read the requested feed, and subscribes to it if `follow` is set.
     pub(super) fn open(
         dispatcher: Arc<Dispatcher>,
+        pacer: PagePacer,
+        offload_thread: OffloadThread,
         subscribers: &Arc<Subscribers>,
         caller_context: CallerContext,
         request: &api::ReadLogRequestView,
@@ -96,6 +104,8 @@ impl Feed {
         let last_source = PageSource::History;
         Ok(Self {
             dispatcher,
+            pacer,
+            offload_thread,
             subscribers: subscribers.clone(),
             caller_context,
             cursor,
@@ -108,7 +118,9 @@ impl Feed {
     }
 
     /// The stream of responses.
-    pub fn into_stream(self) -> impl Stream<Item = Result<api::ReadLogResponse, ConnectError>> {
+    pub fn into_stream(
+        self,
+    ) -> impl Stream<Item = Result<PreEncoded<api::ReadLogResponse>, ConnectError>> {
         stream::try_unfold(self, |mut feed| async {
             feed.check_cursor().await?;
             feed.resolve_times().await?;
@@ -124,22 +136,30 @@ impl Feed {
                 // banks' entries. The operator's feed has an entry at every position, so its empty
                 // pages report nothing.
                 if !page.entries.is_empty() || feed.cursor.feed() != Caller::Operator {
-                    let entries = encode::entries(page.entries);
-                    let through_position = page.through.0;
-                    let incarnation = feed.incarnation;
-                    return Ok(Some((
-                        api::ReadLogResponse {
-                            entries,
-                            through_position,
-                            incarnation,
-                            ..Default::default()
-                        },
-                        feed,
-                    )));
+                    return Ok(Some((feed.encode(page).await, feed)));
                 }
             }
             Ok(None)
         })
+    }
+
+    /// Encodes a page, on the offload thread if it is large.
+    async fn encode(&self, page: Page) -> PreEncoded<api::ReadLogResponse> {
+        let is_large = page.entries.len() > OFFLOAD_PAGE_ENTRIES;
+        let incarnation = self.incarnation;
+        let encode = async move {
+            PreEncoded::from_message(&api::ReadLogResponse {
+                entries: encode::entries(page.entries),
+                through_position: page.through.0,
+                incarnation,
+                ..Default::default()
+            })
+        };
+        if is_large {
+            self.offload_thread.run(encode).await
+        } else {
+            encode.await
+        }
     }
 
     /// Refuses the call if the consumer has read entries that a restore has since discarded. That
@@ -229,6 +249,7 @@ impl Feed {
             Some(subscription) => subscription.skip_wait()?,
             None => {}
         }
+        self.pacer.wait().await;
         let give_up_at = Instant::now() + FEED_OVERLOAD_TIMEOUT;
         loop {
             match self.read_page().await {

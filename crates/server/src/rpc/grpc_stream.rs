@@ -244,7 +244,10 @@ enum End {
 
 impl<B> Answers<B> {
     fn append(&mut self, response: &api::WriteResponse) {
-        if self.buffer.capacity() == 0 {
+        // Start again at the buffer's beginning if its last frame has been sent, since that part is in
+        // the processor's cache.
+        let has_room = self.buffer.is_empty() && self.buffer.try_reclaim(ANSWER_BYTES);
+        if !has_room && self.buffer.capacity() == 0 {
             self.buffer.reserve(ANSWER_BYTES);
         }
         self.buffer.put_u8(0);

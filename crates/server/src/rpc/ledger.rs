@@ -9,8 +9,8 @@
 use std::sync::Arc;
 
 use connectrpc::{
-    ConnectError, InboundStream, RequestContext, Response, ServiceRequest, ServiceResult,
-    ServiceStream,
+    ConnectError, InboundStream, PreEncoded, RequestContext, Response, ServiceRequest,
+    ServiceResult, ServiceStream,
 };
 use futures::StreamExt;
 use mendlog_api as api;
@@ -21,6 +21,8 @@ use mendlog_state::{Answer, Found, Query};
 
 use super::dispatch::Dispatcher;
 use super::feed::Feed;
+use super::offload_thread::OffloadThread;
+use super::page_pacer::PagePacer;
 use super::pipeline::TransferStream;
 use super::request_body::BodyAccount;
 use super::subscribers::Subscribers;
@@ -35,6 +37,8 @@ pub struct Ledger {
     pub dispatcher: Arc<Dispatcher>,
     /// The state that `ReadLog` calls share.
     pub subscribers: Arc<Subscribers>,
+    /// The thread's queue of feeds that have a page to send.
+    pub pacer: PagePacer,
 }
 
 impl Ledger {
@@ -405,10 +409,13 @@ impl api::LedgerService for Ledger {
         &self,
         context: RequestContext,
         request: ServiceRequest<'_, api::ReadLogRequest>,
-    ) -> ServiceResult<ServiceStream<api::ReadLogResponse>> {
+    ) -> ServiceResult<ServiceStream<PreEncoded<api::ReadLogResponse>>> {
         let caller_context = CallerContext::of(&context)?.clone();
+        let offload_thread = context.extensions().get::<OffloadThread>();
         let feed = Feed::open(
             self.dispatcher.clone(),
+            self.pacer.clone(),
+            offload_thread.expect("the session has added it").clone(),
             &self.subscribers,
             caller_context,
             request.view(),

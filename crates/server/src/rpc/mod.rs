@@ -1,6 +1,6 @@
 //! The client API: gRPC, and JSON for `curl`, on one port.
 //!
-//! Connections are assigned round-robin to a few client threads. Each thread does all the work for
+//! Connections are spread over a few client threads ([`placement`]). Each does all the work for
 //! its connections, from HTTP to validating transfers, and reaches the driver through its
 //! [`Dispatcher`]. Large messages, which would delay the other connections, go to its
 //! [`OffloadThread`].
@@ -8,6 +8,7 @@
 //! Two mechanisms keep one bank from harming the others here: connection limits ([`connections`])
 //! and the memory quota ([`crate::quota`]). `docs/design/caller-limits.md` explains both.
 
+mod answer_queue;
 mod coalesce;
 mod connections;
 mod controls;
@@ -26,7 +27,9 @@ mod ledger;
 mod metered;
 mod offload_thread;
 mod open_gate;
+mod page_pacer;
 mod pipeline;
+mod placement;
 mod response_body;
 mod shared_scan;
 mod subscribers;
@@ -40,12 +43,15 @@ mod session;
 mod settlement;
 mod stall;
 mod time_slice;
+mod turn_away;
+mod waiters;
 mod wake_queue;
 
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -69,19 +75,23 @@ use crate::config::{
 };
 use crate::directory_watch::DirectoryWatch;
 use crate::inbox::Handle;
-use crate::metrics::Metrics;
+use crate::metrics::{CallerMetrics, Metrics};
 use crate::net::handshakes::{HandshakePermit, HandshakeQueue};
+use crate::net::security::{ConnectionGrant, Transport};
 use crate::quota::{MemoryPool, MemoryQuota};
 use crate::status_cache::StatusCache;
 use crate::threads::{self, ThreadPriority};
 use coalesce::Coalescer;
-use connections::BankLimits;
+use connections::{BankLimits, ConnectionSlot};
 pub use connections::{Connections, Usage};
 use dispatch::Dispatcher;
 pub use dispatch::{BUFFERED_CALLS, Replies};
 use offload_thread::OffloadThread;
 pub use open_gate::{COMPARING_STORES, OpenGate, STAYS_CLOSED};
+use page_pacer::PagePacer;
+pub use placement::Placement;
 use subscribers::Subscribers;
+use turn_away::turn_away;
 
 use session::Session;
 use time_slice::TimeSlicer;
@@ -195,16 +205,18 @@ struct ClientThread {
     service: ConnectRpcService,
     dispatcher: Arc<Dispatcher>,
     offload_thread: OffloadThread,
+    /// How many connections the thread serves.
+    connections: AtomicUsize,
     /// Each bank's time slicer for this thread, and its handle to the offload thread.
     banks: Mutex<HashMap<Caller, (Arc<TimeSlicer>, OffloadThread)>>,
 }
 
-/// Starts `count` client threads. Their connections are accepted and authenticated on the
+/// Starts the client threads. Their connections are accepted and authenticated on the
 /// `acceptor` runtime, with which `listener` must be registered. Returns the driver's handle for
 /// replying to calls.
 pub fn start(
     shared: Arc<Shared>,
-    count: usize,
+    placement: Placement,
     listener: TcpListener,
     acceptor: &runtime::Handle,
 ) -> io::Result<Replies> {
@@ -227,7 +239,13 @@ pub fn start(
         )?;
         let dispatcher = Dispatcher::open(&shared, &runtime, coalescer, &mut replies);
         let status = StatusCache::start(shared.replica.clone(), &runtime);
-        let service = service(&shared, dispatcher.clone(), status, subscribers.clone());
+        let service = service(
+            &shared,
+            dispatcher.clone(),
+            status,
+            subscribers.clone(),
+            PagePacer::start(&runtime),
+        );
         let offload_thread = OffloadThread::open(number)?;
         Ok(Arc::new(ClientThread {
             shared: shared.clone(),
@@ -235,19 +253,26 @@ pub fn start(
             service,
             dispatcher,
             offload_thread,
+            connections: 0.into(),
             banks: Mutex::default(),
         }))
     };
-    let client_threads = (0..count).map(open).collect::<io::Result<Vec<_>>>()?;
+    let door = Arc::new(Door {
+        threads: (0..placement.threads)
+            .map(open)
+            .collect::<io::Result<_>>()?,
+        shared: shared.clone(),
+        placement,
+    });
     acceptor.spawn(async move {
         let mut queue = HandshakeQueue::new(
             listener,
             CLIENT_HANDSHAKE_QUEUE,
             shared.metrics.callers.anonymous.clone(),
         );
-        for thread in client_threads.iter().cycle() {
+        loop {
             let (socket, address, permit) = queue.accept().await;
-            tokio::spawn(thread.clone().authenticate(socket, address, permit));
+            tokio::spawn(door.clone().authenticate(socket, address, permit));
         }
     });
     Ok(replies)
@@ -258,12 +283,14 @@ fn service(
     dispatcher: Arc<Dispatcher>,
     status: StatusCache,
     subscribers: Arc<Subscribers>,
+    pacer: PagePacer,
 ) -> ConnectRpcService {
     let router = Router::new()
         .add_service(Arc::new(ledger::Ledger {
             shared: shared.clone(),
             dispatcher: dispatcher.clone(),
             subscribers,
+            pacer,
         }))
         .add_service(Arc::new(replica::Replica {
             shared: shared.clone(),
@@ -285,9 +312,16 @@ fn service(
         .with_compression(CompressionRegistry::new())
 }
 
-impl ClientThread {
+/// Admits connections, and hands each to a client thread.
+struct Door {
+    shared: Arc<Shared>,
+    placement: Placement,
+    threads: Vec<Arc<ClientThread>>,
+}
+
+impl Door {
     /// Authenticates a connection on the handshake thread. If it is admitted, spawns its session on
-    /// this client thread.
+    /// a client thread.
     async fn authenticate(
         self: Arc<Self>,
         socket: TcpStream,
@@ -309,9 +343,25 @@ impl ClientThread {
             None => return,
         };
         let metrics = metrics.callers.of(caller);
-        let Some(mut slot) = connections.register(caller, metrics.clone(), Instant::now()) else {
-            return;
+        let slot = match connections.register(caller, metrics.clone(), Instant::now()) {
+            Ok(slot) => slot,
+            Err(why) => return turn_away(transport, why).await,
         };
+        let loads = self.threads.iter().map(|it| it.connections.load(Relaxed));
+        self.threads[self.placement.choose(loads)].serve(transport, grant, slot, metrics);
+    }
+}
+
+impl ClientThread {
+    /// Spawns the session of an admitted connection on this thread.
+    fn serve(
+        self: &Arc<Self>,
+        transport: Box<dyn Transport>,
+        grant: ConnectionGrant,
+        mut slot: ConnectionSlot,
+        metrics: Arc<CallerMetrics>,
+    ) {
+        let caller = slot.caller_context.caller;
         let (time_slicer, offload_thread) = if slot.caller_context.is_bank() {
             let new = || {
                 (
@@ -334,6 +384,7 @@ impl ClientThread {
             time_slicer,
             offload_thread,
         });
+        self.connections.fetch_add(1, Relaxed);
         self.runtime.spawn(async move {
             tokio::select! {
                 biased;
@@ -341,6 +392,7 @@ impl ClientThread {
                 () = slot.evicted() => {}
                 () = http::serve(&session, transport) => {}
             }
+session.thread.connections.fetch_sub(1, Relaxed);
         });
     }
 }

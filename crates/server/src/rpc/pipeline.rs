@@ -17,15 +17,15 @@ use futures::{Stream, StreamExt};
 use mendlog_api as api;
 use mendlog_ledger::{Request, RequestId};
 use mendlog_replica::Call;
-use tokio::sync::mpsc;
+
 use tokio::time::Sleep;
 
-use super::dispatch::Dispatcher;
+use super::answer_queue::AnswerQueue;
+use super::dispatch::{Answered, Dispatcher, ReplyTo};
 use super::{CallerContext, encode};
 use crate::config::{
     STREAM_GRACE, STREAM_MAX_IN_FLIGHT, STREAM_OVERLOAD_GRACE, STREAM_YIELD_BYTES,
 };
-use crate::inbox::{Answered, ReplyTo};
 
 /// The state of one `StreamTransfers` call. It is a stream of responses.
 pub struct TransferStream<Requests> {
@@ -35,8 +35,7 @@ pub struct TransferStream<Requests> {
     requests: Option<Requests>,
     /// The bytes of memory quota that are reserved for the stream's unanswered requests.
     in_flight: usize,
-    sender: mpsc::UnboundedSender<(RequestId, Answered)>,
-    answers: mpsc::UnboundedReceiver<(RequestId, Answered)>,
+    answers: Arc<AnswerQueue<(RequestId, Answered)>>,
     /// The first error, and the timer for the other requests' grace period.
     failure: Option<(ConnectError, Pin<Box<Sleep>>)>,
 }
@@ -48,14 +47,12 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> TransferStr
         caller_context: CallerContext,
         requests: Requests,
     ) -> Self {
-        let (sender, answers) = mpsc::unbounded_channel();
         Self {
             dispatcher,
             caller_context,
             requests: Some(requests),
             in_flight: 0,
-            sender,
-            answers,
+            answers: Arc::default(),
             failure: None,
         }
     }
@@ -86,7 +83,7 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> TransferStr
             .map_err(encode::refusal)?;
         self.in_flight += call.charge.bytes();
         self.dispatcher
-            .submit(call, ReplyTo::Stream(id, self.sender.clone()));
+            .submit(call, ReplyTo::Stream(id, Arc::downgrade(&self.answers)));
         Ok(())
     }
 
@@ -108,7 +105,7 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Stream
     type Item = Result<api::WriteResponse, ConnectError>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
-        while let Poll::Ready(Some((id, answered))) = self.answers.poll_recv(context) {
+        while let Poll::Ready((id, answered)) = self.answers.poll_pop(context) {
             self.in_flight -= answered.charge.bytes();
             match encode::written(id, answered.reply) {
                 Ok(response) => return Poll::Ready(Some(Ok(response))),

@@ -143,6 +143,7 @@ impl Session {
         let mut request = request.map(|body| account.watch(body, &self.caller_context));
         request.extensions_mut().insert(self.caller_context.clone());
         request.extensions_mut().insert(account.clone());
+        request.extensions_mut().insert(self.offload_thread.clone());
         let call = self.thread.service.clone().call(request);
         let Ok(mut response) = self
             .offload_thread

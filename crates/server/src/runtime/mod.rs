@@ -7,38 +7,35 @@
 //! iteration finds more input, so batches grow by themselves. When it has time to spare, the driver
 //! also runs small non-blocking jobs [inline].
 
-mod abandoned;
 mod clock;
 mod events;
 
 mod inline;
 mod pool;
 mod timer;
-mod waiters;
 
 use std::io;
 use std::sync::Arc;
 
 use mendlog_base::ReplicaSet;
-use mendlog_replica::{Call, Effect, Now, Replica};
+use mendlog_replica::{Effect, Now, Replica};
 use tokio::runtime;
 use tokio::sync::oneshot;
 
 use crate::config::MAX_CALL_DELAY;
 use crate::disk::Writer;
-use crate::inbox::{Handle, Input, Waiter};
+use crate::inbox::{Handle, Input};
 use crate::metrics::Metrics;
 use crate::net::peers::Links;
 use crate::net::security::Security;
 use crate::rpc::{BUFFERED_CALLS, Replies};
-use abandoned::OpenReads;
+
 pub use clock::Clock;
 use events::EventLog;
 
 use inline::InlineJobs;
 use pool::Pools;
 use timer::Timer;
-use waiters::Waiters;
 
 /// The replica, and everything that performs its effects.
 pub struct Driver {
@@ -51,8 +48,7 @@ pub struct Driver {
     writer: Writer,
     events: EventLog,
     inline_jobs: InlineJobs,
-    waiters: Waiters<Waiter>,
-    open_reads: OpenReads,
+
     retiring: Option<oneshot::Sender<()>>,
 }
 
@@ -77,8 +73,7 @@ impl Driver {
             replies,
             events: EventLog::new(metrics.clone()),
             inline_jobs: InlineJobs::default(),
-            waiters: Waiters::default(),
-            open_reads: OpenReads::default(),
+
             retiring: None,
         })
     }
@@ -99,12 +94,11 @@ impl Driver {
         loop {
             let now = self.clock.now();
             inputs.drain(..).for_each(|input| self.take(now, input));
-            calls
-                .drain(..)
-                .for_each(|(call, waiter)| self.call(now, call, waiter));
+            for (token, credentials, call) in calls.drain(..) {
+                self.replica.call_as(now, token, call, credentials);
+            }
             calls.shrink_to(BUFFERED_CALLS);
-            self.open_reads
-                .cancel_abandoned(now.instant, &self.waiters, &mut self.replica);
+
             let deadline = self.replica.poll(now, &mut effects);
             let denials = self.replica.denials();
             if denials.revision() != denials_revision {
@@ -142,13 +136,6 @@ impl Driver {
         }
     }
 
-    fn call(&mut self, now: Now, call: Call, waiter: Waiter) {
-        let credentials = waiter.credentials;
-        let token = self.waiters.insert(waiter);
-        self.open_reads.track(token, &call);
-        self.replica.call_as(now, token, call, credentials);
-    }
-
     fn take(&mut self, now: Now, input: Input) {
         match input {
             Input::Message {
@@ -158,6 +145,7 @@ impl Driver {
             } => self.replica.receive(now, from, message),
             Input::Done(done) => self.replica.finish(now, done),
             Input::Disconnected(peer) => self.replica.disconnected(now, peer),
+            Input::Abandoned(reads) => self.replica.cancel_reads(&reads),
             Input::Status(asker) => drop(asker.send(self.replica.status())),
             Input::Retire(retired) => {
                 self.replica.retire(now);
@@ -173,13 +161,7 @@ impl Driver {
                     self.links.push(ReplicaSet::NONE.with(peer), message)
                 }
                 Effect::Broadcast(peers, message) => self.links.push(peers, message),
-                Effect::Reply(token, reply) => {
-                    let waiter = self
-                        .waiters
-                        .remove(token)
-                        .expect("a call gets exactly one reply");
-                    self.replies.push(waiter, reply);
-                }
+                Effect::Reply(token, reply) => self.replies.push(token, reply),
                 Effect::Run(job) => {
                     if let Some(job) = self.inline_jobs.offer(now.instant, job) {
                         self.pools.run(job);

@@ -5,6 +5,7 @@
 //! batch of replies from the driver costs one wake-up.
 
 mod heap;
+mod overflow;
 mod priority;
 
 use std::time::Duration;
@@ -13,6 +14,7 @@ use std::{io, thread};
 use tokio::runtime::{Builder, Handle};
 
 pub use heap::{release_pages_if_due, spawn_purger};
+pub use overflow::OverflowThread;
 pub use priority::ThreadPriority;
 
 /// Starts a thread with a single-threaded Tokio runtime, which runs until the process ends.
@@ -52,16 +54,6 @@ pub fn spawn_runtime_with(
         runtime.block_on(heap::release_pages_forever(priority))
     })?;
     Ok(handle)
-}
-
-/// The default number of client threads: half the cores, rounded up, and at most two. Two threads
-/// can carry a replica's share of the peak load. With more threads, each would be woken for less
-/// work, and wake-ups are most of the cost.
-pub fn default_client_threads() -> usize {
-    thread::available_parallelism()
-        .map_or(1, usize::from)
-        .div_ceil(2)
-        .min(2)
 }
 
 /// Starts the threads that prefault memory for the ledger's in-memory accounts, before they are

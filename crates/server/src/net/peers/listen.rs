@@ -90,9 +90,8 @@ impl Listener {
     ) {
         match permit.run(socket, |socket| self.identify(socket)).await {
             Some(Ok((transport, grant, peer, class))) => {
-                self.runtimes
-                    .of(class)
-                    .spawn(self.clone().serve(transport, grant, address, peer, class));
+                let serve = self.clone().serve(transport, grant, address, peer, class);
+                self.runtimes.spawn(class, &self.runtimes.receiving, serve);
             }
             Some(Err(error)) => self.log_refusal(address, &error),
             None => {}
@@ -128,7 +127,7 @@ impl Listener {
             biased;
             _ = displaced => return,
             () = grant.withdrawn() => return,
-            ended = self.receive(transport, peer) => {
+            ended = self.receive(transport, peer, class) => {
                 if let Err(error) = ended {
                     self.log_refusal(address, &error.into());
                 }
@@ -145,7 +144,12 @@ impl Listener {
         }
     }
 
-    async fn receive(&self, transport: impl Transport, from: ReplicaId) -> io::Result<()> {
+    async fn receive(
+        &self,
+        transport: impl Transport,
+        from: ReplicaId,
+        class: Class,
+    ) -> io::Result<()> {
         let codec = LengthDelimitedCodec::builder()
             .length_field_length(LENGTH_SIZE)
             .max_frame_length(1 + Message::MAX_SIZE)
@@ -153,6 +157,9 @@ impl Listener {
         let mut frames = FramedRead::with_capacity(transport, codec, PEER_READ_BUFFER);
         let room = Arc::new(Semaphore::new(PEER_INBOX_BYTES));
         while let Some(frame) = frames.next().await.transpose()? {
+            if class == Class::Live {
+                self.runtimes.receiving.count(frame.len());
+            }
             let bytes = match frame.split_first() {
                 Some((&(MESSAGE | LATE_MESSAGE), bytes)) => bytes,
                 Some((&CONSOLE_SAMPLE, bytes)) => {

@@ -17,6 +17,7 @@ mod outbox;
 mod socket;
 
 use std::collections::BTreeMap;
+use std::io;
 use std::mem::take;
 use std::sync::Arc;
 
@@ -31,6 +32,7 @@ use crate::Security;
 use crate::config::PEER_ENCODE_QUEUE;
 use crate::inbox::Handle;
 use crate::metrics::{Metrics, QueueName};
+use crate::threads::{OverflowThread, ThreadPriority, spawn_runtime_that_blocks};
 use dial::Link;
 use hello::Speaker;
 pub(super) use hello::answers_hello;
@@ -69,8 +71,13 @@ impl PeerLinks {
 
 /// The single-threaded runtimes on which peers' connections run.
 pub struct Runtimes {
-    /// Runs the live and control links. The driver shares this thread.
+    /// Runs the control links, and the live links while their traffic is light. The driver shares this
+    /// thread.
     pub live: runtime::Handle,
+    /// Runs the incoming live links, and decodes their messages.
+    receiving: Arc<OverflowThread>,
+    /// Encodes messages for the outgoing live links, and runs those.
+    sending: Arc<OverflowThread>,
     /// Runs the bulk links.
     pub bulk: runtime::Handle,
     /// Runs each incoming connection until it has authenticated.
@@ -78,10 +85,29 @@ pub struct Runtimes {
 }
 
 impl Runtimes {
-    fn of(&self, class: Class) -> &runtime::Handle {
+    /// Starts the threads.
+    pub fn start() -> io::Result<Self> {
+        let live = spawn_runtime_that_blocks("live".into(), ThreadPriority::Commit)?;
+        Ok(Self {
+            receiving: OverflowThread::start("links-in", &live)?,
+            sending: OverflowThread::start("links-out", &live)?,
+            live,
+            bulk: spawn_runtime_that_blocks("bulk".into(), ThreadPriority::Background)?,
+            handshakes: spawn_runtime_that_blocks("handshakes".into(), ThreadPriority::Background)?,
+        })
+    }
+
+    /// Starts a task of a link of this class. A live link's task goes to `direction`.
+    fn spawn(
+        &self,
+        class: Class,
+        direction: &Arc<OverflowThread>,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) {
         match class {
-            Class::Live | Class::Control => &self.live,
-            Class::Bulk => &self.bulk,
+            Class::Control => drop(self.live.spawn(task)),
+            Class::Live => direction.spawn(Box::pin(task)),
+            Class::Bulk => drop(self.bulk.spawn(task)),
         }
     }
 }
@@ -93,7 +119,7 @@ type Batch = Vec<(ReplicaSet, Message)>;
 /// and hands them to each link's thread in one step.
 pub struct Links {
     peer_links: Arc<PeerLinks>,
-    batches: [(Batch, mpsc::Sender<Batch>); 2],
+    batches: BTreeMap<Class, (Batch, mpsc::Sender<Batch>)>,
 }
 
 impl Links {
@@ -134,17 +160,22 @@ impl Links {
             links,
         });
         for &(peer, class) in peer_links.links.keys() {
-            runtimes
-                .of(class)
-                .spawn(dial::maintain(peer_links.clone(), peer, class));
+            runtimes.spawn(
+                class,
+                &runtimes.sending,
+                dial::maintain(peer_links.clone(), peer, class),
+            );
         }
-        let batches = [Class::Live, Class::Bulk].map(|class| {
+        let batches = BTreeMap::from(Class::ALL.map(|class| {
             let (sender, batches) = mpsc::channel(PEER_ENCODE_QUEUE);
-            runtimes
-                .of(class)
-                .spawn(encode(peer_links.clone(), batches));
-            (Batch::new(), sender)
-        });
+            let meter = (class == Class::Live).then(|| runtimes.sending.clone());
+            runtimes.spawn(
+                class,
+                &runtimes.sending,
+                encode(peer_links.clone(), batches, meter),
+            );
+            (class, (Batch::new(), sender))
+        }));
         runtimes.handshakes.clone().spawn(listen::accept(
             peer_links.clone(),
             listener,
@@ -186,8 +217,11 @@ impl Links {
 
     /// Queues a message for the replicas in `to`. Nothing is sent until [`Self::flush`].
     pub fn push(&mut self, to: ReplicaSet, message: Message) {
-        let is_bulk = message.link() == Class::Bulk;
-        self.batches[usize::from(is_bulk)].0.push((to, message));
+        let (batch, _) = self
+            .batches
+            .get_mut(&message.link())
+            .expect("each class has one");
+        batch.push((to, message));
     }
 
     /// Hands the queued messages to the links' threads. The messages are dropped if a thread is too
@@ -195,7 +229,7 @@ impl Links {
     pub fn flush(&mut self) {
         for (batch, sender) in self
             .batches
-            .iter_mut()
+            .values_mut()
             .filter(|(batch, _)| !batch.is_empty())
         {
             sender.try_send(take(batch)).ok();
@@ -204,13 +238,21 @@ impl Links {
 }
 
 /// Encodes each message into a frame once, and pushes that to the outbox of every recipient.
-async fn encode(peer_links: Arc<PeerLinks>, mut batches: mpsc::Receiver<Batch>) {
+/// The bytes are counted by `meter`, if there is one.
+async fn encode(
+    peer_links: Arc<PeerLinks>,
+    mut batches: mpsc::Receiver<Batch>,
+    meter: Option<Arc<OverflowThread>>,
+) {
     let mut buffer = Vec::new();
     while let Some(batch) = batches.recv().await {
         for (to, message) in batch {
             let frame = frame(&mut buffer, MESSAGE, |buffer| {
                 message.encode(peer_links.speaker.cluster, buffer)
             });
+            if let Some(meter) = &meter {
+                meter.count(frame.len() * to.len());
+            }
             for link in to
                 .iter()
                 .filter_map(|peer| peer_links.carrying(peer, message.link()))

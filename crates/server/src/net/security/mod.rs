@@ -173,11 +173,12 @@ impl Security {
         socket: TcpStream,
         to: ReplicaId,
     ) -> io::Result<(Box<dyn Transport>, ConnectionGrant)> {
+        let host = ServerName::from(socket.peer_addr()?.ip());
+        let socket = Socket::new(socket);
         let Some(cert_reloader) = &self.0 else {
             return Ok((Box::new(socket), ConnectionGrant::default()));
         };
         let trust = cert_reloader.trust();
-        let host = ServerName::from(socket.peer_addr()?.ip());
         let transport = TlsConnector::from(trust.for_dialling.clone())
             .connect(host, socket)
             .await

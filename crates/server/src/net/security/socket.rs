@@ -1,5 +1,5 @@
-//! A socket that moves with its connection from the handshake thread to the thread that serves the
-//! connection.
+//! A socket that moves with its connection, from the handshake thread to whichever thread serves
+//! the connection.
 //!
 //! Tokio reports a socket's events through the runtime that registered the socket. If an
 //! authenticated connection stayed registered with the handshake thread, it would stall whenever
@@ -8,26 +8,26 @@
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::thread::{self, ThreadId};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::runtime;
 
-/// A TCP stream that re-registers itself with the runtime of the first other thread that uses it.
+/// A TCP stream that re-registers itself with the runtime of each thread that uses it.
 /// The default value is a closed socket.
 #[derive(Default)]
 pub struct Socket {
     stream: Option<TcpStream>,
-    /// The thread that accepted the socket. `None` once the socket has moved to another thread.
-    accepted_by: Option<ThreadId>,
+    /// The runtime that the stream is registered with.
+    runtime: Option<runtime::Id>,
 }
 
 impl Socket {
-    /// Wraps a stream that the calling thread has accepted.
+    /// Wraps a stream that the calling thread has accepted or connected.
     pub fn new(stream: TcpStream) -> Self {
         Self {
             stream: Some(stream),
-            accepted_by: Some(thread::current().id()),
+            runtime: Some(runtime::Handle::current().id()),
         }
     }
 
@@ -37,10 +37,8 @@ impl Socket {
     }
 
     fn stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
-        if self
-            .accepted_by
-            .take_if(|&mut id| id != thread::current().id())
-            .is_some()
+        let current = runtime::Handle::current().id();
+        if self.runtime.replace(current) != Some(current)
             && let Some(stream) = self.stream.take()
         {
             self.stream = Some(TcpStream::from_std(stream.into_std()?)?);
@@ -95,6 +93,7 @@ impl AsyncWrite for Socket {
 #[cfg(test)]
 mod tests {
     use std::io::Write;
+    use std::thread;
     use std::time::Duration;
 
     use tokio::io::AsyncReadExt;

@@ -1,4 +1,4 @@
-//! The table of calls that the replica has yet to answer, indexed by [`CallToken`].
+//! The table of a client thread's calls that the replica has yet to answer.
 
 use mendlog_replica::CallToken;
 
@@ -6,25 +6,30 @@ use mendlog_replica::CallToken;
 /// open calls far below 2^`SLOT_BITS`.
 const SLOT_BITS: u32 = 26;
 
+/// The number of bits above those, which say whose table the token is from.
+const TABLE_BITS: u32 = 9;
+
 /// A slab of open calls. The most recently freed slot is reused first, so it is usually in the
-/// processor's cache. A token's high bits are a serial number, so no token repeats for 2^38 calls.
+/// processor's cache. A token's high bits are a serial number, so no token repeats for 2^29 calls.
 pub struct Waiters<T> {
     slots: Vec<Option<(CallToken, T)>>,
     free: Vec<usize>,
     serial: u64,
+    table: u64,
 }
 
-impl<T> Default for Waiters<T> {
-    fn default() -> Self {
+impl<T> Waiters<T> {
+    /// An empty table, whose tokens name it by the number `table`.
+    pub fn new(table: usize) -> Self {
+        assert!(table < 1 << TABLE_BITS);
         Self {
             slots: Vec::new(),
             free: Vec::new(),
             serial: 0,
+            table: table as u64,
         }
     }
-}
 
-impl<T> Waiters<T> {
     /// Stores a waiter, and returns the token for its call.
     pub fn insert(&mut self, waiter: T) -> CallToken {
         let slot = self.free.pop().unwrap_or_else(|| {
@@ -33,15 +38,9 @@ impl<T> Waiters<T> {
         });
         assert!(slot < 1 << SLOT_BITS, "too many calls are open");
         self.serial += 1;
-        let token = CallToken(self.serial << SLOT_BITS | slot as u64);
+        let token = CallToken((self.serial << TABLE_BITS | self.table) << SLOT_BITS | slot as u64);
         self.slots[slot] = Some((token, waiter));
         token
-    }
-
-    /// The waiter for `token`. `None` if its call has been answered.
-    pub fn get(&self, token: CallToken) -> Option<&T> {
-        let (owner, waiter) = self.slots.get(slot_of(token))?.as_ref()?;
-        (*owner == token).then_some(waiter)
     }
 
     /// Removes the waiter for `token`. `None` if its call has been answered already.
@@ -56,6 +55,11 @@ impl<T> Waiters<T> {
     }
 }
 
+/// The number of the table that issued `token`.
+pub fn table_of(token: CallToken) -> usize {
+    ((token.0 >> SLOT_BITS) % (1 << TABLE_BITS)) as usize
+}
+
 fn slot_of(token: CallToken) -> usize {
     (token.0 % (1 << SLOT_BITS)) as usize
 }
@@ -66,13 +70,13 @@ mod tests {
 
     #[test]
     fn an_old_token_does_not_find_the_call_that_now_has_its_slot() {
-        let mut waiters = Waiters::default();
+        let mut waiters = Waiters::new(3);
         let first = waiters.insert("first");
         assert_eq!(waiters.remove(first), Some("first"));
         let second = waiters.insert("second");
 
         assert_eq!(slot_of(first), slot_of(second));
-        assert_eq!(waiters.get(first), None);
+        assert_eq!(table_of(second), 3);
         assert_eq!(waiters.remove(first), None);
         assert_eq!(waiters.remove(second), Some("second"));
     }
