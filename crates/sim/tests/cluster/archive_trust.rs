@@ -34,6 +34,10 @@ fn pruned(buckets: u8) -> (Cluster, Paid) {
         ..archived(6, Duration::ZERO)
     };
     let mut cluster = Cluster::led_by(A, setup);
+    // The stores' records may or may not have been logged yet. The payment must be in segment 1.
+    while cluster.world.truth.commit_position() < Position(5) {
+        cluster.commit_blocks(1);
+    }
     let paid = cluster.commit(transfer(1, 2, 100));
     prune(&mut cluster, ALL, paid.position + 32).assert_archived();
     (cluster, paid)
