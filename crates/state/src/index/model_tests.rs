@@ -1,6 +1,7 @@
 //! Grows a whole index through flushes, compactions and restarts, and compares it with a map.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use fastrand::Rng;
@@ -65,12 +66,12 @@ impl Index {
                 .unwrap(),
         );
         self.segments += 1;
-        let forgotten = self.runs[0].segments().start / geometry.epoch_segments();
-        for (nth, span) in schedule::runs_after(forgotten, self.segments, geometry)
-            .iter()
-            .enumerate()
-        {
-            if self.runs[nth].segments() != *span {
+        for span in schedule::runs(self.segments, geometry) {
+            let first = self
+                .runs
+                .iter()
+                .position(|it| it.segments().start == span.start);
+            if let Some(nth) = first.filter(|&nth| self.runs[nth].segments() != span) {
                 let inputs = self
                     .runs
                     .drain(nth..nth + usize::from(geometry.merge_width))
@@ -316,4 +317,30 @@ fn timely_ids_take_almost_no_memory_and_odd_dates_widen_no_range() {
         reads < 8,
         "{reads} reads, where the run has 12 leaves of pairs"
     );
+}
+
+#[test]
+fn runs_that_are_dropped_out_of_order_leave_the_others_whole_and_waste_little() {
+    let key = |nth: u32| Key::transfer(Caller::Operator, TransferId(nth.into()));
+    let keys = |segments: Range<u32>| (segments.start * 600..segments.end * 600).map(key);
+    let rng = &mut Rng::with_seed(1);
+    let mut index = Index::new(SHORT_EPOCHS);
+    for segment in 0..400 {
+        if segment > 160 && segment % 4 == 0 {
+            index.runs.remove(rng.usize(20..38));
+        }
+        index.add_keys(keys(segment..segment + 1));
+    }
+    let live: Vec<Key> = index
+        .runs
+        .iter()
+        .flat_map(|run| keys(run.segments()))
+        .collect();
+    assert!(
+        look_up(&index.store, &index.runs, &live)
+            .unwrap()
+            .iter()
+            .all(Option::is_some)
+    );
+    assert!(index.memory() * 10 < live.len() * 27, "{}", index.memory());
 }
