@@ -9,7 +9,7 @@ use std::sync::{Arc, mpsc};
 use std::{fmt, io, thread};
 
 use mendlog_replica::{Done, Write};
-use mendlog_store::FileName;
+use mendlog_store::{Disk, DurableWrite, Extent, FileName};
 
 use super::FileDisk;
 use super::file::RingFile;
@@ -69,6 +69,7 @@ impl Writer {
             }
         };
         let mut worker = Worker {
+            ordinary: OrdinaryCalls::start(disk.clone())?,
             disk,
             ring,
             files: RingFiles::default(),
@@ -97,6 +98,49 @@ struct Worker {
     disk: Arc<FileDisk>,
     ring: Option<Ring>,
     files: RingFiles,
+    ordinary: OrdinaryCalls,
+}
+
+/// Makes writes without io_uring. A superblock's slots and its stamp are in two files, so a second
+/// thread takes the second file. The two flushes would otherwise wait for each other.
+struct OrdinaryCalls {
+    disk: Arc<dyn Disk>,
+    second_writes: mpsc::Sender<DurableWrite>,
+    second_results: mpsc::Receiver<io::Result<()>>,
+}
+
+impl OrdinaryCalls {
+    fn start(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        let (second_writes, writes) = mpsc::channel::<DurableWrite>();
+        let (results, second_results) = mpsc::channel();
+        let its_disk = disk.clone();
+        thread::Builder::new()
+            .name("writer-2".into())
+            .spawn(move || {
+                ThreadPriority::Commit.apply();
+                for write in writes {
+                    results.send(write.perform(&*its_disk)).ok();
+                }
+            })?;
+        Ok(Self {
+            disk,
+            second_writes,
+            second_results,
+        })
+    }
+
+    fn write(&self, write: &DurableWrite) -> io::Result<()> {
+        let is_elsewhere = |it: &Extent| it.file != write.extents[0].file;
+        let Some(split) = write.extents.iter().position(is_elsewhere) else {
+            return write.perform(&*self.disk);
+        };
+        let mut first = write.clone();
+        let extents = first.extents.split_off(split);
+        let sent = self.second_writes.send(DurableWrite { extents });
+        sent.expect("the second thread outlives the first");
+        let result = first.perform(&*self.disk);
+        result.and(self.second_results.recv().expect("it answers every write"))
+    }
 }
 
 /// The files that the ring may write.
@@ -115,7 +159,7 @@ impl Worker {
                 }
             }
         }
-        let result = write.data().perform(&*self.disk);
+        let result = self.ordinary.write(write.data());
         if self.ring.is_some() {
             self.files.open_for(&self.disk, &write);
         }
@@ -136,6 +180,60 @@ impl RingFiles {
             let earlier = self.0.iter().position(is_replaced);
             let earlier = earlier.map(|nth| self.0.swap_remove(nth));
             self.0.extend(disk.open_for_ring(name, earlier));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+
+    use bytes::Bytes;
+
+    use super::*;
+
+    /// A disk on which each flush waits for another, and that of one file fails.
+    struct PairedFlushes(Barrier, FileName);
+
+    impl Disk for PairedFlushes {
+        fn write(&self, _: FileName, _: u64, _: &[Bytes]) -> io::Result<()> {
+            Ok(())
+        }
+        fn flush(&self, file: FileName) -> io::Result<()> {
+            self.0.wait();
+            (file != self.1)
+                .then_some(())
+                .ok_or(io::Error::other("EIO"))
+        }
+        fn read(&self, _: FileName, _: u64, _: usize) -> io::Result<Bytes> {
+            unreachable!()
+        }
+        fn remove(&self, _: FileName) -> io::Result<()> {
+            unreachable!()
+        }
+        fn list(&self) -> io::Result<Vec<FileName>> {
+            unreachable!()
+        }
+        fn free_bytes(&self) -> io::Result<u64> {
+            unreachable!()
+        }
+    }
+
+    #[test]
+    fn two_files_are_flushed_at_once_and_the_write_fails_if_either_does() {
+        let files = [FileName::Superblock, FileName::SpareSuperblock];
+        let extent = |file| Extent {
+            file,
+            first_block: 0,
+            blocks: Vec::new(),
+        };
+        let write = DurableWrite {
+            extents: files.map(extent).into(),
+        };
+        for failing in [files[0], files[1], FileName::LogFile(0)] {
+            let disk = PairedFlushes(Barrier::new(2), failing);
+            let calls = OrdinaryCalls::start(Arc::new(disk)).unwrap();
+            assert_eq!(calls.write(&write).is_err(), files.contains(&failing));
         }
     }
 }
