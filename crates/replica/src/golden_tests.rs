@@ -680,6 +680,14 @@ fn protocol_messages() -> Vec<vsr::Message> {
             replica: ReplicaId(3),
         },
         Sent { view, blocks: 0xd1 },
+        ReadRecords { asker, read },
+        ReadRecordsOk {
+            asker,
+            read,
+            view,
+            blocks: 0xd3,
+            is_caught_up: true,
+        },
         Reached {
             view,
             ack: Some(head(1)),

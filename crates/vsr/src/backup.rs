@@ -30,6 +30,8 @@ pub(crate) struct Backup {
     shares_until: Instant,
     /// What it last told them.
     shared: Option<Reached>,
+    /// Whether the primary has ever shared its progress, as it does if sites are distant.
+    pub are_sites_distant: bool,
 }
 
 /// The way in which a backup catches up after a restart, so that its acks count again. Until it has
@@ -80,6 +82,7 @@ impl Backup {
             lacks_own_ack: Head::GENESIS,
             shares_until: common.now,
             shared: None,
+            are_sites_distant: false,
         }
     }
 
@@ -101,6 +104,7 @@ impl Backup {
     pub fn on_reached(&mut self, common: &Common, from: ReplicaId, reached: Reached) {
         self.commits.on_reached(from, reached);
         if from == common.members.primary_of(self.view) {
+            self.are_sites_distant = true;
             self.shares_until = common.now + common.timing.timeout;
         }
     }
@@ -114,6 +118,11 @@ impl Backup {
             .into_iter()
             .chain(self.commits.acked())
             .reduce(Head::max)
+    }
+
+    /// How many blocks this backup has counted a majority of records for.
+    pub fn counted_blocks(&self) -> u64 {
+        self.commits.committed().map_or(0, |head| head.blocks)
     }
 
     /// Commits what a majority is known to have recorded, and passes this backup's own progress on.

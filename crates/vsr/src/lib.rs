@@ -55,6 +55,7 @@ mod primary;
 mod quorum;
 mod quorum_rtt;
 mod read_index;
+mod read_quorum;
 mod reason;
 mod voter;
 

@@ -116,6 +116,7 @@ pub enum Progress {
 /// | `PrepareOk` | PrepareOk | Cumulative, sent only after a flush, and also answers heartbeats |
 /// | `Recovery`, `RecoveryResponse` | The same | The nonce is the boot ID, and the log is pulled separately |
 /// | `ReadIndex`, `ReadIndexOk` | | Added, as in Raft |
+/// | `ReadRecords`, `ReadRecordsOk` | | Added, for reads from a distant site |
 /// | `Refuse`, `Resign`, `Sent`, `Successor`, `Reached`, `RecordWithAck` | | Added |
 ///
 /// The paper's Prepare, GetState and NewState are the caller's `Prepare`, `Pull` and `Pulled`.
@@ -299,6 +300,27 @@ pub enum Message {
         /// What enough other replicas have acked.
         head: Head,
     },
+
+    /// While sites are distant, from a replica that has reads to every other: how much have you recorded?
+    ReadRecords {
+        /// The sender's boot ID.
+        asker: BootId,
+        /// Identifies the question.
+        read: ReadId,
+    },
+    /// The answer to `ReadRecords`.
+    ReadRecordsOk {
+        /// The boot ID of the process that asked.
+        asker: BootId,
+        /// The question's ID.
+        read: ReadId,
+        /// The view that the sender follows or leads.
+        view: View,
+        /// At least as many blocks as the sender has recorded as committed.
+        blocks: u64,
+        /// Whether that holds for the sender's earlier processes too.
+        is_caught_up: bool,
+    },
 }
 
 impl Message {
@@ -317,6 +339,8 @@ impl Message {
             Self::Resign { .. } => "resign",
             Self::Recovery { .. } => "recovery",
             Self::RecoveryResponse { .. } => "recovery-response",
+            Self::ReadRecords { .. } => "read-records",
+            Self::ReadRecordsOk { .. } => "read-records-ok",
             Self::ReadIndex { .. } => "read-index",
             Self::ReadIndexOk { .. } => "read-index-ok",
             Self::Ack { .. } | Self::Reached { .. } => "ack",
@@ -360,6 +384,7 @@ impl Message {
             | Self::DoViewChange { asker, .. }
             | Self::ConfirmViewChangeOk { asker, .. }
             | Self::RecoveryResponse { asker, .. }
+            | Self::ReadRecordsOk { asker, .. }
             | Self::ReadIndexOk { asker, .. } => Some(asker),
             _ => None,
         }

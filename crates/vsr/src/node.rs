@@ -276,10 +276,20 @@ impl Node {
         !self.was_remote && !awaits_backup && primary.quorum_rtt.is_remote(&self.common)
     }
 
-    /// Call when a read arrives. Answer the read once its [`read_index`](Self::read_index) has been
-    /// applied.
-    pub fn begin_read(&mut self) -> ReadId {
+    /// Call when a client's read arrives. Answer it once its [`query_bound`](Self::query_bound) has
+    /// been applied.
+    pub fn begin_query(&mut self) -> ReadId {
         self.reads.begin()
+    }
+
+    /// How many blocks cover all that anybody was shown before `read` began, once that is known.
+    pub fn query_bound(&self, read: ReadId) -> Option<u64> {
+        self.reads.bound(read)
+    }
+
+    /// Asks for the primary's [`read_index`](Self::read_index), which a majority has recorded.
+    pub fn begin_read(&mut self) -> ReadId {
+        self.reads.begin_at_primary()
     }
 
     /// How much of the log must be applied before `read` is answered, or `None` until the primary
@@ -455,6 +465,13 @@ impl Node {
             (Message::RecoveryResponse { view, leading, .. }, Role::Backup(backup)) => {
                 backup.on_recovery_response(from, view, leading)
             }
+            (Message::ReadRecords { asker, read }, Role::Backup(_) | Role::Primary(_)) => {
+                let answer = self.reads.quorum.answer(common, log_state, asker, read);
+                common.send(from, answer);
+            }
+            (answer @ Message::ReadRecordsOk { .. }, _) => {
+                self.reads.quorum.on_answer(common, from, &answer)
+            }
             (Message::ReadIndex { asker, read }, Role::Primary(primary)) => {
                 primary.on_read(from, asker, read)
             }
@@ -613,18 +630,19 @@ impl Node {
         {
             self.role = Role::Candidate(Box::new(Candidate::campaign(&mut self.common)));
         }
-        if let Some(view) = self.active_view()
-            && let Some(read) = self.reads.next_request(&self.common, view)
-        {
-            self.common.send(
-                self.common.members.primary_of(view),
-                Message::ReadIndex {
-                    asker: self.common.boot,
-                    read,
-                },
-            );
+        if let Some(view) = self.active_view() {
+            let is_distant = self.are_backups_far()
+                || matches!(&self.role, Role::Backup(it) if it.are_sites_distant);
+            self.reads
+                .send(&mut self.common, log_state, view, is_distant);
         }
         self.poll_role(log_state);
+        let committed = match &self.role {
+            Role::Backup(backup) => log_state.commit.blocks.max(backup.counted_blocks()),
+            Role::Primary(primary) => primary.commit.blocks,
+            _ => log_state.commit.blocks,
+        };
+        self.reads.quorum.poll(&self.common, log_state, committed);
         self.check_invariants(log_state);
         self.ticked_at
             + (self.deadline(log_state) - self.common.now).min(self.common.timing.heartbeat)

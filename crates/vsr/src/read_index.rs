@@ -11,18 +11,24 @@
 //! knows that it is committed. The primary delays its answer until its commit point covers any such
 //! write.
 //!
+//! That can take two round trips between sites. There a reader [asks every
+//! replica](crate::read_quorum) instead, and asks the primary too only while that is not working.
+//!
 //! The primary's side is `Primary::grant_reads`, and the reads wait in the replica's `Frontend`.
 
 use mendlog_base::{Head, Instant, View};
 
-use crate::ReadId;
 use crate::common::Common;
+use crate::read_quorum::ReadQuorum;
+use crate::{LogState, Message, ReadId};
 
 /// This replica's requests for a read index.
 #[derive(Default)]
 pub(crate) struct ReadIndexRequests {
     /// The ID that was given to the newest read.
     wanted: ReadId,
+    /// The same, among the reads that only the primary's answer can serve.
+    wanted_from_primary: ReadId,
     /// The ID of the last request sent.
     asked: ReadId,
     /// The view whose primary the last request was sent to.
@@ -33,6 +39,7 @@ pub(crate) struct ReadIndexRequests {
     granted: ReadId,
     /// The read index in the answer to request `granted`.
     commit: Head,
+    pub quorum: ReadQuorum,
 }
 
 impl ReadIndexRequests {
@@ -44,18 +51,41 @@ impl ReadIndexRequests {
         self.wanted
     }
 
-    /// The request to send to this view's primary now, if one is due.
-    pub fn next_request(&mut self, common: &Common, view: View) -> Option<ReadId> {
+    /// Like [`Self::begin`], for a read that needs the primary's answer.
+    pub fn begin_at_primary(&mut self) -> ReadId {
+        self.wanted_from_primary = self.begin();
+        self.wanted
+    }
+
+    /// Sends a request in this view, if one is due.
+    pub fn send(
+        &mut self,
+        common: &mut Common,
+        log_state: &LogState,
+        view: View,
+        is_distant: bool,
+    ) {
         let due = self
             .deadline(common)
             .is_some_and(|deadline| common.now >= deadline || view != self.asked_in);
         if !due {
-            return None;
+            return;
         }
         self.asked = self.wanted;
         self.asked_in = view;
         self.asked_at = common.now;
-        Some(self.asked)
+        let read = self.asked;
+        if is_distant {
+            self.quorum.ask(common, log_state, view, read);
+        }
+        if !is_distant || !self.quorum.is_working(common) || self.wanted_from_primary > self.granted
+        {
+            let asker = common.boot;
+            common.send(
+                common.members.primary_of(view),
+                Message::ReadIndex { asker, read },
+            );
+        }
     }
 
     /// When the next request or retry is due, if any read is waiting.
@@ -65,7 +95,9 @@ impl ReadIndexRequests {
         } else {
             common.timing.read_index_retry()
         };
-        (self.wanted > self.granted).then_some(self.asked_at + wait)
+        let is_waiting =
+            self.bound(self.wanted).is_none() || self.wanted_from_primary > self.granted;
+        is_waiting.then_some(self.asked_at + wait)
     }
 
     /// Records the primary's answer.
@@ -74,6 +106,12 @@ impl ReadIndexRequests {
             self.granted = read;
             self.commit = commit;
         }
+    }
+
+    /// The fewest blocks that either kind of answer asks a read to wait for, once it has one.
+    pub fn bound(&self, read: ReadId) -> Option<u64> {
+        let index = self.granted(read).map(|head| head.blocks);
+        index.into_iter().chain(self.quorum.granted(read)).min()
     }
 
     /// The read index for a read, once it has one.

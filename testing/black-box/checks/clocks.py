@@ -48,8 +48,9 @@ check("P59", "and one with a date", code == 0, text)
 # were fast, when the hold must stay open. No rule can keep both promises, and a hold must rather be late than early.
 has_expired = until(lambda: not is_open(c, placed), 10)
 check("P57", "a hold that only two of four clocks call overdue stays open", not has_expired)
-if not has_expired:
-    print("LIMIT   [P58] E19: a hold stays open 90 minutes after a time that no monotonic clock saw", flush=True)
+check("P58", "and the status says why", "a hold may be overdue" in (text := c.cli("status")[1]), text)
+c.start(4)
+check("P58", "and it expires once a fifth replica has started", until(lambda: not is_open(c, placed), 30))
 c.kill(*c.live())
 
 # Here the time really passes. The slow clocks are not behind the log, and reach the deadline only after the check.

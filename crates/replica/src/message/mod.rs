@@ -219,6 +219,8 @@ impl Body {
                 mendlog_vsr::Message::Sent { .. }
                 | mendlog_vsr::Message::Successor { .. }
                 | mendlog_vsr::Message::Reached { .. }
+                | mendlog_vsr::Message::ReadRecords { .. }
+                | mendlog_vsr::Message::ReadRecordsOk { .. }
                 | mendlog_vsr::Message::RecordWithAck { .. },
             )
             | Self::Place(_) => WireVersion::FINALITY,

@@ -41,9 +41,9 @@ pub(crate) struct Frontend {
     resend_at: Instant,
     /// Reads that are waiting for a read index (rule 12).
     ungranted: VecDeque<(ReadId, CallId, Read)>,
-    /// Reads that have a read index, and are waiting for the state machine to apply the log that
+    /// Reads that have a read index, in blocks, and are waiting for the state machine to apply the log that
     /// far.
-    unapplied: VecDeque<(Head, CallId, Read)>,
+    unapplied: VecDeque<(u64, CallId, Read)>,
     /// The newest denials that this replica has applied. They cover no open call.
     denials: Arc<Denials>,
 }
@@ -138,7 +138,7 @@ impl Frontend {
             // saying that nothing ran.
             let call = self.open(cx, source, None);
             self.ungranted
-                .push_back((node.begin_read(), call, Read::Level(request)));
+                .push_back((node.begin_query(), call, Read::Level(request)));
             return None;
         }
         if !state_machine.is_some_and(|state_machine| state_machine.has_run(request.id())) {
@@ -164,7 +164,7 @@ impl Frontend {
     ) {
         let call = self.open(cx, source, None);
         let read = Read::Query(Lookup::Query(call, caller, query));
-        self.ungranted.push_back((node.begin_read(), call, read));
+        self.ungranted.push_back((node.begin_query(), call, read));
     }
 
     /// Marks the calls whose callers have disconnected, without answering them yet. The server
@@ -348,7 +348,7 @@ impl Frontend {
         while let Some(point) = self
             .ungranted
             .front()
-            .and_then(|&(read, ..)| node.read_index(read))
+            .and_then(|&(read, ..)| node.query_bound(read))
         {
             self.unapplied.extend(
                 self.ungranted
@@ -360,7 +360,7 @@ impl Frontend {
         loop {
             match self
                 .unapplied
-                .pop_front_if(|(point, ..)| applied.blocks >= point.blocks)?
+                .pop_front_if(|(point, ..)| applied.blocks >= *point)?
             {
                 (_, _, Read::Query(lookup)) => return Some(lookup),
                 (_, call, Read::Level(request)) => {
@@ -373,7 +373,7 @@ impl Frontend {
     /// Rejects the reads whose read index is beyond `reach`, or all that have one if it is `None`.
     /// Their callers can then try another replica, instead of waiting for the deadline.
     pub fn reject_reads_beyond(&mut self, cx: &mut Context, reach: Option<Head>) {
-        let is_beyond = |point: Head| reach.is_none_or(|it| point.blocks > it.blocks);
+        let is_beyond = |point: u64| reach.is_none_or(|it| point > it.blocks);
         while let Some((_, call, _)) = self.unapplied.pop_back_if(|it| is_beyond(it.0)) {
             let rejection = Rejection::Unavailable(Unavailability::Standby);
             self.answer(cx, call, Err(rejection));

@@ -516,6 +516,8 @@ fn a_payment_is_not_refused_for_its_date_while_steps_of_the_clocks_are_unconfirm
         .jump_clock([C, D], 30 * 3600)
         .reboot([C, D])
         .run_for(seconds(5));
+    cluster.assert_refused(replicas([A]), &Call::Write(request.clone()));
+    cluster.end_wait(mendlog_replica::WaitKind::Time);
     assert_eq!(*cluster.write(&request).outcomes, [Outcome::Accepted]);
 }
 
@@ -537,6 +539,8 @@ fn a_payment_is_not_refused_for_its_date_while_the_clocks_disagree() {
     cluster.assert_refused(replicas([A]), &Call::Write(request.clone()));
 
     cluster.jump_clock([C, D], 30 * 3600).run_for(seconds(5));
+    cluster.assert_refused(replicas([A]), &Call::Write(request.clone()));
+    cluster.end_wait(mendlog_replica::WaitKind::Time);
     assert_eq!(*cluster.write(&request).outcomes, [Outcome::Accepted]);
 }
 

@@ -192,7 +192,17 @@ fn reads_go_on_when_full_disks_block_a_batch_whose_ack_the_primary_has_shared() 
 
 #[test]
 fn an_uncommitted_batch_that_a_silent_replica_may_have_acked_is_settled_by_a_new_view() {
+    // The records show at once that nobody has seen the batch. The primary's index cannot.
     let mut cluster = three_sites();
+    assert_eq!(
+        read_beside_a_batch_that_full_disks_block(&mut cluster, &[E, F]),
+        0
+    );
+    assert_eq!(cluster.run_for(seconds(3)).balance(2), 1);
+    cluster.assert_guarantees_hold();
+
+    let mut cluster = three_sites();
+    cluster.lose(Messages::of("read-records"));
     assert_eq!(
         read_beside_a_batch_that_full_disks_block(&mut cluster, &[E, F]),
         1
@@ -367,4 +377,46 @@ fn a_frontend_does_not_answer_from_another_views_batch_of_the_same_length() {
 
     assert!(cluster.heal().response(write).is_ok());
     assert_eq!(cluster.assert_guarantees_hold().balance(2), 7);
+}
+
+#[test]
+fn a_read_from_any_site_takes_one_round_trip_under_load_even_with_a_site_down() {
+    for up in [6, 4] {
+        let mut cluster = three_sites();
+        cluster.stop(up..6).run_for(seconds(1));
+        let balance = Call::Read(Caller::Operator, Query::Accounts(vec![AccountId(2)]));
+        for frontend in 0..up {
+            let mut reads = Vec::new();
+            for elapsed in 0..100 {
+                cluster.submit(A, transfer(1, 2, 1));
+                reads.push(cluster.call(frontend, balance.clone()));
+                // Reads share one request in every 3 ms.
+                let is_prompt = elapsed < 17 || cluster.is_answered(reads[elapsed - 17]);
+                assert!(is_prompt, "through {frontend} of {up}, after {elapsed} ms");
+                cluster.run_for(millis(1));
+            }
+            assert!(reads.into_iter().all(|it| cluster.response(it).is_ok()));
+        }
+        cluster.assert_guarantees_hold();
+    }
+}
+
+#[test]
+fn a_distant_read_sees_a_payment_that_only_a_third_site_knows_to_be_recorded() {
+    let mut cluster = three_sites();
+    cluster.hold(Messages::of("commit-recorded").to([A]));
+    cluster.hold(Messages::of("ack").to([E]));
+    let payment = cluster.submit(C, transfer(1, 2, 7));
+    cluster.response(payment).unwrap();
+    assert!(cluster.status(E).applied < cluster.status(C).applied);
+
+    let read = cluster.call(
+        E,
+        Call::Read(Caller::Operator, Query::Accounts(vec![AccountId(2)])),
+    );
+    cluster.assert_unanswered(read, millis(40)).heal();
+    let Ok(Reply::Read(answer)) = cluster.response(read) else {
+        panic!("the read failed")
+    };
+    assert!(matches!(answer.found, Found::Accounts(it) if it[0].balance == 7));
 }

@@ -5,6 +5,8 @@
 mod campaigning;
 mod following;
 mod leading;
+mod read_model;
+mod reading;
 
 use std::time::Duration;
 
