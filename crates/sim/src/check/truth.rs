@@ -207,6 +207,16 @@ impl GroundTruth {
         }
     }
 
+    /// Counts the superblock that a replica has started with, which records `commit` and so covers it.
+    /// A crash may have left it on the disk without its flush having been seen. It is an ack in the last
+    /// view in which the replica acked.
+    pub(crate) fn observe_found_record(&mut self, replica: ReplicaId, commit: Head) {
+        let mut views = self.recorded.values_mut().rev();
+        if let Some(head) = views.find_map(|heads| heads.get_mut(&replica)) {
+            *head = commit.max(*head);
+        }
+    }
+
     /// The highest commit point that a replica has flushed in a superblock while it was caught up.
     pub fn record_of(&self, replica: ReplicaId) -> Head {
         self.records[replica.index()]

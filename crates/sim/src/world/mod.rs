@@ -401,6 +401,12 @@ impl World {
         } else {
             process.replica.committed()
         };
+        if committed.position > self.truth.commit_position()
+            && !process.caught_up
+            && process.replica.status().counters.views == 0
+        {
+            self.truth.observe_found_record(me, committed);
+        }
         let mut is_counted_by_backup = false;
         self.truth.observe_commit(me, committed, || {
             let status = process.replica.status();
