@@ -45,7 +45,7 @@ pub struct TuningFlags {
     #[arg(long, value_name = "SIZE", env = "MENDLOG_CACHE")]
     #[arg(default_value_t = ByteSize((Tuning::default().cache_blocks * BLOCK_SIZE) as u64))]
     cache: ByteSize,
-    /// The most entries that the replicas have memory for in the ID window, at 2 bytes each. Banks'
+    /// The most entries that the replicas have memory for in the ID window, at up to 2.5 bytes each. Banks'
     /// writes are refused as it fills, a flooding bank's first [default: what the memory of this
     /// machine or container has room for, and at least 10000000000]
     #[arg(long, value_name = "N", env = "MENDLOG_MAX_WINDOW_ENTRIES")]

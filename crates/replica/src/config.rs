@@ -18,6 +18,7 @@ use mendlog_base::{Level, Position, ReplicaId};
 use mendlog_datadir::Cluster;
 use mendlog_datadir::superblock::Startup;
 use mendlog_ledger::{IdWindow, KeySeed};
+use mendlog_state::index::IndexFootprint;
 use mendlog_vsr::Timing;
 
 use crate::{KeySource, Scratch, Uptime};
@@ -604,17 +605,20 @@ impl Tuning {
     /// The most entries that may be in an ID window whose minimum size is `policy`, beside this many
     /// accounts and open holds.
     ///
-    /// By default it is what the memory has room for, by the budget in `docs/sizing.md`. It is at
-    /// least 10 billion, which is that figure for the planned 24 GiB. It is also well above the
+    /// By default it is what the memory has room for, by the budget in `docs/sizing.md`, if every
+    /// entry that is not in the `index` yet has a random ID.
+    /// It is at least 10 billion, which the planned 32 GiB hold. It is also well above the
     /// policy, since a window that cannot outgrow its minimum never moves.
     pub(crate) fn window_capacity(
         &self,
         policy: IdWindow,
         accounts_and_holds: u64,
-        kept_id_bytes: u64,
+        index: IndexFootprint,
     ) -> u64 {
-        let other_bytes = (512 << 20) + 128 * accounts_and_holds + kept_id_bytes;
-        let affordable = self.memory_bytes.saturating_sub(other_bytes) / 2;
+        // The tenth leaves room for the directories' own tables, and for a compaction.
+        let used = (512 << 20) + 128 * accounts_and_holds + index.bytes + index.bytes / 10;
+        let spare = self.memory_bytes.min(1 << 60) as i64 - used as i64;
+        let affordable = index.entries.saturating_add_signed(spare * 2 / 5);
         let least = (policy.entries / 2).saturating_mul(5).max(10_000_000_000);
         let default = affordable.max(least);
         self.max_window_entries.unwrap_or(default)
@@ -1226,7 +1230,7 @@ pub(crate) const MIN_MAINTENANCE_RATE: f64 = 8.0 * MB;
 /// The I/O allowance for each running compaction, in bytes per entry applied. At this rate a
 /// compaction finishes in two thirds of the time between its start and the first checkpoint that
 /// needs its output.
-pub(crate) const COMPACTION_BYTES_PER_ENTRY: f64 = 60.0;
+pub(crate) const COMPACTION_BYTES_PER_ENTRY: f64 = 70.0;
 /// The maintenance allowances [`SEGMENT_BYTES_PER_ENTRY`] and [`COMPACTION_BYTES_PER_ENTRY`] grow
 /// with the load, and are doubled at this many entries a second. Under such a load latency matters
 /// less, and a maintenance backlog would use scarce memory.

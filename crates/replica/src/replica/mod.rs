@@ -226,7 +226,8 @@ impl Replica {
         if is_primary {
             apply.report_archived_epochs(cx);
         }
-        self.requests.report_window_capacity(cx, apply);
+        self.requests
+            .report_window_capacity(cx, &self.replication, apply);
         self.requests
             .reserve_window_room(cx, &self.replication, apply);
         cluster.note_time(cx, log, apply.applier(), fencing);

@@ -55,7 +55,11 @@ impl<'a> WindowRoom<'a> {
     pub fn own_capacity(state_machine: &StateMachine, tuning: &Tuning) -> u64 {
         let stats = state_machine.stats();
         let records = stats.accounts + stats.open_holds;
-        tuning.window_capacity(stats.window.policy, records, state_machine.kept_id_bytes())
+        tuning.window_capacity(
+            stats.window.policy,
+            records,
+            state_machine.index_footprint(),
+        )
     }
 
     /// Brings the reservations up to date. Backups do so too, so that they outlast a failover.
@@ -180,31 +184,41 @@ mod tests {
     use std::sync::LazyLock;
 
     use mendlog_ledger::WindowState;
+    use mendlog_state::index::IndexFootprint;
 
     use super::*;
 
     static NOTHING_RESERVED: LazyLock<WindowReservations> = LazyLock::new(Default::default);
 
     /// The default capacity on a machine with this much memory, and 40 million accounts.
-    fn capacity(gib: u64) -> u64 {
+    fn capacity(gib: u64, index: IndexFootprint) -> u64 {
         let tuning = Tuning {
             memory_bytes: gib << 30,
             ..Tuning::default()
         };
-        tuning.window_capacity(WindowState::default().policy, 40_000_000, 0)
+        tuning.window_capacity(WindowState::default().policy, 40_000_000, index)
     }
 
     #[test]
     fn no_bank_is_refused_at_a_load_that_the_memory_was_sized_for() {
         // From `docs/sizing.md`: a whole day at the peak, and a full disk with no archive.
-        for (gib, billions) in [(40, 14), (48, 16), (64, 24)] {
+        let below_level_4 = [(40, 14, 1.76), (48, 16, 1.76), (64, 24, 1.76)];
+        let random_ids = [(48, 14, 2.3), (56, 16, 2.3), (80, 24, 2.3)];
+        let version_7_ids = [(32, 14, 0.05), (32, 16, 0.05), (32, 50, 0.05)];
+        for (gib, billions, bytes_each) in [below_level_4, random_ids, version_7_ids].concat() {
             let entries = billions * 1_000_000_000;
             let room = WindowRoom {
                 used: Arc::new(WindowUse {
                     entries,
                     by_bank: [(BankId(1), entries / 5 * 4)].into(),
                 }),
-                capacity: capacity(gib),
+                capacity: capacity(
+                    gib,
+                    IndexFootprint {
+                        entries,
+                        bytes: (entries as f64 * bytes_each) as u64,
+                    },
+                ),
                 reserved: &NOTHING_RESERVED,
             };
             assert!(room.admits(BankId(1)), "{gib} GiB");
@@ -222,7 +236,7 @@ mod tests {
                 entries: 5_900_000_000 + flood,
                 by_bank: small_banks.chain(large_banks).collect(),
             }),
-            capacity: capacity(24),
+            capacity: capacity(24, IndexFootprint::default()),
             reserved: &NOTHING_RESERVED,
         }
     }
@@ -233,7 +247,7 @@ mod tests {
         assert!(planned_load_with(3_000_000_000).warning().is_some());
         assert!(planned_load_with(3_500_000_000).admits(BankId(1)));
 
-        // At 1.76 bytes each, this many entries take 6.1 of the 8 GiB that are spare.
+        // With random IDs, this many entries take 8 of the 13 GiB that are spare.
         let flooded = planned_load_with(3_700_000_000);
         assert!(!flooded.admits(BankId(2)) && flooded.admits(BankId(3)));
     }
@@ -259,13 +273,13 @@ mod tests {
                 });
                 let room = |reserved| WindowRoom {
                     used: used.clone(),
-                    capacity: capacity(24),
+                    capacity: capacity(24, IndexFootprint::default()),
                     reserved,
                 };
                 let next = room(&reserved).next_reservations();
                 let [busiest, flooder, small] = banks.map(|bank| room(&next).admits(bank));
                 assert!(busiest && small, "refused in minute {minute}: {counts:?}");
-                assert!(used.entries < capacity(24));
+                assert!(used.entries < capacity(24, IndexFootprint::default()));
                 let floods = flooder && minute > 2 * MINUTES_PER_DAY;
                 let sent = [52_000, u64::from(floods) * flood_per_second, 13_000].map(|it| it * 60);
                 (0..3).for_each(|bank| counts[bank] += sent[bank]);

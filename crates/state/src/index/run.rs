@@ -14,6 +14,15 @@ use super::summary::{Bloom, Summary};
 /// How many leaves one step reads or writes: a megabyte.
 pub(super) const STEP_LEAVES: usize = 256;
 
+/// The memory that the ID index's runs take.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct IndexFootprint {
+    /// How many of the ID window's entries the runs cover.
+    pub entries: u64,
+    /// Their bytes, together with those of the IDs that are kept from before the window.
+    pub bytes: u64,
+}
+
 /// An open run, with its summary in memory. Clones share that memory.
 #[derive(Clone)]
 pub struct Run {
@@ -87,12 +96,16 @@ impl Run {
             + size_of_val(&filter.shards[..])
             + size_of_val(&filter.tiles[..])
             + size_of_val(&ranges.by_series[..])
-            + self.bloom.as_ref().map_or(0, |it| size_of_val(&it[..]))
+            + self.bloom_memory()
     }
 
-    /// The bytes of memory that the run's fingerprints use in its directory.
-    pub fn directory_memory(&self) -> usize {
-        self.summary.header.part_words * size_of::<u64>()
+    /// The bytes of memory that the run uses once it is old, with its fingerprints in the directory.
+    pub fn lasting_memory(&self) -> usize {
+        self.memory() - self.bloom_memory() + self.summary.header.part_words * size_of::<u64>()
+    }
+
+    fn bloom_memory(&self) -> usize {
+        self.bloom.as_ref().map_or(0, |it| size_of_val(&it[..]))
     }
 }
 

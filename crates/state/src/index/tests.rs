@@ -337,7 +337,7 @@ fn a_long_run_takes_few_bytes_a_key_and_one_leaf_to_find_one() {
         .map(|nth| run(&store, nth as u32, nth * 6000..(nth + 1) * 6000))
         .collect();
     let merged = compact(&store, runs).finish().unwrap();
-    assert!((merged.memory() + merged.directory_memory()) * 10 < merged.keys() * 23);
+    assert!(merged.lasting_memory() * 10 < merged.keys() * 23);
     assert!(merged.table().blocks() as usize * BLOCK_SIZE < merged.keys() * 23);
 
     merged.table().names(&store, 0..u64::MAX).unwrap();
@@ -393,6 +393,40 @@ fn the_bytes_are_those_that_clusters_already_hold() {
         Hash::of(&bodies).to_string(),
         "30a6bddc8d4fba14d529f12c9d4fade0",
         "this needs a new FORMAT_VERSION"
+    );
+}
+
+#[test]
+fn the_bytes_of_level_4_are_those_that_clusters_already_hold() {
+    let store = Store::new(
+        Arc::new(TestDisk::default()),
+        LedgerId(7),
+        Geometry::TINY,
+        0,
+    );
+    let write = |segment: u32| {
+        let mut memtable = Memtable::new(0);
+        for nth in (0..[30, 6000][segment as usize % 2]).map(|it| it + u64::from(segment) * 6000) {
+            assert!(memtable.claim(any_key(nth), Position(nth)));
+            assert!(memtable.claim(Key::closing(Position(nth * 7 % 48_000 + 1)), Position(nth)));
+            if nth % 10 == 0 {
+                memtable.keep(Position(nth));
+            }
+        }
+        write(&store, segment, Arc::new(memtable)).finish().unwrap()
+    };
+    let runs: Vec<Run> = (0..8).map(write).collect();
+    let tables = [
+        runs[0].table(),
+        compact(&store, runs).finish().unwrap().table(),
+    ];
+    assert_eq!(
+        tables.map(|it| it.root.to_string()),
+        [
+            "4b230e2c01edac4bdabd6288dfe2b5c4",
+            "c460aa014d5c8404bc0e3b205c9add20"
+        ],
+        "this needs a new level"
     );
 }
 

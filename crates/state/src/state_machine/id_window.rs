@@ -13,7 +13,7 @@ use mendlog_ledger::{BankId, Horizon, Ledger, UndatedIds, WindowState};
 use mendlog_store::Geometry;
 
 use crate::catalog::Catalog;
-use crate::index::schedule;
+use crate::index::{IndexFootprint, schedule};
 use crate::{ArchiveMarks, StateMachine};
 
 /// How full the ID window is, and whose entries fill it.
@@ -51,14 +51,21 @@ impl StateMachine {
         counts
     }
 
-    /// Returns the bytes of memory used by the IDs that are kept from before the ID window. It does
-    /// not block.
-    pub fn kept_id_bytes(&self) -> u64 {
+    /// Returns what the ID index's runs cost, as of the last flush. It does not block.
+    pub fn index_footprint(&self) -> IndexFootprint {
         let catalog = self.catalog();
-        let (_, runs) = catalog.kept_ids.at_most(catalog.horizon_epochs);
-        runs.iter()
-            .map(|run| (run.memory() + run.directory_memory()) as u64)
-            .sum()
+        let start = catalog.end_of_epochs(catalog.horizon_epochs);
+        let end = catalog.open_segments[0].start.position;
+        let entries = start.map_or(0, |start| end.0.saturating_sub(start.position.0));
+        let last = &mut self.shared.counts.lock().index_footprint;
+        if last.0 != end || last.1.entries != entries {
+            let bytes = catalog
+                .live_runs()
+                .map(|run| run.lasting_memory() as u64)
+                .sum();
+            *last = (end, IndexFootprint { entries, bytes });
+        }
+        last.1
     }
 
     /// Returns the furthest point to which an entry at `position` and `time` may advance the start

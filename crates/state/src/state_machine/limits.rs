@@ -9,12 +9,13 @@ use std::sync::Arc;
 use mendlog_base::Position;
 use mendlog_ledger::{BankId, Caller, Ledger, Limit, RequestId, Seen, UndatedIds};
 
+use crate::index::IndexFootprint;
 use crate::{BankLimits, LimitValue, StateMachine};
 
 /// Each bank that has holds open, in order, and how many it has.
 pub type HoldCounts = Arc<[(BankId, u64)]>;
 
-/// Counts for each bank, which take too long to compute after every batch.
+/// Counts that take too long to compute after every batch.
 #[derive(Default)]
 pub(crate) struct BankCounts {
     /// The hold counts that [`StateMachine::hold_counts`] last computed, and the log position at
@@ -22,6 +23,8 @@ pub(crate) struct BankCounts {
     pub hold_counts: (Position, HoldCounts),
     /// The same for [`StateMachine::undated_ids`].
     pub undated_ids: (Position, Arc<[UndatedIds]>),
+    /// The same for [`StateMachine::index_footprint`].
+    pub index_footprint: (Position, IndexFootprint),
 }
 
 impl StateMachine {

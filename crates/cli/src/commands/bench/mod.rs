@@ -66,6 +66,9 @@ pub struct Args {
     /// Let each client merge requests that wait together, as the Rust client does by default
     #[arg(long)]
     merge: bool,
+    /// Give transfers random (version 4) IDs with no date, instead of version 7 IDs
+    #[arg(long)]
+    random_ids: bool,
     /// Accounts to open and use
     #[arg(long, default_value_t = 100_000, value_parser = value_parser!(u32).range(2..))]
     accounts: u32,

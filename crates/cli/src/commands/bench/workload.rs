@@ -1,4 +1,4 @@
-//! Generates the benchmark's transfers: version 7 IDs, a Zipf distribution over accounts, and holds
+//! Generates the benchmark's transfers: their IDs, a Zipf distribution over accounts, and holds
 //! that are later posted or voided.
 
 use std::collections::VecDeque;
@@ -30,6 +30,7 @@ pub struct Workload<'a> {
     accounts: u64,
     holds: f64,
     payee_posts: bool,
+    random_ids: bool,
 }
 
 impl<'a> Workload<'a> {
@@ -44,6 +45,7 @@ impl<'a> Workload<'a> {
             accounts: args.accounts.into(),
             holds: args.holds,
             payee_posts: args.payee_posts,
+            random_ids: args.random_ids,
         }
     }
 
@@ -62,7 +64,14 @@ impl<'a> Workload<'a> {
             Some(hold) => hold.post(self.random.random_range(1..=hold.amount)),
             None => self.payment(bank, due),
         };
-        (0..size).map(next).collect()
+        let mut transfers: Vec<Transfer> = (0..size).map(next).collect();
+        if self.random_ids {
+            for transfer in &mut transfers {
+                transfer.id = uuid::Builder::from_random_bytes(self.random.random()).into_uuid();
+                transfer.created_at = None;
+            }
+        }
+        transfers
     }
 
     fn payment(&mut self, bank: Option<u32>, due: Instant) -> Transfer {

@@ -185,15 +185,28 @@ impl Requests {
     }
 
     /// Tells the peers how large an ID window this replica has memory for, if it knows.
-    pub fn report_window_capacity(&self, cx: &mut Context, apply: &Apply) {
-        let tuning = &cx.tuning;
-        let is_known = tuning.max_window_entries.is_some() || tuning.memory_bytes > 0;
-        if let Some(state_machine) = apply.state_machine()
-            && is_known
-        {
-            let entries = WindowRoom::own_capacity(state_machine, tuning);
-            cx.broadcast(cx.peers(), Body::WindowCapacity { entries });
+    pub fn report_window_capacity(
+        &self,
+        cx: &mut Context,
+        replication: &Replication,
+        apply: &Apply,
+    ) {
+        let Some(state_machine) = apply.state_machine() else {
+            return;
+        };
+        let mut entries = WindowRoom::own_capacity(state_machine, &cx.tuning);
+        if cx.tuning.max_window_entries.is_none() {
+            if cx.tuning.memory_bytes == 0 || !replication.node().is_caught_up() {
+                return;
+            }
+            // Entries that this replica has yet to apply may take almost no memory. If it counted
+            // them as random IDs, rebuilding it could get every bank refused.
+            let log = replication.log();
+            let commit = log.commit().position.max(log.heard_commit().position);
+            let applied = apply.applied().unwrap_or(Head::GENESIS).position;
+            entries = entries.saturating_add(commit.0.saturating_sub(applied.0));
         }
+        cx.broadcast(cx.peers(), Body::WindowCapacity { entries });
     }
 
     /// Brings the reservations in the ID window up to date, and tells the peers of them, if any.
