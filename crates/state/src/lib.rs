@@ -38,6 +38,7 @@ mod query;
 mod reader;
 mod receipt_tree;
 mod segment_index;
+mod snapshot;
 mod state_machine;
 mod statement;
 mod work;

@@ -41,6 +41,10 @@ pub struct Manifest {
     pub client_tables: Vec<Table>,
     /// The snapshot of balances, holds and clients.
     pub snapshot: Table,
+    /// From level 4, the earlier snapshots that this one refers to, oldest first.
+    pub earlier_snapshots: Box<[Table]>,
+    /// From level 4, the byte at which the snapshot's directory begins.
+    pub(crate) directory_offset: u64,
     /// What the log had recorded about the archive, as of this checkpoint.
     pub archive: ArchiveMarks,
     /// The stores that the log had recorded, as of this checkpoint.
@@ -71,6 +75,10 @@ pub(crate) struct Listing {
     /// [`Self::encode`] appends this field only from [`Level::FINALITY`] on.
     #[borsh(skip)]
     pub kept_ids: Vec<Table>,
+    /// [`Manifest::earlier_snapshots`] and [`Manifest::directory_offset`]. [`Self::encode`] appends
+    /// this field only from [`Level::FINALITY`] on.
+    #[borsh(skip)]
+    pub parts: (Vec<Table>, u64),
     /// The stores that the log had recorded. [`Self::encode`] appends this field only from
     /// [`Level::FINALITY`] on.
     #[borsh(skip)]
@@ -170,19 +178,28 @@ impl Manifest {
         let runs = self.kept_ids.iter().chain(&self.runs);
         let older = runs.rev().chain(&self.account_tables).copied();
         let older = self.client_tables.iter().rev().copied().chain(older);
-        [self.checkpoint.manifest, self.snapshot]
-            .into_iter()
+        std::iter::once(self.checkpoint.manifest)
+            .chain(self.snapshots())
             .chain(older)
     }
 
+    /// The snapshot and those that it refers to, oldest first.
+    pub fn snapshots(&self) -> impl Iterator<Item = Table> {
+        self.earlier_snapshots
+            .iter()
+            .copied()
+            .chain([self.snapshot])
+    }
+
     /// Estimates how many blocks are read to load the ledger from this checkpoint. The last leaf of
-    /// each account table is not counted, as it may be nearly empty.
+    /// each older table is not counted, as it may be nearly empty.
     pub fn load_blocks(&self) -> u64 {
         self.snapshot.blocks()
             + self
                 .account_tables
                 .iter()
-                .map(|account_table| u64::from(account_table.leaves.saturating_sub(1)))
+                .chain(&self.earlier_snapshots)
+                .map(|table| u64::from(table.leaves.saturating_sub(1)))
                 .sum::<u64>()
     }
 
@@ -235,7 +252,7 @@ impl Listing {
         };
         let mut bytes = bytes.expect("a Vec takes any write");
         if self.level >= Level::FINALITY {
-            borsh::to_writer(&mut bytes, &(&*self.stores, &self.kept_ids))
+            borsh::to_writer(&mut bytes, &(&*self.stores, &self.kept_ids, &self.parts))
                 .expect("a Vec takes any write");
             if let Some(tree) = &self.tree {
                 borsh::to_writer(&mut bytes, &tree.start.masked_from)
@@ -253,6 +270,7 @@ impl Listing {
         if listing.level >= Level::FINALITY {
             listing.stores = Arc::new(StoreSet::deserialize(&mut bytes).ok()?);
             listing.kept_ids = BorshDeserialize::deserialize(&mut bytes).ok()?;
+            listing.parts = BorshDeserialize::deserialize(&mut bytes).ok()?;
         }
         if let Some(tree) = &mut listing.tree
             && listing.level >= Level::FINALITY
@@ -337,6 +355,8 @@ impl Listing {
             account_tables: self.account_tables,
             client_tables: self.client_tables,
             snapshot: self.snapshot,
+            earlier_snapshots: self.parts.0.into(),
+            directory_offset: self.parts.1,
             archive: self.archive,
             stores: self.stores,
             tree: self.tree.map(Box::new),

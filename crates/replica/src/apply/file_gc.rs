@@ -99,7 +99,8 @@ impl FileGc {
                 .entry(manifest.horizon_epochs(geometry));
             first_seen.or_insert(checkpoints.segments());
         }
-        let client_tables: Vec<TableName> = files.iter().filter_map(as_client_table).collect();
+        let client_tables = tables_among(&files, TableKind::Clients);
+        let snapshots = tables_among(&files, TableKind::Snapshot);
         // The previous checkpoint's manifest may be damaged now and repaired later. While the
         // manifest is unreadable, keep every table that it could list.
         let manifests = checkpoints.manifests.as_ref();
@@ -124,6 +125,10 @@ impl FileGc {
                         geometry,
                     ),
                     TableKind::Clients => is_uncompacted(name, segments, &client_tables),
+                    // A snapshot's name begins with the oldest that it refers to, or with 0 for none.
+                    TableKind::Snapshot if name.end < segments => snapshots
+                        .iter()
+                        .any(|it| it.end == segments && (1..=name.end).contains(&it.first)),
                     _ => is_part(name, segments, geometry),
                 })
         };
@@ -164,11 +169,12 @@ impl FileGc {
     }
 }
 
-fn as_client_table(file: &FileName) -> Option<TableName> {
-    match *file {
-        FileName::Table(name) if name.kind == TableKind::Clients => Some(name),
+fn tables_among(files: &[FileName], kind: TableKind) -> Vec<TableName> {
+    let tables = files.iter().filter_map(|file| match *file {
+        FileName::Table(name) if name.kind == kind => Some(name),
         _ => None,
-    }
+    });
+    tables.collect()
 }
 
 /// Whether the client table `name` was live at the checkpoint that covers `segments` segments:

@@ -12,7 +12,7 @@ use mendlog_store::{BLOCK_SIZE, TableName};
 
 use super::stepper::Stepper;
 use super::{CheckpointSet, StateMachineFinished, Stepped};
-use crate::budget::Budget;
+use crate::budget::{Budget, RateLimit};
 use crate::config::{MAINTENANCE_STEP_BLOCKS, MAX_UNFLUSHED_SEGMENTS};
 use crate::context::Context;
 use crate::job::Generation;
@@ -94,7 +94,7 @@ impl MaintenanceRunner {
         let mut kinds = self.running.values().map(|(kind, _)| *kind);
         let is_flushing = kinds.any(|kind| kind == MaintenanceKind::SegmentIndex);
         let ends_stall = |kind| match kind {
-            MaintenanceKind::SegmentIndex => true,
+            MaintenanceKind::SegmentIndex | MaintenanceKind::Packing => true,
             MaintenanceKind::ClientTable | MaintenanceKind::Checkpoint => !is_flushing,
             _ => false,
         };
@@ -139,6 +139,7 @@ impl MaintenanceRunner {
                 MaintenanceKind::Compaction => (&mut budget.compactions, step_bytes / compactions),
                 MaintenanceKind::ReceiptTree => continue,
                 MaintenanceKind::Checkpoint => (&mut budget.snapshots, step_bytes),
+                MaintenanceKind::Packing => (&mut RateLimit::default(), 0),
             };
             let backlog = state_machine.backlog();
             let cost = cost >> (2 * backlog).min(8);
@@ -206,6 +207,7 @@ fn job_name(kind: MaintenanceKind) -> &'static str {
         MaintenanceKind::AccountTable => "write account table",
         MaintenanceKind::ClientTable => "write client table",
         MaintenanceKind::Checkpoint => "checkpoint",
+        MaintenanceKind::Packing => "pack changes",
         MaintenanceKind::ReceiptTree => "hash receipt tree",
     }
 }

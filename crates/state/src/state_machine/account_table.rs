@@ -35,6 +35,12 @@ pub(crate) fn write(state_machine: &Shared, number: u32) -> BoxedWork<Table> {
     })
 }
 
+/// The attributes of those of the first `accounts` accounts that fill no account table, in pages.
+pub(crate) fn untabled(state_machine: &Shared, accounts: u32) -> Vec<Vec<u8>> {
+    let size = state_machine.store.geometry().account_table_accounts;
+    pages(state_machine, accounts - accounts % size..accounts).collect()
+}
+
 /// Encodes the attributes of the accounts in `places`, without holding the lock meanwhile.
 fn pages(state_machine: &Shared, places: Range<u32>) -> impl Iterator<Item = Vec<u8>> + use<> {
     let state = state_machine.state.clone();

@@ -34,7 +34,7 @@ struct Loaded {
     store: Store,
     seed: u64,
     manifest: Manifest,
-    snapshot: Option<(Ledger, Clients)>,
+    snapshot: Option<crate::snapshot::Loaded>,
     directories: Directories,
     runs: Option<Vec<Run>>,
 }
@@ -44,14 +44,13 @@ impl Loaded {
     /// more.
     fn add(&mut self, put: impl FnOnce(&mut Self)) -> Option<Handles> {
         put(self);
-        let (ledger, clients) = self.snapshot.take_if(|_| self.runs.is_some())?;
+        let snapshot = self.snapshot.take_if(|_| self.runs.is_some())?;
         let runs = self.runs.take()?;
         let manifest = Some(self.manifest.clone());
         Some(Handles::new(
             self.store.clone(),
             self.seed,
-            ledger,
-            clients,
+            snapshot,
             manifest,
             self.directories.clone(),
             runs,
@@ -89,12 +88,15 @@ impl StateMachine {
         let store = store.clone();
         let Some(manifest) = manifest else {
             return vec![work::steps(move || {
-                let clients = Clients::new(seed, snapshot::client_limits(&store));
+                let snapshot = crate::snapshot::Loaded {
+                    ledger: Ledger::new(seed),
+                    clients: Clients::new(seed, snapshot::client_limits(&store)),
+                    snapshot: Default::default(),
+                };
                 let empty = Handles::new(
                     store.clone(),
                     seed,
-                    Ledger::new(seed),
-                    clients,
+                    snapshot,
                     None,
                     Directories::new(store.geometry()),
                     Vec::new(),
@@ -123,10 +125,14 @@ impl StateMachine {
             })
         });
         let of_runs: Vec<_> = of_runs.collect();
-        let of_snapshot = work::map(snapshot, move |snapshot| {
-            loaded.lock().add(|it| it.snapshot = Some(snapshot))
+        let of_snapshot = snapshot.into_iter().map(|loading| {
+            let loaded = loaded.clone();
+            work::map(loading, move |snapshot| {
+                let snapshot = snapshot?;
+                loaded.lock().add(|it| it.snapshot = Some(snapshot))
+            })
         });
-        std::iter::once(of_snapshot).chain(of_runs).collect()
+        of_snapshot.chain(of_runs).collect()
     }
 }
 
@@ -134,8 +140,11 @@ impl Handles {
     fn new(
         store: Store,
         seed: u64,
-        mut ledger: Ledger,
-        clients: Clients,
+        crate::snapshot::Loaded {
+            mut ledger,
+            clients,
+            snapshot,
+        }: crate::snapshot::Loaded,
         manifest: Option<Manifest>,
         directories: Directories,
         runs: Vec<Run>,
@@ -157,6 +166,9 @@ impl Handles {
             .as_ref()
             .map_or(store.ledger().founding_level(), |manifest| manifest.level);
         ledger.set_level(level);
+        if !snapshot.tables.is_empty() {
+            ledger.swap_changes(Default::default());
+        }
         let tree = manifest.as_ref().and_then(|it| it.tree.as_deref().cloned());
         let (epochs, segments, account_tables, client_tables) = manifest
             .map(|it| {
@@ -208,6 +220,7 @@ impl Handles {
                     open_segments,
                 },
                 account_tables,
+                snapshot,
                 tree,
             )),
             counts: Mutex::default(),

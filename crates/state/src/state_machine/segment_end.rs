@@ -1,7 +1,9 @@
 //! What the writer does when a batch fills the open segment.
 
-use mendlog_base::Head;
+use mendlog_base::{Head, Level};
 
+use super::Shared;
+use super::maintenance::{Capture, Cut, Unpacked};
 use super::snapshot::{CheckpointMark, Scan};
 use crate::Writer;
 use crate::client_table::Flush;
@@ -28,33 +30,19 @@ impl Writer {
         }
     }
 
-    /// Opens the next segment, and begins a checkpoint if one is due and
-    /// [`admit_checkpoint`](super::maintenance::Maintenance::admit_checkpoint) does not skip it. A
-    /// checkpoint is always due at the end of an epoch.
+    /// Opens the next segment, and begins a checkpoint if one is due.
     pub(super) fn end_segment(&self, segments: u32, head: Head, account_tables: u32) {
-        let mut state = self.shared.state.write();
-        let now = CheckpointMark::new(head, &state.ledger, &self.shared.clients.read());
+        let state = self.shared.state.read();
         self.shared
             .store
             .keep_fresh_runs(state.ledger.account_count() * FRESH_RUN_BYTES);
-        let ends_epoch = segments.is_multiple_of(self.shared.store.geometry().epoch_segments());
-        let due = ends_epoch || now.is_due_after(state.last_due);
-        if due {
-            state.last_due = now;
-        }
         let archive = state.archive;
         let stores = state.stores.clone();
         let level = state.level;
         let cycle = state.ledger.open_cycle().number;
         drop(state);
 
-        let scan = (due
-            && self
-                .shared
-                .maintenance
-                .lock()
-                .admit_checkpoint(head.position, ends_epoch))
-        .then(|| Scan::begin(&self.shared, account_tables));
+        let capture = self.shared.capture(segments, head, account_tables);
         let next = self
             .shared
             .catalog()
@@ -63,6 +51,55 @@ impl Writer {
         self.shared
             .maintenance
             .lock()
-            .begin_segment(next, scan, archive, stores, level);
+            .begin_segment(next, capture, archive, stores, level);
+    }
+}
+
+impl Shared {
+    /// Hands a segment that has just ended to the checkpoints, and begins one if it is due and
+    /// [not skipped](super::maintenance::Maintenance::admit_checkpoint). One is always due at the end of an epoch.
+    fn capture(&self, segments: u32, head: Head, account_tables: u32) -> Option<Capture> {
+        let geometry = self.store.geometry();
+        let mut state = self.state.write();
+        let now = CheckpointMark::new(head, &state.ledger, &self.clients.read());
+        let has_parts = state.level >= Level::FINALITY;
+        let ends_epoch = segments.is_multiple_of(geometry.epoch_segments());
+        let is_due = ends_epoch
+            || now.is_due_after(state.last_due)
+            || has_parts && now.is_far_from(state.last_due, geometry);
+        if is_due {
+            state.last_due = now;
+        }
+        let is_required = ends_epoch || has_parts;
+        let begins = is_due
+            && self
+                .maintenance
+                .lock()
+                .admit_checkpoint(head.position, is_required);
+        if !has_parts {
+            drop(state);
+            return begins.then(|| Capture::Scan(Scan::begin(self, account_tables)));
+        }
+        if !begins && !state.ledger.is_recording() {
+            return None;
+        }
+
+        let spare = self.maintenance.lock().snapshots.take_spare();
+        let changes = state.ledger.swap_changes(spare);
+        let cut = begins.then(|| Cut {
+            accounts: state.ledger.account_count() as u32,
+            rest: state.ledger.rest(),
+            clients: self.clients.read().begin_scan(),
+        });
+        drop(state);
+        let changes = match changes {
+            Some(changes) => Unpacked::Changes(Box::new(changes)),
+            None => Unpacked::Everything(Scan::begin(self, 0)),
+        };
+        self.maintenance
+            .lock()
+            .snapshots
+            .add(segments, changes, cut);
+        begins.then_some(Capture::Changes)
     }
 }

@@ -1,6 +1,9 @@
 //! Snapshots of the accounts, holds and clients at one position: when a snapshot is due, and how it
 //! is written, hashed and loaded.
 //!
+//! From level 4, a checkpoint is written from the changes alone: see [`crate::snapshot`]. A scan of
+//! the whole state is needed below that level, once at the raise, and for the state hash.
+//!
 //! A scan reads the ledger in short slices while batches continue to be applied. If a batch changes
 //! a record that the scan has not reached, the ledger saves the old value. Slice boundaries depend
 //! on timing, so the output is divided into leaves by size alone, which gives the same leaves on
@@ -12,16 +15,17 @@
 
 use std::sync::Arc;
 
-use mendlog_base::{Hash, Head, Position};
+use mendlog_base::{Hash, Head, Level, Position};
+use mendlog_ledger::parts::{Delta, FirstDelta};
 use mendlog_ledger::{
     BadSnapshot, ClientLimits, Clients, ClientsLoader, ClientsScan, Ledger, ScanId, SnapshotLoader,
 };
-use mendlog_store::{BLOCK_SIZE, BODY_SIZE, Block, Store, Table, TableKind, TableName};
+use mendlog_store::{BLOCK_SIZE, BODY_SIZE, Block, Geometry, Store, Table, TableKind, TableName};
 use parking_lot::{RwLock, RwLockWriteGuard};
 
-use super::account_table;
 use super::{Shared, State};
 use crate::Manifest;
+use crate::snapshot::{self, Loaded, Snapshot};
 use crate::work::{self, BoxedWork, STEP_BLOCKS, malformed};
 
 /// The values of a snapshot leaf's first byte, which says whether the leaf holds part of the ledger
@@ -43,6 +47,11 @@ const CHEAP_SNAPSHOT: u64 = 4 << 20;
 /// since the last checkpoint, the next is scheduled sooner than [`LOG_PER_SNAPSHOT`] alone would
 /// require, to keep restarts short.
 const LONG_REPLAY: u64 = 10_000_000;
+/// From level 4, a checkpoint is due after this many entries, which take under a second to replay.
+const SHORT_REPLAY: u64 = 1_500_000;
+/// It is also due after this many full segments, since a replay reads their blocks however few
+/// entries they hold.
+const SHORT_REPLAY_SEGMENTS: u64 = 4;
 
 /// A point at which a checkpoint could be taken: the end of a segment, and the estimated size in
 /// bytes of a snapshot taken there. A replica that starts from a checkpoint can recompute that
@@ -51,6 +60,8 @@ const LONG_REPLAY: u64 = 10_000_000;
 pub(crate) struct CheckpointMark {
     head: Head,
     size: u64,
+    /// How much of that even a snapshot of level 4 must encode.
+    rest_size: u64,
 }
 
 impl CheckpointMark {
@@ -59,6 +70,7 @@ impl CheckpointMark {
         Self {
             head,
             size: ledger.scan_size_hint() + clients.scan_size_hint(),
+            rest_size: ledger.rest_size_hint() + clients.scan_size_hint(),
         }
     }
 
@@ -80,6 +92,14 @@ impl CheckpointMark {
         } else {
             size * LOG_PER_SNAPSHOT
         }
+    }
+
+    /// Whether a replay from `last` would be long enough for a checkpoint of level 4 to be due.
+    pub fn is_far_from(self, last: Self, geometry: Geometry) -> bool {
+        let blocks = self.head.blocks - last.head.blocks;
+        let is_long = self.head.position - last.head.position >= SHORT_REPLAY
+            || blocks >= SHORT_REPLAY_SEGMENTS * u64::from(geometry.segment_blocks);
+        is_long && blocks * BLOCK_SIZE as u64 >= self.rest_size.min(last.rest_size)
     }
 }
 
@@ -132,6 +152,16 @@ impl Scan {
         };
         work::write_table(store, name, move |writer| {
             self.step(|leaf| writer.push(leaf))
+        })
+    }
+
+    /// Turns the accounts and holds into patches for parts of `size`. The scan must leave out no
+    /// attributes.
+    pub fn pack(mut self, size: u32) -> BoxedWork<Delta> {
+        let mut first = FirstDelta::new(size);
+        work::steps(move || {
+            let is_done = self.step(|leaf| first.feed(&leaf[1..]));
+            Ok(is_done.then(|| std::mem::replace(&mut first, FirstDelta::new(size)).finish()))
         })
     }
 
@@ -193,12 +223,24 @@ impl Drop for Scan {
     }
 }
 
-/// Reads a checkpoint's account tables, and then its snapshot.
-pub(crate) fn load(store: &Store, manifest: &Manifest, seed: u64) -> BoxedWork<(Ledger, Clients)> {
-    let horizon = manifest.horizon_epochs(store.geometry());
+/// Loads a checkpoint's ledger and clients. The works may run at once, and one gives the result.
+pub(crate) fn load(
+    store: &Store,
+    manifest: &Manifest,
+    seed: u64,
+) -> Vec<BoxedWork<Option<Loaded>>> {
+    if manifest.level >= Level::FINALITY {
+        snapshot::load(store, manifest, seed, client_limits(store))
+    } else {
+        vec![work::map(load_whole(store, manifest, seed), Some)]
+    }
+}
+
+/// Below level 4, reads a checkpoint's account tables, and then its snapshot.
+fn load_whole(store: &Store, manifest: &Manifest, seed: u64) -> BoxedWork<Loaded> {
     let account_tables = manifest.account_tables.clone();
     let snapshot = manifest.snapshot;
-    let position = manifest.checkpoint.head.position;
+    let manifest = manifest.clone();
     let geometry = store.geometry();
     // `loader` becomes `None` permanently if the bytes are malformed, so every later step fails
     // too. The bytes matched their hash, so reading them again would not help.
@@ -230,17 +272,13 @@ pub(crate) fn load(store: &Store, manifest: &Manifest, seed: u64) -> BoxedWork<(
             loader = Some(streams);
             return Ok(None);
         }
-        let fits = |ledger: &Ledger| {
-            ledger.applied() <= position
-                && ledger.window().horizon.epochs == horizon
-                && account_table::count(ledger, geometry) as usize == account_tables.len()
+        let loaded = Loaded {
+            ledger: streams.0.finish().map_err(|_| malformed(table))?,
+            clients: streams.1.finish().map_err(|_| malformed(table))?,
+            snapshot: Snapshot::default(),
         };
-        let ledger = streams.0.finish().ok().filter(fits);
-        Ok(Some(
-            ledger
-                .zip(streams.1.finish().ok())
-                .ok_or(malformed(table))?,
-        ))
+        let fits = loaded.fits(&manifest, geometry);
+        Ok(Some(fits.then_some(loaded).ok_or(malformed(table))?))
     })
 }
 
@@ -270,6 +308,7 @@ mod tests {
                     ..Head::GENESIS
                 },
                 size: accounts * 27,
+                rest_size: 0,
             };
             (1..)
                 .find(|&steps| mark(steps).is_due_after(mark(0)))

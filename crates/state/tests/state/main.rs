@@ -13,4 +13,5 @@ mod inline;
 mod kept_ids;
 mod model;
 mod rig;
+mod snapshots;
 mod traffic;

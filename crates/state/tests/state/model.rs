@@ -12,7 +12,7 @@ use mendlog_ledger::{
 use mendlog_state::{Entry, Found, HoldStatus, Query, Receipt, RequestResult, RetryLookup};
 
 pub struct Model {
-    ledger: Ledger,
+    pub ledger: Ledger,
     pub log: Vec<Entry>,
     /// For each sender and transfer ID, the position of the entry that most recently claimed the
     /// ID.

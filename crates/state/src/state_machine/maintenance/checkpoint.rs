@@ -17,19 +17,30 @@ use crate::index::schedule;
 use crate::manifest::{EpochRow, Listing};
 use crate::open_segment::OpenSegment;
 use crate::receipt_tree::TreeState;
+use crate::snapshot::Snapshot;
 use crate::work::{self, BoxedWork};
 use crate::{ArchiveMarks, Epoch, Manifest};
 
-/// The replica stops applying batches while this many snapshots are unwritten. Each unwritten
-/// snapshot keeps in memory the old balances of the accounts that have changed since it began.
-/// Snapshots can pile up because the checkpoint at the end of an epoch is never skipped.
-const MAX_OPEN_SNAPSHOTS: usize = 4;
+/// Below level 4, the replica stops applying batches while this many snapshots are unwritten. Each
+/// keeps in memory the old balances of the accounts that have changed since it began. They can pile
+/// up because the checkpoint at the end of an epoch is never skipped.
+const MAX_OPEN_SCANS: usize = 4;
+/// The same from level 4, when each keeps only its packed changes. This bounds a restart's replay.
+const MAX_UNWRITTEN_SNAPSHOTS: usize = 5;
+
+/// How the snapshot of a checkpoint that has just begun will be made.
+pub(crate) enum Capture {
+    /// By a scan of the whole state, below level 4.
+    Scan(Scan),
+    /// From the changes that [`Snapshots`](super::Snapshots) has been given.
+    Changes,
+}
 
 /// The checkpoints that are under way.
 #[derive(Default)]
 pub(super) struct Checkpoints {
-    /// The checkpoints in progress, oldest first. Only an end-of-epoch (base) checkpoint may begin
-    /// while another checkpoint is in progress.
+    /// The checkpoints in progress, oldest first. Below level 4, only an end-of-epoch (base)
+    /// checkpoint may begin while another is in progress.
     pending: VecDeque<PendingCheckpoint>,
     /// The next checkpoint to fall due is skipped if it is before this position. See
     /// [`Maintainer::skip_checkpoint_before`].
@@ -57,6 +68,8 @@ struct PendingCheckpoint {
     /// The snapshot's table, once it is on disk. The manifest can be written when the segments,
     /// runs and account tables that it lists are on disk too.
     snapshot: Option<Table>,
+    /// See [`Listing::parts`].
+    parts: (Vec<Table>, u64),
     /// Whether the task that writes the manifest has been handed out.
     is_listing: bool,
     /// Whether this checkpoint is taking so long that the next one has already fallen due.
@@ -72,7 +85,17 @@ impl Checkpoints {
     /// Whether so many snapshots are unwritten that applying must wait.
     pub fn is_full(&self) -> bool {
         let unwritten = self.pending.iter().filter(|it| it.snapshot.is_none());
-        unwritten.count() >= MAX_OPEN_SNAPSHOTS
+        let scans = unwritten.clone().filter(|it| it.level < Level::FINALITY);
+        scans.count() >= MAX_OPEN_SCANS || unwritten.count() >= MAX_UNWRITTEN_SNAPSHOTS
+    }
+
+    /// Gives the checkpoint after `segments` segments its snapshot, which is on disk.
+    pub fn note_snapshot(&mut self, segments: u32, snapshot: &Snapshot) {
+        let pending = self.pending.iter_mut().find(|it| it.segments == segments);
+        let pending = pending.expect("a checkpoint waits for its snapshot");
+        let mut tables = snapshot.tables.clone();
+        pending.snapshot = tables.pop();
+        pending.parts = (tables, snapshot.directory_offset);
     }
 
     /// For each checkpoint, oldest first, how many epochs had left the ID window.
@@ -91,8 +114,8 @@ impl Checkpoints {
 }
 
 impl Maintainer {
-    /// Skips the next checkpoint if it falls due before `position`. This speeds up a replay of the
-    /// log, which runs at half speed while a snapshot is being written. Only one checkpoint is
+    /// Skips the next checkpoint if it falls due before `position`, below level 4. This speeds up a
+    /// replay of the log, which runs at half speed during a scan. Only one checkpoint is
     /// skipped, so repeated crashes cannot make replays longer and longer.
     pub fn skip_checkpoint_before(&self, position: Position) {
         self.shared.maintenance.lock().checkpoints.skip_before = position;
@@ -108,7 +131,7 @@ impl Maintainer {
             .iter_mut()
             .find_map(|it| Some((it.segments, it.scan.take()?)))
         {
-            return Some(self.snapshot_task(segments, scan));
+            return Some(self.scan_task(segments, scan));
         }
         let pending = maintenance
             .checkpoints
@@ -135,6 +158,7 @@ impl Maintainer {
             account_tables,
             client_tables,
             snapshot,
+            parts: std::mem::take(&mut pending.parts),
             archive: pending.archive,
             stores: pending.stores.clone(),
             tree: pending.tree.take(),
@@ -142,7 +166,7 @@ impl Maintainer {
         Some(self.manifest_task(segments, listing))
     }
 
-    fn snapshot_task(&self, segments: u32, scan: Scan) -> MaintenanceTask {
+    fn scan_task(&self, segments: u32, scan: Scan) -> MaintenanceTask {
         self.task(
             MaintenanceKind::Checkpoint,
             scan.write(&self.shared.store, segments),
@@ -174,6 +198,7 @@ impl Maintainer {
                 maintenance.checkpointed.horizon_epochs = horizon;
                 let _old = maintenance.revise_catalog(|it| it.kept_ids.drop_before(horizon));
                 maintenance.checkpointed.client_tables = manifest.client_tables.clone();
+                maintenance.checkpointed.snapshots = manifest.snapshots().collect();
                 if manifest.epochs.len() > maintenance.catalog.epochs.len() {
                     let epochs = maintenance
                         .catalog
@@ -231,28 +256,28 @@ impl Maintainer {
 }
 
 impl Maintenance {
-    /// Decides whether to begin a checkpoint that has fallen due. A checkpoint that ends an epoch
-    /// (`is_base`) always begins. Any other is skipped if an earlier checkpoint is unfinished, or
+    /// Decides whether to begin a checkpoint that has fallen due. One that `is_required`
+    /// always begins. Any other is skipped if an earlier checkpoint is unfinished, or
     /// if [`Maintainer::skip_checkpoint_before`] applies.
-    pub fn admit_checkpoint(&mut self, position: Position, is_base: bool) -> bool {
+    pub fn admit_checkpoint(&mut self, position: Position, is_required: bool) -> bool {
         let is_replaying = position < std::mem::take(&mut self.checkpoints.skip_before);
         self.checkpoints
             .pending
             .iter_mut()
             .for_each(|pending| pending.late = true);
-        is_base || self.checkpoints.pending.is_empty() && !is_replaying
+        is_required || self.checkpoints.pending.is_empty() && !is_replaying
     }
 
-    /// Finishes the open segment, and opens `next`. `scan` is given if a checkpoint begins here.
+    /// Finishes the open segment, and opens `next`. `capture` is given if a checkpoint begins here.
     pub fn begin_segment(
         &mut self,
         next: OpenSegment,
-        scan: Option<Scan>,
+        capture: Option<Capture>,
         archive: ArchiveMarks,
         stores: Arc<StoreSet>,
         level: Level,
     ) {
-        if scan.is_some() {
+        if let Some(capture) = capture {
             self.checkpoints.pending.push_back(PendingCheckpoint {
                 segments: next.number,
                 account_tables: self.tables.account_tables_full,
@@ -262,9 +287,12 @@ impl Maintenance {
                 horizon_epochs: self.catalog.horizon_epochs,
                 client_tables: None,
                 tree: None,
-                scan,
+                scan: match capture {
+                    Capture::Scan(scan) => Some(scan),
+                    Capture::Changes => None,
+                },
                 snapshot: None,
-
+                parts: Default::default(),
                 is_listing: false,
                 late: false,
             });

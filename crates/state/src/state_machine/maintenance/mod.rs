@@ -9,6 +9,7 @@
 mod checkpoint;
 mod index;
 mod segments;
+mod snapshots;
 mod tables;
 
 use std::sync::Arc;
@@ -16,14 +17,18 @@ use std::sync::Arc;
 use mendlog_base::Head;
 use mendlog_store::{Geometry, Table, TableKind, TableName};
 
+pub(super) use self::checkpoint::Capture;
 use self::checkpoint::Checkpoints;
 use self::index::IndexWork;
 use self::segments::Flushes;
+use self::snapshots::Snapshots;
+pub(super) use self::snapshots::{Cut, Unpacked};
 use self::tables::TableWork;
 use super::Shared;
 use crate::catalog::Catalog;
 use crate::index::Run;
 use crate::receipt_tree::{TreeQueue, TreeState};
+use crate::snapshot::Snapshot;
 use crate::work::{self, BoxedWork};
 use crate::{Manifest, SegmentIndex, StateMachine};
 
@@ -45,6 +50,8 @@ pub enum MaintenanceKind {
     ClientTable,
     /// Writing a checkpoint's snapshot or manifest.
     Checkpoint,
+    /// Sorting and encoding a segment's changes for a snapshot. It neither reads nor writes the disk.
+    Packing,
     /// Adding applied batches to the receipt tree. It neither reads nor writes the disk.
     ReceiptTree,
 }
@@ -73,6 +80,7 @@ pub(crate) struct Maintenance {
     flushes: Flushes,
     index: IndexWork,
     tables: TableWork,
+    pub snapshots: Snapshots,
     checkpoints: Checkpoints,
     checkpointed: Checkpointed,
 }
@@ -83,6 +91,7 @@ struct Checkpointed {
     /// How many epochs had left the ID window.
     horizon_epochs: u32,
     client_tables: Vec<Table>,
+    snapshots: Vec<Table>,
 }
 
 impl Maintainer {
@@ -94,6 +103,8 @@ impl Maintainer {
             .or_else(|| self.segment_task(maintenance))
             .or_else(|| self.account_table_task(maintenance))
             .or_else(|| self.client_table_task(maintenance))
+            .or_else(|| self.packing_task(maintenance))
+            .or_else(|| self.snapshot_task(maintenance))
             .or_else(|| self.checkpoint_task(maintenance))
             .or_else(|| self.compaction_task(maintenance))
             .or_else(|| self.kept_ids_task(maintenance))
@@ -231,7 +242,9 @@ impl StateMachine {
                     || listed.any(|table| table.name == name)
             }
             TableKind::Snapshot | TableKind::Manifest => {
+                let mut listed = maintenance.checkpointed.snapshots.iter();
                 name.end >= maintenance.checkpointed.segments
+                    || listed.any(|table| table.name == name)
             }
         }
     }
@@ -244,6 +257,7 @@ impl Maintenance {
         geometry: Geometry,
         catalog: Catalog,
         account_tables: Vec<Table>,
+        snapshot: Snapshot,
         tree: Option<TreeState>,
     ) -> Self {
         let segments = catalog.written();
@@ -258,7 +272,9 @@ impl Maintenance {
                 segments,
                 horizon_epochs: catalog.horizon_epochs,
                 client_tables: catalog.clients.tables.clone(),
+                snapshots: snapshot.tables.clone(),
             },
+            snapshots: Snapshots::after(snapshot),
             catalog: Arc::new(catalog),
         }
     }

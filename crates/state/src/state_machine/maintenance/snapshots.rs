@@ -1,0 +1,137 @@
+//! Schedules the snapshots of level 4. One task packs each segment's changes, and another writes
+//! each snapshot once the one before it is on disk. None can be skipped, since later ones refer to it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use mendlog_ledger::ClientsScan;
+use mendlog_ledger::parts::{Changes, Delta, Rest};
+
+use super::super::account_table;
+use super::super::snapshot::Scan;
+use super::{Maintainer, Maintenance, MaintenanceKind, MaintenanceTask};
+use crate::snapshot::{self, Contents, Snapshot, Streams};
+use crate::work::{self, BoxedWork};
+
+/// What a segment has changed.
+pub(crate) enum Unpacked {
+    Changes(Box<Changes>),
+    /// The whole ledger, at its first checkpoint of level 4.
+    Everything(Scan),
+}
+
+/// What a snapshot takes from the state machine at its position, apart from the changes.
+pub(crate) struct Cut {
+    pub accounts: u32,
+    pub rest: Rest,
+    pub clients: ClientsScan,
+}
+
+/// The snapshots that are under way. Each key is a count of segments.
+#[derive(Default)]
+pub(crate) struct Snapshots {
+    /// The newest that is on disk.
+    newest: Arc<Snapshot>,
+    unpacked: VecDeque<(u32, Unpacked)>,
+    /// The changes of each segment that no snapshot has taken. They are `None` until they are packed.
+    deltas: BTreeMap<u32, Option<Delta>>,
+    cuts: VecDeque<(u32, Cut)>,
+    is_writing: bool,
+    /// Memory for the next segment's changes, so that applying touches no new page.
+    spare: Changes,
+}
+
+impl Snapshots {
+    /// Starts from the snapshot that was loaded.
+    pub fn after(snapshot: Snapshot) -> Self {
+        Self {
+            newest: Arc::new(snapshot),
+            ..Self::default()
+        }
+    }
+
+    /// Returns an empty record of changes.
+    pub fn take_spare(&mut self) -> Changes {
+        std::mem::take(&mut self.spare)
+    }
+
+    /// Queues the changes of the segment that has just ended, and its snapshot if one is due.
+    pub fn add(&mut self, segments: u32, changes: Unpacked, cut: Option<Cut>) {
+        self.unpacked.push_back((segments, changes));
+        self.deltas.insert(segments, None);
+        self.cuts.extend(cut.map(|it| (segments, it)));
+    }
+}
+
+impl Maintainer {
+    pub(super) fn packing_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
+        let (segments, unpacked) = maintenance.snapshots.unpacked.pop_front()?;
+        let size = maintenance.geometry.account_table_accounts;
+        let packing = match unpacked {
+            Unpacked::Everything(scan) => work::map(scan.pack(size), |it| (it, Changes::default())),
+            Unpacked::Changes(mut changes) => work::steps(move || {
+                let delta = changes.pack(size);
+                Ok(Some((delta, std::mem::take(&mut *changes))))
+            }),
+        };
+        let install = move |maintainer: &Self, (delta, mut spare)| {
+            let mut maintenance = maintainer.shared.maintenance.lock();
+            maintenance.snapshots.deltas.insert(segments, Some(delta));
+            std::mem::swap(&mut maintenance.snapshots.spare, &mut spare);
+            drop(maintenance);
+            None
+        };
+        Some(self.task(MaintenanceKind::Packing, packing, install))
+    }
+
+    pub(super) fn snapshot_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
+        let snapshots = &mut maintenance.snapshots;
+        let segments = snapshots.cuts.front()?.0;
+        let mut deltas = snapshots.deltas.range(..=segments);
+        if snapshots.is_writing || deltas.any(|it| it.1.is_none()) {
+            return None;
+        }
+        snapshots.is_writing = true;
+        let (_, cut) = snapshots.cuts.pop_front()?;
+        let later = snapshots.deltas.split_off(&(segments + 1));
+        let deltas = std::mem::replace(&mut snapshots.deltas, later);
+        let previous = snapshots.newest.clone();
+        let writing = self.lazily(move |maintainer| {
+            let mut delta = Delta::default();
+            deltas
+                .into_values()
+                .flatten()
+                .for_each(|it| delta.append(it));
+            maintainer.write_snapshot(segments, previous, delta, cut)
+        });
+        let install = move |maintainer: &Self, snapshot| {
+            let mut snapshot = Arc::new(snapshot);
+            let mut maintenance = maintainer.shared.maintenance.lock();
+            maintenance.checkpoints.note_snapshot(segments, &snapshot);
+            maintenance.snapshots.is_writing = false;
+            std::mem::swap(&mut maintenance.snapshots.newest, &mut snapshot);
+            drop(maintenance);
+            None
+        };
+        Some(self.task(MaintenanceKind::Checkpoint, writing, install))
+    }
+
+    fn write_snapshot(
+        &self,
+        segments: u32,
+        previous: Arc<Snapshot>,
+        delta: Delta,
+        cut: Cut,
+    ) -> BoxedWork<Snapshot> {
+        let contents = Contents {
+            accounts: cut.accounts,
+            delta,
+            streams: Streams {
+                new_accounts: account_table::untabled(&self.shared, cut.accounts),
+                ledger: cut.rest.pieces(),
+                clients: cut.clients.pieces(),
+            },
+        };
+        snapshot::write(&self.shared.store, segments, previous, contents)
+    }
+}

@@ -1,0 +1,204 @@
+//! Tests of the snapshots of level 4, which hold only what has changed.
+
+use fastrand::Rng;
+use mendlog_base::Level;
+use mendlog_ledger::{Control, Operation, Transfer, TransferId, TransferKind};
+use mendlog_state::{Manifest, StateMachine};
+use mendlog_store::{Disk, Fault, FileName, Geometry};
+
+use crate::rig::{Rig, TINY};
+use crate::traffic::{Traffic, account, payment, request, transfer};
+
+const ACCOUNTS: u64 = 600;
+/// Many parts, of which a segment changes a few.
+const WIDE: Geometry = Geometry {
+    account_table_accounts: 16,
+    clients: 1000,
+    ..TINY
+};
+
+/// Opens and uses every account, and then pays, holds and posts a little in each batch, each from a
+/// new client. If `level` is below 4, it is raised half way.
+fn wide_ledger(level: Level, batches: u64) -> Rig {
+    let mut rig = Rig::at_level(WIDE, level);
+    let mut clients = 1..;
+    let mut commit = |operations: Vec<Operation>| {
+        if operations[0].raises_level().is_some() {
+            rig.model.ledger.set_level(Level::FINALITY);
+        }
+        rig.commit(&[request(clients.next().unwrap(), 1, operations)]);
+        rig.finish_maintenance();
+    };
+    commit((1..=ACCOUNTS).map(account).collect());
+    commit(
+        (1..ACCOUNTS)
+            .map(|it| payment(it.into(), it, it + 1))
+            .collect(),
+    );
+    let mut rng = Rng::with_seed(1);
+    let mut open = Vec::new();
+    let mut ids = 1000..;
+    for batch in 0..batches {
+        if batch == batches / 2 && level < Level::FINALITY {
+            commit(vec![Operation::Control(Control::RaiseLevel(
+                Level::FINALITY,
+            ))]);
+        }
+        let mut next = || transfer(ids.next().unwrap(), rng.u64(1..ACCOUNTS), ACCOUNTS);
+        let mut transfers = vec![next(), next(), next(), next()];
+        for hold in &mut transfers[..2] {
+            hold.kind = TransferKind::Hold { timeout_seconds: 9 };
+            open.push(*hold);
+        }
+        let held: Transfer = open.swap_remove(rng.usize(..open.len()));
+        transfers[3] = Transfer {
+            id: transfers[3].id,
+            kind: TransferKind::Post {
+                hold: TransferId(held.id.0),
+            },
+            ..held
+        };
+        commit(transfers.into_iter().map(Operation::Transfer).collect());
+    }
+    rig
+}
+
+fn manifests(rig: &Rig) -> Vec<Manifest> {
+    let read = |&it| Manifest::read(&rig.store, it).unwrap();
+    rig.checkpoints.values().map(read).collect()
+}
+
+fn assert_any_start_gives_the_same_checkpoints(mut rig: Rig) {
+    let hash = rig.state_hash();
+    let checkpoints = rig.checkpoints.clone();
+    let rng = &mut Rng::with_seed(2);
+    for (seed, checkpoint) in (2..).zip(checkpoints.values()) {
+        rig.checkpoints
+            .retain(|_, it| it.head.blocks <= checkpoint.head.blocks);
+        for batch in rig.reopen(Some(*checkpoint), seed).unwrap() {
+            rig.replay(&batch).unwrap();
+            for _ in 0..rng.u64(..seed % 16 + 1) {
+                rig.step_task(rng).unwrap();
+            }
+        }
+        rig.finish_maintenance();
+        // Below level 4, a replica that lags skips some.
+        for (&segments, &it) in &checkpoints {
+            if Manifest::read(&rig.store, it).unwrap().level < Level::FINALITY {
+                rig.checkpoints.entry(segments).or_insert(it);
+            }
+        }
+        assert_eq!((rig.state_hash(), &rig.checkpoints), (hash, &checkpoints));
+    }
+}
+
+#[test]
+fn any_start_and_any_pace_give_the_same_snapshots() {
+    let traffic = &mut Traffic::new(2);
+    let mut rig = Rig::at_level(TINY, Level::FINALITY);
+    for _ in 0..70 {
+        rig.commit(&traffic.requests());
+        rig.finish_maintenance();
+    }
+    assert_any_start_gives_the_same_checkpoints(rig);
+
+    let rig = wide_ledger(Level::FINALITY, 120);
+    assert!(rig.state_machine.stats().open_holds > 32);
+    assert!(
+        manifests(&rig)
+            .iter()
+            .any(|it| it.earlier_snapshots.len() > 2)
+    );
+    assert_any_start_gives_the_same_checkpoints(rig);
+}
+
+#[test]
+fn a_ledger_of_level_3_goes_on_in_parts_after_the_raise() {
+    let rig = wide_ledger(Level::SAFEGUARDS, 80);
+    let (old, new): (Vec<_>, Vec<_>) = manifests(&rig)
+        .into_iter()
+        .partition(|it| it.level < Level::FINALITY);
+    assert!(old.len() > 3 && old.iter().all(|it| it.earlier_snapshots.is_empty()));
+    assert!(new[1].earlier_snapshots.contains(&new[0].snapshot));
+    assert_any_start_gives_the_same_checkpoints(rig);
+}
+
+#[test]
+fn old_snapshots_are_merged_away_and_the_rest_load_in_any_order() {
+    let mut rig = wide_ledger(Level::FINALITY, 300);
+    let hash = rig.state_hash();
+    let manifest = manifests(&rig).pop().unwrap();
+    assert!((2..rig.checkpoints.len() / 3).contains(&manifest.earlier_snapshots.len()));
+    assert_eq!(
+        manifest.snapshot.name.first,
+        manifest.earlier_snapshots[0].name.end
+    );
+    rig.remove_unneeded_files();
+
+    for seed in 0..5 {
+        let batches = rig.reopen(Some(manifest.checkpoint), seed).unwrap();
+        let rng = &mut Rng::with_seed(seed);
+        let mut parts = StateMachine::open_in_parts(&rig.store, Some(manifest.clone()), seed);
+        while let Some(nth) = rng.choice(0..parts.len()) {
+            if let Some(result) = parts[nth].step().unwrap() {
+                parts.remove(nth);
+                assert_eq!(result.is_some(), parts.is_empty());
+                result.into_iter().for_each(|it| rig.adopt(it));
+            }
+        }
+        batches.iter().for_each(|it| rig.replay(it).unwrap());
+        assert_eq!(rig.state_hash(), hash);
+    }
+}
+
+#[test]
+fn a_load_names_each_missing_snapshot_and_goes_on_once_it_is_back() {
+    let mut rig = wide_ledger(Level::FINALITY, 100);
+    let hash = rig.state_hash();
+    let manifest = manifests(&rig).pop().unwrap();
+    let batches = rig.reopen(Some(manifest.checkpoint), 1).unwrap();
+    let mut removed = Vec::new();
+    for table in manifest.snapshots().chain([manifest.account_tables[7]]) {
+        let names = table.names(&rig.store, 0..table.blocks()).unwrap();
+        removed.extend(rig.store.read_all(&names).unwrap());
+        rig.disk.remove(FileName::Table(table.name)).unwrap();
+    }
+
+    let mut repairs = 0;
+    let mut opening = StateMachine::open(&rig.store, Some(manifest), 1);
+    let handles = loop {
+        match opening.finish() {
+            Ok(handles) => break handles,
+            Err(Fault::Damage(damage)) => {
+                let nth = removed.iter().position(|it| it.name() == damage.block);
+                rig.store.write(&[removed.remove(nth.unwrap())]).unwrap();
+                repairs += 1;
+            }
+            Err(other) => panic!("{other:?}"),
+        }
+    };
+
+    rig.adopt(handles);
+    batches.iter().for_each(|it| rig.replay(it).unwrap());
+    assert!(repairs > 5 && rig.state_hash() == hash);
+}
+
+#[test]
+fn applying_must_wait_before_the_replay_gets_long() {
+    let mut rig = wide_ledger(Level::FINALITY, 60);
+    let mut stalled = Vec::new();
+    for batch in rig.reopen(None, 1).unwrap() {
+        rig.replay(&batch).unwrap();
+        while let Some(mut task) = rig.maintainer.next_task() {
+            match task.kind {
+                mendlog_state::MaintenanceKind::Checkpoint => stalled.push(task),
+                _ => drop(task.work.finish().unwrap()),
+            }
+        }
+    }
+    assert_eq!(rig.state_machine.backlog(), 2);
+
+    rig.maintenance = stalled;
+    rig.finish_maintenance();
+    assert_eq!(rig.state_machine.backlog(), 0);
+}
