@@ -165,23 +165,20 @@ impl StateMachine {
         self.with_ledger(|ledger| ledger.due(now, MAX_EXPIRIES)).1
     }
 
-    /// Like [`Self::expiries`], but takes at most `ration` from all the `rationed` queues together.
-    /// Each expiry comes with its queue.
+    /// Like [`Self::expiries`], for up to `limit` holds that `cursor` has not passed. It takes at
+    /// most `ration` from all the `rationed` queues together. Each expiry comes with its queue.
     pub fn rationed_expiries(
         &self,
         now: Timestamp,
+        limit: usize,
+        cursor: &mut ExpiryCursor,
         rationed: &BTreeSet<QueueId>,
         ration: usize,
     ) -> Vec<(QueueId, Transfer)> {
         let due = |ledger: &Ledger| {
-            let cursor = &mut ExpiryCursor::default();
-            let mut due = ledger.due_in(
-                now,
-                ration.min(MAX_EXPIRIES),
-                |it| rationed.contains(&it),
-                cursor,
-            );
-            let left = MAX_EXPIRIES - due.len();
+            let mut due =
+                ledger.due_in(now, ration.min(limit), |it| rationed.contains(&it), cursor);
+            let left = limit - due.len();
             due.extend(ledger.due_in(now, left, |it| !rationed.contains(&it), cursor));
             due
         };

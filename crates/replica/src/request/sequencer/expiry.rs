@@ -1,9 +1,17 @@
 //! Finds the holds whose deadlines have passed, so that the next batch logs their expiry.
+//!
+//! A batch takes one *lot* of up to [`MAX_EXPIRIES`]. Usually a search finds all that is due, and
+//! the next waits until that lot has been applied. When millions of holds fall due together, that
+//! would take a commit for each lot. So while there is a backlog, each search goes on from where
+//! the last one stopped, and more lots are in flight for as long as commits stay quick.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use mendlog_base::{Head, Instant, View};
-use mendlog_ledger::{QueueId, Transfer};
+use mendlog_ledger::{ExpiryCursor, QueueId, Transfer};
+use mendlog_state::MAX_EXPIRIES;
 
 use super::PrimaryState;
 use crate::Lane;
@@ -13,26 +21,60 @@ use crate::config::{
 use crate::context::Context;
 use crate::job::Finished;
 
+/// The least time between two lots, on average. It limits expiries to a million a second.
+const LOT_INTERVAL: Duration = Duration::from_millis(2);
+/// The most lots that one search finds. Applying waits while it runs.
+const MAX_SEARCH_LOTS: usize = 4;
+/// A lot is slow if it takes this much more than one and a half times as long as the quickest.
+const LOT_SLACK: Duration = Duration::from_millis(5);
+
 /// The primary's search for expired holds.
 #[derive(Default)]
 pub(super) struct Expiry {
     search: Search,
-    /// The next search for expired holds waits until this many log blocks have been applied. A
-    /// state machine that is further behind may not know that a hold has already been closed, and
-    /// would expire it again.
-    seek_from: u64,
+    /// The lots that wait to be logged.
+    found: VecDeque<Vec<Transfer>>,
+    /// The lots that are logged and not yet applied: where each one's batch ends, and when it was sealed.
+    in_flight: VecDeque<(Head, Instant)>,
+    /// Set while the last search left overdue holds behind.
+    backlog: Option<Backlog>,
+    /// Keeps a search from finding the holds whose expiries are in flight.
+    cursor: Arc<Mutex<ExpiryCursor>>,
     /// How many more bytes the state machine can take, if it is about to stall.
     room_before_stall: Option<usize>,
     /// How many expiries have been found in each bank's queue since it came near that stall.
     expired_near_stall: BTreeMap<QueueId, usize>,
 }
 
-/// The state of the search for expired holds. A search starts only after the expiries from the
-/// previous search have been applied.
+/// How many lots of a backlog may be in flight. Each quick lot allows one more, and each slow lot
+/// one fewer, so expiries add little to payments' waits, whatever the distance and the hardware.
+struct Backlog {
+    allowed_lots: usize,
+    quickest: Duration,
+}
+
+impl Backlog {
+    const NEW: Self = Self {
+        allowed_lots: 1,
+        quickest: Duration::MAX,
+    };
+
+    /// Takes account of a lot that was applied `latency` after it was sealed.
+    fn on_applied(&mut self, latency: Duration, lots_in_flight: usize) {
+        self.quickest = self.quickest.min(latency);
+        self.allowed_lots = if latency <= self.quickest * 3 / 2 + LOT_SLACK {
+            // Allow little more than is in use, or slow lots would take long to have any effect.
+            self.allowed_lots.min(lots_in_flight + 2 * MAX_SEARCH_LOTS) + 1
+        } else {
+            (self.allowed_lots - 1).max(1)
+        };
+    }
+}
+
+/// The state of the search for expired holds.
 enum Search {
     NotBefore(Instant),
-    Seeking,
-    Found(Vec<Transfer>),
+    Seeking { since: Instant, lots: usize },
 }
 
 impl Default for Search {
@@ -42,33 +84,61 @@ impl Default for Search {
 }
 
 impl Expiry {
-    /// Starts a job to find expired holds, if some hold's deadline has passed and the state machine
-    /// is up to date.
+    /// Starts a job to find expired holds, if some hold's deadline has passed and there is room for
+    /// more expiries.
     pub fn seek(&mut self, cx: &mut Context, view: View, primary: &PrimaryState) {
-        self.seek_from = self
-            .seek_from
-            .max(primary.start.blocks)
-            .max(primary.applied.blocks);
+        let is_applied = |(head, _): &mut (Head, Instant)| head.blocks <= primary.applied.blocks;
+        while let Some((_, sealed_at)) = self.in_flight.pop_front_if(is_applied) {
+            if let Some(backlog) = &mut self.backlog {
+                backlog.on_applied(cx.now - sealed_at, self.in_flight.len());
+            }
+        }
         let Search::NotBefore(at) = self.search else {
             return;
         };
-        let caught_up = primary.applied.blocks == self.seek_from;
-        if caught_up
-            && primary
-                .state_machine
-                .stats()
-                .next_deadline
-                .is_some_and(|deadline| deadline <= primary.time.earliest)
-            && cx.due(at)
-        {
+        // An earlier view's log may have closed a hold, which must not be expired again.
+        let caught_up = primary.applied.blocks >= primary.start.blocks;
+        let time = primary.time.earliest;
+        let next_deadline = primary.state_machine.stats().next_deadline;
+        let is_overdue = next_deadline.is_some_and(|deadline| deadline <= time);
+        let lots = self.lots_to_seek();
+        if caught_up && is_overdue && lots > 0 && cx.due(at) {
+            if self.in_flight.is_empty() {
+                self.cursor = Arc::default();
+            }
+            let cursor = self.cursor.clone();
             let state_machine = primary.state_machine.clone();
-            let time = primary.time.earliest;
             let rationed = self.rationed_queues();
-            self.search = Search::Seeking;
+            self.search = Search::Seeking {
+                since: cx.now,
+                lots,
+            };
             cx.run(Lane::Read, "seek expiries", move |_| {
-                let found = state_machine.rationed_expiries(time, &rationed, NEAR_STALL_EXPIRIES);
+                let cursor = &mut cursor.lock().expect("no search has panicked");
+                let limit = lots * MAX_EXPIRIES;
+                let found = state_machine.rationed_expiries(
+                    time,
+                    limit,
+                    cursor,
+                    &rationed,
+                    NEAR_STALL_EXPIRIES,
+                );
                 Finished::Expiries(view, found)
             });
+        }
+    }
+
+    fn lots_to_seek(&self) -> usize {
+        let allowed = match &self.backlog {
+            Some(backlog) if self.room_before_stall.is_none() => backlog.allowed_lots,
+            _ => 1,
+        };
+        let room = allowed.saturating_sub(self.in_flight.len() + self.found.len());
+        // Search while the last lot waits for its batch, so that the next batch has one too.
+        if self.found.len() > 1 {
+            0
+        } else {
+            room.min(MAX_SEARCH_LOTS)
         }
     }
 
@@ -79,39 +149,42 @@ impl Expiry {
                 *self.expired_near_stall.entry(*queue).or_default() += 1;
             }
         }
-        self.search = if found.is_empty() {
-            Search::NotBefore(cx.now + EXPIRY_BATCH_INTERVAL)
-        } else {
-            Search::Found(found.into_iter().map(|(_, expiry)| expiry).collect())
+        let Search::Seeking { since, lots } = self.search else {
+            unreachable!("only a search that has begun has a result");
         };
-    }
-
-    /// The expiries that wait to be logged.
-    pub fn found(&self) -> &[Transfer] {
-        match &self.search {
-            Search::Found(found) => found,
-            _ => &[],
+        if found.len() == lots * MAX_EXPIRIES {
+            self.backlog.get_or_insert(Backlog::NEW);
+            self.search = Search::NotBefore(since + LOT_INTERVAL * lots as u32);
+        } else {
+            self.backlog = None;
+            self.search = Search::NotBefore(cx.now + EXPIRY_BATCH_INTERVAL);
+        }
+        for lot in found.chunks(MAX_EXPIRIES) {
+            self.found
+                .push_back(lot.iter().map(|&(_, expiry)| expiry).collect());
         }
     }
 
-    /// Notes that the batch which ends at `head` holds all that was [found](Self::found).
+    /// The expiries for the next batch.
+    pub fn found(&self) -> &[Transfer] {
+        self.found.front().map_or(&[], |lot| lot)
+    }
+
+    /// Notes that the batch which ends at `head` holds what [`found`](Self::found) gave.
     pub fn on_sealed(&mut self, now: Instant, head: Head) {
-        let Search::Found(found) = &self.search else {
-            return;
-        };
-        let may_be_more = found.len() == mendlog_state::MAX_EXPIRIES;
-        self.search = Search::NotBefore(if may_be_more {
-            now
-        } else {
-            now + EXPIRY_BATCH_INTERVAL
-        });
-        self.seek_from = head.blocks;
+        if self.found.pop_front().is_some() {
+            self.in_flight.push_back((head, now));
+        }
     }
 
     /// Forgets what was found, since it may not be logged now.
     pub fn discard(&mut self, now: Instant) {
-        if matches!(self.search, Search::Found(_)) {
-            self.search = Search::NotBefore(now);
+        if !self.found.is_empty() {
+            self.found.clear();
+            self.backlog = None;
+            if let Search::NotBefore(at) = &mut self.search {
+                *at = now;
+            }
         }
     }
 
