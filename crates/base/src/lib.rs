@@ -8,6 +8,7 @@ pub mod hash_table;
 mod head;
 mod level;
 pub mod memory;
+pub mod radix;
 mod replicas;
 mod time;
 mod token_bucket;

@@ -6,22 +6,10 @@ use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 use mendlog_base::hash_table::{Hasher, Index, Slot, Tag};
 use mendlog_base::memory::Burst;
 
-use crate::{AccountId, Operation};
+use crate::{AccountId, Prepared, PreparedBatch};
 
 /// How many transfers' accounts are looked up together, so that their cache misses overlap.
 const PREFETCH_COUNT: usize = 64;
-
-/// Where a transfer's debit and credit accounts probably are in the table of accounts.
-///
-/// The ledger checks each slot before it uses it, and searches again if the slot has another
-/// account. So a hint affects only speed, however old or wrong it is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SlotHints(pub [Slot; 2]);
-
-impl SlotHints {
-    /// The hints for accounts that were not found.
-    pub const NONE: Self = Self([Slot::MAX; 2]);
-}
 
 /// A handle to a ledger's index of accounts. Clones share the index.
 #[derive(Clone)]
@@ -39,36 +27,30 @@ impl AccountIndex {
         Self(Arc::new(Shared { hasher, index }))
     }
 
-    /// Returns the hints for each operation. This never blocks: while an account is being added, it
-    /// gives some operations [`SlotHints::NONE`].
-    pub fn hints(&self, operations: &[Operation]) -> Vec<SlotHints> {
-        let mut hints = vec![SlotHints::NONE; operations.len()];
-        for (operations, hints) in operations
-            .chunks(PREFETCH_COUNT)
-            .zip(hints.chunks_mut(PREFETCH_COUNT))
-        {
+    /// Notes in each transfer where its accounts are. This never blocks: while an account is being
+    /// added, it leaves some transfers' accounts for the ledger to find.
+    pub fn find_slots(&self, batch: &mut PreparedBatch) {
+        for operations in batch.operations.chunks_mut(PREFETCH_COUNT) {
             let Ok(index) = self.0.index.try_read() else {
                 continue;
             };
-            let mut tags = [None; PREFETCH_COUNT];
+            let mut tags = [[0; 2]; PREFETCH_COUNT];
             Burst::of(|burst| {
                 for (operation, tags) in operations.iter().zip(&mut tags) {
-                    if let Operation::Transfer(transfer) = operation {
-                        let pair = [self.tag(transfer.debit), self.tag(transfer.credit)];
-                        index.prefetch(pair[0], burst);
-                        index.prefetch(pair[1], burst);
-                        *tags = Some(pair);
+                    if let Prepared::Transfer(transfer) = operation {
+                        *tags = [self.tag(transfer.debit), self.tag(transfer.credit)];
+                        index.prefetch(tags[0], burst);
+                        index.prefetch(tags[1], burst);
                     }
                 }
             });
-            for (hints, tags) in hints.iter_mut().zip(&tags) {
-                if let &Some([debit, credit]) = tags {
-                    let first_with = |tag| index.find(tag, |_| true).unwrap_or(Slot::MAX);
-                    *hints = SlotHints([first_with(debit), first_with(credit)]);
+            for (operation, &[debit, credit]) in operations.iter_mut().zip(&tags) {
+                if let Prepared::Transfer(transfer) = operation {
+                    transfer.hints[0] = index.find(debit, |_| true).unwrap_or(Slot::MAX);
+                    transfer.hints[1] = index.find(credit, |_| true).unwrap_or(Slot::MAX);
                 }
             }
         }
-        hints
     }
 
     /// Returns the bytes of memory that the index uses.

@@ -50,6 +50,7 @@ impl Record {
     /// Returns how much more may be debited or held: the balance, less the held amount, plus the
     /// overdraft limit. The result is at most 2^64 - 2. It is negative only if the operator has
     /// lowered the overdraft limit below what the account already uses.
+    #[inline]
     pub fn available(&self) -> i128 {
         let Balances { balance, held, .. } = self.balances;
         i128::from(balance) - i128::from(held) + i128::from(self.account.overdraft_limit)
@@ -90,6 +91,7 @@ pub(crate) struct Balances {
 impl Balances {
     /// Appends the transfer at `position` to the account's statement. Returns the transfer's place
     /// in the statement, which links to the account's previous transfer.
+    #[inline]
     pub fn extend(&mut self, position: Position, side: Side, bank: BankId) -> StatementLink {
         let previous = self.newest.unpack();
         self.newest = PackedLink::of(Some(Link { position, side }));

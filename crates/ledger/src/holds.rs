@@ -6,10 +6,13 @@
 
 use mendlog_base::Timestamp;
 use mendlog_base::hash_table::{Hasher, Index, Pages, Slab, Slot, Tag};
-use mendlog_base::memory::Burst;
+use mendlog_base::memory::{Burst, prefetch};
 
 use crate::expiry::{ExpiryCursor, ExpiryKey, ExpiryQueues, QueueId};
 use crate::{BankId, Caller, TransferId};
+
+/// A free slot is prefetched this many openings before its turn.
+const PREFETCH_VACANT: Slot = 8;
 
 /// An open hold: funds reserved on the debit account until the hold is posted, voided or expired.
 #[derive(Clone, Copy)]
@@ -80,6 +83,9 @@ impl Holds {
     pub fn open(&mut self, hold: Hold) {
         let slot = match self.vacant_count().checked_sub(1) {
             Some(top) => {
+                let soon = self.vacant[top.saturating_sub(PREFETCH_VACANT)];
+                prefetch(&self.records[soon]);
+                self.queues.prefetch_place(soon);
                 let slot = self.vacant[top];
                 self.records[slot] = Record(hold);
                 slot
@@ -156,7 +162,7 @@ impl Holds {
     pub fn prefetch_record(&self, tag: Tag, burst: &mut Burst) -> Option<Slot> {
         let slot = self.index.find(tag, |_| true)?;
         burst.add(&self.records[slot]);
-        self.queues.prefetch_place(slot, burst);
+        self.queues.prefetch_place(slot);
         Some(slot)
     }
 

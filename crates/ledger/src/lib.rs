@@ -32,6 +32,7 @@ mod ledger;
 mod limits;
 mod operation;
 mod posting;
+mod prepared;
 mod request;
 mod restores;
 mod returns;
@@ -40,7 +41,7 @@ mod validation;
 mod window;
 mod window_shares;
 
-pub use account_index::{AccountIndex, SlotHints};
+pub use account_index::AccountIndex;
 pub use banks::{BankPosition, BankState, Cycle, CycleStart, Totals};
 pub use certificate::CertificateSerial;
 pub use chunks::BadSnapshot;
@@ -61,6 +62,7 @@ pub use operation::{
     Transfer, TransferKind,
 };
 pub use posting::{AccountHead, Link, PackedLink, Posting, Side, StatementLink};
+pub use prepared::{Prepared, PreparedBatch, PreparedTransfer};
 pub use request::{ClientId, Invalid, MAX_ITEMS, Request, RequestId};
 pub use restores::{Restores, StaleCursor};
 pub use returns::{KeySeed, MacKey, RETURN_PERIOD};

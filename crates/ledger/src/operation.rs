@@ -143,6 +143,7 @@ pub enum TransferKind {
 
 impl TransferKind {
     /// The hold that a transfer of this kind closes.
+    #[inline]
     pub fn closes(self) -> Option<TransferId> {
         match self {
             Self::Immediate | Self::Hold { .. } | Self::Return { .. } => None,
@@ -252,6 +253,7 @@ pub enum Operation {
 
 impl Operation {
     /// The level that the operation raises the ledger to, if it is a [`Control::RaiseLevel`].
+    #[inline]
     pub fn raises_level(&self) -> Option<Level> {
         match self {
             Self::Control(Control::RaiseLevel(level)) => Some(*level),

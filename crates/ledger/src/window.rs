@@ -122,6 +122,7 @@ impl WindowState {
     }
 
     /// The latest date that a transfer which is logged at `time` may have.
+    #[inline]
     pub fn latest_date(&self, time: Timestamp) -> Timestamp {
         self.allowed.until.max(time + MAX_DATE_LEAD)
     }

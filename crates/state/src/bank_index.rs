@@ -8,7 +8,7 @@
 use std::num::NonZeroU32;
 use std::ops::{ControlFlow, Range};
 
-use mendlog_base::varint;
+use mendlog_base::{radix, varint};
 use mendlog_ledger::{Applied, BankId};
 use mendlog_store::{BODY_SIZE, Damage, Store, Table};
 
@@ -87,10 +87,16 @@ impl BankKey {
     }
 }
 
+/// Sorts keys that are in log order.
+pub(crate) fn sort(keys: &mut Vec<BankKey>) {
+    radix::sort_by_key(keys, |key| key.bank().0);
+    assert!(keys.is_sorted(), "the keys were not in log order");
+}
+
 /// Encodes the index as leaf bodies: the directory first, and then the keys. The result is empty if
-/// there are no keys.
+/// there are no keys. The keys must be in log order.
 pub(crate) fn encode(mut keys: Vec<BankKey>) -> Vec<Vec<u8>> {
-    keys.sort_unstable();
+    sort(&mut keys);
     let mut directory = Vec::new();
     let mut leaves: Vec<Vec<u8>> = Vec::new();
     let mut previous = 0;

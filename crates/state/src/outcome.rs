@@ -29,6 +29,7 @@ impl OutcomeRecord {
     pub const PLACEHOLDER: Self = Self([0; Self::SIZE]);
 
     /// Packs the result of applying an entry.
+    #[inline(always)]
     pub fn of(posting: &Posting) -> Self {
         let link = |link: Option<StatementLink>| {
             u128::from(PackedLink::of(link.and_then(|it| it.previous)).0)
@@ -42,6 +43,7 @@ impl OutcomeRecord {
     }
 
     /// Returns the entry's outcome, or `None` for a placeholder.
+    #[inline]
     pub fn outcome(self) -> Option<Outcome> {
         match self.0[0] & ((1 << TAG_BITS) - 1) {
             ACCEPTED => Some(Outcome::Accepted),

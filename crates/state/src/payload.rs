@@ -4,6 +4,7 @@
 //! and on the first entry of each block. Other entries inherit the ID from the previous entry. Any
 //! block can therefore be decoded by itself.
 
+use mendlog_base::memory::prefetch_all;
 use mendlog_base::{Head, Level, Position, Timestamp, View, varint};
 use mendlog_ledger::{Caller, ClientId, Control, KeySeed, Operation, Request, RequestId, Transfer};
 use mendlog_store::{Batch, BatchWriter, LedgerId, LogBlock};
@@ -225,45 +226,59 @@ impl Payload<'_> {
     }
 }
 
+/// Iterates over blocks that another core has touched last, fetching each into the processor's
+/// cache while the one before it is being used.
+pub(crate) fn prefetched(blocks: &[LogBlock]) -> impl Iterator<Item = &LogBlock> {
+    let mut fetches = blocks
+        .iter()
+        .map(|it| prefetch_all(&it.block().bytes()[..]));
+    fetches.next();
+    blocks.iter().inspect(move |_| _ = fetches.next())
+}
+
 /// Parses the entries of a block, in order.
+#[inline]
 pub(crate) fn payloads(block: &LogBlock) -> impl Iterator<Item = Payload<'_>> {
     let time = block.stamp().time;
     let mut before = None::<Label>;
-    block.entries().map(move |entry| {
-        let mut rest = entry.payload;
-        let mut key_seed = None;
-        if let [SEEDED, after_mark @ ..] = rest
-            && let Some((seed, after_seed)) = after_mark.split_first_chunk()
-        {
-            key_seed = Some(seed);
-            rest = after_seed;
-        }
-        let mark = rest.split_off_first().copied();
-        let mut certificate = None;
-        let label = match mark {
-            Some(FOLLOWING) => before.and_then(Label::next),
-            Some(NAMED) => Label::take(&mut rest),
-            Some(CERTIFIED) => rest.split_first_chunk().and_then(|(serial, after)| {
-                certificate = Some(serial);
-                rest = after;
-                Label::take(&mut rest)
-            }),
-            _ => None,
-        };
-        before = label;
-        let operation = if label.is_some() || mark == Some(OWN) {
-            rest
-        } else {
-            &[]
-        };
-        Payload {
-            position: entry.position,
-            time,
-            label,
-            operation,
-            certificate,
-            key_seed,
-            has_unknown_mark: mark > Some(SEEDED),
-        }
-    })
+    block.entries().map(
+        #[inline(always)]
+        move |entry| {
+            let mut rest = entry.payload;
+            let mut key_seed = None;
+            if let [SEEDED, after_mark @ ..] = rest
+                && let Some((seed, after_seed)) = after_mark.split_first_chunk()
+            {
+                key_seed = Some(seed);
+                rest = after_seed;
+            }
+            let mark = rest.split_off_first().copied();
+            let mut certificate = None;
+            let label = match mark {
+                Some(FOLLOWING) => before.and_then(Label::next),
+                Some(NAMED) => Label::take(&mut rest),
+                Some(CERTIFIED) => rest.split_first_chunk().and_then(|(serial, after)| {
+                    certificate = Some(serial);
+                    rest = after;
+                    Label::take(&mut rest)
+                }),
+                _ => None,
+            };
+            before = label;
+            let operation = if label.is_some() || mark == Some(OWN) {
+                rest
+            } else {
+                &[]
+            };
+            Payload {
+                position: entry.position,
+                time,
+                label,
+                operation,
+                certificate,
+                key_seed,
+                has_unknown_mark: mark > Some(SEEDED),
+            }
+        },
+    )
 }

@@ -1,6 +1,8 @@
 //! Software prefetching. Look-ups in the large in-memory tables nearly always miss the processor's
 //! cache, and prefetching lets several misses overlap.
 
+const CACHE_LINE: usize = 64;
+
 /// Collects addresses, and then prefetches them all together.
 ///
 /// A prefetch that misses the TLB stalls the processor until the page tables have been walked, and
@@ -54,9 +56,20 @@ pub fn prefetch<T>(value: &T) {
 /// Like [`prefetch`], for every 64 bytes of a larger value.
 #[inline(always)]
 pub fn prefetch_all<T: ?Sized>(value: &T) {
-    const CACHE_LINE: usize = 64;
     let start = std::ptr::from_ref(value).cast::<i8>();
     for line in 0..size_of_val(value).div_ceil(CACHE_LINE) {
+        prefetch_address(start.wrapping_add(line * CACHE_LINE));
+    }
+}
+
+/// Prefetches memory a little past the end of a list that is about to grow by one item. A write
+/// that misses the cache holds up the writes after it, and the processor does not foresee a list's
+/// growth when other misses come between its items.
+#[inline(always)]
+pub fn prefetch_beyond<T>(list: &[T]) {
+    const LEAD: usize = 16 * CACHE_LINE;
+    let start = list.as_ptr_range().end.cast::<i8>().wrapping_add(LEAD);
+    for line in 0..size_of::<T>().div_ceil(CACHE_LINE) {
         prefetch_address(start.wrapping_add(line * CACHE_LINE));
     }
 }

@@ -4,6 +4,6 @@ mod cache;
 mod huge_array;
 mod pages;
 
-pub use cache::{Burst, prefetch, prefetch_all};
+pub use cache::{Burst, prefetch, prefetch_all, prefetch_beyond};
 pub use huge_array::HugeArray;
 pub use pages::{HUGE_PAGE, prefault_forever, prefer_huge_pages, will_write};

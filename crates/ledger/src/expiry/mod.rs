@@ -14,7 +14,6 @@ mod tournament;
 use std::collections::{BTreeMap, BTreeSet};
 
 use mendlog_base::hash_table::Slot;
-use mendlog_base::memory::Burst;
 use mendlog_base::{Position, Timestamp};
 
 use crate::bank_map::BankMap;
@@ -34,6 +33,7 @@ impl QueueId {
     const OPERATORS: u64 = 1 << 32;
 
     /// The queue for a hold that `sender` opens on an account of `bank`.
+    #[inline]
     pub(crate) fn of(sender: Caller, bank: BankId) -> Self {
         Self(
             u64::from(bank.0)
@@ -45,10 +45,12 @@ impl QueueId {
         )
     }
 
+    #[inline]
     fn is_operators(self) -> bool {
         self.0 & Self::OPERATORS != 0
     }
 
+    #[inline]
     fn bank(self) -> BankId {
         BankId(self.0 as u32)
     }
@@ -65,6 +67,7 @@ pub(crate) struct ExpiryKey {
 }
 
 impl ExpiryKey {
+    #[inline]
     fn key(self) -> Key {
         (self.deadline, self.position)
     }
@@ -124,11 +127,13 @@ impl ExpiryQueues {
     }
 
     /// Returns the number of open holds.
+    #[inline]
     pub fn len(&self) -> usize {
         self.len
     }
 
     /// How many open holds were opened by a bank, and not by the operator.
+    #[inline]
     pub fn opened_by_banks(&self) -> usize {
         self.opened_by_banks
     }
@@ -188,14 +193,14 @@ impl ExpiryQueues {
 
     /// Prefetches the first thing that [`Self::remove`] reads.
     #[inline]
-    pub fn prefetch_place(&self, slot: Slot, burst: &mut Burst) {
-        self.queues.prefetch_place(slot, burst);
+    pub fn prefetch_place(&self, slot: Slot) {
+        self.queues.prefetch_place(slot);
     }
 
     /// Prefetches the second. Call [`Self::prefetch_place`] well before it.
     #[inline]
-    pub fn prefetch_chunk(&self, slot: Slot, burst: &mut Burst) {
-        self.queues.prefetch_chunk(slot, burst);
+    pub fn prefetch_chunk(&self, slot: Slot) {
+        self.queues.prefetch_chunk(slot);
     }
 
     /// Removes the hold in `slot` from its queue. It must be there.

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use mendlog_base::hash_table::{Pages, Slab, Slot};
-use mendlog_base::memory::{Burst, prefetch, prefetch_all};
+use mendlog_base::memory::{prefetch, prefetch_all};
 use mendlog_base::{Position, Timestamp};
 
 /// A hold's deadline, and the position of the entry that opened it.
@@ -172,14 +172,14 @@ impl Queues {
 
     /// Prefetches the first thing that [`Self::remove`] reads.
     #[inline]
-    pub fn prefetch_place(&self, slot: Slot, burst: &mut Burst) {
-        burst.add(&self.places[slot]);
+    pub fn prefetch_place(&self, slot: Slot) {
+        prefetch(&self.places[slot]);
     }
 
     /// Prefetches the second. Call [`Self::prefetch_place`] well before it.
     #[inline]
-    pub fn prefetch_chunk(&self, slot: Slot, burst: &mut Burst) {
-        burst.add(&self.headers[self.places[slot] / LANES]);
+    pub fn prefetch_chunk(&self, slot: Slot) {
+        prefetch(&self.headers[self.places[slot] / LANES]);
     }
 
     fn holds_in(&self, chunk: ChunkId) -> impl ExactSizeIterator<Item = (Key, Slot)> {

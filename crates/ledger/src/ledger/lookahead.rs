@@ -4,23 +4,21 @@
 //! leads to the hold's index bucket, the hold's record, and its chunk in an expiry queue. Each step
 //! here takes four windows of operations one link further, so that no step waits for memory.
 
-use std::ops::Range;
-
 use mendlog_base::hash_table::{Slot, Tag};
 use mendlog_base::memory::{Burst, prefetch_all};
 
 use crate::expiry::QueueId;
-use crate::{Caller, Ledger, Operation, SlotHints, Transfer, TransferKind};
+use crate::prepared::Kind;
+use crate::{Caller, Ledger, Prepared, PreparedBatch, PreparedTransfer};
 
 /// How many operations are in a window.
 const WINDOW: usize = 16;
 /// How many steps a window takes before its operations run.
 const STEPS: usize = 4;
 
-/// A batch's operations with their hints, and how far they have been prefetched.
+/// A batch's operations, and how far they have been prefetched.
 pub struct Lookahead<'a> {
-    pub(super) operations: &'a [Operation],
-    pub(super) hints: &'a [SlotHints],
+    pub(super) prepared: &'a PreparedBatch,
     /// The index of the first operation that no step has reached.
     next: usize,
     /// The holds to be closed whose index buckets the last step prefetched.
@@ -30,12 +28,17 @@ pub struct Lookahead<'a> {
 }
 
 impl<'a> Lookahead<'a> {
-    /// Begins a batch. The hints come from [`AccountIndex::hints`](crate::AccountIndex::hints).
-    pub fn new(operations: &'a [Operation], hints: &'a [SlotHints]) -> Self {
-        assert_eq!(operations.len(), hints.len());
+    /// Begins a batch.
+    pub fn new(prepared: &'a PreparedBatch) -> Self {
+        prefetch_all(
+            prepared
+                .operations
+                .chunks(2 * WINDOW)
+                .next()
+                .unwrap_or_default(),
+        );
         Self {
-            operations,
-            hints,
+            prepared,
             next: 0,
             tags: Vec::new(),
             holds: Vec::new(),
@@ -54,69 +57,63 @@ impl<'a> Lookahead<'a> {
     fn step(&mut self, ledger: &Ledger) {
         let newest = self.window_before(self.next + WINDOW);
         let older = self.window_before(self.next);
+        prefetch_all(self.window_before(self.next + 3 * WINDOW));
         self.next += WINDOW;
         let records = &ledger.accounts.records;
-        prefetch_all(&self.operations[newest.clone()]);
         Burst::of(|burst| {
-            for slot in self.hints[newest].iter().flat_map(|hints| hints.0) {
+            for slot in newest
+                .iter()
+                .filter_map(Prepared::as_transfer)
+                .flat_map(|it| it.hints)
+            {
                 if slot < records.len() {
                     burst.add(&records[slot]);
                 }
             }
             for slot in self.holds.drain(..) {
-                ledger.holds.queues().prefetch_chunk(slot, burst);
+                ledger.holds.queues().prefetch_chunk(slot);
             }
             for tag in self.tags.drain(..) {
                 self.holds.extend(ledger.holds.prefetch_record(tag, burst));
             }
-            for nth in older.clone() {
-                if let Operation::Transfer(transfer) = &self.operations[nth] {
-                    self.follow_accounts(ledger, transfer, self.hints[nth], burst);
-                }
+            for transfer in older.iter().filter_map(Prepared::as_transfer) {
+                self.follow_accounts(ledger, transfer, burst);
             }
         });
-        if let operations @ [.., Operation::Account(_)] = &self.operations[older] {
-            let ids = operations.iter().filter_map(|operation| match operation {
-                Operation::Account(account) => Some(account.id),
+        if let [.., Prepared::Account(_)] = older {
+            let ids = older.iter().filter_map(|operation| match operation {
+                Prepared::Account(account) => Some(account.id),
                 _ => None,
             });
             ledger.accounts.index.prefetch(ids);
         }
     }
 
-    fn window_before(&self, end: usize) -> Range<usize> {
-        let count = self.operations.len();
-        end.saturating_sub(WINDOW).min(count)..end.min(count)
+    fn window_before(&self, end: usize) -> &'a [Prepared] {
+        let count = self.prepared.operations.len();
+        &self.prepared.operations[end.saturating_sub(WINDOW).min(count)..end.min(count)]
     }
 
     /// Prefetches what a transfer's accounts lead to: their banks' positions, and the index bucket
     /// of any hold that the transfer names.
     #[inline(always)]
-    fn follow_accounts(
-        &mut self,
-        ledger: &Ledger,
-        transfer: &Transfer,
-        hints: SlotHints,
-        burst: &mut Burst,
-    ) {
+    fn follow_accounts(&mut self, ledger: &Ledger, transfer: &PreparedTransfer, burst: &mut Burst) {
         let records = &ledger.accounts.records;
-        let SlotHints([debit, credit]) = hints;
+        let [debit, credit] = transfer.hints;
         if debit.max(credit) >= records.len() {
             return;
         }
         let payer = &records[debit];
         prefetch_all(ledger.banks.row(payer.row));
         prefetch_all(ledger.banks.row(records[credit].row));
-        let closed = transfer.kind.closes();
-        if closed.is_none() && !matches!(transfer.kind, TransferKind::Hold { .. }) {
+        let closes = transfer.kind.closes_hold();
+        if !closes && transfer.kind != Kind::Hold {
             return;
         }
         for sender in [Caller::Bank(payer.account.bank), Caller::Operator] {
             if ledger.holds.may_have_any_from(sender) {
-                let tag = ledger
-                    .holds
-                    .prefetch_index(sender, closed.unwrap_or(transfer.id), burst);
-                self.tags.extend(closed.map(|_| tag));
+                let tag = ledger.holds.prefetch_index(sender, transfer.hold, burst);
+                self.tags.extend(closes.then_some(tag));
             }
         }
     }

@@ -29,8 +29,8 @@ use crate::returns::Returns;
 use crate::window_shares::WindowShares;
 use crate::{
     AccountHead, AccountId, AccountIndex, BankId, Caller, Control, Denials, Limits, Operation,
-    Outcome, Posting, Reference, Restores, SlotHints, Transfer, TransferId, TransferKind,
-    WindowState,
+    Outcome, Posting, Prepared, PreparedBatch, PreparedTransfer, Reference, Restores, Transfer,
+    TransferId, TransferKind, WindowState,
 };
 
 /// How many overdue holds are read together, so that their cache misses overlap.
@@ -41,7 +41,7 @@ pub struct Applied<'a> {
     /// The position of its entry.
     pub position: Position,
     /// The operation.
-    pub operation: &'a Operation,
+    pub operation: &'a Prepared,
     /// What it did.
     pub posting: Posting,
     /// The banks that now own the accounts which a transfer or an opening names, if those exist.
@@ -129,8 +129,11 @@ impl Ledger {
         taken: &[bool],
         out: &mut Vec<Posting>,
     ) {
-        let hints = self.accounts.index.hints(operations);
-        let batch = &mut Lookahead::new(operations, &hints);
+        assert_eq!(operations.len(), taken.len());
+        let mut prepared = PreparedBatch::with_capacity(operations.len());
+        operations.iter().for_each(|it| prepared.push(it));
+        self.accounts.index.find_slots(&mut prepared);
+        let batch = &mut Lookahead::new(&prepared);
         let first = EntryContext {
             caller,
             time,
@@ -156,8 +159,8 @@ impl Ledger {
             first.position,
             self.applied
         );
-        let operations = &batch.operations[start..][..taken.len()];
-        let hints = &batch.hints[start..][..taken.len()];
+        let operations = &batch.prepared.operations[start..][..taken.len()];
+        let originals = &batch.prepared.originals;
         self.returns.forget_old(first.time);
         let mut ids = NewIds::default();
         // The postings of a chain that has run, and whose results have yet to be emitted.
@@ -167,10 +170,10 @@ impl Ledger {
             let context = EntryContext { position, ..first };
             batch.reach(self, start + nth + 1);
             let mut posting = match operation {
-                Operation::Transfer(transfer) if !transfer.linked && chain.len() == 0 => {
-                    self.run_unlinked(context, transfer, hints[nth], taken[nth])
+                Prepared::Transfer(transfer) if !transfer.linked && chain.len() == 0 => {
+                    self.run_unlinked(context, transfer, originals, taken[nth])
                 }
-                Operation::Transfer(_) => {
+                Prepared::Transfer(_) => {
                     if chain.len() == 0 {
                         let links = operations[nth..]
                             .chunk_by(are_linked)
@@ -178,23 +181,29 @@ impl Ledger {
                             .unwrap_or_default();
                         batch.reach(self, start + nth + links.len());
                         chain = self
-                            .run_chain(context, links, &hints[nth..], &taken[nth..])
+                            .run_chain(context, links, originals, &taken[nth..])
                             .into_iter();
                     }
                     chain.next().expect("each link has a posting")
                 }
-                Operation::Account(account) => {
+                Prepared::Account(account) => {
                     outcome_of(self.open_account(first.caller, *account)).into()
                 }
-                Operation::Control(
-                    Control::MoveHorizon(_) | Control::RecordStore(_) | Control::DropStore { .. },
-                ) if taken[nth] => Outcome::NotPermitted.into(),
-                Operation::Control(control) => self.run_control(context, *control).into(),
+                &Prepared::Control(index) => match batch.prepared.controls[index] {
+                    Control::MoveHorizon(_)
+                    | Control::RecordStore(_)
+                    | Control::DropStore { .. }
+                        if taken[nth] =>
+                    {
+                        Outcome::NotPermitted.into()
+                    }
+                    control => self.run_control(context, control).into(),
+                },
             };
-            if let Operation::Transfer(transfer) = operation {
+            if let Prepared::Transfer(transfer) = operation {
                 posting.keeps_id = self.note_id(transfer, first.time, posting.outcome, &mut ids);
             }
-            let owners = self.owners(operation, hints[nth], &posting);
+            let owners = self.owners(operation, &posting);
             emit(Applied {
                 position,
                 operation,
@@ -209,12 +218,7 @@ impl Ledger {
 
     /// See [`Applied::owners`].
     #[inline(always)]
-    fn owners(
-        &self,
-        operation: &Operation,
-        hints: SlotHints,
-        posting: &Posting,
-    ) -> [Option<BankId>; 2] {
+    fn owners(&self, operation: &Prepared, posting: &Posting) -> [Option<BankId>; 2] {
         if let Some((debit, credit)) = posting.debit.zip(posting.credit) {
             return [Some(debit.bank), Some(credit.bank)];
         }
@@ -223,12 +227,12 @@ impl Ledger {
             Some(self.accounts.records[slot].account.bank)
         };
         match operation {
-            Operation::Transfer(it) => [owner(it.debit, hints.0[0]), owner(it.credit, hints.0[1])],
-            Operation::Account(it) => [
+            Prepared::Transfer(it) => [owner(it.debit, it.hints[0]), owner(it.credit, it.hints[1])],
+            Prepared::Account(it) => [
                 owner(it.id, self.accounts.records.len().wrapping_sub(1)),
                 None,
             ],
-            Operation::Control(_) => [None; 2],
+            Prepared::Control(_) => [None; 2],
         }
     }
 
@@ -263,6 +267,7 @@ impl Ledger {
 
     /// How many open holds this bank has opened. Holds that the operator opened on the bank's
     /// accounts are not counted.
+    #[inline]
     pub fn holds_opened_by(&self, bank: BankId) -> usize {
         self.holds.queues().opened_by(bank)
     }
@@ -396,12 +401,12 @@ fn outcome_of(result: Result<(), Outcome>) -> Outcome {
     result.err().unwrap_or(Outcome::Accepted)
 }
 
-fn are_linked(operation: &Operation, next: &Operation) -> bool {
+fn are_linked(operation: &Prepared, next: &Prepared) -> bool {
     matches!(
         (operation, next),
         (
-            Operation::Transfer(Transfer { linked: true, .. }),
-            Operation::Transfer(_)
+            Prepared::Transfer(PreparedTransfer { linked: true, .. }),
+            Prepared::Transfer(_)
         )
     )
 }

@@ -15,10 +15,11 @@ use crate::accounts::{Balances, Record};
 use crate::banks::Flow;
 use crate::expiry::{ExpiryKey, QueueId};
 use crate::holds::Hold;
+use crate::prepared::Kind;
 use crate::returns::Refund;
 use crate::{
-    BankId, Caller, Control, Ledger, Limit, MAX_BANK_AMOUNT, Operation, Outcome, Posting, Side,
-    SlotHints, Transfer, TransferId, TransferKind,
+    BankId, Caller, Control, Ledger, Limit, MAX_BANK_AMOUNT, Original, Outcome, Posting, Prepared,
+    PreparedTransfer, Side, Transfer, TransferId,
 };
 
 /// Who sent an entry, and the time and position at which it was logged.
@@ -142,11 +143,11 @@ impl Ledger {
     pub(crate) fn run_unlinked(
         &mut self,
         context: EntryContext,
-        transfer: &Transfer,
-        hints: SlotHints,
+        transfer: &PreparedTransfer,
+        originals: &[Original],
         taken: bool,
     ) -> Posting {
-        match self.check_transfer(context, transfer, hints, taken, 0) {
+        match self.check_transfer(context, transfer, originals, taken, 0) {
             Ok(change) => {
                 self.scans.preserve(&change);
                 let posting = self.apply_change(&change, context.position);
@@ -163,14 +164,14 @@ impl Ledger {
     pub(crate) fn run_chain(
         &mut self,
         first: EntryContext,
-        chain: &[Operation],
-        hints: &[SlotHints],
+        chain: &[Prepared],
+        originals: &[Original],
         taken: &[bool],
     ) -> Vec<Posting> {
         let mut out = Vec::with_capacity(chain.len());
         let transfers = chain
             .iter()
-            .filter_map(Operation::as_transfer)
+            .filter_map(Prepared::as_transfer)
             .zip(taken.iter().copied());
         let mut made = Vec::with_capacity(chain.len());
         let mut chain_total = 0u64;
@@ -179,7 +180,7 @@ impl Ledger {
             match self.check_transfer(
                 EntryContext { position, ..first },
                 transfer,
-                hints[index],
+                originals,
                 taken,
                 chain_total,
             ) {
@@ -226,29 +227,29 @@ impl Ledger {
     fn check_transfer(
         &self,
         context: EntryContext,
-        transfer: &Transfer,
-        hints: SlotHints,
+        transfer: &PreparedTransfer,
+        originals: &[Original],
         taken: bool,
         chain_total: u64,
     ) -> Result<Change, Outcome> {
-        let &Transfer {
+        let &PreparedTransfer {
             id, kind, amount, ..
         } = transfer;
         self.check_is_new(context, transfer, taken)?;
 
         let debit = self
             .accounts
-            .find_at(transfer.debit, hints.0[0])
+            .find_at(transfer.debit, transfer.hints[0])
             .ok_or(Outcome::AccountNotFound)?;
         let credit = self
             .accounts
-            .find_at(transfer.credit, hints.0[1])
+            .find_at(transfer.credit, transfer.hints[1])
             .ok_or(Outcome::AccountNotFound)?;
         let payer = &self.accounts.records[debit];
         let payee = &self.accounts.records[credit];
         if let Caller::Bank(bank) = context.caller {
             let permitted =
-                payer.account.bank == bank || kind.closes().is_some() && payee.account.bank == bank;
+                payer.account.bank == bank || kind.closes_hold() && payee.account.bank == bank;
             refuse_if(!permitted, Outcome::NotPermitted)?;
         }
         refuse_if(
@@ -258,8 +259,8 @@ impl Ledger {
 
         let moves = kind.moves_money();
         let closed = kind
-            .closes()
-            .map(|hold| self.hold_to_close(context, kind, hold, debit, credit))
+            .closes_hold()
+            .then(|| self.hold_to_close(context, kind, transfer.hold, debit, credit))
             .transpose()?;
         if let Some(hold) = closed {
             let fits = if moves {
@@ -272,7 +273,8 @@ impl Ledger {
         if moves || closed.is_none() {
             self.check_unblocked(context.caller, payer, payee)?;
         }
-        if let TransferKind::Return { original, .. } = &transfer.kind {
+        let original = (kind == Kind::Return).then(|| &originals[transfer.detail as usize]);
+        if let Some(original) = original {
             self.check_return(context.time, transfer, original)?;
         }
         if closed.is_none() {
@@ -294,7 +296,7 @@ impl Ledger {
         )?;
 
         let opened = match kind {
-            TransferKind::Hold { timeout_seconds } => {
+            Kind::Hold => {
                 if let Caller::Bank(bank) = context.caller {
                     refuse_if(!self.has_room_for_hold(bank), Outcome::TooManyHolds)?;
                 }
@@ -302,7 +304,7 @@ impl Ledger {
                     self.hold_between(id, debit, credit).is_some(),
                     Outcome::HoldIdInUse,
                 )?;
-                let deadline = context.time + Duration::from_secs(timeout_seconds.into());
+                let deadline = context.time + Duration::from_secs(transfer.detail.into());
                 let queue = QueueId::of(context.caller, payer.account.bank);
                 let expiry_key = ExpiryKey {
                     queue,
@@ -337,13 +339,13 @@ impl Ledger {
                 )?;
             }
         }
-        let refund = match &transfer.kind {
-            TransferKind::Return { original, .. } => {
+        let refund = match original {
+            Some(original) => {
                 let has_room = self.has_room_for_return(context.caller, original);
                 refuse_if(!has_room, Outcome::TooManyReturns)?;
                 Some(Refund::new(original, context.caller, amount))
             }
-            _ => None,
+            None => None,
         };
         let debit = (debit, payer.balances);
         let credit = (credit, payee.balances);
@@ -360,7 +362,7 @@ impl Ledger {
     /// Returns the open hold with this ID between these accounts. Only the debit account's bank or
     /// the operator can have placed the hold. There is at most one match, because a second such
     /// hold is refused with [`Outcome::HoldIdInUse`].
-    #[inline]
+    #[inline(always)]
     pub(crate) fn hold_between(&self, id: TransferId, debit: Slot, credit: Slot) -> Option<&Hold> {
         let bank = Caller::Bank(self.accounts.records[debit].account.bank);
         let mut holds = [bank, Caller::Operator]
@@ -382,12 +384,12 @@ impl Ledger {
     fn hold_to_close(
         &self,
         context: EntryContext,
-        kind: TransferKind,
+        kind: Kind,
         id: TransferId,
         debit: Slot,
         credit: Slot,
     ) -> Result<&Hold, Outcome> {
-        let is_expiry = matches!(kind, TransferKind::Expire { .. });
+        let is_expiry = matches!(kind, Kind::Expire);
         // The expiry may be logged much later than the deadline, as after an outage.
         let is_late = |hold: &Hold| {
             kind.moves_money()
@@ -512,26 +514,25 @@ impl Ledger {
 /// (counting its holds), above [`MAX_BANK_AMOUNT`]. The result must not depend on the payee's
 /// balance, or a refusal would leak that balance to the paying bank.
 #[inline]
-fn exceeds_bank_range(transfer: &Transfer, payer: &Record, chain_total: u64) -> bool {
+fn exceeds_bank_range(transfer: &PreparedTransfer, payer: &Record, chain_total: u64) -> bool {
     let too_large = chain_total.saturating_add(moved_or_held(transfer)) > MAX_BANK_AMOUNT;
     // A post or a void draws no new funds, because its hold has already reserved them.
-    let draws_funds = transfer.kind.closes().is_none();
+    let draws_funds = !transfer.kind.closes_hold();
     let left = i128::from(payer.balances.balance)
         - i128::from(payer.balances.held)
         - i128::from(transfer.amount);
     too_large || draws_funds && left < -i128::from(MAX_BANK_AMOUNT)
 }
 
-fn moved_or_held(transfer: &Transfer) -> u64 {
+#[inline]
+fn moved_or_held(transfer: &PreparedTransfer) -> u64 {
     match transfer.kind {
-        TransferKind::Immediate
-        | TransferKind::Hold { .. }
-        | TransferKind::Post { .. }
-        | TransferKind::Return { .. } => transfer.amount,
-        TransferKind::Void { .. } | TransferKind::Expire { .. } => 0,
+        Kind::Immediate | Kind::Hold | Kind::Post | Kind::Return => transfer.amount,
+        Kind::Void | Kind::Expire => 0,
     }
 }
 
+#[inline(always)]
 pub(super) fn refuse_if(condition: bool, refusal: Outcome) -> Result<(), Outcome> {
     if condition { Err(refusal) } else { Ok(()) }
 }

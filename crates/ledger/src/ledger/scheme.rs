@@ -10,7 +10,7 @@ use crate::accounts::{Amendment, Balances, Record};
 use crate::banks::Standing;
 use crate::{
     Account, AccountId, AccountRange, BankId, BankState, BankStatus, Caller, Cycle, CycleStart,
-    KeySeed, Ledger, Limit, MacKey, Original, Outcome, RequestId, Transfer,
+    KeySeed, Ledger, Limit, MacKey, Original, Outcome, PreparedTransfer, RequestId, Transfer,
 };
 
 impl Ledger {
@@ -246,7 +246,7 @@ impl Ledger {
     pub(super) fn check_return(
         &self,
         time: Timestamp,
-        transfer: &Transfer,
+        transfer: &PreparedTransfer,
         original: &Original,
     ) -> Result<(), Outcome> {
         refuse_if(original.is_too_old(time), Outcome::ReturnTooLate)?;

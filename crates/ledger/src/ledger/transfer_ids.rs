@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use mendlog_base::{Level, Timestamp};
 
 use super::rules::{EntryContext, refuse_if};
-use crate::{Caller, Ledger, Limit, Outcome, Transfer, TransferId};
+use crate::{Caller, Ledger, Limit, Outcome, PreparedTransfer, Transfer, TransferId};
 
 /// What a transfer's dates mean for its ID.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,14 +52,14 @@ impl Ledger {
     pub(super) fn check_is_new(
         &self,
         context: EntryContext,
-        transfer: &Transfer,
+        transfer: &PreparedTransfer,
         taken: bool,
     ) -> Result<(), Outcome> {
         refuse_if(
             taken && transfer.id != TransferId::NIL,
             Outcome::DuplicateId,
         )?;
-        match self.dating(transfer, context.time) {
+        match self.dating(transfer.id, transfer.created_at(), context.time) {
             Dating::TooOld => Err(Outcome::TooOld),
             Dating::Undated => refuse_if(
                 self.room_for_undated_ids(context.caller) == 0,
@@ -70,21 +70,18 @@ impl Ledger {
     }
 
     #[inline(always)]
-    fn dating(&self, transfer: &Transfer, time: Timestamp) -> Dating {
+    fn dating(&self, id: TransferId, created_at: Option<Timestamp>, time: Timestamp) -> Dating {
         let window = &self.window;
-        if transfer
-            .created_at
-            .is_some_and(|date| window.is_outside(date, time))
-        {
+        if created_at.is_some_and(|date| window.is_outside(date, time)) {
             return Dating::TooOld;
         }
-        if self.level < Level::FINALITY || transfer.id == TransferId::NIL {
+        if self.level < Level::FINALITY || id == TransferId::NIL {
             return Dating::Untracked;
         }
-        match transfer.id.date() {
+        match id.date() {
             Some(date) if window.has_forgotten(date) => Dating::TooOld,
             Some(date) if date <= time || date <= window.latest_date(time) => Dating::InId(date),
-            None if transfer.created_at.is_some() => Dating::CreatedAt,
+            None if created_at.is_some() => Dating::CreatedAt,
             Some(_) | None => Dating::Undated,
         }
     }
@@ -94,18 +91,18 @@ impl Ledger {
     #[inline(always)]
     pub(super) fn note_id(
         &mut self,
-        transfer: &Transfer,
+        transfer: &PreparedTransfer,
         time: Timestamp,
         outcome: Outcome,
         ids: &mut NewIds,
     ) -> bool {
-        if let Some(date) = transfer.created_at {
+        if let Some(date) = transfer.created_at() {
             self.window.note_date(date, time);
         }
         if matches!(outcome, Outcome::DuplicateId | Outcome::TooManyUndatedIds) {
             return false;
         }
-        let dating = self.dating(transfer, time);
+        let dating = self.dating(transfer.id, transfer.created_at(), time);
         match dating {
             Dating::InId(date) => self.window.note_date(date, time),
             Dating::CreatedAt => ids.has_dated_random = true,
@@ -117,7 +114,12 @@ impl Ledger {
 
     /// Whether the ID of a transfer that is logged at `time` would have to be kept for good.
     pub fn is_undated(&self, transfer: &Transfer, time: Timestamp) -> bool {
-        self.dating(transfer, time) == Dating::Undated
+        self.dating(transfer.id, transfer.created_at, time) == Dating::Undated
+    }
+
+    /// Like [`Self::is_undated`], for a prepared transfer.
+    pub fn has_undated_id(&self, transfer: &PreparedTransfer, time: Timestamp) -> bool {
+        self.dating(transfer.id, transfer.created_at(), time) == Dating::Undated
     }
 
     /// Whether [`Limit::UndatedIds`] applies. It does once the ledger has archived some history.

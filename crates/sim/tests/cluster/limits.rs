@@ -194,6 +194,34 @@ fn a_payment_beside_a_backlog_of_expiries_takes_under_200_ms_between_far_sites()
     );
 }
 
+#[test]
+fn holds_that_fall_due_together_do_not_take_a_commit_for_each_batch_and_expire_once() {
+    const HOLDS: usize = 100_000;
+    let mut cluster = with_two_banks(six());
+    for _ in 0..HOLDS / 10_000 {
+        let holds = request(&mut cluster, 1, 1, hold(1, 2, 1, 5), 10_000);
+        cluster.write(&holds);
+    }
+    cluster.delay(ALL, ALL, millis(30));
+    cluster.run_until("some have expired", |cluster| {
+        cluster.status(A).open_holds < HOLDS as u64
+    });
+    let began = cluster.world.now();
+    cluster.run_until("all have expired", |cluster| {
+        cluster.status(A).open_holds == 0
+    });
+
+    // Fifty batches, one after another, would take at least three seconds.
+    let took = cluster.world.now() - began;
+    assert!(took < seconds(1), "{took:?}");
+    let log = cluster.heal().read_log();
+    let transfers = log
+        .iter()
+        .filter_map(|entry| entry.result?.0.as_transfer().copied());
+    let expiries = transfers.filter(|it| matches!(it.kind, TransferKind::Expire { .. }));
+    assert_eq!(expiries.count(), HOLDS);
+}
+
 /// Returns the time of the slowest payment. The links get their `delay` a `notice` before the first.
 fn expire_beside_a_backlog(delay: Duration, notice: Duration) -> Duration {
     const FLOOD: usize = 40_000;
@@ -205,11 +233,11 @@ fn expire_beside_a_backlog(delay: Duration, notice: Duration) -> Duration {
         let flood = request(&mut cluster, 1, 1, hold(1, 2, 1, 2), 10_000);
         cluster.write(&flood);
     }
-    let honest = request(&mut cluster, 2, 1, hold(10, 2, 7, 3), 1);
+    let honest = request(&mut cluster, 2, 1, hold(10, 2, 7, 2), 1);
     let opened = cluster.write(&honest).first;
 
-    // With this delay a commit takes 80 ms. The floods then take over 1.5 s to expire, and are
-    // still expiring when the honest hold is due.
+    // With this delay the floods take several slow commits to expire. The honest hold falls due
+    // just after the last of them.
     cluster
         .run_for(millis(1900) - notice)
         .delay(ALL, ALL, delay)
@@ -240,8 +268,8 @@ fn expire_beside_a_backlog(delay: Duration, notice: Duration) -> Duration {
         .unwrap()
         .0;
     assert!(
-        expiries[FLOOD].0 > deadline + millis(400),
-        "the floods were over too soon to be in the way"
+        expiries[FLOOD].0 > expired,
+        "it waited for half of the floods, or they were over too soon to be in the way"
     );
     assert!(
         expired - deadline < millis(250),

@@ -10,7 +10,7 @@ use mendlog_base::Position;
 use mendlog_ledger::{BankId, Caller};
 use mendlog_store::Damage;
 
-use crate::bank_index::BankKey;
+use crate::bank_index::{self, BankKey};
 use crate::feed_pages::{self, Page};
 use crate::{Entry, StateMachine};
 
@@ -92,7 +92,7 @@ impl StateMachine {
             };
             let Page { entries, through } = feed_pages::whole_page(reader, after, CHUNK_ENTRIES)?;
             let mut keys = open_segment.bank_keys(after + 1..through + 1);
-            keys.sort_unstable();
+            bank_index::sort(&mut keys);
             Ok(TailChunk {
                 after,
                 entries,

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mendlog_base::Position;
-use mendlog_base::memory::{Burst, prefer_huge_pages};
+use mendlog_base::memory::{Burst, prefer_huge_pages, prefetch_beyond};
 use parking_lot::Mutex;
 
 use super::key::{AnyBankKey, Key, Pair, mix};
@@ -154,7 +154,9 @@ impl Memtable {
             self.chunks
                 .push(Vec::with_capacity(self.len.min(CHUNK_PAIRS)));
         }
-        self.chunks[self.len / CHUNK_PAIRS].push((Pair::new(key, position), key.stamp()));
+        let chunk = &mut self.chunks[self.len / CHUNK_PAIRS];
+        prefetch_beyond(chunk);
+        chunk.push((Pair::new(key, position), key.stamp()));
         self.len += 1;
         true
     }

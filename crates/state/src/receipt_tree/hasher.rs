@@ -9,7 +9,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use mendlog_base::memory::Burst;
 use mendlog_base::{Head, Level};
 use mendlog_ledger::MacKey;
 use mendlog_receipt::{CompactRange, Frontier, Subtree, TreeHash};
@@ -21,7 +20,7 @@ use crate::Entry;
 use crate::leaf::LeafHasher;
 use crate::open_segment::OpenSegment;
 use crate::outcome::OutcomeRecord;
-use crate::payload::payloads;
+use crate::payload::{payloads, prefetched};
 use crate::work::STEP_BLOCKS;
 
 /// A task starts once this many blocks are queued, or sooner if a tree head is wanted or a segment
@@ -35,7 +34,6 @@ const UNSIGNED_HEADS: usize = 2;
 /// While the log's time stands still, the tree is signed once in this many log blocks, instead of
 /// once a second.
 const SIGNING_BLOCKS: u64 = 256;
-const CACHE_LINE_SIZE: usize = 64;
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
 
 /// One item of work for the hasher.
@@ -55,10 +53,7 @@ impl Step {
             return;
         };
         let mut records = records.iter();
-        for block in batch.blocks() {
-            // Another core read the block last, and some time ago.
-            let lines = block.block().bytes().iter().step_by(CACHE_LINE_SIZE);
-            Burst::of(|burst| lines.for_each(|byte| burst.add(byte)));
+        for block in prefetched(batch.blocks()) {
             for (payload, record) in payloads(block).zip(&mut records) {
                 leaves.push(&Entry::new(&payload, record.outcome()));
             }

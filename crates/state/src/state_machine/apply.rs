@@ -76,7 +76,7 @@ impl Writer {
         let is_quick = batch.unknown_entry().is_none()
             && self.is_current(&catalog, &batch.search_result)
             && !self.ends_segment(catalog.open(), batch.batch().head())
-            && batch.decoded.has_only_transfers;
+            && batch.decoded.prepared.has_only_transfers();
         if !is_quick {
             return None;
         }
@@ -145,9 +145,7 @@ impl Writer {
                 state.level,
             );
         }
-        self.shared
-            .change_trackers
-            .note_changes(&decoded.operations);
+        self.shared.change_trackers.note_changes(&decoded.prepared);
         state.position = head.position;
         let horizon = state.ledger.window().horizon.epochs;
         if horizon != catalog.horizon_epochs {
@@ -266,7 +264,7 @@ impl Writer {
         } = state;
         let mut results = Results::new(decoded, catalog);
         let time = decoded.batch.stamp().time;
-        let batch = &mut Lookahead::new(&decoded.operations, &decoded.hints);
+        let batch = &mut Lookahead::new(&decoded.prepared);
         let epoch = catalog.open().number / catalog.geometry.epoch_segments();
         for (nth, group) in decoded.groups.iter().enumerate() {
             for step in 0..Ledger::SENDER_STEPS {
@@ -284,7 +282,9 @@ impl Writer {
                 results.request_results.push(RequestResult::Repeated);
                 continue;
             }
-            let operations = &decoded.operations[group.operations.clone()];
+            let operations = &decoded.prepared.operations()[group.operations.clone()];
+            let control = |operation| decoded.prepared.control(operation);
+            let first_control = control(&operations[0]);
             let offset = decoded.offset(group.first);
             let caller = group.request.map_or(Caller::Operator, |id| id.caller);
             let taken = &mut search_result.taken[offset..][..operations.len()];
@@ -293,21 +293,20 @@ impl Writer {
             // operation to learn what they rule out. For a transfer, the flag means that its ID is
             // in use. A move of the horizon has no ID, so the same flag tells the ledger that the
             // new horizon is invalid and must be refused.
-            if let [Operation::Control(Control::MoveHorizon(to))] = *operations {
+            if let (Some(&Control::MoveHorizon(to)), 1) = (first_control, operations.len()) {
                 taken[0] = !id_window::is_sound(to, catalog, ledger.window(), *archive);
             }
-            let is_controls =
-                caller == Caller::Operator && matches!(operations[0], Operation::Control(_));
+            let is_controls = caller == Caller::Operator && first_control.is_some();
             if is_controls && *level >= Level::FINALITY {
                 for (operation, is_refused) in operations.iter().zip(&mut *taken) {
-                    if let Operation::Control(control) = operation {
+                    if let Some(control) = control(operation) {
                         *is_refused |= !Arc::make_mut(stores).apply(control);
                     }
                 }
             }
             // The request that a restore logs has no seed and a public client ID, so the ledger's
             // secret key must not be derived from that request.
-            let is_restore = matches!(operations[0], Operation::Control(Control::Restored(_)));
+            let is_restore = matches!(first_control, Some(Control::Restored(_)));
             if let Some(id) = group.request.filter(|_| !is_restore) {
                 ledger.note_request(id, time, decoded.key_seed.as_ref());
             }
@@ -320,10 +319,10 @@ impl Writer {
                 results.add(applied)
             });
             if is_controls {
-                operations
-                    .iter()
-                    .for_each(|operation| archive.apply(operation));
-                if let Some(raised) = operations[0].raises_level() {
+                for &control in operations.iter().filter_map(control) {
+                    archive.apply(&Operation::Control(control));
+                }
+                if let Some(&Control::RaiseLevel(raised)) = first_control {
                     *level = raised.max(*level);
                     ledger.set_level(*level);
                 }
@@ -354,8 +353,8 @@ impl Writer {
                 .copied()
                 .unwrap_or(0);
             let offset = decoded.offset(group.first);
-            let is_transfer = decoded.has_only_transfers
-                || decoded.operations[group.operations.start]
+            let is_transfer = decoded.prepared.has_only_transfers()
+                || decoded.prepared.operations()[group.operations.start]
                     .as_transfer()
                     .is_some();
             let owns_first_id = is_transfer

@@ -8,7 +8,7 @@
 use std::sync::{Arc, Weak};
 
 use mendlog_base::Position;
-use mendlog_ledger::{AccountId, AccountState, Ledger, MAX_ITEMS, Operation};
+use mendlog_ledger::{AccountId, AccountState, Ledger, MAX_ITEMS, Prepared, PreparedBatch};
 use parking_lot::Mutex;
 
 use crate::StateMachine;
@@ -35,22 +35,22 @@ impl ChangeTrackers {
         tracker
     }
 
-    /// Adds the accounts that `operations` name to every tracker. Call this before releasing the
+    /// Adds the accounts that `batch` names to every tracker. Call this before releasing the
     /// ledger's write lock, so that no reader sees a change that its tracker lacks.
-    pub fn note_changes(&self, operations: &[Operation]) {
+    pub fn note_changes(&self, batch: &PreparedBatch) {
         for tracker in self.0.lock().iter().filter_map(Weak::upgrade) {
             let mut named = tracker.lock();
-            for operation in operations {
+            for operation in batch.operations() {
                 // A reader takes a shorter list to be complete, so stop at no other point.
                 if named.len() >= TOO_MANY {
                     break;
                 }
                 match operation {
-                    Operation::Account(account) => named.push(account.id),
-                    Operation::Transfer(transfer) => {
-                        named.extend([transfer.debit, transfer.credit])
+                    Prepared::Account(account) => named.push(account.id),
+                    Prepared::Transfer(transfer) => named.extend([transfer.debit, transfer.credit]),
+                    Prepared::Control(_) => {
+                        named.extend(batch.control(operation).and_then(|it| it.account()))
                     }
-                    Operation::Control(control) => named.extend(control.account()),
                 }
             }
         }
@@ -94,7 +94,7 @@ impl StateMachine {
 
 #[cfg(test)]
 mod tests {
-    use mendlog_ledger::Control;
+    use mendlog_ledger::{Control, Operation};
 
     use super::*;
 
@@ -102,14 +102,19 @@ mod tests {
     fn a_tracker_that_is_not_full_has_every_changed_account() {
         let trackers = ChangeTrackers::default();
         let tracker = trackers.add();
+        let note_changes = |operations: &[Operation]| {
+            let mut batch = PreparedBatch::default();
+            operations.iter().for_each(|it| batch.push(it));
+            trackers.note_changes(&batch);
+        };
         let change = |id| Operation::Control(Control::CloseAccount(AccountId(id)));
         let names_none = Operation::Control(Control::CloseCycle { cycle: 0 });
-        trackers.note_changes(&vec![change(1); TOO_MANY - 2]);
-        trackers.note_changes(&[names_none, names_none, change(2)]);
+        note_changes(&vec![change(1); TOO_MANY - 2]);
+        note_changes(&[names_none, names_none, change(2)]);
         assert_eq!(tracker.lock().len(), TOO_MANY - 1);
         assert_eq!(tracker.lock().last(), Some(&AccountId(2)));
 
-        trackers.note_changes(&[change(3); 10]);
+        note_changes(&[change(3); 10]);
         assert_eq!(tracker.lock().len(), TOO_MANY);
     }
 }

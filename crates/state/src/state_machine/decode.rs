@@ -4,11 +4,11 @@ use std::ops::Range;
 
 use mendlog_base::{Level, Position};
 use mendlog_ledger::{
-    AccountIndex, Caller, KeySeed, Operation, RequestId, SlotHints, Transfer, TransferId,
+    AccountIndex, Caller, KeySeed, Operation, PreparedBatch, RequestId, Transfer, TransferId,
 };
 use mendlog_store::Batch;
 
-use crate::payload::{Label, payloads};
+use crate::payload::{Label, payloads, prefetched};
 
 /// A batch, decoded into requests and operations.
 pub(crate) struct Decoded {
@@ -16,11 +16,7 @@ pub(crate) struct Decoded {
     /// The batch's requests and expiries, in order. A malformed entry is in no group, and becomes a
     /// placeholder.
     pub groups: Vec<Group>,
-    pub operations: Vec<Operation>,
-    /// Where each operation's accounts were when the batch was decoded.
-    pub hints: Vec<SlotHints>,
-    /// Whether every operation is a transfer.
-    pub has_only_transfers: bool,
+    pub prepared: PreparedBatch,
     pub unknown_entry: Option<Position>,
     /// The first seed for the ledger's secret key that is logged in the batch, if any.
     pub key_seed: Option<KeySeed>,
@@ -31,7 +27,7 @@ pub(crate) struct Decoded {
 pub(crate) struct Group {
     pub request: Option<RequestId>,
     pub first: Position,
-    /// The indexes of the group's operations in [`Decoded::operations`].
+    /// The indexes of the group's operations in [`Decoded::prepared`].
     pub operations: Range<usize>,
 }
 
@@ -39,59 +35,60 @@ impl Decoded {
     pub fn new(batch: Batch, accounts: &AccountIndex) -> Self {
         let entries = (batch.head().position - batch.stamp().first + 1) as usize;
         let mut groups = Vec::<Group>::new();
-        let mut operations = Vec::with_capacity(entries);
+        let mut prepared = PreparedBatch::with_capacity(entries);
         // `group` is the request being decoded, if all its entries so far are valid. `expected` is
         // the label that the next entry must have.
         let mut group = None::<Group>;
         let mut expected = None::<Label>;
         let mut unknown_entry = None;
-        let mut has_only_transfers = true;
         let mut key_seed = None;
-        for payload in batch.blocks().iter().flat_map(payloads) {
-            if let Some(&seed) = payload.key_seed {
-                key_seed.get_or_insert(KeySeed(seed));
-            }
-            let label = payload.label;
-            if label.is_none_or(|label| label.index == 0) {
-                let request = label.map(|label| label.request);
-                let start = operations.len();
-                group = Some(Group {
-                    request,
-                    first: payload.position,
-                    operations: start..start,
-                });
-            } else if label != expected {
-                group = None;
-            }
-            expected = label.and_then(Label::next);
-            // An entry that raises the ledger to a level that this build does not implement can be
-            // decoded, but must be treated as an entry of an unknown kind.
-            let operation = Operation::decode(payload.operation)
-                .filter(|it| it.raises_level().is_none_or(|level| level <= Level::NEWEST));
-            match (&mut group, operation) {
-                (Some(group), Some(operation))
-                    if is_cluster_written(&operation) == label.is_none() =>
-                {
-                    has_only_transfers &= matches!(operation, Operation::Transfer(_));
-                    operations.push(operation);
-                    group.operations.end += 1;
+        prefetched(batch.blocks())
+            .flat_map(payloads)
+            .for_each(|payload| {
+                if let Some(&seed) = payload.key_seed {
+                    key_seed.get_or_insert(KeySeed(seed));
                 }
-                _ => {
+                let label = payload.label;
+                if label.is_none_or(|label| label.index == 0) {
+                    let request = label.map(|label| label.request);
+                    let start = prepared.operations().len();
+                    group = Some(Group {
+                        request,
+                        first: payload.position,
+                        operations: start..start,
+                    });
+                } else if label != expected {
                     group = None;
-                    unknown_entry =
-                        unknown_entry.or(payload.is_of_unknown_kind().then_some(payload.position));
                 }
-            }
-            if expected.is_none() {
-                groups.extend(group.take());
-            }
-        }
+                expected = label.and_then(Label::next);
+                // An entry that raises the ledger to a level that this build does not implement can be
+                // decoded, but must be treated as an entry of an unknown kind.
+                let decoded = Operation::decode(payload.operation);
+                let operation = decoded
+                    .as_ref()
+                    .filter(|it| it.raises_level().is_none_or(|level| level <= Level::NEWEST));
+                match (&mut group, operation) {
+                    (Some(group), Some(operation))
+                        if is_cluster_written(operation) == label.is_none() =>
+                    {
+                        prepared.push(operation);
+                        group.operations.end += 1;
+                    }
+                    _ => {
+                        group = None;
+                        unknown_entry = unknown_entry
+                            .or(payload.is_of_unknown_kind().then_some(payload.position));
+                    }
+                }
+                if expected.is_none() {
+                    groups.extend(group.take());
+                }
+            });
+        accounts.find_slots(&mut prepared);
         Self {
             batch,
             groups,
-            hints: accounts.hints(&operations),
-            operations,
-            has_only_transfers,
+            prepared,
             unknown_entry,
             key_seed,
         }
@@ -115,7 +112,9 @@ impl Decoded {
     /// left out, since they belong to no request.
     pub fn transfer_ids(&self) -> impl Iterator<Item = (Position, Caller, TransferId)> {
         self.groups.iter().flat_map(|group| {
-            let operations = self.operations[group.operations.clone()].iter().zip(0..);
+            let operations = self.prepared.operations()[group.operations.clone()]
+                .iter()
+                .zip(0..);
             operations.filter_map(|(operation, nth)| {
                 Some((
                     group.first + nth,

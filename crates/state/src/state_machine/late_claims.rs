@@ -10,7 +10,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use mendlog_base::Position;
-use mendlog_ledger::{Caller, Ledger, Operation};
+use mendlog_ledger::{Caller, Ledger, Prepared};
 
 use super::decode::{Decoded, Group};
 use super::resolve::IdSearchResult;
@@ -59,11 +59,11 @@ impl LateClaims {
         while let Some((key, position)) = self.0.pop_front_if(|claim| claim.1 < end) {
             let nth = (position - group.first) as usize;
             let sender = group.request.expect("only a request claims IDs").caller;
-            let operation = &decoded.operations[group.operations.start + nth];
+            let operation = &decoded.prepared.operations()[group.operations.start + nth];
             let transfer = operation.as_transfer().expect("only a transfer has an ID");
             if ledger.open_hold(sender, transfer.id).is_some() {
                 taken[nth] = true;
-            } else if ledger.is_undated(transfer, decoded.batch.stamp().time)
+            } else if ledger.has_undated_id(transfer, decoded.batch.stamp().time)
                 && ledger.room_for_undated_ids(sender) == 0
             {
                 let mut owner = [None];
@@ -97,15 +97,16 @@ fn reusing_open_holds(ledger: &Ledger, decoded: &Decoded) -> Vec<Position> {
 /// The senders that may have an undated transfer refused in this batch.
 fn senders_near_limit(ledger: &Ledger, decoded: &Decoded) -> BTreeSet<Caller> {
     let time = decoded.batch.stamp().time;
-    let operations = |group: &Group| &decoded.operations[group.operations.clone()];
+    let operations = |group: &Group| &decoded.prepared.operations()[group.operations.clone()];
     // A control may change the limit, or make it apply, partway through the batch.
-    let is_control = |group: &Group| matches!(operations(group)[0], Operation::Control(_));
-    let has_control = !decoded.has_only_transfers && decoded.groups.iter().any(is_control);
+    let is_control = |group: &Group| matches!(operations(group)[0], Prepared::Control(_));
+    let has_control =
+        !decoded.prepared.has_only_transfers() && decoded.groups.iter().any(is_control);
     let is_near_limit = |group: &Group, sender| {
-        let mut transfers = operations(group).iter().filter_map(Operation::as_transfer);
+        let mut transfers = operations(group).iter().filter_map(Prepared::as_transfer);
         ledger.bounds_undated_ids()
             && ledger.room_for_undated_ids(sender) < decoded.entries() as u64
-            && transfers.any(|transfer| ledger.is_undated(transfer, time))
+            && transfers.any(|transfer| ledger.has_undated_id(transfer, time))
     };
     let sender = |group: &Group| {
         let sender = group.request?.caller;

@@ -249,28 +249,24 @@ impl IdSearchResult {
 /// Returns the index key of an operation's transfer ID, or `None` if the operation has no transfer
 /// ID.
 pub(crate) fn claim_of(sender: Caller, operation: &Operation) -> Option<Key> {
-    claimed_id(operation).map(|id| Key::transfer(sender, id))
-}
-
-#[inline]
-fn claimed_id(operation: &Operation) -> Option<TransferId> {
-    match operation {
-        Operation::Transfer(transfer) if transfer.id != TransferId::NIL => Some(transfer.id),
-        _ => None,
-    }
+    let id = operation.as_transfer()?.id;
+    (id != TransferId::NIL).then(|| Key::transfer(sender, id))
 }
 
 /// Returns what [`claim_of`] gives for each operation of the requests that are not `repeated`, with
 /// the operation's position.
 fn claims_of(decoded: &Decoded, repeated: &[bool]) -> Vec<(Key, Position)> {
-    let mut claims = Vec::with_capacity(decoded.operations.len());
+    let mut claims = Vec::with_capacity(decoded.prepared.operations().len());
     let mut unhashed = UnhashedIds::default();
     for (group, &is_repeated) in decoded.groups.iter().zip(repeated) {
         let Some(request) = group.request.filter(|_| !is_repeated) else {
             continue;
         };
-        for (operation, nth) in decoded.operations[group.operations.clone()].iter().zip(0..) {
-            let Some(id) = claimed_id(operation) else {
+        for (operation, nth) in decoded.prepared.operations()[group.operations.clone()]
+            .iter()
+            .zip(0..)
+        {
+            let Some(id) = operation.as_transfer().map(|it| it.id) else {
                 continue;
             };
             if unhashed.ids.len() == LANES || request.caller == Caller::Operator {

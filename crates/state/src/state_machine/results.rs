@@ -1,8 +1,9 @@
 //! What applying a batch produces: answers for its requests, and records for the open segment.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::memory::prefetch_beyond;
 use mendlog_base::{Few, Position};
-use mendlog_ledger::{AccountId, Applied, Link, Operation, Outcome, Side, StatementLink};
+use mendlog_ledger::{AccountId, Applied, Link, Outcome, Prepared, Side, StatementLink};
 
 use super::decode::{Decoded, Group};
 use crate::annotations::{AnnotationKey, Annotations, Closing};
@@ -78,16 +79,18 @@ impl Results {
         let offset = (position - self.first) as usize;
         self.records[offset] = OutcomeRecord::of(&posting);
         self.recipients[offset] = Recipients::of(&applied);
-        let Operation::Transfer(transfer) = applied.operation else {
+        let Prepared::Transfer(transfer) = applied.operation else {
             return;
         };
         if posting.keeps_id {
+            prefetch_beyond(&self.kept);
             self.kept.push(position);
         }
         if let Some((debit, credit)) = posting.debit.zip(posting.credit) {
             self.add_link(transfer.debit, position, Side::Debit, debit);
             self.add_link(transfer.credit, position, Side::Credit, credit);
         }
+        prefetch_beyond(&self.annotations.closings);
         match posting.closed_hold {
             Some(hold) if hold > self.segment_start => self.annotations.closings.push(Closing {
                 hold,

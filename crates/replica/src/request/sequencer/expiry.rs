@@ -32,6 +32,10 @@ const LOT_SLACK: Duration = Duration::from_millis(5);
 #[derive(Default)]
 pub(super) struct Expiry {
     search: Search,
+    /// No search begins until this many log blocks have been applied. A state machine that is
+    /// further behind, as in a new view or a replay, may not know that a hold has already been
+    /// closed, and would expire it again.
+    seek_from: u64,
     /// The lots that wait to be logged.
     found: VecDeque<Vec<Transfer>>,
     /// The lots that are logged and not yet applied: where each one's batch ends, and when it was sealed.
@@ -87,6 +91,10 @@ impl Expiry {
     /// Starts a job to find expired holds, if some hold's deadline has passed and there is room for
     /// more expiries.
     pub fn seek(&mut self, cx: &mut Context, view: View, primary: &PrimaryState) {
+        self.seek_from = self
+            .seek_from
+            .max(primary.start.blocks)
+            .max(primary.applied.blocks);
         let is_applied = |(head, _): &mut (Head, Instant)| head.blocks <= primary.applied.blocks;
         while let Some((_, sealed_at)) = self.in_flight.pop_front_if(is_applied) {
             if let Some(backlog) = &mut self.backlog {
@@ -96,8 +104,7 @@ impl Expiry {
         let Search::NotBefore(at) = self.search else {
             return;
         };
-        // An earlier view's log may have closed a hold, which must not be expired again.
-        let caught_up = primary.applied.blocks >= primary.start.blocks;
+        let caught_up = primary.applied.blocks == self.seek_from;
         let time = primary.time.earliest;
         let next_deadline = primary.state_machine.stats().next_deadline;
         let is_overdue = next_deadline.is_some_and(|deadline| deadline <= time);

@@ -6,8 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use mendlog_base::Position;
 use mendlog_base::hash_table::Slot;
+use mendlog_base::memory::prefetch_beyond;
+use mendlog_base::{Position, radix};
 
 use super::balances::put_patch;
 use super::holds::{HoldPart, StoredHold, cancel, distribute};
@@ -41,6 +42,7 @@ impl<T: Copy> Journal<T> {
         if self.last.len() == CHUNK {
             self.begin_chunk();
         }
+        prefetch_beyond(&self.last);
         self.last.push(item);
     }
 
@@ -142,7 +144,7 @@ impl Changes {
         // Each key is a slot, and then an index into the journal.
         let mut keys = Vec::with_capacity(self.balances.len());
         (self.balances.iter()).for_each(|it| keys.push(u64::from(it.0) << 32 | keys.len() as u64));
-        keys.sort_unstable();
+        radix::sort_by_key(&mut keys, |key| (key >> 32) as u32);
 
         let mut patches = BTreeMap::new();
         let mut accounts = Vec::new();

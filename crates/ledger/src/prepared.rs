@@ -1,0 +1,241 @@
+//! A batch's operations, in the form in which the ledger applies them.
+//!
+//! One core prepares a batch and another applies it, so every cache line of it is a miss for the
+//! one thread that all payments wait for. A prepared transfer therefore has only what the rules
+//! read, with its accounts' slots, in half the space of an [`Operation`].
+
+use std::num::NonZeroU64;
+
+use mendlog_base::Timestamp;
+use mendlog_base::hash_table::Slot;
+use mendlog_base::memory::prefetch_beyond;
+
+use crate::{Account, AccountId, Control, Operation, Original, Transfer, TransferId, TransferKind};
+
+/// The operations of one batch.
+#[derive(Debug, Default)]
+pub struct PreparedBatch {
+    pub(crate) operations: Vec<Prepared>,
+    pub(crate) controls: Vec<Control>,
+    pub(crate) originals: Vec<Original>,
+    has_accounts: bool,
+}
+
+/// One operation of a [`PreparedBatch`].
+#[derive(Clone, Copy, Debug)]
+pub enum Prepared {
+    /// Open an account.
+    Account(Account),
+    /// Make a transfer.
+    Transfer(PreparedTransfer),
+    /// Carry out the batch's control with this index.
+    Control(usize),
+}
+
+const _: () = assert!(size_of::<Prepared>() == 80);
+
+/// A [`Transfer`] without its text and its reason.
+#[derive(Clone, Copy, Debug)]
+pub struct PreparedTransfer {
+    /// See [`Transfer::id`].
+    pub id: TransferId,
+    /// The hold that the transfer opens or closes, if it does either.
+    pub(crate) hold: TransferId,
+    /// The account that pays.
+    pub debit: AccountId,
+    /// The account that is paid.
+    pub credit: AccountId,
+    pub(crate) amount: u64,
+    created_at: Option<NonZeroU64>,
+    /// Where the debit and credit accounts probably are. The ledger searches again if a slot has
+    /// another account, so a hint affects only speed, however old or wrong it is.
+    pub(crate) hints: [Slot; 2],
+    /// A hold's timeout in seconds, or the index of a return's [`Original`] in its batch.
+    pub(crate) detail: u32,
+    pub(crate) kind: Kind,
+    pub(crate) linked: bool,
+}
+
+/// A [`TransferKind`] without its fields.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Immediate,
+    Hold,
+    Return,
+    Post,
+    Void,
+    Expire,
+}
+
+impl Kind {
+    /// Whether a transfer of this kind closes a hold.
+    #[inline]
+    pub fn closes_hold(self) -> bool {
+        matches!(self, Self::Post | Self::Void | Self::Expire)
+    }
+
+    /// Whether a transfer of this kind changes balances.
+    #[inline]
+    pub fn moves_money(self) -> bool {
+        matches!(self, Self::Immediate | Self::Post | Self::Return)
+    }
+}
+
+impl Prepared {
+    /// Returns the transfer, if the operation is one.
+    #[inline]
+    pub fn as_transfer(&self) -> Option<&PreparedTransfer> {
+        match self {
+            Self::Transfer(transfer) => Some(transfer),
+            _ => None,
+        }
+    }
+}
+
+impl PreparedTransfer {
+    /// See [`Transfer::created_at`].
+    #[inline]
+    pub(crate) fn created_at(&self) -> Option<Timestamp> {
+        self.created_at.map(|nanos| Timestamp(nanos.get()))
+    }
+}
+
+impl PreparedBatch {
+    /// Creates an empty batch with room for `count` operations.
+    pub fn with_capacity(count: usize) -> Self {
+        Self {
+            operations: Vec::with_capacity(count),
+            ..Self::default()
+        }
+    }
+
+    /// The operations, in order.
+    #[inline]
+    pub fn operations(&self) -> &[Prepared] {
+        &self.operations
+    }
+
+    /// Returns the control, if this operation of the batch is one.
+    #[inline]
+    pub fn control(&self, operation: &Prepared) -> Option<&Control> {
+        match operation {
+            &Prepared::Control(index) => Some(&self.controls[index]),
+            _ => None,
+        }
+    }
+
+    /// Whether every operation is a transfer.
+    #[inline]
+    pub fn has_only_transfers(&self) -> bool {
+        !self.has_accounts && self.controls.is_empty()
+    }
+
+    /// Appends an operation, which must be well-formed.
+    #[inline]
+    pub fn push(&mut self, operation: &Operation) {
+        match operation {
+            Operation::Transfer(transfer) => self.push_transfer(transfer),
+            Operation::Account(account) => {
+                self.has_accounts = true;
+                self.operations.push(Prepared::Account(*account));
+            }
+            Operation::Control(control) => {
+                self.operations.push(Prepared::Control(self.controls.len()));
+                self.controls.push(*control);
+            }
+        }
+    }
+
+    #[inline]
+    fn push_transfer(&mut self, transfer: &Transfer) {
+        let (kind, detail) = match &transfer.kind {
+            TransferKind::Immediate => (Kind::Immediate, 0),
+            &TransferKind::Hold { timeout_seconds } => (Kind::Hold, timeout_seconds),
+            TransferKind::Post { .. } => (Kind::Post, 0),
+            TransferKind::Void { .. } => (Kind::Void, 0),
+            TransferKind::Expire { .. } => (Kind::Expire, 0),
+            TransferKind::Return { original, .. } => {
+                self.originals.push(*original);
+                (Kind::Return, self.originals.len() as u32 - 1)
+            }
+        };
+        prefetch_beyond(&self.operations);
+        self.operations.push(Prepared::Transfer(PreparedTransfer {
+            id: transfer.id,
+            hold: transfer.kind.closes().unwrap_or(transfer.id),
+            debit: transfer.debit,
+            credit: transfer.credit,
+            amount: transfer.amount,
+            created_at: transfer
+                .created_at
+                .map(|date| NonZeroU64::new(date.0).expect("a date is after 1970")),
+            hints: [Slot::MAX; 2],
+            detail,
+            kind,
+            linked: transfer.linked,
+        }));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mendlog_base::Position;
+
+    use super::*;
+    use crate::{BankId, Caller, Currency, EntryContext, Ledger, Lookahead, Outcome, Reference};
+
+    #[test]
+    fn a_transfer_moves_money_between_its_own_accounts_whatever_its_hints_say() {
+        let open = |id| {
+            Operation::Account(Account {
+                id: AccountId(id),
+                bank: BankId(1),
+                currency: Currency(*b"GBP"),
+                overdraft_limit: 9,
+            })
+        };
+        let pay = |credit| {
+            Operation::Transfer(Transfer {
+                id: TransferId(1),
+                kind: TransferKind::Immediate,
+                debit: AccountId(1),
+                credit: AccountId(credit),
+                amount: 5,
+                linked: false,
+                reference: Reference::EMPTY,
+                created_at: None,
+            })
+        };
+        for hints in [[0, 1], [1, 0], [2, 2], [3, Slot::MAX]] {
+            let mut ledger = Ledger::new(1);
+            let first = EntryContext {
+                caller: Caller::Operator,
+                time: Timestamp(1),
+                position: Position(4),
+            };
+            ledger.apply(
+                first.caller,
+                first.time,
+                Position(1),
+                &[1, 2, 3].map(open),
+                &[false; 3],
+                &mut Vec::new(),
+            );
+            let mut batch = PreparedBatch::default();
+            [pay(2), pay(4)].iter().for_each(|it| batch.push(it));
+            for operation in &mut batch.operations {
+                if let Prepared::Transfer(transfer) = operation {
+                    transfer.hints = hints;
+                }
+            }
+
+            let mut outcomes = Vec::new();
+            ledger.apply_from(&mut Lookahead::new(&batch), 0, first, &[false; 2], |it| {
+                outcomes.push(it.posting.outcome)
+            });
+            assert_eq!(outcomes, [Outcome::Accepted, Outcome::AccountNotFound]);
+            let balance = |id| ledger.account(AccountId(id)).unwrap().state.balance;
+            assert_eq!([1, 2, 3].map(balance), [-5, 5, 0]);
+        }
+    }
+}
