@@ -4,6 +4,8 @@
 //! [`Metered`](super::metered::Metered) feeds it the bytes as they are read. It only observes: the
 //! library still parses every frame, and rejects malformed ones.
 
+use std::collections::VecDeque;
+
 use crate::config::{MAX_HEADER_BLOCK, USUAL_HEADERS};
 
 /// The length of the connection preface, which a client sends before its first frame.
@@ -29,7 +31,7 @@ pub const PINNED_BUFFER_BYTES: usize = 32 << 10;
 
 /// How many pseudo-headers in a connection's HPACK table are covered by the connection's fixed
 /// memory charge. An honest client's table has only its `:authority` and a few `:path` values.
-const USUAL_PSEUDO_HEADERS: u32 = 8;
+const USUAL_PSEUDO_HEADERS: usize = 8;
 
 /// HPACK's static table starts with the pseudo-headers, up to this index.
 const LAST_STATIC_PSEUDO_HEADER: usize = 14;
@@ -48,6 +50,10 @@ pub struct FrameScanner {
     /// A bitmap of which entries of the HPACK dynamic table are pseudo-headers, with the newest
     /// entry in the lowest bit. The table holds at most 128 entries.
     pseudo_headers: u128,
+    /// For each of those, oldest first, the value of `framed` when it was added.
+    added_at: VecDeque<usize>,
+    /// The size of all the frames that have begun, with their heads.
+    framed: usize,
 }
 
 struct Fragment {
@@ -76,6 +82,8 @@ impl Default for FrameScanner {
             fragment: None,
             block: Vec::new(),
             pseudo_headers: 0,
+            added_at: VecDeque::new(),
+            framed: 0,
         }
     }
 }
@@ -104,17 +112,24 @@ impl FrameScanner {
             };
             self.head.clear();
             self.remaining = u32::from_be_bytes([0, a, b, c]) as usize;
+            self.framed += FRAME_HEAD_BYTES + self.remaining;
             self.begin_frame(kind, flags, &mut seen)?;
         }
     }
 
     /// The memory that the HPACK table may be keeping allocated, beyond what the connection's fixed
     /// charge covers.
+    ///
+    /// Some proxies add an entry with every call, and entries that arrive close together share a
+    /// buffer. A buffer is left only for a frame that does not fit, so at least half of their room is used.
     pub fn header_table_bytes(&self) -> usize {
-        self.pseudo_headers
-            .count_ones()
-            .saturating_sub(USUAL_PSEUDO_HEADERS) as usize
-            * PINNED_BUFFER_BYTES
+        let ends = self.added_at.front().zip(self.added_at.back());
+        let span = ends.map_or(0, |(oldest, newest)| newest - oldest);
+        let buffers = self
+            .added_at
+            .len()
+            .min(2 + (2 * span).div_ceil(PINNED_BUFFER_BYTES));
+        buffers.saturating_sub(USUAL_PSEUDO_HEADERS) * PINNED_BUFFER_BYTES
     }
 
     fn begin_frame(
@@ -190,6 +205,11 @@ impl FrameScanner {
         read_string(bytes)?;
         if is_added_to_table {
             self.pseudo_headers = self.pseudo_headers << 1 | u128::from(is_pseudo_header);
+            self.added_at
+                .extend(is_pseudo_header.then_some(self.framed));
+            if self.added_at.len() > self.pseudo_headers.count_ones() as usize {
+                self.added_at.pop_front();
+            }
         }
         Some(())
     }
@@ -315,9 +335,11 @@ mod tests {
             scanner
                 .scan(&frame(HEADERS, END_HEADERS, b"\x44\x01/"))
                 .unwrap();
-            scanner
-                .scan(&frame(HEADERS, END_HEADERS, field).repeat(500))
-                .unwrap();
+            let call = [
+                frame(HEADERS, END_HEADERS, field),
+                frame(DATA, 0, &[0; 16 << 10]),
+            ];
+            scanner.scan(&call.concat().repeat(500)).unwrap();
             scanner.header_table_bytes()
         };
         let by_index = b"\x44\x01/";
@@ -329,6 +351,17 @@ mod tests {
         }
         assert_eq!(table_bytes(b"\x40\x0cgrpc-timeout\x025S"), 0);
         assert_eq!(table_bytes(b"\x04\x01/"), 0);
+    }
+
+    #[test]
+    fn a_proxy_that_adds_the_path_of_every_small_call_is_charged_nothing() {
+        let mut scanner = after_preface();
+        let call = [
+            frame(HEADERS, END_HEADERS, b"\x44\x01/"),
+            frame(DATA, 0, &[0; 500]),
+        ];
+        scanner.scan(&call.concat().repeat(500)).unwrap();
+        assert_eq!(scanner.header_table_bytes(), 0);
     }
 
     #[test]
