@@ -613,3 +613,12 @@ cases:
       - {as: bank-2, consistency_proof: $late.text, save: proof}
       - verify: {keys: $keys, trusted: $late.text, proof: $proof}
         expect: {error: not_verified, message: {matching: does not extend}}
+
+  - name: an answer may be larger than 4 MiB
+    steps:
+      - as: bank-1
+        submit: &shared {repeat: 10000, item: {id: $id-$nth, debit: 1, credit: 2, amount: 1, reference: thirty-five bytes of a long invoice}}
+        expect: &logged {repeat: 10000, item: {}}
+      - {as: bank-2, submit: *shared, expect: *logged}
+      - {as: bank-3, submit: *shared, expect: *logged}
+      - {transfers: {ids: {repeat: 10000, item: $id-$nth}}, expect: {entries: {repeat: 30000, item: {}}}}

@@ -188,7 +188,8 @@ class Scenario:
     def _substitute(self, value: Any) -> Any:
         """Replaces `$id-NAME` with a UUID, and `$NAME.field.0` with part of a saved answer."""
         if isinstance(value, dict) and "repeat" in value:
-            return [self._substitute(value["item"]) for _ in range(value["repeat"])]
+            item = json.dumps(value["item"])
+            return [self._substitute(json.loads(item.replace("$nth", str(nth)))) for nth in range(value["repeat"])]
         if isinstance(value, dict):
             return {key: self._substitute(item) for key, item in value.items()}
         if isinstance(value, list):

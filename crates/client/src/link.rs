@@ -55,6 +55,9 @@ const REDIAL_GAP: Duration = Duration::from_millis(100);
 const STREAM_WINDOW: u32 = 4 << 20;
 /// The HTTP/2 receive window of a connection, in bytes.
 const CONNECTION_WINDOW: u32 = 1 << 30;
+/// The largest answer. A look-up of 10,000 IDs that several senders have used can pass gRPC's
+/// default of 4 MiB.
+const MAX_ANSWER_BYTES: usize = 64 << 20;
 /// The most memory for one decoded response, in bytes. A full message of small entries takes many
 /// times its encoded size once decoded.
 const DECODED_LIMIT: usize = 256 << 20;
@@ -291,6 +294,7 @@ impl Services {
             .expect("the address was checked");
         let config = ClientConfig::new(uri)
             .with_protocol(Protocol::Grpc)
+            .with_default_max_message_size(MAX_ANSWER_BYTES)
             .with_default_element_memory_limit(DECODED_LIMIT);
         let dial = Box::pin(async {
             let (transport, certificate) = connect(address, tls)

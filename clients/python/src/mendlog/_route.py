@@ -41,6 +41,8 @@ MAX_OVERLOADED = 3.0
 # The longest that a write can be queued: 750 ms at its replica and as long again at the primary, with a
 # margin. Resending it sooner would only add a copy to the same queues.
 MAX_QUEUED = 1.75
+# The largest answer. A look-up of 10,000 IDs that several senders have used can pass gRPC's default of 4 MiB.
+MAX_ANSWER_BYTES = 64 << 20
 # A hedge wins if its answer leads by this share of the attempt timeout.
 HEDGE_LEAD = 0.25
 # The errors that every replica would give, and after which nothing ran. They are not retried.
@@ -83,7 +85,7 @@ class Link:
         self.trouble = ""
         # Use a private pool. In gRPC's shared one, a new channel would inherit an old one's reconnection
         # back-off.
-        options = [("grpc.use_local_subchannel_pool", 1)]
+        options = [("grpc.use_local_subchannel_pool", 1), ("grpc.max_receive_message_length", MAX_ANSWER_BYTES)]
         if kept is not None:
             self.channel = kept
         elif credentials is None:

@@ -1,7 +1,8 @@
 """Mutual TLS: the client's credentials, and a check that a replica and the client accept each other's certificates.
 
 gRPC reports a refused certificate only as an unavailable server, and logs "Corruption detected" for every attempt. So
-before gRPC connects to a replica, the client makes one handshake of its own, whose errors it can read.
+before gRPC connects to a replica, the client makes one handshake of its own, whose errors it can read. It cannot if
+gRPC goes through a proxy.
 """
 
 import os
@@ -13,8 +14,11 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import urlsplit
+from urllib.request import getproxies, proxy_bypass
 
 import grpc
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from mendlog._errors import Invalid
 from mendlog._threads import in_background
@@ -60,16 +64,23 @@ class Credentials:
         self._cert = tls.cert
         self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self._context.set_alpn_protocols(["h2"])
+        # Like gRPC, trust a subordinate CA without its root.
+        self._context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
         try:
             pems = [_read(tls.ca, "CERTIFICATE"), _read(tls.key, "PRIVATE KEY"), _read(tls.cert, "CERTIFICATE")]
             self._context.load_verify_locations(tls.ca)
             self._context.load_cert_chain(tls.cert, tls.key)
-        except OSError as error:
+            public_key = x509.load_pem_x509_certificate(pems[2]).public_key()
+        except (OSError, ValueError) as error:
             raise Invalid(f"cannot use {tls.ca}, {tls.cert} and {tls.key}: {error}") from None
+        if isinstance(public_key, Ed25519PublicKey):
+            raise Invalid(f"cannot use {tls.key}: gRPC for Python does not support Ed25519; use ECDSA or RSA")
         self.for_grpc = grpc.ssl_channel_credentials(*pems)
 
     def refusal(self, address: str, timeout: float) -> str | None:
         """Why one side refuses the other's certificate, if it does. Raises `TimeoutError` if the replica is silent."""
+        if getproxies().keys() & {"grpc", "https", "http"} and not proxy_bypass(address):
+            return None
         # A socket's timeout does not cover resolving the host's name, so another thread makes the handshake.
         handshake = in_background(lambda: self._handshake(address, timeout))
         if not wait([handshake], max(timeout, 0.001)).done:

@@ -14,6 +14,7 @@ import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.security.interfaces.EdECKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.List;
@@ -50,9 +51,12 @@ public final class Tls {
     byte[] keyPem = read(key, "PRIVATE KEY");
     // gRPC would report a bad file only as a failure to connect.
     parse(ca, caPem);
+    PublicKey publicKey = parse(cert, certPem).getPublicKey();
     Validation.require(
-        isPair(parse(cert, certPem).getPublicKey(), keyPem),
-        "cannot use " + key + ": it does not go with " + cert);
+        !(publicKey instanceof EdECKey),
+        "cannot use " + key + ": gRPC for Java does not support Ed25519; use ECDSA or RSA");
+    Validation.require(
+        isPair(publicKey, keyPem), "cannot use " + key + ": it does not go with " + cert);
     try {
       return new Tls(
           TlsChannelCredentials.newBuilder()
