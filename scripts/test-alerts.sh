@@ -1,23 +1,26 @@
 #!/usr/bin/env bash
 # Checks the Prometheus configuration in deploy/ with promtool, and tests its alerts against synthetic metrics.
+# It then tests the dashboard's queries. MENDLOG names the binary to use.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 # Installing Debian's package would also start a Prometheus server, so it is only unpacked, under target/.
-unpack_promtool() (
-    mkdir -p target/promtool
-    cd target/promtool
-    download() { apt-get -qq download promtool || apt-get -qq download prometheus; }
-    download 2>/dev/null || { { apt-get -qq update || sudo --non-interactive apt-get -qq update; } && download; } || exit
-    dpkg-deb --fsys-tarfile ./*.deb | tar --extract --strip-components 3 ./usr/bin/promtool && rm ./*.deb
+unpack() (
+    mkdir -p target/prometheus
+    cd target/prometheus
+    download() { apt-get -qq download "$1" || apt-get -qq download prometheus; }
+    download "$1" 2>/dev/null || { { apt-get -qq update || sudo --non-interactive apt-get -qq update; } && download "$1"; } || exit
+    dpkg-deb --fsys-tarfile ./*.deb | tar --extract --strip-components 3 "./usr/bin/$1" && rm ./*.deb
 )
 
-PATH=$PATH:$PWD/target/promtool
-if ! command -v promtool >/dev/null && ! unpack_promtool; then
-    echo "error: the tests need promtool, and could not get it with apt-get" >&2
-    echo "help: install Prometheus, which comes with it" >&2
-    exit 1
-fi
+PATH=$PATH:$PWD/target/prometheus
+for program in promtool prometheus; do
+    if ! command -v $program >/dev/null && ! unpack $program; then
+        echo "error: the tests need $program, and could not get it with apt-get" >&2
+        echo "help: install Prometheus" >&2
+        exit 1
+    fi
+done
 promtool check config --lint-fatal deploy/prometheus.yml
 promtool test rules deploy/alerts.test.yml
 promtool test rules deploy/paging.test.yml
@@ -29,3 +32,5 @@ if [ "$(interval evaluation_interval prometheus.yml)" != "$(interval evaluation_
     echo "error: deploy/prometheus.yml and deploy/paging.test.yml have different intervals" >&2
     exit 1
 fi
+
+scripts/test-dashboard.py "$(command -v prometheus)"
