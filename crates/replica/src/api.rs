@@ -248,12 +248,16 @@ pub enum Unavailability {
     /// Other replicas are serving, and this one lags behind them or has no primary.
     #[error("this replica has fallen behind the others, so call another")]
     LeftBehind,
+    /// A statement or a look-up reached its deadline while the archive was answering. The same call
+    /// will go on from where this one stopped. No replica sends this to another.
+    #[error("the read of the archive has not finished, so send it again")]
+    Unfinished,
 }
 
 impl Rejection {
     /// Every possible rejection, so that each one's counter can be exported as zero before it first
     /// occurs.
-    pub const ALL: [Self; 26] = [
+    pub const ALL: [Self; 27] = [
         Self::NumberUsed,
         Self::Overloaded(Overload::Admission),
         Self::Overloaded(Overload::Sequencer),
@@ -271,6 +275,7 @@ impl Rejection {
         Self::Unavailable(Unavailability::Closed),
         Self::Unavailable(Unavailability::Denied),
         Self::Unavailable(Unavailability::Archive),
+        Self::Unavailable(Unavailability::Unfinished),
         Self::Unavailable(Unavailability::Disconnected),
         Self::Unavailable(Unavailability::Waiting),
         Self::DataLoss,
@@ -296,6 +301,7 @@ impl Rejection {
             Self::Unavailable(Unavailability::NoPrimary) => "unavailable_no_primary",
             Self::Unavailable(Unavailability::CutOff) => "unavailable_cut_off",
             Self::Unavailable(Unavailability::LeftBehind) => "unavailable_left_behind",
+            Self::Unavailable(Unavailability::Unfinished) => "unavailable_unfinished",
             Self::Unavailable(Unavailability::Standby) => "unavailable_standby",
             Self::Unavailable(Unavailability::Reloading) => "unavailable_reloading",
             Self::Unavailable(Unavailability::ClockInDoubt) => "unavailable_clock_in_doubt",

@@ -191,6 +191,13 @@ impl<T> FairQueue<T> {
         next.map_or(0, |(_, tenant)| self.flows[tenant].items)
     }
 
+    /// How many small requests a tenant has waiting, and when the oldest arrived.
+    pub fn small_backlog(&mut self, tenant: Tenant) -> Option<(usize, Instant)> {
+        self.sort();
+        let small = &self.flows.get(&tenant)?.small;
+        Some((small.len(), small.front()?.since))
+    }
+
     /// Takes the request whose turn is next, if `wanted` returns true for it.
     pub fn pop_if(&mut self, now: Instant, wanted: impl FnOnce(&T) -> bool) -> Option<T> {
         self.pop_among(now, |_, _| true, wanted)

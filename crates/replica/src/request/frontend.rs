@@ -61,6 +61,8 @@ struct Open {
     write: Option<Write>,
     /// Whether the caller has disconnected or given up on the call.
     is_cancelled: bool,
+    /// Whether the call has read some of the archive that another call need not read again.
+    has_progressed: bool,
 }
 
 /// What a call does once the state machine has reached its read index.
@@ -176,6 +178,13 @@ impl Frontend {
         }
     }
 
+    /// Notes that some of a read's work has been saved for a later call.
+    pub fn note_progress(&mut self, call: CallId) {
+        if let Some(Some(open)) = self.slot(call) {
+            open.has_progressed = true;
+        }
+    }
+
     /// Whether anybody is still waiting for the answer to a call.
     pub fn is_awaited(&self, call: CallId) -> bool {
         let nth = call
@@ -287,6 +296,10 @@ impl Frontend {
         {
             let stops_reads = |it| matches!(it, Rejection::DataLoss | Rejection::Unavailable(_));
             let reason = halt.filter(|&reason| open.write.is_some() || stops_reads(reason));
+            let cause = match cause {
+                Unavailability::Deadline if open.has_progressed => Unavailability::Unfinished,
+                cause => cause,
+            };
             self.answer(
                 cx,
                 CallId(self.first),
@@ -416,6 +429,7 @@ impl Frontend {
             deadline: cx.now + cx.tuning.call_timeout,
             write,
             is_cancelled: false,
+            has_progressed: false,
         }));
         CallId(self.end() - 1)
     }

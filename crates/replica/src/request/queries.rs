@@ -1,12 +1,13 @@
 //! Runs look-ups in the state machine: clients' reads, and the original answers to retried writes.
 //! A look-up that meets a damaged block waits for the repair, and then runs again.
 //!
-//! Look-ups start in one of two queues, each [fair](super::fair_queue) between banks. *Point* reads
-//! ask for a few accounts or transfers, and are never throttled. *Scans* are statements, pages of
-//! the log and large look-ups. Scans make many disk reads, which compete with the log's flushes, so
-//! the [budget](crate::budget) limits how many run at once.
+//! Look-ups start in one of three queues, each [fair](super::fair_queue) between banks. *Point* reads
+//! ask for a few accounts or a write's first answer, and are never throttled. Reads of a few
+//! *entries*, such as status checks, may each need the disk. *Scans* are statements, pages of the log
+//! and large look-ups. Disk reads compete with the log's flushes, so the [budget](crate::budget)
+//! limits how many jobs of the last two kinds run at once.
 //!
-//! A look-up that needs pruned history moves to a third queue, and runs again through the archive.
+//! A look-up that needs pruned history moves to another queue, and runs again through the archive.
 //! These *old* reads have their own jobs, lane and cache, so a slow archive delays nothing else.
 //! They write nothing to the disk. They [take turns](super::old_reads), and stop when their callers
 //! leave. Late retries have a queue and jobs of their own, and so do searches of a range of time. A
@@ -43,6 +44,14 @@ use crate::{Lane, Overload, QueueStatus, Rejection, Reply, Unavailability};
 /// write is not run again.
 pub(crate) const NO_ARCHIVE: Rejection = Rejection::Unavailable(Unavailability::Archive);
 
+/// How many jobs that read entries may run for each job of scans that the budget allows. Each has
+/// only one read on the device at a time.
+const ENTRY_JOBS_PER_SCAN_JOB: usize = 4;
+/// How many entries one job reads, one after another. They are all answered when it ends.
+const ENTRY_JOB_ITEMS: usize = 8;
+/// A bank with this many calls in one queue is refused at once while that queue is slow.
+const FLOOD_CALLS: usize = 256;
+
 /// The resources that look-ups may use at present.
 pub(crate) struct Capacity {
     /// How many scan jobs the background budget allows at once.
@@ -59,7 +68,38 @@ pub(crate) struct Capacity {
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
     Point,
+    Entries,
     Scan,
+}
+
+impl Kind {
+    /// The queue that a query starts in. Even a short statement counts as a scan, since each of its
+    /// lines may need a disk read that cannot start until the previous read has finished.
+    fn of(query: &Query) -> Self {
+        match query {
+            Query::Statement { .. }
+            | Query::StatementDuring { .. }
+            | Query::PositionAt(_)
+            | Query::FeedStart { .. }
+            | Query::Receipt { .. }
+            | Query::Consistency { .. } => Self::Scan,
+            _ if query.items() > MAX_POINT_READ_ITEMS => Self::Scan,
+            Query::Transfers(_)
+            | Query::TransfersFrom(..)
+            | Query::TransfersOrKept { .. }
+            | Query::TransfersDuring { .. }
+            | Query::Holds(_)
+            | Query::Returnable(_) => Self::Entries,
+            _ => Self::Point,
+        }
+    }
+
+    fn overload(self) -> Rejection {
+        Rejection::Overloaded(match self {
+            Self::Point | Self::Entries => Overload::PointReads,
+            Self::Scan => Overload::Scans,
+        })
+    }
 }
 
 /// The results of one job of look-ups.
@@ -97,6 +137,7 @@ struct Waiting {
 #[derive(Default)]
 pub(crate) struct QueryScheduler {
     points: Queue,
+    entries: Queue,
     scans: Queue,
     old: OldReadQueue<Waiting>,
     late_retries: OldReadQueue<Waiting>,
@@ -134,26 +175,12 @@ impl Lookup {
         }
     }
 
-    /// The queue that this look-up starts in. Even a short statement counts as a scan, since each
-    /// of its lines may need a disk read that cannot start until the previous read has finished.
+    /// The queue that this look-up starts in.
     fn kind(&self) -> Kind {
-        let is_serial = matches!(
-            self,
-            Self::Query(
-                _,
-                _,
-                Query::Statement { .. }
-                    | Query::StatementDuring { .. }
-                    | Query::PositionAt(_)
-                    | Query::FeedStart { .. }
-                    | Query::Receipt { .. }
-                    | Query::Consistency { .. }
-            )
-        );
-        if is_serial || self.items() > MAX_POINT_READ_ITEMS {
-            Kind::Scan
-        } else {
-            Kind::Point
+        match self {
+            Self::Query(_, _, query) => Kind::of(query),
+            _ if self.items() > MAX_POINT_READ_ITEMS => Kind::Scan,
+            _ => Kind::Point,
         }
     }
 
@@ -240,6 +267,18 @@ impl QueryScheduler {
         );
     }
 
+    /// The refusal for a new read, if its caller already has a long and slow backlog of its kind.
+    /// Refusing it on arrival spares it a read index, and a wait that would end in the same refusal.
+    pub fn refusal(&mut self, cx: &Context, caller: Caller, query: &Query) -> Option<Rejection> {
+        let kind = Kind::of(query);
+        let (calls, since) = self
+            .queue(kind)
+            .waiting
+            .small_backlog(Tenant::of_reader(caller))?;
+        let is_flood = calls >= FLOOD_CALLS && cx.now - since >= cx.tuning.max_queue_delay / 4;
+        is_flood.then(|| kind.overload())
+    }
+
     /// The depth and recent delay of the queues of point reads, of scans and of old reads, for
     /// metrics.
     pub fn queue_status(&self, now: Instant) -> [QueueStatus; 3] {
@@ -249,13 +288,17 @@ impl QueryScheduler {
             old.items += status.items;
             old.delay = old.delay.max(status.delay);
         }
-        let [points, scans] = [&self.points, &self.scans].map(|queue| queue.waiting.status(now));
+        let [mut points, entries, scans] =
+            [&self.points, &self.entries, &self.scans].map(|queue| queue.waiting.status(now));
+        points.items += entries.items;
+        points.delay = points.delay.max(entries.delay);
         [points, scans, old]
     }
 
-    /// How many jobs of scans are running.
+    /// How many jobs of scans are running, or the equivalent in jobs that read entries.
     pub fn running_scans(&self) -> usize {
-        self.scans.small_jobs + self.scans.large_jobs
+        let entries = self.entries.small_jobs.div_ceil(ENTRY_JOBS_PER_SCAN_JOB);
+        entries.max(self.scans.small_jobs + self.scans.large_jobs)
     }
 
     /// Rejects every waiting look-up, because the state machine is being reloaded from a
@@ -277,6 +320,7 @@ impl QueryScheduler {
             .points
             .waiting
             .drain(cx.now)
+            .chain(self.entries.waiting.drain(cx.now))
             .chain(self.scans.waiting.drain(cx.now));
         for waiting in blocked.chain(queued).chain(old.into_iter().flatten()) {
             waiting.lookup.refuse(
@@ -314,28 +358,19 @@ impl QueryScheduler {
         }
         self.release_unsigned(now, state_machine.signed_position());
         self.poll_old(cx, state_machine, generation, frontend, capacity.archive);
-        for (kind, jobs, job_items, too_late) in [
-            (
-                Kind::Point,
-                MAX_POINT_READ_JOBS,
-                MAX_POINT_READ_ITEMS,
-                Rejection::Overloaded(Overload::PointReads),
-            ),
-            (
-                Kind::Scan,
-                capacity.scan_jobs,
-                SCAN_JOB_ITEMS,
-                Rejection::Overloaded(Overload::Scans),
-            ),
+        for (kind, jobs) in [
+            (Kind::Point, MAX_POINT_READ_JOBS),
+            (Kind::Entries, capacity.scan_jobs * ENTRY_JOBS_PER_SCAN_JOB),
+            (Kind::Scan, capacity.scan_jobs),
         ] {
             let queue = self.queue(kind);
             for waiting in queue.waiting.shed(now, cx.tuning.max_queue_delay) {
                 waiting
                     .lookup
-                    .refuse(cx, capacity.hold.unwrap_or(too_late), frontend);
+                    .refuse(cx, capacity.hold.unwrap_or(kind.overload()), frontend);
             }
             while capacity.hold.is_none()
-                && let Some((size, mut lookups)) = queue.next_job(now, jobs, job_items)
+                && let Some((size, mut lookups)) = queue.next_job(now, jobs, kind)
             {
                 let cancelled: Vec<_> = lookups
                     .extract_if(.., |it| it.lookup.is_cancelled(frontend))
@@ -398,13 +433,8 @@ impl QueryScheduler {
             };
             // The archive answers, so a read that has found no job is refused for overload.
             for waiting in queue.waiting.shed(cx.now, cx.tuning.max_queue_delay) {
-                let overload = match waiting.lookup.kind() {
-                    Kind::Point => Overload::PointReads,
-                    Kind::Scan => Overload::Scans,
-                };
-                waiting
-                    .lookup
-                    .refuse(cx, Rejection::Overloaded(overload), frontend);
+                let overload = waiting.lookup.kind().overload();
+                waiting.lookup.refuse(cx, overload, frontend);
             }
             while let Some(waiting) = queue.next(cx, jobs) {
                 if waiting.is_abandoned(cx.now, frontend) {
@@ -471,7 +501,15 @@ impl QueryScheduler {
                 self.late_retries.end(finished.began);
                 self.search_steps.end(finished.began);
                 if let Some((caller, key, step)) = step.filter(|_| checkpoints.is_some()) {
+                    let saved = self.searches.progress(caller, key).bytes();
+                    let is_memo = step.is_memo();
                     self.searches.advance(cx.now, caller, key, step);
+                    if is_memo
+                        && self.searches.progress(caller, key).bytes() > saved
+                        && let Lookup::Query(call, ..) = finished.results[0].0.lookup
+                    {
+                        frontend.note_progress(call);
+                    }
                 }
             }
         }
@@ -620,6 +658,7 @@ impl QueryScheduler {
     fn queue(&mut self, kind: Kind) -> &mut Queue {
         match kind {
             Kind::Point => &mut self.points,
+            Kind::Entries => &mut self.entries,
             Kind::Scan => &mut self.scans,
         }
     }
@@ -647,6 +686,11 @@ impl Waiting {
 
     /// Describes a job that starts now, and runs this look-up through the archive.
     fn old_job(&self, cx: &mut Context) -> OldReadJob {
+        // A memo is saved only when its job ends, and the call must know by its deadline whether it has grown.
+        let until = match self.search {
+            Some(_) if !self.is_search() => self.until.min(cx.now + cx.tuning.call_timeout / 2),
+            _ => self.until,
+        };
         OldReadJob {
             id: StepId::next(cx),
             tenant: self.lookup.tenant(),
@@ -655,7 +699,7 @@ impl Waiting {
                 _ => None,
             },
             began: cx.now,
-            until: self.until,
+            until,
             is_search: self.is_search(),
             size: Size::of(self.old_read_charge()),
             interrupt: Interrupt::default(),
@@ -674,12 +718,7 @@ impl Queue {
     /// Takes the reads for another job, if fewer than `limit` jobs are running. If the next read is
     /// small, jobs of large reads are not counted. Large reads can run for seconds, and small reads
     /// must not wait for them.
-    fn next_job(
-        &mut self,
-        now: Instant,
-        limit: usize,
-        job_items: usize,
-    ) -> Option<(Size, Vec<Waiting>)> {
+    fn next_job(&mut self, now: Instant, limit: usize, kind: Kind) -> Option<(Size, Vec<Waiting>)> {
         let size = Size::of(self.waiting.peek()?.lookup.items());
         let running = self.small_jobs
             + if size == Size::Large {
@@ -690,12 +729,16 @@ impl Queue {
         if running >= limit {
             return None;
         }
-        // Spread the waiting reads evenly over the jobs that can start now.
-        let wanted = self
-            .waiting
-            .items()
-            .div_ceil(limit - running)
-            .clamp(1, job_items);
+        // Waking a thread costs more than a small read, so only scans are spread over all free jobs.
+        let wanted = match kind {
+            Kind::Point => MAX_POINT_READ_ITEMS,
+            Kind::Entries => ENTRY_JOB_ITEMS,
+            Kind::Scan => self
+                .waiting
+                .items()
+                .div_ceil(limit - running)
+                .clamp(1, SCAN_JOB_ITEMS),
+        };
         let mut lookups = Vec::new();
         let mut items = 0;
         while items < wanted

@@ -9,14 +9,18 @@
 //! device on any mismatch or error. Scrubs never use the cache.
 
 use std::fs::File;
+use std::io::IoSliceMut;
 use std::num::NonZero;
 use std::os::unix::fs::FileExt;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use mendlog_base::{Rate, TokenBucket};
 use mendlog_store::BLOCK_SIZE;
 use parking_lot::Mutex;
 use rustix::fs::{Advice, fadvise};
+use rustix::io::{ReadWriteFlags, preadv2};
 
 /// When a block of a frequently read file misses the page cache, this many neighboring blocks are
 /// read together. That costs the device only about twice as much as reading one block.
@@ -31,6 +35,12 @@ const BUSY_PERIOD: Duration = Duration::from_secs(10);
 /// The fewest reads after which a file counts as frequently read. Without this minimum, one short
 /// statement would be enough for a small file.
 const MIN_BUSY_READS: u64 = 16;
+/// How many clusters the whole process may read. That is 64 MiB a second, which keeps up with the
+/// newest history. A storm of cold reads makes every file busy, and would otherwise fill the device
+/// with neighbors that nobody wants.
+const CLUSTER_RATE: Rate = Rate::per_second(1024, 128);
+
+static CLUSTER_BUDGET: LazyLock<Mutex<TokenBucket<Instant>>> = LazyLock::new(Mutex::default);
 
 /// A read-only descriptor of one file, without `O_DIRECT`.
 pub struct BufferedFile {
@@ -55,7 +65,11 @@ impl BufferedFile {
             .demand
             .lock()
             .count_read(Instant::now(), || blocks_in(&self.file));
-        let blocks = if is_busy { CLUSTER_BLOCKS } else { 1 };
+        if is_busy && self.is_cached(block) {
+            return;
+        }
+        let is_cluster = is_busy && CLUSTER_BUDGET.lock().try_take(Instant::now(), CLUSTER_RATE);
+        let blocks = if is_cluster { CLUSTER_BLOCKS } else { 1 };
         if let Some(start) = offset(block - block % blocks) {
             fadvise(
                 &self.file,
@@ -65,6 +79,14 @@ impl BufferedFile {
             )
             .ok();
         }
+    }
+
+    /// Whether the page cache has a block. It is false if the file system cannot tell.
+    fn is_cached(&self, block: u64) -> bool {
+        let mut byte = [0];
+        let mut buffers = [IoSliceMut::new(&mut byte)];
+        offset(block)
+            .is_some_and(|at| preadv2(&self.file, &mut buffers, at, ReadWriteFlags::NOWAIT).is_ok())
     }
 
     /// Reads one block. `None` on an error or a short read.

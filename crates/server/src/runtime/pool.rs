@@ -37,7 +37,7 @@ fn width(lane: Lane) -> usize {
     match lane {
         Lane::Log | Lane::Superblock | Lane::Apply => 1,
         Lane::Resolve => 8,
-        Lane::Read => 30,
+        Lane::Read => 62,
         Lane::Background => 30,
         Lane::Archive => 26,
         Lane::OldRead => 208,

@@ -1,7 +1,7 @@
 //! Bounds on queues and on work in progress, which only a flood reaches.
 
 use mendlog_base::ReplicaId;
-use mendlog_ledger::{AccountId, Caller, Operation, Reference};
+use mendlog_ledger::{AccountId, BankId, Caller, Operation, Reference};
 use mendlog_replica::{Call, Event, Lane, Overload, Rejection, Unavailability};
 use mendlog_sim::{Cluster, Corruption, Messages, Setup, millis, seconds, transfer};
 use mendlog_state::Query;
@@ -242,4 +242,26 @@ fn batches_beyond_the_receipt_trees_bound_are_replayed_from_damaged_and_full_dis
         assert!(cluster.status(replica).applied >= last.position);
     }
     assert_eq!(cluster.balance(2), 100);
+}
+
+#[test]
+fn a_storm_of_look_ups_is_refused_on_arrival_and_holds_up_no_balance_and_no_other_bank() {
+    let mut cluster = six();
+    let id = cluster.commit(transfer(1, 2, 100)).transfer.id;
+    let look_up = |bank| Call::Read(Caller::Bank(BankId(bank)), Query::Transfers(vec![id]));
+    cluster.assert_converges().stall([F], Lane::Read);
+    let storm: Vec<_> = (0..2000).map(|_| cluster.call(F, look_up(1))).collect();
+
+    let excess = cluster.run_for(millis(250)).call(F, look_up(1));
+    assert!(cluster.run_for(millis(1)).is_answered(excess));
+    let overload = Rejection::Overloaded(Overload::PointReads);
+    assert_eq!(cluster.response(excess), Err(overload));
+
+    let balance = Call::Read(Caller::Bank(BankId(1)), Query::Accounts(vec![AccountId(1)]));
+    let others = [balance, look_up(2)].map(|call| cluster.call(F, call));
+    cluster.run_for(millis(20)).unstall([F], Lane::Read);
+    assert!(others.into_iter().all(|it| cluster.response(it).is_ok()));
+    assert!(storm.iter().filter(|&&it| cluster.is_answered(it)).count() < 1000);
+    assert!(storm.into_iter().all(|it| cluster.response(it).is_ok()));
+    assert!(cluster.ask(F, look_up(1)).is_ok());
 }

@@ -104,6 +104,11 @@ impl Requests {
                 }
             }
             Call::Read(caller, query) => {
+                if let Some(refusal) = self.queries.refusal(cx, caller, &query) {
+                    return cx
+                        .effects
+                        .push(crate::Effect::Reply(source.token, Err(refusal)));
+                }
                 self.frontend
                     .read(cx, source, caller, query, replication.node_mut())
             }
