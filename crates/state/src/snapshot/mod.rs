@@ -5,6 +5,7 @@
 //! reach furthest back, so old tables drop out at the rate at which new ones come.
 
 mod load;
+mod merge;
 mod plan;
 mod write;
 

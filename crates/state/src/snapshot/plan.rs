@@ -15,7 +15,7 @@ pub(super) struct Planned {
     pub part: Part,
     pub patch: Vec<u8>,
     /// Whether all its patches become one, in the new table.
-    pub is_merged: bool,
+    pub must_merge: bool,
 }
 
 /// Marks the parts to merge: those that cost little more to write whole than to patch, and then
@@ -28,7 +28,7 @@ pub(super) fn choose_merges(parts: &mut [Planned], cheap: u64) {
     parts.sort_by_key(|it| it.part.extents[0].segments);
     for planned in parts {
         let bytes = planned.part.bytes();
-        planned.is_merged = budget > 0 || bytes <= planned.patch.len() as u64;
+        planned.must_merge = budget > 0 || bytes <= planned.patch.len() as u64;
         budget = budget.saturating_sub(bytes);
     }
 }
@@ -55,18 +55,18 @@ mod tests {
                 extents: vec![extent(0, 10_000)],
             },
             patch: vec![0; patch as usize],
-            is_merged: false,
+            must_merge: false,
         }));
         let mut tables = BTreeMap::from([(0, 5_000_000)]);
         let mut most = (0, 0, 0);
         for segments in 1..400 {
             choose_merges(&mut parts, 1);
             for Planned {
-                part, is_merged, ..
+                part, must_merge, ..
             } in &mut parts
             {
-                part.extents.retain(|_| !*is_merged);
-                let length = if *is_merged { 10_000 } else { patch };
+                part.extents.retain(|_| !*must_merge);
+                let length = if *must_merge { 10_000 } else { patch };
                 part.extents.push(extent(segments, length));
                 *tables.entry(segments).or_default() += u64::from(length);
             }

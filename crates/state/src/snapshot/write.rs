@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use mendlog_base::{Hash, Position};
-use mendlog_ledger::parts::{BalanceMerger, Delta, HoldPart, merge_holds};
+use mendlog_ledger::parts::{Delta, HoldPart};
 use mendlog_store::{BODY_SIZE, Damage, Fault, Store, TableKind, TableName, TableWriter};
+use parking_lot::Mutex;
 
+use super::merge::Merger;
 use super::plan::{Planned, choose_merges};
 use super::{Directory, Extent, Part, Snapshot, Streams};
-use crate::work::{BoxedWork, STEP_BLOCKS, Work, malformed};
+use crate::work::{BoxedWork, STEP_BLOCKS, Work};
 
 /// A state of up to this many bytes for each account of one part (4 MiB) is written whole.
 const CHEAP_BYTES_PER_ACCOUNT: u64 = 16;
@@ -24,16 +26,12 @@ pub(crate) struct Contents {
 }
 
 struct Writer {
-    store: Store,
     previous: Arc<Snapshot>,
     output: Output,
     directory: Directory,
-    /// The parts that are left. Those of balances come first.
-    parts: VecDeque<Planned>,
+    parts: Merger,
     /// Where the directory begins, once it has been appended.
     directory_offset: Option<u64>,
-    merger: BalanceMerger,
-    patches: Vec<u8>,
 }
 
 /// A table that is written as one stream of bytes.
@@ -45,13 +43,13 @@ struct Output {
     waiting: VecDeque<u8>,
 }
 
-/// Writes the snapshot after `segments` segments.
+/// Writes the snapshot after `segments` segments. The second work, if it is run, speeds up the first.
 pub(crate) fn write(
     store: &Store,
     segments: u32,
     previous: Arc<Snapshot>,
     contents: Contents,
-) -> BoxedWork<Snapshot> {
+) -> (BoxedWork<Snapshot>, Option<BoxedWork<()>>) {
     let size = store.geometry().account_table_accounts;
     let cheap = u64::from(size) * CHEAP_BYTES_PER_ACCOUNT;
     let digest = contents.delta.digest;
@@ -74,7 +72,7 @@ pub(crate) fn write(
         (hash, extent)
     });
 
-    let unmerged = parts.iter().filter(|it| !it.is_merged);
+    let unmerged = parts.iter().filter(|it| !it.must_merge);
     let kept = (unmerged.flat_map(|it| &it.part.extents)).chain(streams.iter().map(|it| &it.1));
     let oldest = kept.map(|it| it.segments).filter(|&it| it < segments).min();
     let name = TableName {
@@ -82,8 +80,10 @@ pub(crate) fn write(
         first: oldest.unwrap_or(0),
         end: segments,
     };
-    Box::new(Writer {
-        store: store.clone(),
+    let parts = parts.into_iter().map(Mutex::new).collect();
+    let parts = Merger::new(store.clone(), previous.clone(), parts);
+    let ahead = parts.ahead();
+    let writer = Box::new(Writer {
         previous,
         output: Output {
             table: TableWriter::new(store, name),
@@ -97,11 +97,10 @@ pub(crate) fn write(
             streams,
             ..Directory::default()
         },
-        parts: parts.into(),
+        parts,
         directory_offset: None,
-        merger: BalanceMerger::default(),
-        patches: Vec::new(),
-    })
+    });
+    (writer, ahead)
 }
 
 /// Pairs each part with its patch. Parts of holds are left out once all their holds have closed.
@@ -113,7 +112,7 @@ fn patched(previous: &Directory, mut delta: Delta, size: u32) -> Vec<Planned> {
             extents: old.map(|it| it.extents.clone()).unwrap_or_default(),
         },
         patch,
-        is_merged: false,
+        must_merge: false,
     };
     let mut holds = Vec::from_iter(previous.holds.iter().map(|it| HoldPart {
         first: Position(it.key),
@@ -181,35 +180,17 @@ impl Writer {
 
     /// Appends the next part's patch, or the whole part. Returns false if no part is left.
     fn append_part(&mut self) -> Result<bool, Damage> {
-        let Some(Planned {
-            part,
-            patch,
-            is_merged,
-        }) = self.parts.front_mut()
-        else {
+        let Some((mut part, patch)) = self.parts.take_next()? else {
             return Ok(false);
         };
-        if *is_merged {
-            self.previous
-                .read(&self.store, &part.extents, &mut self.patches)?;
-            self.patches.extend_from_slice(patch);
-            let merged = match part.holds {
-                0 => self
-                    .merger
-                    .merge(&self.patches, self.store.geometry().account_table_accounts),
-                _ => merge_holds(&self.patches),
-            };
-            *patch = merged.map_err(|_| malformed(self.previous.table()))?;
-            part.extents.clear();
-        }
         if !patch.is_empty() {
-            part.extents.push(self.output.append(patch));
+            part.extents.push(self.output.append(&patch));
         }
         let parts = match part.holds {
             0 => &mut self.directory.balances,
             _ => &mut self.directory.holds,
         };
-        parts.extend(self.parts.pop_front().map(|it| it.part));
+        parts.push(part);
         Ok(true)
     }
 }

@@ -37,6 +37,8 @@ pub(crate) struct Snapshots {
     deltas: BTreeMap<u32, Option<Delta>>,
     cuts: VecDeque<(u32, Cut)>,
     is_writing: bool,
+    /// Work that merges parts ahead of the writer, until it is handed out.
+    merging: Option<BoxedWork<()>>,
     /// Memory for the next segment's changes, so that applying touches no new page.
     spare: Changes,
 }
@@ -86,6 +88,9 @@ impl Maintainer {
 
     pub(super) fn snapshot_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
         let snapshots = &mut maintenance.snapshots;
+        if let Some(merging) = snapshots.merging.take() {
+            return Some(self.task(MaintenanceKind::Checkpoint, merging, |_, ()| None));
+        }
         let segments = snapshots.cuts.front()?.0;
         let mut deltas = snapshots.deltas.range(..=segments);
         if snapshots.is_writing || deltas.any(|it| it.1.is_none()) {
@@ -132,6 +137,8 @@ impl Maintainer {
                 clients: cut.clients.pieces(),
             },
         };
-        snapshot::write(&self.shared.store, segments, previous, contents)
+        let (writing, merging) = snapshot::write(&self.shared.store, segments, previous, contents);
+        self.shared.maintenance.lock().snapshots.merging = merging;
+        writing
     }
 }
