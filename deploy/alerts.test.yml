@@ -270,8 +270,8 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
-      - {series: 'mendlog_commit_position{cluster="h",replica="0"}', values: 1.8e13x30}
-      - {series: 'mendlog_commit_position{cluster="i",replica="0"}', values: 1.7e13x30}
+      - {series: 'mendlog_commit_position{cluster="h",replica="0"}', values: 2.9e14x30}
+      - {series: 'mendlog_commit_position{cluster="i",replica="0"}', values: 2.8e14x30}
     promql_expr_test:
       - expr: group by (alertname, cluster) (ALERTS{alertstate="firing"})
         eval_time: 15m

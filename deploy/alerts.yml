@@ -122,11 +122,11 @@ groups:
           runbook: docs/operations.md#a-full-disk
 
       - alert: MendlogLogHalfUsed
-        # The format has 2^45 positions, and writes are refused shortly before the last.
-        expr: mendlog_commit_position > 2 ^ 44
+        # From level 4 the format has 2^49 positions, and writes are refused shortly before the last.
+        expr: mendlog_commit_position > 2 ^ 48 or (mendlog_commit_position > 2 ^ 44 and mendlog_level < 4)
         labels: {severity: ticket}
         annotations:
-          summary: "The log has used half of its positions. Plan the move to a new ledger."
+          summary: "The log has used half of its positions. Raise the ledger to level 4, or plan the move to a new one."
           runbook: docs/sizing.md#the-end-of-the-log
 
       # Replicas take turns to upload, so the smallest lag that a ready one reports is the true one. A replica that commits

@@ -108,6 +108,11 @@ pub struct Head {
     pub hash: Hash,
 }
 
+impl Position {
+    /// Every position is below this one, which is 77 years away at 20 billion entries a day.
+    pub const LIMIT: Self = Self(1 << 49);
+}
+
 impl Head {
     /// The empty log.
     pub const GENESIS: Self = Self {
@@ -117,10 +122,19 @@ impl Head {
         hash: Hash::ZERO,
     };
 
-    /// The most blocks that a head may have: four pebibytes of log.
-    const MOST_BLOCKS: u64 = 1 << 40;
-    /// The highest position that a head may have: seven years of entries at 150,000 a second.
-    const LAST_POSITION: Position = Position(1 << 45);
+    /// The most blocks that a head may have: 256 pebibytes of log.
+    pub const MOST_BLOCKS: u64 = 1 << 46;
+
+    /// Whether a log at `level` must take no more writes. Below level 4 it has only 2^45 positions and
+    /// 2^40 blocks. The margin is far more than can be in flight.
+    pub fn is_near_end(self, level: crate::Level) -> bool {
+        const MARGIN: u64 = 1 << 32;
+        let (positions, blocks) = match level >= crate::Level::FINALITY {
+            true => (Position::LIMIT.0, Self::MOST_BLOCKS),
+            false => (1 << 45, 1 << 40),
+        };
+        self.position.0 >= positions - MARGIN || self.blocks >= blocks - MARGIN
+    }
 
     /// Returns the longer of two heads. Both must be prefixes of the same log.
     pub fn max(self, other: Self) -> Self {
@@ -146,7 +160,7 @@ impl Head {
 impl BorshDeserialize for Head {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (blocks, position, time, hash) = BorshDeserialize::deserialize_reader(reader)?;
-        let possible = blocks <= Self::MOST_BLOCKS && position <= Self::LAST_POSITION;
+        let possible = blocks <= Self::MOST_BLOCKS && position <= Position::LIMIT;
         possible
             .then_some(Self {
                 blocks,

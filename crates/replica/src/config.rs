@@ -185,9 +185,8 @@ pub struct Tuning {
     /// The assumed accuracy of the monotonic clock. A value of 1000 means that the clock gains or
     /// loses at most one part in 1000.
     pub clock_accuracy: u64,
-    /// Writes are refused once the log has reached this position. The format allows positions up to
-    /// 2^45. The default is lower by a margin far larger than the number of entries that can be in
-    /// flight.
+    /// Writes are refused once the log has reached this position, or is near the last that its level
+    /// allows.
     pub last_position: Position,
 }
 
@@ -218,7 +217,7 @@ impl Default for Tuning {
             prunes_with_one_store: true,
             is_preferred_primary: false,
             clock_accuracy: 1000,
-            last_position: Position((1 << 45) - (1 << 32)),
+            last_position: Position::LIMIT,
         }
     }
 }
@@ -1050,7 +1049,7 @@ pub(crate) const ARCHIVE_FETCH_PERIOD: Duration = Duration::from_secs(1);
 
 /// An upper bound on block indexes, larger than any real file needs. A peer's request for a block
 /// at or beyond this index is ignored, so that no offset can overflow.
-pub(crate) const MAX_BLOCK_INDEX: u64 = 1 << 40;
+pub(crate) const MAX_BLOCK_INDEX: u64 = mendlog_base::Head::MOST_BLOCKS;
 /// How many peers' requests for blocks are read from the disk at once.
 pub(crate) const MAX_SERVE_JOBS: usize = 6;
 /// How many peers' requests for blocks may wait for a job. Further requests are dropped, and their

@@ -330,6 +330,11 @@ impl OpenSegment {
         let count = |leaves: usize| u16::try_from(leaves).expect("a segment is not that long");
         let mut leaves = self.contents.read().annotations.encode();
         let annotation_leaves = count(leaves.len());
+        if self.end().position >= OutcomeRecord::FIRST_WIDE {
+            let records = self.records(self.start.position + 1..self.end().position + 1);
+            let high_bits = |records: &[OutcomeRecord]| records.iter().map(|it| it.1).collect();
+            leaves.splice(..0, records.chunks(BODY_SIZE).map(high_bits));
+        }
 
         let positions = self.start.position + 1..self.end().position + 1;
         leaves.extend(bank_index::encode(self.bank_keys(positions)));
@@ -403,5 +408,85 @@ impl Contents {
             writer.push(&body);
         }
         writer.leaves() as usize == leaves
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mendlog_base::{Level, Timestamp, View};
+    use mendlog_ledger::{Link, Outcome, Posting, Side, StatementLink};
+    use mendlog_store::{BatchWriter, Geometry, LedgerId, MemoryDisk};
+
+    use super::*;
+
+    #[test]
+    fn links_are_stored_whole_through_fifty_years_at_twenty_billion_entries_a_day() {
+        const ENTRIES: u64 = 5000;
+        let store = Store::new(
+            Arc::new(MemoryDisk::default()),
+            LedgerId(7),
+            Geometry::STANDARD,
+            0,
+        );
+        for position in [
+            (1 << 45) - ENTRIES - 1,
+            (1 << 45) - 100,
+            50 * 366 * 20_000_000_000,
+        ] {
+            let start = Head {
+                blocks: position / 20,
+                position: Position(position),
+                ..Head::GENESIS
+            };
+            assert!(start.is_near_end(Level::SAFEGUARDS) && !start.is_near_end(Level::FINALITY));
+            assert_eq!(
+                borsh::from_slice(&borsh::to_vec(&start).unwrap()).ok(),
+                Some(start)
+            );
+            let mut batch = BatchWriter::new(
+                store.ledger(),
+                start,
+                View(1),
+                Timestamp(1),
+                ENTRIES as usize,
+            );
+            (0..ENTRIES).for_each(|_| _ = batch.push(&[&[2]]));
+            let link = |position, side| StatementLink {
+                previous: Some(Link {
+                    position: Position(position),
+                    side,
+                }),
+                ordinal: 1,
+                bank: BankId(1),
+                balance: 0,
+            };
+            let records = Vec::from_iter((position..position + ENTRIES).map(|it| {
+                OutcomeRecord::of(&Posting {
+                    debit: Some(link(it, Side::Credit)),
+                    credit: Some(link(it / (1 + it % 7), Side::Debit)),
+                    ..Outcome::Accepted.into()
+                })
+            }));
+            let open = Arc::new(OpenSegment::new(0, start, 1, 1));
+            open.append(
+                &batch.finish(),
+                &records,
+                &[Recipients::NONE; ENTRIES as usize],
+            );
+
+            let written = open.write_table(&store).finish().unwrap();
+
+            let all = start.position + 1..written.end.position + 1;
+            assert_eq!(written.records(&store, all).unwrap(), records);
+            let last = written.record(&store, written.end.position, &Default::default());
+            assert_eq!(
+                last.unwrap().previous(Side::Debit).unwrap().position.0,
+                position + ENTRIES - 1
+            );
+            assert_eq!(
+                written.annotations().leaves.start,
+                written.table.leaves.into()
+            );
+        }
     }
 }

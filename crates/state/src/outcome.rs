@@ -3,7 +3,11 @@
 //! Records have a fixed size, so a record's offset can be computed from its log position. An
 //! accepted transfer's record links to the previous transfer on each of its accounts, so a
 //! statement's positions are found without reading the log.
+//!
+//! Twelve bytes hold positions below 2^45. A thirteenth has the four higher bits of each link, and
+//! is stored only for a segment that reaches that far.
 
+use mendlog_base::Position;
 use mendlog_ledger::{Link, Outcome, PackedLink, Posting, Side, StatementLink};
 
 /// How many low bits of a record hold its tag, which says what the other bits hold. The tag is 0
@@ -17,16 +21,19 @@ const REFUSED: u8 = 2;
 /// How many bits a link to an account's previous transfer takes: one for the side (debit or
 /// credit), and 45 for the position.
 const LINK_BITS: u32 = 46;
+const LINK_MASK: u128 = (1 << LINK_BITS) - 1;
 
 /// An entry's outcome and its two statement links, bit-packed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct OutcomeRecord(pub [u8; Self::SIZE]);
+pub(crate) struct OutcomeRecord(pub [u8; Self::SIZE], pub u8);
 
 impl OutcomeRecord {
-    /// The size of a record in bytes.
+    /// The size of a record in bytes, without its high bits.
     pub const SIZE: usize = 12;
     /// The record of a placeholder entry, which has no effect and no outcome.
-    pub const PLACEHOLDER: Self = Self([0; Self::SIZE]);
+    pub const PLACEHOLDER: Self = Self([0; Self::SIZE], 0);
+    /// The first position whose links need high bits.
+    pub const FIRST_WIDE: Position = Position(1 << (LINK_BITS - 1));
 
     /// Packs the result of applying an entry.
     #[inline(always)]
@@ -34,12 +41,17 @@ impl OutcomeRecord {
         let link = |link: Option<StatementLink>| {
             u128::from(PackedLink::of(link.and_then(|it| it.previous)).0)
         };
-        let links = link(posting.debit) | link(posting.credit) << LINK_BITS;
+        let [debit, credit] = [posting.debit, posting.credit].map(link);
+        let links = debit & LINK_MASK | (credit & LINK_MASK) << LINK_BITS;
+        let high = (debit >> LINK_BITS | credit >> LINK_BITS << 4) as u8;
         let bits = match posting.outcome {
             Outcome::Accepted => u128::from(ACCEPTED) | links << TAG_BITS,
             refusal => u128::from(REFUSED) | (refusal as u128) << 8,
         };
-        Self(*bits.to_le_bytes().first_chunk().expect("twelve of sixteen"))
+        Self(
+            *bits.to_le_bytes().first_chunk().expect("twelve of sixteen"),
+            high,
+        )
     }
 
     /// Returns the entry's outcome, or `None` for a placeholder.
@@ -59,13 +71,18 @@ impl OutcomeRecord {
         let mut bytes = [0; 16];
         bytes[..Self::SIZE].copy_from_slice(&self.0);
         let shift = TAG_BITS + if side == Side::Credit { LINK_BITS } else { 0 };
-        PackedLink((u128::from_le_bytes(bytes) >> shift) as u64 & ((1 << LINK_BITS) - 1)).unpack()
+        let low = (u128::from_le_bytes(bytes) >> shift & LINK_MASK) as u64;
+        let high = if side == Side::Credit {
+            self.1 >> 4
+        } else {
+            self.1 & 15
+        };
+        PackedLink(u64::from(high) << LINK_BITS | low).unpack()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use mendlog_base::Position;
     use mendlog_ledger::BankId;
 
     use super::*;
@@ -82,7 +99,7 @@ mod tests {
     #[test]
     fn the_highest_position_does_not_spill_into_its_neighbours() {
         let far = Some(Link {
-            position: Position((1 << 45) - 1),
+            position: Position(Position::LIMIT.0 - 1),
             side: Side::Credit,
         });
         let link = |previous| {

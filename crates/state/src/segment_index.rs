@@ -207,10 +207,9 @@ impl SegmentIndex {
             .as_chunks()
             .0
             .get((offset % RECORDS_PER_LEAF as u64) as usize);
-        record
-            .copied()
-            .map(OutcomeRecord)
-            .ok_or_else(|| malformed(self.table))
+        let record = record.ok_or_else(|| malformed(self.table))?;
+        let high = self.high_bits(store, offset..offset + 1)?.next();
+        Ok(OutcomeRecord(*record, high.unwrap_or(0)))
     }
 
     /// The two leaves that reading an entry needs: the one that probably has its log block's
@@ -237,7 +236,40 @@ impl SegmentIndex {
             self.table_leaves(),
             positions.start - first..positions.end - first,
         )?;
-        Ok(records.into_iter().map(OutcomeRecord).collect())
+        let high = self.high_bits(store, positions.start - first..positions.end - first)?;
+        Ok(records
+            .into_iter()
+            .zip(high)
+            .map(|it| OutcomeRecord(it.0, it.1))
+            .collect())
+    }
+
+    /// The high bits of the records at `offsets`, followed by zeros.
+    fn high_bits(
+        &self,
+        store: &Store,
+        offsets: Range<u64>,
+    ) -> Result<impl Iterator<Item = u8>, Damage> {
+        let leaves = self.high_bit_leaves();
+        let stored = match leaves.is_empty() {
+            true => Vec::new(),
+            false => self.items::<1>(store, leaves.start, offsets)?,
+        };
+        Ok(stored.into_iter().flatten().chain(std::iter::repeat(0)))
+    }
+
+    /// The leaves after the outcome records that hold their high bits, if they have any.
+    fn high_bit_leaves(&self) -> Range<u64> {
+        let entries = self.end.position - self.start.position;
+        let first = self.table_leaves() + entries.div_ceil(RECORDS_PER_LEAF as u64);
+        let is_wide = self.end.position >= OutcomeRecord::FIRST_WIDE;
+        first
+            ..first
+                + if is_wide {
+                    entries.div_ceil(BODY_SIZE as u64)
+                } else {
+                    0
+                }
     }
 
     /// Visits the entries in a range of this segment that are in a bank's feed. See
@@ -267,8 +299,7 @@ impl SegmentIndex {
 
     /// The part of the table that holds the annotations.
     pub(crate) fn annotations(&self) -> StoredAnnotations {
-        let entries = self.end.position - self.start.position;
-        let first_leaf = self.table_leaves() + entries.div_ceil(RECORDS_PER_LEAF as u64);
+        let first_leaf = self.high_bit_leaves().end;
         StoredAnnotations {
             table: self.table,
             leaves: first_leaf..first_leaf + u64::from(self.annotation_leaves),

@@ -125,9 +125,6 @@ pub struct LogBlock {
 }
 
 impl LogBlock {
-    /// An upper limit on positions, which lets them be packed into outcome records and index pairs.
-    const POSITION_LIMIT: u64 = 1 << 45;
-
     /// Parses a block's entries, without verifying their checksums. Returns `None` if the block is
     /// not a log block, or if its entries are not correctly framed and numbered.
     pub fn parse(block: Block) -> Option<Self> {
@@ -135,7 +132,7 @@ impl LogBlock {
             return None;
         };
         let stamp = Stamp::try_from_slice(body.get(PREFIX_SIZE..PREFIX_SIZE + STAMP_SIZE)?).ok()?;
-        if !(1..Self::POSITION_LIMIT).contains(&stamp.first.0) {
+        if !(1..Position::LIMIT.0).contains(&stamp.first.0) {
             return None;
         }
         let mut offset = 0;

@@ -304,7 +304,9 @@ impl Cluster {
             Some(Blocked::EntryLost)
         } else if full > 0 && with_room < cx.members.quorums().majority() {
             Some(Blocked::DisksFull)
-        } else if log.head().position >= cx.tuning.last_position {
+        } else if log.head().position >= cx.tuning.last_position
+            || log.head().is_near_end(cx.levels.in_force())
+        {
             Some(Blocked::LogFull)
         } else {
             None

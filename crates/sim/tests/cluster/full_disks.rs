@@ -211,7 +211,12 @@ fn a_random_run_fails_if_disks_that_stayed_full_take_a_write() {
 fn a_restart_on_full_disks_replays_all_the_segments_since_the_checkpoint() {
     let mut setup = Setup::of(3);
     setup.geometry.segment_blocks = 32;
-    let mut cluster = Cluster::led_by(A, setup);
+    restart_on_full_disks_after(8, before_the_raise(setup.clone()));
+    // From level 4, the fourth segment brings a checkpoint.
+    restart_on_full_disks_after(3, Cluster::led_by(A, setup));
+}
+
+fn restart_on_full_disks_after(segments: u32, mut cluster: Cluster) {
     cluster.forbid_last_resorts();
     // So many accounts make a snapshot large, and checkpoints several segments apart.
     for first in (100..200_000).step_by(10_000) {
@@ -226,12 +231,12 @@ fn a_restart_on_full_disks_replays_all_the_segments_since_the_checkpoint() {
     };
     for _ in 0..50 {
         cluster.commit_all([Operation::Transfer(transfer(3, 4, 1)); 3000]);
-        if segments_since_checkpoint(cluster.run_for(seconds(2))) >= 8 {
+        if segments_since_checkpoint(cluster.run_for(seconds(2))) >= segments {
             break;
         }
     }
     let x = cluster.commit(transfer(1, 2, 100));
-    assert!(segments_since_checkpoint(cluster.run_for(seconds(1))) >= 8);
+    assert!(segments_since_checkpoint(cluster.run_for(seconds(1))) >= segments);
 
     let reserve = cluster.world.setup.tuning.reserve_bytes;
     let all = [A, B, C];
