@@ -50,6 +50,10 @@ pub struct TuningFlags {
     /// machine or container has room for, and at least 10000000000]
     #[arg(long, value_name = "N", env = "MENDLOG_MAX_WINDOW_ENTRIES")]
     max_window_entries: Option<NonZero<u64>>,
+    /// Log each write that takes longer than this, with where its time went
+    #[arg(long, value_name = "TIME", env = "MENDLOG_SLOW_WRITE", value_parser = humantime::parse_duration)]
+    #[arg(default_value = format_duration(Tuning::default().slow_write))]
+    slow_write: Duration,
     /// How to write the log
     #[arg(long, value_name = "KIND", env = "MENDLOG_IO", default_value = "auto")]
     io: Io,
@@ -84,6 +88,7 @@ impl TuningFlags {
     pub fn tuning(&self) -> Result<Tuning, Error> {
         let tuning = Tuning {
             linger: self.linger,
+            slow_write: self.slow_write,
             relay_blocks: self.relay_from.0.div_ceil(BLOCK_SIZE as u64),
             scrub_period: self.scrub_period,
             throttles_background_work: !self.no_budget,

@@ -587,6 +587,9 @@ pub enum Event {
     /// The operator has ended a wait.
     #[error("the operator has decided to go on, with `{}`", .0.command())]
     WaitEnded(crate::Decision),
+    /// A write has taken long.
+    #[error("{0}")]
+    SlowWrite(Box<crate::SlowWrite>),
     /// This replica has stopped permanently.
     #[error("stopped: {0}")]
     Stopped(StopReason),
@@ -712,6 +715,7 @@ impl Event {
                 | Pruned { .. }
                 | HistoryFetched(_)
                 | Steady
+                | SlowWrite(_)
                 | DiskHasRoom
                 | Founded(_)
                 | Joined(_)

@@ -182,6 +182,8 @@ pub struct Tuning {
     pub prunes_with_one_store: bool,
     /// Whether the operator wants this replica to lead when it can.
     pub is_preferred_primary: bool,
+    /// A write that takes longer than this is reported, with its stages.
+    pub slow_write: Duration,
     /// The assumed accuracy of the monotonic clock. A value of 1000 means that the clock gains or
     /// loses at most one part in 1000.
     pub clock_accuracy: u64,
@@ -216,6 +218,7 @@ impl Default for Tuning {
             reserve_bytes: 512 << 20,
             prunes_with_one_store: true,
             is_preferred_primary: false,
+            slow_write: Duration::from_millis(500),
             clock_accuracy: 1000,
             last_position: Position::LIMIT,
         }

@@ -53,6 +53,7 @@ replica_events! {
     HistoryFetched => "CaughtUp", "All missing history has been fetched";
     WriteFailed => "WriteFailed", "A write to the disk failed, and will be retried";
     TimeInDoubt => "ClocksDisagree", "The reachable replicas' clocks disagree, so new holds are refused";
+    SlowWrite => "SlowWrite", "A write took longer than `--slow-write`. The line says where its time went";
     Unsteady => "TimeoutRaised", "Machines or links keep stalling, so a silent primary is given longer";
     Steady => "TimeoutRestored", "The stalls have stopped, and the timeout is back to normal";
     DiskFull => "DiskFull", "Free space is below the reserve";

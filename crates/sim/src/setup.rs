@@ -160,6 +160,7 @@ impl Setup {
             reserve_bytes: rng.of(&[64 << 10, 1 << 20, 512 << 20]),
             prunes_with_one_store: true,
             is_preferred_primary: false,
+            slow_write: Duration::MAX,
             // Let replicas assume that their clocks drift by up to one part in 25 (4%), because
             // clocks in random runs drift far more than real clocks.
             clock_accuracy: 25,

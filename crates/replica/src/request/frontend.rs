@@ -17,12 +17,13 @@ use mendlog_vsr::{Node, ReadId};
 
 use super::admission::{Admission, Admitted};
 use super::batch_slots::BatchSlots;
+use super::timeline::Timeline;
 use super::{Lookup, Origin};
 use crate::apply::Applied;
 use crate::config::MAX_FORWARD_BYTES;
 use crate::context::Context;
 use crate::message::{Body, CallId, SlotList};
-use crate::{CallToken, Effect, Overload, QueueStatus, Rejection, Reply, Unavailability};
+use crate::{CallToken, Effect, Event, Overload, QueueStatus, Rejection, Reply, Unavailability};
 
 /// The open calls at this replica.
 #[derive(Default)]
@@ -46,6 +47,7 @@ pub(crate) struct Frontend {
     unapplied: VecDeque<(u64, CallId, Read)>,
     /// The newest denials that this replica has applied. They cover no open call.
     denials: Arc<Denials>,
+    pub timeline: Timeline,
 }
 
 /// A call's token, and who made the call.
@@ -57,7 +59,7 @@ pub(crate) struct CallSource {
 
 struct Open {
     source: CallSource,
-    deadline: Instant,
+    arrived_at: Instant,
     write: Option<Write>,
     /// Whether the caller has disconnected or given up on the call.
     is_cancelled: bool,
@@ -201,6 +203,9 @@ impl Frontend {
         let Some(open) = self.slot(call).and_then(Option::take) else {
             return;
         };
+        if cx.now - open.arrived_at > cx.tuning.slow_write {
+            self.report_if_write(cx, &open, &reply);
+        }
         if let Some(Write {
             in_flight: Some((admitted, _)),
             ..
@@ -213,6 +218,20 @@ impl Frontend {
         while self.calls.pop_front_if(|open| open.is_none()).is_some() {
             self.first += 1;
         }
+    }
+
+    fn report_if_write(&self, cx: &mut Context, open: &Open, reply: &Result<Reply, Rejection>) {
+        let Some(write) = &open.write else { return };
+        let answer = match reply {
+            Ok(Reply::Written(receipt)) => Ok(receipt.first),
+            Ok(_) => return,
+            Err(refusal) => Err(refusal.reason()),
+        };
+        let sent_at = write.in_flight.map(|(_, at)| at);
+        let report = self
+            .timeline
+            .explain(cx, &write.request, open.arrived_at, sent_at, answer);
+        cx.event(Event::SlowWrite(Box::new(report)));
     }
 
     /// Passes on the answer that replica `from` has given to a write.
@@ -292,7 +311,7 @@ impl Frontend {
         let reject_all =
             has_stopped || matches!(cause, Unavailability::CutOff | Unavailability::LeftBehind);
         while let Some(Some(open)) = self.calls.front()
-            && (reject_all || cx.due(open.deadline))
+            && (reject_all || cx.due(open.arrived_at + cx.tuning.call_timeout))
         {
             let stops_reads = |it| matches!(it, Rejection::DataLoss | Rejection::Unavailable(_));
             let reason = halt.filter(|&reason| open.write.is_some() || stops_reads(reason));
@@ -426,7 +445,7 @@ impl Frontend {
         });
         self.calls.push_back(Some(Open {
             source,
-            deadline: cx.now + cx.tuning.call_timeout,
+            arrived_at: cx.now,
             write,
             is_cancelled: false,
             has_progressed: false,

@@ -30,6 +30,7 @@ mod screening;
 mod searches;
 mod sequencer;
 mod tail;
+mod timeline;
 mod undated_ids;
 mod window;
 mod window_room;

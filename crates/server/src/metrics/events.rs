@@ -116,6 +116,8 @@ impl EventRecorder {
                 self.last_view = Some((view.0, primary.0));
                 return;
             }
+            // The console needs no certificate, and must not show who has paid.
+            Event::SlowWrite(_) => return,
             Event::Rejoined(_) | Event::Checkpointed(_) | Event::EpochReadBack { .. } => return,
             _ => {}
         }

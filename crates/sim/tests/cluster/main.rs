@@ -56,6 +56,7 @@ mod seeds;
 mod settlement;
 mod sites;
 mod slow_links;
+mod slow_writes;
 mod splicing;
 mod startup;
 mod state_transfer;

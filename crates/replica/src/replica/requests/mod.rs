@@ -253,6 +253,11 @@ impl Requests {
 
     /// Advances clients' calls: forwards writes, forms and applies batches, and runs reads.
     pub fn poll(&mut self, cx: &mut Context, replication: &mut Replication, support: &mut Support) {
+        let (log, cluster) = (replication.log(), &support.cluster);
+        let led_since = cluster.active().map(|_| cluster.active_since());
+        self.frontend
+            .timeline
+            .observe(cx, led_since, log.head().position, log.commit().position);
         let cause = unavailability(cx, replication.node(), support);
         let refusal = support.permits.refusal();
         self.frontend.expire(cx, refusal, cause, false);
