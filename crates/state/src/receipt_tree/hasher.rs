@@ -69,8 +69,8 @@ pub(crate) struct TreeQueue {
     frontier: Frontier,
     /// How many tasks have joined the tree.
     joined: u64,
-    /// The later tasks in order, each with its result once it has finished.
-    begun: VecDeque<Option<Vec<Piece>>>,
+    /// The later tasks, in order.
+    begun: VecDeque<BegunTask>,
     steps: VecDeque<Step>,
     /// How many blocks the batches in `steps` have.
     blocks: usize,
@@ -80,6 +80,11 @@ pub(crate) struct TreeQueue {
     /// How many segments are complete, in that all their nodes are known.
     hashed_segments: u32,
     heads: Vec<TreeHead>,
+}
+
+struct BegunTask {
+    blocks: usize,
+    result: Option<Vec<Piece>>,
 }
 
 /// Some steps that have been taken from the queue.
@@ -153,10 +158,12 @@ impl TreeQueue {
         number < self.hashed_segments
     }
 
-    /// Whether at least `blocks` blocks wait, and enough that a task is due however long no more
-    /// are queued.
+    /// Whether at least `blocks` blocks wait behind the oldest task, and enough that a task is due
+    /// or running however long no more are queued.
     pub fn has_backlog(&self, blocks: u64) -> bool {
-        self.blocks as u64 >= blocks && self.blocks >= MIN_TASK_BLOCKS
+        let in_later_tasks: usize = self.begun.iter().skip(1).map(|task| task.blocks).sum();
+        let waiting = self.blocks + in_later_tasks;
+        waiting as u64 >= blocks && waiting >= MIN_TASK_BLOCKS
     }
 
     /// Queues a batch that has just been applied after `parent`. If the tree has not begun, it
@@ -211,7 +218,7 @@ impl TreeQueue {
             .start
             .filter(|_| is_due && self.begun.len() < MAX_TASKS)?;
         let number = self.joined + self.begun.len() as u64;
-        self.begun.push_back(None);
+        let queued = self.blocks;
         let mut steps = Vec::new();
         let blocks_left = self.blocks.checked_sub(STEP_BLOCKS);
         while Some(self.blocks) > blocks_left
@@ -223,6 +230,10 @@ impl TreeQueue {
             }
             steps.push(step);
         }
+        self.begun.push_back(BegunTask {
+            blocks: queued - self.blocks,
+            result: None,
+        });
         Some(Task {
             number,
             start,
@@ -234,9 +245,13 @@ impl TreeQueue {
     /// one. Returns the tree at the end of each segment that this completes. The key is the
     /// segment's number plus one, which is how many segments the log then had.
     pub fn finish(&mut self, hashed: Hashed) -> BTreeMap<u32, TreeState> {
-        self.begun[(hashed.number - self.joined) as usize] = Some(hashed.pieces);
+        self.begun[(hashed.number - self.joined) as usize].result = Some(hashed.pieces);
         let mut ended = BTreeMap::new();
-        while let Some(pieces) = self.begun.pop_front_if(|it| it.is_some()).flatten() {
+        while let Some(pieces) = self
+            .begun
+            .pop_front_if(|it| it.result.is_some())
+            .and_then(|it| it.result)
+        {
             self.joined += 1;
             pieces
                 .into_iter()
