@@ -32,6 +32,7 @@ macro_rules! nanosecond_arithmetic {
         impl Add<Duration> for $time {
             type Output = Self;
 
+            #[inline]
             fn add(self, span: Duration) -> Self {
                 Self(
                     self.0
@@ -44,6 +45,7 @@ macro_rules! nanosecond_arithmetic {
         impl Sub for $time {
             type Output = Duration;
 
+            #[inline]
             fn sub(self, earlier: Self) -> Duration {
                 Duration::from_nanos(self.0.saturating_sub(earlier.0))
             }

@@ -70,7 +70,7 @@ pub fn prefetch_beyond<T>(list: &[T]) {
     const LEAD: usize = 16 * CACHE_LINE;
     let start = list.as_ptr_range().end.cast::<i8>().wrapping_add(LEAD);
     for line in 0..size_of::<T>().div_ceil(CACHE_LINE) {
-        prefetch_address(start.wrapping_add(line * CACHE_LINE));
+        prefetch_for_writing(start.wrapping_add(line * CACHE_LINE));
     }
 }
 
@@ -90,4 +90,17 @@ fn prefetch_address(address: *const i8) {
     }
     #[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
     let _ = address;
+}
+
+/// Like [`prefetch_address`], but also takes the line from any other core that has read it.
+#[inline(always)]
+fn prefetch_for_writing(address: *const i8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: The instruction has no effect that a program can see. The Intel processors of 2006 to
+    // 2013 do not implement it, and ignore it.
+    unsafe {
+        std::arch::asm!("prefetchw [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    prefetch_address(address);
 }

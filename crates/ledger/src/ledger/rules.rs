@@ -33,12 +33,10 @@ pub struct EntryContext {
     pub position: Position,
 }
 
-/// The effect of an accepted transfer, with enough of the previous state to undo it.
+/// The effect of an accepted transfer.
 pub(crate) struct Change {
-    /// The debit account's slot, and its balances before the change.
-    pub debit: (Slot, Balances),
-    /// The credit account's slot, and its balances before the change.
-    pub credit: (Slot, Balances),
+    pub debit: Slot,
+    pub credit: Slot,
     moved: u64,
     opened: Option<Hold>,
     pub closed: Option<Hold>,
@@ -149,7 +147,10 @@ impl Ledger {
     ) -> Posting {
         match self.check_transfer(context, transfer, originals, taken, 0) {
             Ok(change) => {
-                self.scans.preserve(&change);
+                if self.scans.are_any_open() {
+                    self.scans
+                        .preserve(self.balances_of(&change), change.closed);
+                }
                 let posting = self.apply_change(&change, context.position);
                 self.record(&change);
                 posting
@@ -186,11 +187,14 @@ impl Ledger {
             ) {
                 Ok(change) => {
                     chain_total = chain_total.saturating_add(moved_or_held(transfer));
+                    let before = self.balances_of(&change);
                     out.push(self.apply_change(&change, position));
-                    made.push(change);
+                    made.push((change, before));
                 }
                 Err(refusal) => {
-                    made.iter().rev().for_each(|change| self.undo(change));
+                    made.iter()
+                        .rev()
+                        .for_each(|(change, before)| self.undo(change, *before));
                     out.clear();
                     out.extend(transfers.map(|(transfer, taken)| {
                         let doubt = self.check_is_new(first, transfer, taken).err();
@@ -201,11 +205,17 @@ impl Ledger {
                 }
             }
         }
-        for change in &made {
-            self.scans.preserve(change);
+        for (change, before) in &made {
+            self.scans.preserve(*before, change.closed);
             self.record(change);
         }
         out
+    }
+
+    /// The present balances of a change's two accounts.
+    #[inline(always)]
+    fn balances_of(&self, change: &Change) -> [(Slot, Balances); 2] {
+        [change.debit, change.credit].map(|slot| (slot, self.accounts.records[slot].balances))
     }
 
     /// Records a change for the next checkpoint, once it has been applied for good.
@@ -214,7 +224,7 @@ impl Ledger {
         let Some(changes) = &mut self.changes else {
             return;
         };
-        for slot in [change.debit.0, change.credit.0] {
+        for slot in [change.debit, change.credit] {
             changes.add_account(slot, &self.accounts.records[slot]);
         }
         change.opened.iter().for_each(|it| changes.add_opened(it));
@@ -347,8 +357,6 @@ impl Ledger {
             }
             None => None,
         };
-        let debit = (debit, payer.balances);
-        let credit = (credit, payee.balances);
         Ok(Change {
             debit,
             credit,
@@ -449,7 +457,7 @@ impl Ledger {
             account,
             balances: payer,
             ..
-        } = &mut self.accounts.records[change.debit.0];
+        } = &mut self.accounts.records[change.debit];
         if let Some(hold) = change.opened {
             payer.held += hold.amount;
             self.holds.open(hold);
@@ -465,7 +473,7 @@ impl Ledger {
             account,
             balances: payee,
             ..
-        } = &mut self.accounts.records[change.credit.0];
+        } = &mut self.accounts.records[change.credit];
         payee.balance += change.moved.cast_signed();
         let credit = Some(payee.extend(position, Side::Credit, account.bank));
         Posting {
@@ -481,7 +489,7 @@ impl Ledger {
     /// one bank, since such a transfer does not affect them.
     #[inline(always)]
     fn flow_of(&self, change: &Change) -> Option<Flow> {
-        let (from, to) = self.rows_between(change.debit.0, change.credit.0)?;
+        let (from, to) = self.rows_between(change.debit, change.credit)?;
         Some(Flow {
             from,
             to,
@@ -491,14 +499,14 @@ impl Ledger {
         })
     }
 
-    fn undo(&mut self, change: &Change) {
+    fn undo(&mut self, change: &Change, before: [(Slot, Balances); 2]) {
         if let Some(flow) = self.flow_of(change) {
             self.banks.undo(flow);
         }
         if let Some(refund) = change.refund {
             self.returns.undo(refund);
         }
-        for (slot, before) in [change.debit, change.credit] {
+        for (slot, before) in before {
             self.accounts.records[slot].balances = before;
         }
         if let Some(hold) = change.opened {

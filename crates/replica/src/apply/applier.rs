@@ -413,14 +413,16 @@ impl Applier {
                 }
             }
             (StateMachineFinished::ApplyPipeline(progress), Stage::Open(open)) => {
-                if let Some((published, reader)) =
-                    progress.published().zip(checkpoints.state_machine.as_mut())
-                {
-                    reader.advance(published);
-                }
                 let applied = open
                     .pipeline
                     .on_progress(cx, progress, checkpoints, repairer);
+                if let Some((published, reader)) = open
+                    .pipeline
+                    .take_published()
+                    .zip(checkpoints.state_machine.as_mut())
+                {
+                    reader.advance(published);
+                }
                 open.maintenance.collect();
                 return applied;
             }

@@ -4,8 +4,12 @@
 //! 2. *Resolve* it, which means looking its IDs up in the index. That may read the disk, so it runs
 //!    in parallel, and starts while the batch is still being replicated.
 //! 3. *Apply* it, once it is committed. Only this step is serial, and it works entirely in memory.
+//!
+//! Under load, a second apply job is queued behind the running one. Otherwise the applying thread
+//! would be idle whenever the replica's own thread was too busy to give it the next job.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use mendlog_base::{Hash, Head, Position};
@@ -33,7 +37,10 @@ pub(super) struct ApplyPipeline {
     slots: VecDeque<Slot>,
     loading: bool,
     resolving: usize,
-    applying: bool,
+    /// The apply jobs whose results have not been taken yet, oldest first. There are two at most.
+    applying: VecDeque<ApplyJob>,
+    /// The summary of the ledger at `applied`, until the applier takes it.
+    published: Option<Arc<Published>>,
     /// A damaged block that must be repaired before the pipeline can continue.
     blocked: Option<BlockRef>,
 }
@@ -47,6 +54,18 @@ pub(crate) enum Need {
     /// so a batch's IDs are not looked up until the batch is flushed or committed. `durable` is the
     /// end of the flushed log.
     ToKeepUp { durable: Head },
+}
+
+struct ApplyJob {
+    /// The log blocks of its batches.
+    blocks: Range<u64>,
+    /// What it did. The result waits here if it arrives before that of the earlier job.
+    result: Option<ApplyResult>,
+}
+
+struct ApplyResult {
+    batches: Vec<Applied>,
+    published: Arc<Published>,
 }
 
 struct Slot {
@@ -80,14 +99,6 @@ impl Progress {
     pub fn has_applied(&self) -> bool {
         matches!(self.0, Step::Applied(..))
     }
-
-    /// The summary of the ledger after the batches that the job applied.
-    pub fn published(&self) -> Option<Arc<Published>> {
-        match &self.0 {
-            Step::Applied(_, published) => Some(published.clone()),
-            Step::Loaded(_) | Step::Resolved(_) => None,
-        }
-    }
 }
 
 enum Step {
@@ -95,7 +106,8 @@ enum Step {
     /// For each batch: the index of its first block, its hash, and the resolved batch. The resolved
     /// batch is `None` if a damaged block stopped the look-ups.
     Resolved(Vec<(u64, Hash, Option<Resolved>)>),
-    Applied(Vec<Applied>, Arc<Published>),
+    /// The index of the job's first block, and its result.
+    Applied(u64, ApplyResult),
 }
 
 impl ApplyPipeline {
@@ -114,7 +126,8 @@ impl ApplyPipeline {
             slots: VecDeque::new(),
             loading: false,
             resolving: 0,
-            applying: false,
+            applying: VecDeque::new(),
+            published: None,
             blocked: None,
         }
     }
@@ -122,6 +135,11 @@ impl ApplyPipeline {
     /// How much of the log has been applied.
     pub fn applied(&self) -> Head {
         self.applied
+    }
+
+    /// Takes the summary of the ledger at [`Self::applied`], if that has changed.
+    pub fn take_published(&mut self) -> Option<Arc<Published>> {
+        self.published.take()
     }
 
     /// The position of an entry of a kind that this version does not know, if the next batch to
@@ -195,17 +213,41 @@ impl ApplyPipeline {
                     }
                 }
             }
-            Step::Applied(applied, _) => {
-                self.applying = false;
-                self.slots.drain(..applied.len());
-                self.applied = applied.last().map_or(self.applied, |&(head, _)| head);
-                if let Some(stopped_at) = self.slots.front_mut().filter(|_| damage.is_some()) {
+            Step::Applied(start, result) => {
+                let reached = result.batches.last().map_or(start, |(head, _)| head.blocks);
+                if damage.is_some()
+                    && let Some(stopped_at) =
+                        self.slots.iter_mut().find(|it| it.batch.start() == reached)
+                {
                     stopped_at.state = State::Waiting;
                 }
-                return applied;
+                return self.on_applied(start, result);
             }
         }
         Vec::new()
+    }
+
+    /// Handles the result of the apply job that began at block `start`. Returns the applied batches
+    /// that no longer wait for an earlier job's result.
+    fn on_applied(&mut self, start: u64, result: ApplyResult) -> Vec<Applied> {
+        let job = self.applying.iter_mut().find(|it| it.blocks.start == start);
+        job.expect("the job was started").result = Some(result);
+        let mut applied = Vec::new();
+        while let Some(job) = self.applying.pop_front_if(|it| it.result.is_some()) {
+            if let Some(result) = job.result
+                && let Some(&(head, _)) = result.batches.last()
+            {
+                assert_eq!(
+                    job.blocks.start, self.applied.blocks,
+                    "batches are applied in order"
+                );
+                self.slots.drain(..result.batches.len());
+                self.applied = head;
+                self.published = Some(result.published);
+                applied.extend(result.batches);
+            }
+        }
+        applied
     }
 
     /// The end of the last batch in the pipeline, or the applied head if the pipeline is empty.
@@ -307,14 +349,23 @@ impl ApplyPipeline {
 
     /// Starts a job to apply the next batches that are both resolved and committed.
     fn apply(&mut self, cx: &mut Context, commit: Head, wants_results: bool) {
-        if self.applying {
-            return;
-        }
+        let start = match self.applying.make_contiguous() {
+            [] => self.applied.blocks,
+            // A small job may run on this thread, where it could overlap with the next.
+            [ApplyJob { blocks, .. }]
+                if blocks.start == self.applied.blocks
+                    && blocks.end - blocks.start > MAX_INLINE_JOB_BLOCKS as u64 =>
+            {
+                blocks.end
+            }
+            _ => return,
+        };
         let mut batches = Vec::new();
         let mut blocks = 0;
         for slot in self
             .slots
             .iter()
+            .skip_while(|slot| slot.batch.start() < start)
             .take_while(|slot| slot.batch.head().blocks <= commit.blocks)
         {
             let State::Resolved(resolved) = &slot.state else {
@@ -334,7 +385,9 @@ impl ApplyPipeline {
             blocks += slot.batch.blocks().len();
             batches.push(Arc::clone(resolved));
         }
+        let is_small = blocks <= MAX_INLINE_JOB_BLOCKS;
         if batches.is_empty()
+            || is_small && !self.applying.is_empty()
             || self.state_machine.backlog() >= MAX_UNFLUSHED_SEGMENTS
             || self
                 .state_machine
@@ -342,14 +395,17 @@ impl ApplyPipeline {
         {
             return;
         }
-        self.applying = true;
+        self.applying.push_back(ApplyJob {
+            blocks: start..start + blocks as u64,
+            result: None,
+        });
         let mut job = apply_job(
             self.writer.clone(),
             self.generation,
             batches.clone(),
             wants_results,
         );
-        if blocks <= MAX_INLINE_JOB_BLOCKS {
+        if is_small {
             let writer = self.writer.clone();
             let generation = self.generation;
             job = job.with_inline(move || {
@@ -365,7 +421,7 @@ impl ApplyPipeline {
                 // go in the next job. Returning `None` would make the host run the whole job on
                 // another thread, which would apply the same batches again.
                 (!done.is_empty())
-                    .then(|| finished(generation, Step::Applied(done, writer.published()), None))
+                    .then(|| finished(generation, applied_step(start, done, &writer), None))
             });
         }
         cx.effects.push(Effect::Run(job));
@@ -397,16 +453,20 @@ fn apply_job(
 ) -> Job {
     Job::new(Lane::Apply, "apply", move || {
         let mut done = Vec::new();
-        let result = batches.iter().try_for_each(|resolved| {
+        let start = batches[0].batch().start();
+        // The job before this one may have stopped at a damaged block.
+        let mut next = batches.iter().take_while(|it| writer.is_next(it));
+        let result = next.try_for_each(|resolved| {
             done.push(applied(resolved, writer.apply(resolved)?, wants_results));
             Ok(())
         });
-        finished(
-            generation,
-            Step::Applied(done, writer.published()),
-            result.err(),
-        )
+        finished(generation, applied_step(start, done, &writer), result.err())
     })
+}
+
+fn applied_step(start: u64, batches: Vec<Applied>, writer: &Writer) -> Step {
+    let published = writer.published();
+    Step::Applied(start, ApplyResult { batches, published })
 }
 
 fn applied(resolved: &Resolved, results: Vec<RequestResult>, wants_results: bool) -> Applied {

@@ -51,6 +51,11 @@ impl Writer {
         self.published.lock().clone()
     }
 
+    /// Whether `batch` directly follows the last batch applied.
+    pub fn is_next(&self, batch: &Resolved) -> bool {
+        batch.batch().follows(self.reader.catalog().open().end())
+    }
+
     /// Applies the next committed batch, and returns a result for each of its requests. Calls must
     /// not overlap.
     ///

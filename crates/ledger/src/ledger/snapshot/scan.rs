@@ -20,7 +20,6 @@ use super::scheme::{SchemeScan, USUAL_RECORD_SIZE};
 use crate::accounts::{Accounts, Balances};
 use crate::expiry::ExpiryKey;
 use crate::holds::{Hold, Holds};
-use crate::ledger::rules::Change;
 use crate::{Ledger, Limits, PackedLink, Restores, WindowState};
 
 /// While a snapshot is being written, the old balances of changed accounts are saved in unsorted
@@ -39,12 +38,18 @@ pub(crate) struct Scans {
 }
 
 impl Scans {
-    /// Saves the old values of the records that `change` modifies, for each open scan that has not
+    /// Whether any scan is open.
+    #[inline]
+    pub fn are_any_open(&self) -> bool {
+        !self.open.is_empty()
+    }
+
+    /// Saves the old values of the records that a transfer modifies, for each open scan that has not
     /// written those records yet.
     #[inline]
-    pub fn preserve(&mut self, change: &Change) {
+    pub fn preserve(&mut self, before: [(Slot, Balances); 2], closed: Option<Hold>) {
         for scan in &mut self.open {
-            scan.preserve(change);
+            scan.preserve(before, closed);
         }
     }
 }
@@ -181,17 +186,17 @@ struct Scan {
 }
 
 impl Scan {
-    /// Saves the balances and the hold that `change` overwrites, if this scan still has to write
+    /// Saves the balances and the hold that a transfer overwrites, if this scan still has to write
     /// them.
     #[inline]
-    fn preserve(&mut self, change: &Change) {
-        for (slot, before) in [change.debit, change.credit] {
+    fn preserve(&mut self, before: [(Slot, Balances); 2], closed: Option<Hold>) {
+        for (slot, before) in before {
             let first_change = before.newest.position() <= self.frozen;
             if first_change && (self.next_account..self.counts.accounts).contains(&slot) {
                 self.old_balances[(slot / SAVED_RANGE) as usize].push((slot, before));
             }
         }
-        if let Some(hold) = change.closed
+        if let Some(hold) = closed
             && hold.expiry_key.position <= self.frozen
             && hold.expiry_key > self.last_hold
         {
