@@ -22,17 +22,17 @@ from typing import Any
 TARGET = Path(__file__).resolve().parents[2] / "target"
 MENDLOG = os.environ.get("MENDLOG", str(TARGET / "release/mendlog"))
 MANY_HOLDS = str(TARGET / "release/examples/many_holds")
-CLIENT_PORT, PEER_PORT, DELAYED_PORT = 7400, 7500, 7700
+CLIENT_PORT, PEER_PORT, HTTP_PORT, DELAYED_PORT = 7400, 7500, 7600, 7700
 
 
 def address(port: int) -> str:
     return f"127.0.0.1:{port}"
 
 
-def status(replica: int) -> Any:
-    url = f"http://{address(CLIENT_PORT + replica)}/mendlog.v1.ReplicaService/GetStatus"
-    request = urllib.request.Request(url, b"{}", {"Content-Type": "application/json"})
-    return json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=10))
+def open_holds() -> int:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    lines = opener.open(f"http://{address(HTTP_PORT)}/metrics", timeout=10).read().decode().splitlines()
+    return next(int(line.split()[-1]) for line in lines if line.startswith("mendlog_open_holds{"))
 
 
 def delay_link(replica: int, seconds: float) -> None:
@@ -79,6 +79,7 @@ def cluster(replicas: int, round_trip_ms: float = 0, has_tls: bool = False) -> I
             peers = ",".join(address((PEER_PORT if it == number else DELAYED_PORT) + it) for it in range(replicas))
             security = tls_flags(f"replica-{number}") if has_tls else ["--insecure"]
             command = [MENDLOG, "start", *who, f"--peers={peers}", f"--listen={address(CLIENT_PORT + number)}"]
+            command.append(f"--http={address(HTTP_PORT + number)}")
             settings = {**os.environ, "MENDLOG_ALLOW_NO_ARCHIVE": "true"}
             replica = stack.enter_context(subprocess.Popen([*command, *security, "--log-level=error"], env=settings))
             stack.callback(replica.kill)
@@ -117,7 +118,7 @@ def expiry(options: argparse.Namespace) -> None:
         subprocess.run([MANY_HOLDS, addresses, str(options.holds), str(deadline)], check=True)
         time.sleep(max(0, deadline - 3 - time.time()))
         load = bench(addresses, "--rate=150000", "--batch=20", "--threads=2", f"--duration={options.seconds}s")
-        while (left := int(status(0).get("openHolds", 0))) and load.poll() is None:
+        while (left := open_holds()) and load.poll() is None:
             time.sleep(0.1)
         print(f"expired: {options.holds - left} in {time.time() - deadline:.1f} s")
         print("payments' p99 in each second, ms:", *(round(it["wait_ms"]["p99"]) for it in result_of(load)["timeline"]))
