@@ -404,10 +404,10 @@ impl Tuning {
         self.grace + self.timeout * 2
     }
 
-    /// How long a starting replica stays on standby if it hears from no peer that holds a ledger.
+    /// How long a replica keeps joining if it hears from no peer that holds a ledger.
     /// The wait is long enough for running peers to connect. If the peers are down, the wait costs
     /// little, since no view could form anyway.
-    pub(crate) fn standby_timeout(&self) -> Duration {
+    pub(crate) fn joining_timeout(&self) -> Duration {
         self.grace * 4
     }
 

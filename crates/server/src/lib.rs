@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!                                   the live thread
-//! banks ◀─▶ client threads ─calls─▶ ┌────────┐ ◀─▶ live links ◀──────────────▶ peers
+//! banks ◀─▶ client threads ─calls─▶ ┌────────┐ ◀─▶ control and live links ◀──▶ peers
 //!              (rpc)     ◀─replies─ │ driver │ ◀─▶ bulk links, on their own thread
 //!                                   └─┬────▲─┘
 //!                                jobs ▼    │ done
@@ -11,9 +11,9 @@
 //!
 //! One task, the *driver* (`runtime`), owns the deterministic replica. Other threads reach it
 //! through its `inbox`. Waking a thread costs more than most of the work that it is woken for, so
-//! the driver shares its thread with the peer links on the commit path, and everything that crosses
-//! threads does so in batches. Log appends and superblock updates are not jobs: `disk::writer`
-//! submits them to an io_uring from the driver's thread. `journal/threads.md` has the measurements.
+//! the driver shares its thread with the peer links on the commit path while their traffic is
+//! light, and everything that crosses threads does so in batches. Log appends and superblock updates
+//! are not jobs: `disk::writer` has a thread for them. `journal/threads.md` has the measurements.
 //!
 //! `net` accepts and authenticates connections, `rpc` serves the API, and `observe` serves metrics
 //! and the console. `config` names the timeouts and limits, and `server` wires everything together.

@@ -1,6 +1,6 @@
 //! Quorum sizes.
 
-use mendlog_base::{ReplicaId, ReplicaSet, View};
+use mendlog_base::{ReplicaId, ReplicaSet};
 
 use crate::TrustLevel;
 
@@ -72,11 +72,6 @@ impl Quorums {
     /// See [`Membership::turn`](crate::Membership::turn).
     pub fn turn(self, last: ReplicaId, replica: ReplicaId) -> u8 {
         (replica.0 + self.replicas - 1 - last.0) % self.replicas
-    }
-
-    /// A view's *owner*: the only replica that can be its candidate and its primary.
-    pub fn owner(self, view: View) -> ReplicaId {
-        ReplicaId((view.0 % u64::from(self.replicas)) as u8)
     }
 }
 

@@ -101,7 +101,7 @@ pub(crate) struct Founder {
     /// See [`Config::expected_founding`](crate::Config::expected_founding).
     expected: Option<Founding>,
     peers: [Peer; ReplicaId::LIMIT as usize],
-    /// Whether the replica has left standby, and takes part in the protocol.
+    /// Whether the replica has joined, and takes part in the protocol.
     running: bool,
     announced: Option<Claim>,
     announce_at: Instant,
@@ -111,7 +111,7 @@ pub(crate) struct Founder {
 }
 
 impl Founder {
-    /// Creates the state for a replica that starts on standby. If the disk has no superblock,
+    /// Creates the state for a replica that has yet to join. If the disk has no superblock,
     /// `logged` says which ledger its log belongs to. Otherwise `logged` is the default value.
     pub fn new(membership: Membership, logged: LogOrigin, expected: Option<Founding>) -> Self {
         Self {
@@ -157,7 +157,7 @@ impl Founder {
             .all(|(_, it)| it == Claim::Proposed(ours) || it == Claim::Member(ours))
     }
 
-    /// Whether the replica has left standby, and so may write to its disk and take part in the
+    /// Whether the replica has joined, and so may write to its disk and take part in the
     /// protocol.
     pub fn is_running(&self) -> bool {
         self.running
@@ -168,7 +168,7 @@ impl Founder {
     pub fn observe(&mut self, cx: &mut Context, from: ReplicaId, message: &Message) {
         let was_foreign = self.is_foreign(cx, from);
         // A peer at a level that this process does not offer must not count towards joining a
-        // founding or leaving standby, because either step writes to the disk.
+        // founding or starting to run, because either step writes to the disk.
         let is_newer = message.levels.in_force > cx.offered
             && message.founding.is_some_and(|it| !self.excludes(it));
         let peer = &mut self.peers[from.index()];
@@ -181,7 +181,7 @@ impl Founder {
             }
         }
         // Another cluster may be sending to this address, and this may be one of its disks. Its
-        // processes must neither end the standby, nor hide what the real peers say.
+        // processes must neither end the wait, nor hide what the real peers say.
         let is_verified = peer.is_verified(message.boot);
         let has_better =
             peer.is_claim_verified && peer.claim.is_some_and(|(_, at)| is_recent(cx, at));
@@ -256,7 +256,7 @@ impl Founder {
         }
     }
 
-    /// Announces this replica to its peers, and decides whether it joins a founding, leaves standby
+    /// Announces this replica to its peers, and decides whether it joins a founding, starts to run
     /// or stops. `recorded` is the membership in the flushed superblock. `empty` says whether the
     /// replica must rebuild because its disk was blank or lost its superblock.
     pub fn poll(
@@ -453,9 +453,9 @@ impl Founder {
         may_join.then_some((founding, true))
     }
 
-    /// Whether a member may leave standby. It first waits to hear from peers of its own founding,
+    /// Whether a member may start to run. It first waits to hear from peers of its own founding,
     /// so that nothing is written to a disk that was mounted by mistake. If no peer of another
-    /// founding or of a higher level is heard, the wait ends after the standby timeout.
+    /// founding or of a higher level is heard, the wait ends after the joining timeout.
     fn may_run(&self, cx: &mut Context) -> bool {
         let matched = self
             .peers
@@ -465,7 +465,7 @@ impl Founder {
         matched + 1 >= cx.quorums.witnesses()
             || self.foreign_peers(cx).is_empty()
                 && self.newer_peers(cx).next().is_none()
-                && cx.due(cx.started + cx.tuning.standby_timeout())
+                && cx.due(cx.started + cx.tuning.joining_timeout())
     }
 
     /// The peers that were recently heard at a level that this process does not offer, each with

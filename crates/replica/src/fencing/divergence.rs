@@ -379,7 +379,7 @@ impl Divergence {
             claim.trust_level.is_sound() && claim.commit < floor
         });
         // The archive cannot object until it has been opened.
-        let is_supported = cx.now - cx.started >= cx.tuning.standby_timeout()
+        let is_supported = cx.now - cx.started >= cx.tuning.joining_timeout()
             && !ahead.is_empty()
             && ahead.len() + 1 >= behind.len()
             && self.peers[comparison.peer.index()].unarchived_at.is_none();

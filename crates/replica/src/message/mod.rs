@@ -335,7 +335,7 @@ pub(crate) enum Claim {
     Member(Founding),
 }
 
-/// A replica's statement of which founding it belongs to. A replica on standby sends one to every
+/// A replica's statement of which founding it belongs to. A joining replica sends one to every
 /// peer. A running replica sends one in reply, or to ask a new process to echo its boot ID.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Announcement {

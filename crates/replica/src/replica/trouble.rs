@@ -326,7 +326,7 @@ impl Replica {
                 "{what} may have been acknowledged, and no replica in reach has an intact copy; {BRING_BACK}"
             )
         } else {
-            let (needed, advice) = if reachable != cx.quorums.everyone() {
+            let (needed, advice) = if reachable != cx.members.voters() {
                 (cx.quorums.cold_start(), "start the others")
             } else if self.has_some_disk_lost_anything() {
                 (needed, "give the empty ones their own disks back")

@@ -244,7 +244,7 @@ impl Frontend {
     ) {
         // An earlier primary's refusal of a raise is not final, because the request has since been
         // sent to a later primary, which may log it.
-        let is_current = self.sent_in.map(|view| cx.quorums.owner(view)) == Some(from);
+        let is_current = self.sent_in.map(|view| cx.members.primary_of(view)) == Some(from);
         if is_current || !matches!(answer, Err(Rejection::LevelNotOffered(_))) {
             self.answer(cx, call, answer.map(Reply::Written));
         }
@@ -356,14 +356,14 @@ impl Frontend {
             self.collect_unanswered(cx, &mut outgoing);
         }
         let has_work = self.unoffered < self.end() || self.admission.shed_at(&cx.tuning).is_some();
-        if has_work && (cx.quorums.owner(view) == cx.me || cx.due(self.forward_at)) {
+        if has_work && (cx.members.primary_of(view) == cx.me || cx.due(self.forward_at)) {
             self.collect_admitted(cx, halt, &mut outgoing);
             cx.wake_by(self.admission.shed_at(&cx.tuning));
         }
         if !outgoing.is_empty() {
             self.forward_at = cx.now + cx.tuning.forward_interval();
             let is_wanted =
-                cx.levels.in_force() >= Level::FINALITY && cx.quorums.owner(view) != cx.me;
+                cx.levels.in_force() >= Level::FINALITY && cx.members.primary_of(view) != cx.me;
             let upper_bound = is_wanted.then(|| read_clocks(cx)).flatten();
             send(cx, view, self.denials.revision(), upper_bound, outgoing);
         }
@@ -560,7 +560,7 @@ fn send(
                 requests,
             },
         };
-        cx.send(cx.quorums.owner(view), body);
+        cx.send(cx.members.primary_of(view), body);
         requests = rest;
     }
 }
