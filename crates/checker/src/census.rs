@@ -32,6 +32,8 @@ pub struct Facts {
 
 /// Whose a disk is.
 pub struct UsedDisk {
+    /// What the list calls it.
+    pub name: String,
     /// Its replica.
     pub replica: ReplicaId,
     /// The size of its cluster.
@@ -100,6 +102,11 @@ pub enum Unknown {
     /// No source has the list of the plan that began this incarnation.
     #[error("which stores and clusters incarnation {0} knew of, since no source has its list")]
     Plan(u64),
+    /// A copy of a store, at the same URL, is just like the store.
+    #[error(
+        "whether these stores are backups or mirrors at the same URLs. The real ones may then hold more, and would not tell the old cluster to stop"
+    )]
+    StoreCopies,
 }
 
 impl Census {
@@ -125,8 +132,15 @@ impl Census {
             || BTreeSet::from_iter(names.superseded_by(facts.incarnation).chain([0])),
             |it| it.1.incarnations().collect(),
         );
+        // After a plan that was cut short, any cluster that it had not marked may have gone on.
+        let is_carried_out = names.published.contains(&facts.incarnation)
+            || (facts.disks.iter()).any(|it| it.incarnations.contains(&facts.incarnation));
+        if !is_carried_out {
+            let was_settled = |named| accepted.is_some_and(|it| it.1.settled.contains(&named));
+            settled.retain(|&it| was_settled(it) || names.is_superseded(it));
+        }
         // A cluster with entries that the list lacks may have run since.
-        let has_more = |named| new_losses.iter().any(|it| it.incarnation == Some(named));
+        let has_more = |named| new_losses.iter().any(|it| facts.is_of(it, named));
         settled.retain(|&it| it != facts.incarnation && !has_more(it));
 
         let mut unknowns = vec![Unknown::OtherCluster];
@@ -141,7 +155,7 @@ impl Census {
             match facts.list_of(incarnation) {
                 Some((_, theirs)) => {
                     names.add_stores(&theirs.stores);
-                    if incarnation != facts.incarnation {
+                    if incarnation != facts.incarnation || !is_carried_out {
                         names.add_stores(&theirs.unread_stores);
                         names.incarnations.extend(theirs.incarnations());
                     }
@@ -162,7 +176,10 @@ impl Census {
             });
         }
         unknowns.extend((!sources.disks.is_empty()).then_some(Unknown::Copies));
-        unknowns.extend(sources.stores.is_empty().then_some(Unknown::NoStore));
+        unknowns.push(match sources.stores.is_empty() {
+            true => Unknown::NoStore,
+            false => Unknown::StoreCopies,
+        });
         unknowns.extend((!names.records_a_store).then_some(Unknown::OtherStores));
         let sorted = |names: BTreeSet<String>| Vec::from_iter(names);
         Ok(Self {
@@ -196,6 +213,13 @@ impl Census {
 }
 
 impl Facts {
+    /// Whether a loss is under an incarnation's keys, or on one of its disks.
+    fn is_of(&self, loss: &Loss, incarnation: u64) -> bool {
+        let mut disks = self.disks.iter().filter(|it| it.name == loss.source);
+        loss.incarnation == Some(incarnation)
+            || disks.any(|it| it.incarnations.contains(&incarnation))
+    }
+
     fn list_of(&self, incarnation: u64) -> Option<&(Vec<Loss>, Census)> {
         let mut own = self.plans.iter().filter(|it| it.incarnation == incarnation);
         own.find_map(|it| it.list.as_ref())

@@ -24,6 +24,8 @@ pub(crate) struct Names {
     pub stores: BTreeSet<(StoreName, Option<u64>)>,
     /// Whether the kept log ends with a record of any store.
     pub records_a_store: bool,
+    /// The incarnations that a store lists, as it does once their plans are published in full.
+    pub published: BTreeSet<u64>,
     /// Each incarnation that a store calls superseded, and by which.
     marks: Vec<(u64, u64)>,
 }
@@ -63,6 +65,11 @@ impl Names {
     pub fn superseded_by(&self, incarnation: u64) -> impl Iterator<Item = u64> {
         let marks = self.marks.iter().filter(move |it| it.1 == incarnation);
         marks.map(|it| it.0)
+    }
+
+    /// Whether some store tells this incarnation to stop.
+    pub fn is_superseded(&self, incarnation: u64) -> bool {
+        self.marks.iter().any(|it| it.0 == incarnation)
     }
 
     /// Adds stores that are known only by their URLs.
@@ -106,7 +113,9 @@ impl Names {
         for store in (0..READ_ATTEMPTS).flat_map(|_| &sources.stores) {
             let roster = Roster::read(&**store).map_err(CheckError::of_store(&**store))?;
             self.add_incarnations(roster.named(sources.ledger));
-            for old in roster.incarnations().iter().filter(|it| it.is_superseded) {
+            let listed = roster.incarnations();
+            (self.published).extend(listed.iter().map(|it| it.incarnation));
+            for old in listed.iter().filter(|it| it.is_superseded) {
                 let old = old.incarnation;
                 let archive = Archive::new(store.clone(), sources.ledger, old, sources.geometry);
                 let by = MetadataError::allow_lost(archive.superseded_by());

@@ -261,6 +261,9 @@ pub fn explain(error: RestoreError) -> Error {
         RestoreError::UnreadStore(name) => failure
             .help("nothing was changed; give it with --archive, and check that it is mounted")
             .help(format!("only if it is gone for good, add --gone '{name}'")),
+        RestoreError::DiskLeftOut(_) => failure
+            .help("nothing was changed; to go on with this plan, give the same disks and surveys as when it was made")
+            .help("if the old cluster has run since, or the disk is lost, make a new plan: leave out --confirm, and give `restore` empty directories"),
         RestoreError::NotStopped(..) => failure
             .help("nothing was changed; if they are running behind a firewall, there would be two ledgers")
             .help("a disk may be a snapshot, so it does not count if it is only salvaged, or if its replica's address cannot be reached"),

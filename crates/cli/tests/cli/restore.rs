@@ -477,3 +477,35 @@ async fn without_an_archive_a_snapshot_does_not_show_that_its_replica_has_stoppe
     restore.assert_fails(1, "--gone 0");
     assert!(!cluster.root().join("new").exists());
 }
+
+#[tokio::test]
+async fn a_plan_says_that_its_store_may_be_a_copy_at_the_same_url() {
+    let archive = tempfile::tempdir().unwrap();
+    let (cluster, flag) = stopped_with_archive(archive.path()).await;
+
+    let plan = cluster.run(&format!("restore {flag}")).assert_ok();
+
+    assert!(plan.contains("whether these stores are backups"), "{plan}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the cluster was taken for stopped")]
+async fn known_bug_h54_addresses_that_a_cluster_has_left_do_not_show_that_it_has_stopped() {
+    let mut before = cut_off_from_its_archive(Cluster::formatted(1)).await;
+    let store = format!("file://{}", before.root().join("archive").display());
+    let mut moved = Cluster::formatted(1);
+    std::fs::remove_dir_all(moved.data(0)).unwrap();
+    std::fs::rename(before.stop([0]).data(0), moved.data(0)).unwrap();
+    moved.start([0]);
+    eventually(async || match moved.run(&format!("waive-store {store}")) {
+        ran if ran.code == Some(0) => Ok(()),
+        ran => Err(format!("{ran:?}")),
+    })
+    .await;
+    moved.settle().await;
+
+    let restore = confirm_restore(&before, "");
+
+    pay(&moved, 1).await;
+    assert_ne!(restore.code, Some(0), "the cluster was taken for stopped");
+}

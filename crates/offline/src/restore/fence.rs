@@ -16,7 +16,7 @@ use mendlog_vsr::Quorums;
 use super::contents::Contents;
 use super::pool::Pool;
 use super::source::Sources;
-use super::{Plan, RestoreError, unless_missing};
+use super::{DiskReport, Plan, RestoreError, unless_missing};
 
 /// A replica of some incarnation.
 pub type OldReplica = (u64, ReplicaId);
@@ -84,7 +84,7 @@ impl Plan {
     }
 
     /// Runs the checker again, and fails if the sources now hold anything that the plan neither
-    /// keeps nor lists.
+    /// keeps nor lists, or if they lack a disk on which its list rests.
     pub fn expect_current(&self, sources: &Sources) -> Result<(), RestoreError> {
         let pool = Pool::open(sources)?;
         let now = mendlog_checker::check(&pool.for_checker(), &self.kept_log())?;
@@ -121,8 +121,34 @@ impl Plan {
                 && self.report().census.incarnations().all(|it| it != named)
         };
         let named = mendlog_checker::named_incarnations(&pool.for_checker())?;
-        let unlisted = named.into_iter().find(is_unlisted);
-        unlisted.map_or(Ok(()), |it| Err(RestoreError::UnlistedCluster(it)))
+        match named.into_iter().find(is_unlisted) {
+            Some(it) => Err(RestoreError::UnlistedCluster(it)),
+            None => self.expect_same_disks(&pool),
+        }
+    }
+
+    /// Until a plan has taken effect, the old cluster may go on. So what the plan says of a disk holds
+    /// only if that disk is read again.
+    fn expect_same_disks(&self, pool: &Pool) -> Result<(), RestoreError> {
+        let is_given = |old: &DiskReport| {
+            pool.disks.iter().any(|it| {
+                let now = &it.survey.evidence;
+                (&it.name, now.metadata.log_view(), now.last())
+                    == (&old.name, old.log_view, old.last)
+            })
+        };
+        let disks = self.report().disks.iter();
+        let mut used = disks.filter(|it| it.is_witness || it.last.blocks > 0);
+        let Some(left_out) = used.find(|it| !is_given(it)) else {
+            return Ok(());
+        };
+        let has_taken_effect = self.is_published(&pool.sources)?
+            || self.is_stored(&pool.sources)?
+            || (pool.disks.iter()).any(|it| it.survey.founding() == Some(self.founding));
+        match has_taken_effect {
+            true => Ok(()),
+            false => Err(RestoreError::DiskLeftOut(left_out.name.clone())),
+        }
     }
 
     /// Runs [`expect_current`](Self::expect_current) if a published plan is given a store that it has

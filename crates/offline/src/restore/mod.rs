@@ -217,6 +217,9 @@ pub enum RestoreError {
         "the store {0} was not given, or is empty, and it may hold entries that this plan lacks"
     )]
     UnreadStore(String),
+    /// A plan is resumed without a disk that it read, which has this name on its list.
+    #[error("this plan read the disk of {0}, which was not given now, or has changed")]
+    DiskLeftOut(String),
     /// These replicas of this incarnation may be running, and are enough to take payments.
     #[error("nothing shows that replicas {1:?} of incarnation {0} have stopped")]
     NotStopped(u64, ReplicaSet),

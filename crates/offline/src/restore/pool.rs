@@ -190,12 +190,15 @@ impl Pool {
         let mut plans = self.plans.clone();
         let mut disks = Vec::new();
         for PooledDisk {
-            survey, replica, ..
+            survey,
+            replica,
+            name,
         } in &self.disks
         {
             plans.extend(Plan::on_disk(&*survey.disk)?);
             if let Some(replica) = replica.filter(|_| survey.evidence.is_used()) {
                 disks.push(UsedDisk {
+                    name: name.clone(),
                     replica,
                     replicas: survey.cluster().replicas,
                     incarnations: survey.incarnations()?,

@@ -122,7 +122,12 @@ impl Report {
     /// every store was read, and nothing is unknown that a cold start would know.
     pub fn may_lose_entries(&self) -> bool {
         let has_majority = self.witnesses.len() >= self.quorums().cold_start();
-        let is_ever_known = |it: &Unknown| !matches!(it, Unknown::Copies | Unknown::OtherCluster);
+        let is_ever_known = |it: &Unknown| {
+            !matches!(
+                it,
+                Unknown::Copies | Unknown::StoreCopies | Unknown::OtherCluster
+            )
+        };
         let keeps_all = self.given_up().next().is_none()
             && self.census.clusters.len() == 1
             && self.census.unread_stores.is_empty()

@@ -15,9 +15,11 @@ use mendlog_archive::OutageCause;
 use mendlog_base::{Hash, Head, ReplicaId, ReplicaSet};
 use mendlog_ledger::{Control, Operation};
 use mendlog_offline::restore::{
-    History, LossKind, Plan, RestoreError, Sequential, Settings, Survey, Target, Unknown,
+    Caution, History, Loss, LossKind, Plan, RestoreError, Sequential, Settings, Survey, Target,
+    Unknown,
 };
 use mendlog_replica::{Call, Reply, WaitKind};
+use mendlog_store::FileName;
 
 use crate::check::{Guarantee, ensure};
 use crate::world::SimulatedBucket;
@@ -129,6 +131,8 @@ struct Planned {
     /// The incarnation that those disks are of.
     owner: u64,
     are_copies: bool,
+    /// The incarnations that its sources name in a key or a file's name.
+    named: BTreeSet<u64>,
     given_up: BTreeSet<Hash>,
 }
 
@@ -317,6 +321,12 @@ impl Sites {
         }
         sources.buckets.clear();
         let mut stores = Vec::new();
+        let mut named = BTreeSet::new();
+        for file in disks.iter().flat_map(|it| it.medium.list()) {
+            if let FileName::Recovery(it) | FileName::Superseded(it) = file {
+                named.insert(it);
+            }
+        }
         for nth in 0..STORES {
             let (number, objects) = match rng.below(8) {
                 0..3 => continue,
@@ -328,6 +338,10 @@ impl Sites {
                 .objects
                 .with_objects(|it| it.clone_from(&objects[nth]));
             sources.buckets.push(bucket.link(ReplicaId(0)));
+            named.extend(numbers.iter().filter(|it| {
+                let text = format!("-{it:016x}");
+                objects[nth].keys().any(|key| key.contains(&text))
+            }));
             stores.extend((number == nth).then_some(nth));
         }
 
@@ -344,15 +358,16 @@ impl Sites {
             disks,
             owner,
             are_copies,
+            named,
             given_up: BTreeSet::new(),
         };
         self.check(&mut planned);
         Some(planned)
     }
 
-    /// The committed blocks of the log that ends with `last`.
-    fn log(&self, last: Hash) -> BTreeSet<Hash> {
-        std::iter::successors(Some(last), |it| self.parents.get(it).copied()).collect()
+    /// The committed blocks of the log that ends with `last`, newest first.
+    fn log(&self, last: Hash) -> impl Iterator<Item = Hash> {
+        std::iter::successors(Some(last), |it| self.parents.get(it).copied())
     }
 
     /// Checks a plan's list, and notes which payments it gives up.
@@ -380,14 +395,23 @@ impl Sites {
                 "{name} was not read, and is not listed: {report:?}"
             );
         }
-        let kept = self.log(plan.kept.hash);
-        let listed = BTreeSet::from_iter(report.given_up().flat_map(|it| self.log(it.id)));
+        let kept = BTreeSet::from_iter(self.log(plan.kept.hash));
+        // The warning of a hole covers the blocks between the kept log and those that follow the hole.
+        let has_hole = (report.cautions.iter()).any(|it| matches!(it, Caution::Hole(_)));
+        let blocks_of = |it: &Loss| {
+            let start = match has_hole {
+                true => it.blocks.start.min(plan.kept.blocks),
+                false => it.blocks.start,
+            };
+            self.log(it.id).take((start..it.blocks.end).count())
+        };
+        let listed = BTreeSet::from_iter(report.given_up().flat_map(blocks_of));
         for (&payer, it) in &self.incarnations {
             for payment in it.paid.iter().filter(|it| !kept.contains(it)) {
                 let cover = self.cover(planned, &listed, payer, payment);
                 let cover = cover.unwrap_or_else(|| {
                     Guarantee::Durable.broken(format_args!(
-                        "no item covers block {payment} of incarnation {payer}: {report:?}"
+                        "no item covers block {payment} of incarnation {payer}, from sources that name {:?}: {report:?}", planned.named
                     ))
                 });
                 self.covers.insert(cover);
@@ -420,8 +444,10 @@ impl Sites {
         let unread: ReplicaSet = self.setup.everyone().iter().filter(is_unread).collect();
         let has_its_disks = planned.owner == payer && !planned.disks.is_empty();
         let mut its_stores = self.incarnations[&payer].stores.iter();
-        let has_trace =
-            payer == 0 || has_its_disks || its_stores.any(|it| planned.stores.contains(it));
+        let has_trace = payer == 0
+            || has_its_disks
+            || planned.named.contains(&payer)
+            || its_stores.any(|it| planned.stores.contains(it));
         let admits = |unknown| report.census.unknowns.contains(&unknown);
         let is_unproven = report.old_disks_tolerated().is_none();
         // Until a recovered cluster has run, its disks still stand for those that it took over.

@@ -371,9 +371,14 @@ fn check(plan: &Plan, lost: &[LogBlock], given: &Gathered, right: &Gathered) -> 
         if may_be_unrecorded && !right.blocks[name].iter().any(is_lost) {
             continue;
         }
-        let mut losses = report.losses.iter();
+        let unread = report.losses.iter().filter(|it| it.kind == LossKind::Gone);
         let is_named = |it: &Loss| it.source.split(" of incarnation ").next() == Some(name);
-        if !losses.any(|it| it.kind == LossKind::Gone && is_named(it)) {
+        let items = if is_store {
+            1
+        } else {
+            report.census.clusters.len()
+        };
+        if unread.filter(|it| is_named(it)).count() < items {
             return Err(format!("{name} was not read, and is not listed"));
         }
         if is_store && plan.expect_stores_declared(&given.sources).is_ok() {

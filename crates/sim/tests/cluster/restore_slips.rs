@@ -433,3 +433,81 @@ fn what_the_kept_logs_own_plan_accounted_for_is_not_listed_again() {
     assert_eq!(next.kept, last.head());
     assert_eq!(next.report().losses, []);
 }
+
+#[test]
+fn a_plan_that_was_cut_short_is_not_resumed_without_the_disks_that_it_read() {
+    let mut cluster = with_buckets(1);
+    cluster.stop(ALL);
+    let disks = ALL.map(|it| cluster.disk_image(it));
+    let begun = plan(&cluster, &Settings::default(), &disks).unwrap();
+    assert!(!begun.report().may_lose_entries());
+    pay_without_stores(&mut cluster);
+
+    for count in 0..=6 {
+        let resumed = begun.expect_current(&cluster.restore_sources(&disks[..count]));
+
+        assert_eq!(resumed.is_ok(), count == 6, "with {count} disks");
+    }
+}
+
+#[test]
+fn a_recovery_that_was_cut_short_is_not_resumed_without_the_disks_that_it_read() {
+    let mut cluster = with_buckets(1);
+    let all = cluster.stop(ALL).recovery_sources(ALL).unwrap();
+    let begun = Cluster::plan_in_place(&all, None).unwrap();
+    let resume = |cluster: &Cluster| begun.expect_current(&cluster.recovery_sources([B]).unwrap());
+    assert!(resume(&cluster).is_err());
+
+    cluster.apply_recovery_from(&begun, &all, A).unwrap();
+
+    resume(&cluster).unwrap();
+}
+
+#[test]
+fn a_restore_that_stopped_before_it_marked_the_old_cluster_accounts_for_nothing() {
+    for unwritten in [&["-superseded"][..], &["-superseded", "-plan", "-report"]] {
+        let mut cluster = with_buckets(2);
+        cluster.stop(ALL);
+        let unfinished = restore_from_the_first_store(&mut cluster, &[]);
+        let origin = format!("{:016x}", unfinished.founding.incarnation);
+        for key in cluster.bucket(0).keys("incarnations/") {
+            if key.ends_with(&origin) || unwritten.iter().any(|it| key.ends_with(it)) {
+                cluster.bucket(0).remove(&key);
+            }
+        }
+        pay_without_stores(&mut cluster);
+        let sources = with_only_store(0, cluster.restore_sources([]));
+
+        let next = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+
+        assert_eq!(next.kept, unfinished.head());
+        assert_lists_and_fences(&next, 0);
+        let census = &next.report().census;
+        let has_no_list = Unknown::Plan(unfinished.founding.incarnation);
+        assert!(census.unread_stores == ["sim://1"] || census.unknowns.contains(&has_no_list));
+    }
+}
+
+#[test]
+fn a_replaced_cluster_is_listed_again_if_one_of_its_disks_has_gone_on() {
+    let mut cluster = with_buckets(1);
+    let sources = cluster.stop(ALL).restore_sources([]);
+    let restored = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+    pay_without_stores(&mut cluster);
+    let old = cluster.destroy_all_disks();
+    (cluster.carry_out_restore(&restored, &sources, ALL, History::Recent)).unwrap();
+    let mut disks = ALL.map(|it| cluster.disk_image(it));
+    disks[usize::from(F)] = old[usize::from(F)].clone();
+    let named = Settings {
+        branch: Some(restored.head().hash),
+        ..Settings::default()
+    };
+
+    let next = plan(&cluster, &named, &disks).unwrap();
+
+    assert_eq!(next.report().old_disks_tolerated(), None);
+    assert!(matches!(
+        next.expect_stopped(&Sources::default(), |it| Some(it.0 != 0)),
+        Err(RestoreError::NotStopped(0, _))
+    ));
+}

@@ -6,6 +6,7 @@
 //! running. One that gives it and holds no ledger, another ledger or a rehearsal does not count.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -85,7 +86,9 @@ impl OldCluster {
         let mut stopped = BTreeMap::new();
         for (incarnation, it) in &recorded {
             let entry = stopped.entry((*incarnation, ReplicaId(it.replica)));
-            *entry.or_insert(true) &= is_reached(&it.peer) || it.client.iter().any(is_reached);
+            // A replica behind a proxy may listen for clients on its own machine's loopback address.
+            let client = it.client.as_ref().filter(|it| !is_loopback(it));
+            *entry.or_insert(true) &= is_reached(&it.peer) || client.is_some_and(is_reached);
         }
         Ok(stopped)
     }
@@ -162,6 +165,11 @@ impl OldCluster {
     }
 }
 
+fn is_loopback(address: &str) -> bool {
+    let parsed = address.parse::<SocketAddr>();
+    parsed.is_ok_and(|it| it.ip().is_loopback())
+}
+
 fn host(address: &str) -> &str {
     address.rsplit_once(':').map_or(address, |(host, _)| host)
 }
@@ -196,6 +204,27 @@ mod tests {
             replica: 0,
             peer: "unreachable".into(),
             client: None,
+        };
+        let new = Founding {
+            ledger: LedgerId(1),
+            incarnation: 1,
+        };
+
+        let stopped = old_cluster.stopped(new, vec![(0, recorded)], []).ok();
+
+        assert_eq!(stopped, Some([((0, ReplicaId(0)), false)].into()));
+    }
+
+    #[test]
+    fn a_refusal_at_a_loopback_client_address_does_not_stand_for_an_unreachable_machine() {
+        let command = OldCluster::augment_args(clap::Command::new("restore"));
+        let flags = command.get_matches_from(["restore", "--deadline=1s"]);
+        let old_cluster = OldCluster::from_arg_matches(&flags).unwrap();
+        // Nothing can listen on port 0.
+        let recorded = Addresses {
+            replica: 0,
+            peer: "unreachable".into(),
+            client: Some("127.0.0.1:0".into()),
         };
         let new = Founding {
             ledger: LedgerId(1),
