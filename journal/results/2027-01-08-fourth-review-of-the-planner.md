@@ -4,7 +4,7 @@ A model that wrote none of mendlog reviewed them at 3cb9f9e4, after [the third r
 **It found silent losses: 1, 2 and 3 below.** In 4 and 5, two ledgers paid. So this is not one of the two clean reviews that the planner needs.
 The same model wrote the fixes, and no other has checked them. **5 is open, and 4 is only listed, not prevented.**
 
-Each was found by reading, and reproduced with six real replicas on one machine: a debug build, level 4, the tiny geometry, no TLS, and an S3 server in memory.
+Each but 7 was found by reading, and reproduced with six real replicas on one machine: a debug build, level 4, the tiny geometry, no TLS, and an S3 server in memory.
 In the steps, `old/*` is six stopped directories of a ledger that has taken 10 payments and archived them in store A.
 
 ## 1. A silent loss: a plan is resumed without its disks (H50)
@@ -71,10 +71,23 @@ From another machine, a running replica behind a local proxy would look the same
 
 **Fix.** A loopback client address no longer stands in for an unreachable peer address.
 
+## 7. A false statement: after a hole, the wrong "from incarnation" (H56)
+
+The stricter oracle below found this in the simulator. The ledger has stores A and B, and A lags.
+
+1. Restore from A alone. Then undo that, from both stores.
+2. Make a plan from A alone, in which the undo's log has a hole.
+
+The plan kept the first restore's log, but said that it was from the undo's incarnation. So it lacked payments from before its last position that the named log had. It did warn of the hole, and list B as not read.
+
+**Cause.** At a hole the planner takes the best log that ends before it, whoever's that is, and kept the name of the log that it had wanted.
+
+**Fix.** The stored plans show whose log it is, and the plan names that incarnation.
+
 ## What held
 
 - Eight clients paid while the store refused writes, all replicas were killed, and half the disks, rounded down, were emptied. A restore of three and of six replicas, and a recovery of five and of six from saved surveys,
-  each kept at least as many payments as had been acknowledged, which was 568 to 1,055. Each ran once before the fixes and once after. Only balances were compared.
+  each kept at least as many payments as had been acknowledged, which was 568 to 1,055. Each ran once before the fixes, and once after all but that for 7. Only balances were compared.
 - `recover --confirm` with an earlier token, on copies made before that recovery, dropped 20 payments that no store had. The item on copies covers that, so it is not counted.
   A restore would refuse, since it records each directory that it fills. A recovery records none.
 - H35's fix, by reading only. It supplies a hash only where none can be read, and only to the rule that chooses a log. That rule then sees what it would if the block were intact.
@@ -95,10 +108,10 @@ The tests that changed with the census and with H11, H12 and H35 are as strict a
 
 It excused too much in two ways, and both are closed.
 
-- A listed branch covered all its ancestors. It now covers only the blocks that it names, and those before them only if the plan warns of a hole. Seed 9 failed without that exception, and its plan did warn.
+- A listed branch covered all its ancestors. It now covers only the blocks that it names, and those before them only if the plan warns of a hole. Seed 9 failed without that exception, and its plan did warn. Seed 15 found 7.
 - "Left no trace" was decided by which stores a cluster could reach. Now a key or a file's name in any source is a trace too.
 
-With these and the fixes, seeds 0 to 19 pass, and so do 200 disasters from seed 404000.
+With these and the fixes, seeds 0 to 19 pass. So did 200 disasters from seed 404000, before the fix for 7.
 
 Its larger gap is in what it draws. Every plan runs to its end, a listed cluster never runs again, and a plan's disks are of one incarnation. So it could not find 1, 2 or 3, and still cannot.
 

@@ -16,7 +16,7 @@ use super::extent::newest_usable;
 use super::pool::{Claim, Pool, PooledDisk};
 use super::tail::Tail;
 use super::walk::{Prefixes, Walk, Walked};
-use super::{Branch, RestoreError, Settings};
+use super::{Branch, Plan, RestoreError, Settings};
 
 /// A log's controls, newest first, each with the first position in its block.
 pub(super) type Controls = Vec<(Position, Control)>;
@@ -223,7 +223,10 @@ impl Chooser<'_> {
                 || dissenters.iter().any(objects)
                 || list.losses.iter().any(in_store),
             wanted: tail.head,
-            incarnation: claim.incarnation,
+            incarnation: match tip == tail.head {
+                true => claim.incarnation,
+                false => self.owner_before_hole(tip, claim.incarnation)?,
+            },
             witnesses: if tip == tail.head {
                 witnesses
             } else {
@@ -237,6 +240,35 @@ impl Chooser<'_> {
             controls,
             prefixes,
             list,
+        })
+    }
+
+    /// The incarnation whose log is kept, if a hole has cut that of `wanted` short at `tip`. No hash
+    /// leads past a hole, so `tip` may be in the log of a cluster from which `wanted` does not descend.
+    fn owner_before_hole(&self, tip: Head, wanted: u64) -> Result<u64, RestoreError> {
+        let plans = self.pool.all_plans()?;
+        let ours = self.walk.compare(tip, plans.iter().map(Plan::head))?;
+        let included = plans
+            .iter()
+            .filter(|it| ours.includes(it.head()) == Some(true));
+        let Some(owner) = included
+            .map(|it| it.founding)
+            .max_by_key(|it| it.generation())
+        else {
+            return Ok(wanted);
+        };
+        let mut ancestor = self.pool.founding(wanted);
+        while ancestor.generation() > owner.generation() {
+            let mut listed = plans.iter().filter(|it| it.report.is_some());
+            match listed.find(|it| it.founding == ancestor) {
+                Some(plan) => ancestor.incarnation = plan.kept_incarnation(),
+                None => return Ok(wanted),
+            }
+        }
+        Ok(if ancestor == owner {
+            wanted
+        } else {
+            owner.incarnation
         })
     }
 

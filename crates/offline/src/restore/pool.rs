@@ -185,9 +185,18 @@ impl Pool {
         on_disks.chain(named).max().unwrap_or(0) + 1
     }
 
+    /// The plans in the stores and on the disks, apart from rehearsals.
+    pub fn all_plans(&self) -> Result<Vec<Plan>, RestoreError> {
+        let mut plans = self.plans.clone();
+        for disk in &self.disks {
+            plans.extend(Plan::on_disk(&*disk.survey.disk)?);
+        }
+        plans.retain(|it| !it.is_rehearsal);
+        Ok(plans)
+    }
+
     /// What the superblocks and the earlier plans say, for the checker's census.
     pub fn facts(&self, given: &Sources, incarnation: u64) -> Result<Facts, RestoreError> {
-        let mut plans = self.plans.clone();
         let mut disks = Vec::new();
         for PooledDisk {
             survey,
@@ -195,7 +204,6 @@ impl Pool {
             name,
         } in &self.disks
         {
-            plans.extend(Plan::on_disk(&*survey.disk)?);
             if let Some(replica) = replica.filter(|_| survey.evidence.is_used()) {
                 disks.push(UsedDisk {
                     name: name.clone(),
@@ -205,7 +213,6 @@ impl Pool {
                 });
             }
         }
-        plans.retain(|it| !it.is_rehearsal);
         let earlier = |plan: Plan| EarlierPlan {
             incarnation: plan.founding.incarnation,
             replicas: plan.cluster.replicas,
@@ -216,7 +223,7 @@ impl Pool {
             incarnation,
             replicas: self.cluster.replicas,
             disks,
-            plans: plans.into_iter().map(earlier).collect(),
+            plans: self.all_plans()?.into_iter().map(earlier).collect(),
             stores: stores.chain(given.gone.clone()).collect(),
         })
     }

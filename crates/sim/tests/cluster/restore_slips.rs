@@ -511,3 +511,20 @@ fn a_replaced_cluster_is_listed_again_if_one_of_its_disks_has_gone_on() {
         Err(RestoreError::NotStopped(0, _))
     ));
 }
+
+#[test]
+fn a_plan_that_falls_back_on_another_clusters_log_at_a_hole_names_that_cluster() {
+    let mut cluster = with_buckets(2);
+    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+    pay_beside_a_lagging_store(cluster.commit_blocks(5));
+    let short = restore_from_the_first_store(&mut cluster, &[]);
+    let both = cluster.restore_sources([]);
+    let undo = Plan::new(&both, &keeping(0), &Sequential).unwrap();
+    (cluster.carry_out_restore(&undo, &both, [], History::Recent)).unwrap();
+
+    let next = Plan::new(&with_only_store(0, both), &Settings::default(), &Sequential).unwrap();
+
+    assert_eq!(next.kept, short.head());
+    assert_eq!(next.kept_incarnation(), short.founding.incarnation);
+    assert_lists_and_fences(&next, undo.founding.incarnation);
+}
