@@ -398,3 +398,10 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [H18](H18.md) | A second recovery, from copies made before the first, gives no warning | fixed |
 | [H20](H20.md) | A restart ends a wait for a log, and loses the payments of a holder that is down | fixed |
 | [H21](H21.md) | A replica that missed a cold start can make the running cluster wait for a store | **open, untouched** |
+| [H50](H50.md) | A plan that is resumed without its disks still calls them witnesses | fixed |
+| [H51](H51.md) | An unfinished restore takes the old cluster off the next list | fixed |
+| [H52](H52.md) | A replaced cluster stays off the list although its disk has gone on | fixed |
+| [H53](H53.md) | A plan does not say that a store may be a mirror at the same URL | fixed |
+| [H54](H54.md) | Addresses that a running cluster has left show that it has stopped | **open, untouched** |
+| [H55](H55.md) | A loopback client address shows that an unreachable replica has stopped | fixed |
+| [H56](H56.md) | After a hole, a plan keeps one cluster's log under another's name | fixed |

@@ -111,7 +111,7 @@ It excused too much in two ways, and both are closed.
 - A listed branch covered all its ancestors. It now covers only the blocks that it names, and those before them only if the plan warns of a hole. Seed 9 failed without that exception, and its plan did warn. Seed 15 found 7.
 - "Left no trace" was decided by which stores a cluster could reach. Now a key or a file's name in any source is a trace too.
 
-With these and the fixes, seeds 0 to 19 pass. So did 200 disasters from seed 404000, before the fix for 7.
+With these and the fixes, seeds 0 to 139 pass. So did 200 disasters from seed 404000, before the fix for 7.
 
 Its larger gap is in what it draws. Every plan runs to its end, a listed cluster never runs again, and a plan's disks are of one incarnation. So it could not find 1, 2 or 3, and still cannot.
 
