@@ -103,9 +103,8 @@ fn a_frontend_answers_a_recorded_payment_from_its_own_state() {
 fn a_frontend_answers_nothing_until_four_have_acked_and_four_have_recorded() {
     let mut cluster = three_sites();
     // B will ack, but will not hear that the others have.
-    for kind in ["record-commit", "ack"] {
-        cluster.hold(Messages::of(kind).to([B]));
-    }
+    cluster.hold(Messages::of("record-commit").to([B]));
+    cluster.hold(Messages::of("ack").from([C, D]).to([B]));
     cluster.stall([B, E, F], Lane::Superblock);
     let token = cluster.submit(C, transfer(1, 2, 1));
     cluster.assert_unanswered(token, millis(100));
