@@ -110,7 +110,7 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Verification, OpenError> {
         State {
             critical,
             head,
-            hints,
+            commit,
             ..
         },
         reading,
@@ -132,12 +132,12 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Verification, OpenError> {
     let base = critical
         .checkpoint
         .map_or(Head::GENESIS, |checkpoint| checkpoint.head);
-    found.walk(&store, last_block(head), hints.commit.blocks);
+    found.walk(&store, last_block(head), commit.blocks);
     let unfetched = critical
         .gap
         .map_or(0, |gap| gap.tail)
-        .clamp(base.blocks, hints.commit.blocks);
-    found.walk(&store, last_block(hints.commit), unfetched);
+        .clamp(base.blocks, commit.blocks);
+    found.walk(&store, last_block(commit), unfetched);
     found.missing_blocks += unfetched - base.blocks;
 
     let checkpoint_missing = critical.gap.is_some_and(|gap| gap.lacks_checkpoint_tables);

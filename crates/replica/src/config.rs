@@ -685,9 +685,8 @@ impl Tuning {
         (usual * 2).max(self.heartbeat * 2).min(self.timeout * 2)
     }
 
-    /// The superblock also stores hints, such as the commit point, that safety does not depend on.
-    /// If only hints have changed, the next superblock write waits until this long after the
-    /// previous one.
+    /// If nobody waits for what has changed, as for the scrubber's place or a commit that others have
+    /// recorded, the next superblock write waits until this long after the previous one.
     pub(crate) fn hint_write_period(&self) -> Duration {
         self.heartbeat * 2
     }

@@ -14,7 +14,7 @@ use mendlog_archive::{BucketId, EpochMarker, Fork, Identity, Origin};
 use mendlog_base::{Hash, Head, Level, Position, ReplicaId, ReplicaSet, Timestamp, View};
 use mendlog_datadir::Membership;
 use mendlog_datadir::RecordedLevels;
-use mendlog_datadir::superblock::{Critical, Gap, Hints, Loss, State, Superblock};
+use mendlog_datadir::superblock::{Critical, Gap, Loss, State, Superblock};
 use mendlog_ledger::{
     Account, AccountId, AccountRange, BankId, BankStatus, Caller, CertificateSerial, ClientId,
     Control, Currency, Horizon, IdWindow, KeySeed, Limit, Operation, Original, Outcome, Reason,
@@ -1029,10 +1029,8 @@ pub(crate) fn superblock() -> Superblock {
         state: State {
             critical,
             head: head(3),
-            hints: Hints {
-                commit: head(4),
-                scrubbed: 12,
-            },
+            commit: head(4),
+            scrubbed: 12,
             lost_in_archive: None,
             continued_from: None,
             last_move: None,

@@ -117,7 +117,7 @@ impl SuperblockWriter {
         Durable {
             hard_state: state.critical.hard_state,
             head: state.head,
-            recorded: state.hints.commit.max(vouched).blocks,
+            recorded: state.commit.max(vouched).blocks,
         }
     }
 
@@ -126,8 +126,8 @@ impl SuperblockWriter {
         self.check_at = Instant(0);
     }
 
-    /// Writes changed hints at the next opportunity, without the usual wait.
-    pub fn write_hints_soon(&mut self) {
+    /// Writes a new commit point at the next opportunity, without the usual wait.
+    pub fn record_soon(&mut self) {
         self.hints_at = Instant(0);
     }
 
@@ -225,7 +225,8 @@ impl SuperblockWriter {
             Some(Change::Critical)
         } else if wanted.head != have.head
             || self.forced_writes > 0
-            || wanted.hints != have.hints && cx.due(self.hints_at)
+            || (wanted.commit, wanted.scrubbed) != (have.commit, have.scrubbed)
+                && cx.due(self.hints_at)
         {
             Some(Change::AppendOnly)
         } else {

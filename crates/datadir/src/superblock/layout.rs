@@ -186,7 +186,7 @@ mod tests {
                 head: one_block(),
                 commit: one_block(),
             });
-            state.hints.commit = one_block();
+            state.commit = one_block();
             state.last_move = Some(Move { sequence: 4, to: 5 });
             state.continued_from = Some(0);
             state.lost_in_archive = Some(7);

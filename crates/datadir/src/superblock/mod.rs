@@ -69,8 +69,12 @@ pub struct State {
     pub critical: Critical,
     /// The end of the flushed log.
     pub head: Head,
-    /// What may be written late.
-    pub hints: Hints,
+    /// The replica's record of the commit point: a majority has acked this much of the log. An entry
+    /// is shown only once a majority has recorded it (rule 17). It is never before the checkpoint.
+    pub commit: Head,
+    /// The segment that the background scrubber has reached, or all ones to ask for a full scrub.
+    /// It only saves work after a restart, and so may be written late.
+    pub scrubbed: u32,
     /// The index of a pruned log block that has no copy left anywhere, so that writes stay halted
     /// after a restart. A change is written like a change to `critical`.
     #[borsh(skip)]
@@ -162,15 +166,6 @@ impl Gap {
     }
 }
 
-/// The fields that only save work after a restart, and so may be written late.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Hints {
-    /// At least this much of the log is committed. It is never before the checkpoint.
-    pub commit: Head,
-    /// The segment that the background scrubber has reached, or all ones to ask for a full scrub.
-    pub scrubbed: u32,
-}
-
 /// A committed log block of which no intact copy could be found. It is recorded so that writes stay
 /// halted after a restart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -219,7 +214,7 @@ impl RecordedLog {
             view: state.critical.hard_state.view,
             log_view: state.critical.hard_state.log_view,
             head: state.head,
-            commit: (state.hints.commit).max(state.critical.hard_state.vouched_commit()),
+            commit: state.commit.max(state.critical.hard_state.vouched_commit()),
             vouched: state.critical.hard_state.vouched_log(),
             floor: state.critical.floor,
             required_level: state.critical.levels.required,
@@ -328,7 +323,7 @@ impl Superblock {
         let State {
             critical,
             head,
-            hints,
+            commit,
             ..
         } = self.state;
         let mut checkpoints = critical.checkpoint.iter().chain(&critical.previous);
@@ -341,12 +336,12 @@ impl Superblock {
                 .hard_state
                 .vouched
                 .is_none_or(|it| it.view <= critical.hard_state.view)
-            && checkpoints.all(|checkpoint| checkpoint.head.blocks <= hints.commit.blocks)
+            && checkpoints.all(|checkpoint| checkpoint.head.blocks <= commit.blocks)
             && critical.floor.blocks
                 <= critical
                     .checkpoint
                     .map_or(0, |checkpoint| checkpoint.head.blocks)
-            && hints.commit.blocks <= head.blocks
+            && commit.blocks <= head.blocks
             && (critical.membership.founding().is_some() || head == Head::GENESIS)
     }
 }
@@ -395,7 +390,7 @@ mod tests {
             .hard_state
             .log_view = View(1)));
         assert!(!reads_back(
-            |superblock| superblock.state.hints.commit = one_block()
+            |superblock| superblock.state.commit = one_block()
         ));
         assert!(!reads_back(|superblock| {
             let name = TableName {

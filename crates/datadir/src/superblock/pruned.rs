@@ -103,7 +103,7 @@ pub(super) fn account_for_pruning(
         critical.gap = Some(Gap::all_of(newest, floor));
         critical.truncations = critical.truncations.wrapping_add(1);
         state.head = newest.head;
-        state.hints.commit = newest.head;
+        state.commit = newest.head;
     }
     critical
         .loss

@@ -256,8 +256,7 @@ pub fn resolve(mut state: State, reading: Reading, store: &Store) -> io::Result<
         was_marked,
     )?;
     if tail.head.blocks - state.head.blocks > UNRECORDED_BLOCKS {
-        state.hints.commit =
-            checkpoint_within(store, state.head, tail.head)?.unwrap_or(state.hints.commit);
+        state.commit = checkpoint_within(store, state.head, tail.head)?.unwrap_or(state.commit);
     }
     state.head = tail.head;
     state.critical.hard_state.log_view = tail.log_view;

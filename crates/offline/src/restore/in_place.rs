@@ -183,7 +183,7 @@ impl Plan {
             let entry: Vec<Block> = self.new_blocks().map(|it| it.block().clone()).collect();
             write_missing(&store, &entry)?;
             state.head = self.head();
-            state.hints.commit = self.kept;
+            state.commit = self.kept;
             state.critical.hard_state.lost_state = false;
             state.critical.hard_state.max_acked_blocks = None;
             self.write_superblock_in_place(member, state)?;
@@ -267,7 +267,7 @@ impl Plan {
         };
         state.critical.truncations = state.critical.truncations.wrapping_add(1);
         state.head = metadata.commit();
-        state.hints.commit = metadata.commit();
+        state.commit = metadata.commit();
         if let Some(checkpoint) = metadata.found_checkpoint {
             // Only the manifest was found. The replica checks the rest, and fetches what is missing.
             state.critical.checkpoint = Some(checkpoint);

@@ -312,7 +312,7 @@ impl Plan {
             head: self.head(),
             ..State::default()
         };
-        state.hints.commit = self.head();
+        state.commit = self.head();
         state.critical.hard_state = HardState {
             view,
             log_view: view,

@@ -102,7 +102,7 @@ impl Metadata {
     /// entries are ever checkpointed.
     pub fn commit(&self) -> Head {
         self.found_checkpoint
-            .map_or(self.state.hints.commit, |checkpoint| checkpoint.head)
+            .map_or(self.state.commit, |checkpoint| checkpoint.head)
     }
 
     /// How much the superblock shows about what the replica acknowledged.

@@ -177,7 +177,7 @@ impl Divergence {
     pub fn open(cx: &Context, found: &State, has_archive: bool) -> Self {
         Self {
             peers: Default::default(),
-            found_commit: found.hints.commit.blocks,
+            found_commit: found.commit.blocks,
             found_rank: (found.critical.hard_state.log_view, found.head.blocks),
             parting: PartingHashes::open(cx, found, has_archive),
         }

@@ -68,7 +68,7 @@ impl PartingHashes {
         landmarks.views.retain(is_in_log);
         Self {
             is_enabled,
-            commits: (landmarks.peers).map(|it| it.unwrap_or(found.hints.commit.blocks)),
+            commits: (landmarks.peers).map(|it| it.unwrap_or(found.commit.blocks)),
             is_heard: Default::default(),
             note_peers_at: cx.now,
             view_start: None,

@@ -117,7 +117,7 @@ impl CommitRecorder {
 
     /// Whether the primary is waiting for a superblock that goes from one state to the other.
     pub fn is_awaited(&self, durable: &State, wanted: &State) -> bool {
-        durable.hints.commit.blocks < self.asked.blocks.min(wanted.hints.commit.blocks)
+        durable.commit.blocks < self.asked.blocks.min(wanted.commit.blocks)
     }
 
     /// Tells every peer what the superblock has recorded. Call it with each gossip.
@@ -135,7 +135,7 @@ impl CommitRecorder {
             return false;
         }
         // What a superblock has recorded with its own ack must stay in every later one.
-        self.proven = self.proven.max(durable.hints.commit);
+        self.proven = self.proven.max(durable.commit);
         let matched = log.matched().filter(|_| log.is_anchored());
         let with_ack = node.lacks_own_ack().zip(matched);
         self.with_ack = with_ack.map_or(Head::GENESIS, |(head, it)| head.min(it.flushed));
@@ -222,7 +222,7 @@ impl CommitRecorder {
 /// How many blocks a superblock says are committed, in the log or in one that it vouches for.
 fn recorded(durable: &State) -> u64 {
     let vouched = durable.critical.hard_state.vouched_commit();
-    durable.hints.commit.max(vouched).blocks
+    durable.commit.max(vouched).blocks
 }
 
 /// Whether commits wait to be recorded. A lone replica has no peers to be mixed with a copy's.

@@ -145,7 +145,7 @@ impl Log {
     /// blocks.
     pub fn open(cx: &mut Context, found: &State, used: UsedBlocks) -> Self {
         let head = found.head;
-        let commit = found.hints.commit;
+        let commit = found.commit;
         let mut tail = Tail::unknown(
             found
                 .critical

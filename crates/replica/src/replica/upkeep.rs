@@ -55,7 +55,7 @@ impl Upkeep {
     pub fn new(cx: &mut Context, state: &State, mut archiver: Archiver) -> Self {
         archiver.resume_loss(state.lost_in_archive);
         let mut repairer = Repairer::default();
-        let mut scrubber = Scrubber::new(cx, state.hints.scrubbed);
+        let mut scrubber = Scrubber::new(cx, state.scrubbed);
         if let Some(loss) = state.critical.loss {
             repairer.resume_lost_search(cx, loss);
             if loss.more {

@@ -2,7 +2,7 @@
 
 use mendlog_base::Level;
 use mendlog_datadir::RecordedLevels;
-use mendlog_datadir::superblock::{Critical, Hints, State};
+use mendlog_datadir::superblock::{Critical, State};
 
 use super::Replication;
 use crate::context::Context;
@@ -16,7 +16,7 @@ impl Replication {
         // are waiting for it.
         let wanted = self.wanted_superblock(cx, support);
         if (self.commit_recorder).is_awaited(self.superblock_writer.state(), &wanted) {
-            self.superblock_writer.write_hints_soon();
+            self.superblock_writer.record_soon();
         }
         self.superblock_writer.poll(cx, wanted, self.log.activity());
         let recorded = self
@@ -61,14 +61,11 @@ impl Replication {
             membership: support.fencing.founder().membership(),
             id_window: support.apply.formatted_id_window(),
         };
-        let hints = Hints {
-            commit: self.commit_recorder.commit_for_superblock(&self.log),
-            scrubbed: support.upkeep.scrubber().hint(),
-        };
         State {
             critical,
             head: self.log.recordable(),
-            hints,
+            commit: self.commit_recorder.commit_for_superblock(&self.log),
+            scrubbed: support.upkeep.scrubber().hint(),
             lost_in_archive: support.upkeep.archiver().lost_block(),
             continued_from: support.fencing.halted_at(),
             last_move: support.fencing.environments().last_move(),

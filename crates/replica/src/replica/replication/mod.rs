@@ -83,7 +83,7 @@ impl Replication {
             overflow: Overflow::default(),
             remnants,
             leadership: None,
-            checked_commit: state.hints.commit,
+            checked_commit: state.commit,
         };
         replication.recall_remnant(cx);
         replication
