@@ -20,6 +20,7 @@ use mendlog_vsr::Reason;
 use super::gossip::Peers;
 use super::pull_rate::PullRate;
 use crate::Role;
+use crate::cluster::recent_rate::RecentRate;
 use crate::config::{SLOW_DISK_LATENESS, SLOW_DISK_PERIOD};
 use crate::context::Context;
 
@@ -66,6 +67,7 @@ pub(crate) struct Fitness {
     /// When `slow_batch_score` was last updated.
     scored_at: Instant,
     pull_rate: PullRate,
+    recent_rate: RecentRate,
     /// When this replica's disk became full, or writes were halted by other replicas' full disks.
     /// It is `None` if neither is the case now.
     disk_full_since: Option<Instant>,
@@ -171,6 +173,11 @@ impl Fitness {
         behind.map_or(Duration::ZERO, |(_, since)| cx.now - since)
     }
 
+    /// How many transfers this replica may have in flight as it begins to lead.
+    pub fn first_burst(&self) -> usize {
+        self.recent_rate.first_burst()
+    }
+
     /// Whether, in the recent past, a committed batch has gone unapplied for a whole call timeout.
     pub fn was_overdue(&self, cx: &Context) -> bool {
         self.overdue_at
@@ -197,6 +204,7 @@ impl Fitness {
     pub fn observe_progress(&mut self, cx: &Context, commit: Head, durable: Head, applied: Head) {
         self.state_machine
             .observe(cx.now, applied.blocks, commit.blocks);
+        self.recent_rate.observe(cx.now, applied);
         if self.apply_lag(cx) > cx.tuning.call_timeout {
             self.overdue_at = Some(cx.now);
         }

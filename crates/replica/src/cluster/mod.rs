@@ -10,6 +10,7 @@ pub(crate) mod gossip;
 pub(crate) mod health;
 pub(crate) mod placement;
 mod pull_rate;
+mod recent_rate;
 pub(crate) mod sites;
 pub(crate) mod straggling;
 pub(crate) mod time_note;

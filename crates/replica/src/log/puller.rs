@@ -160,6 +160,11 @@ impl LogPuller {
         if sources.is_empty() || self.failures > 0 {
             sources.push(primary);
         }
+        // A neighbour answers soonest, and loads no line between sites.
+        let neighbours = peers.sites.neighbours(cx);
+        if self.failures == 0 && sources.iter().any(|&peer| neighbours.contains(peer)) {
+            sources.retain(|&peer| neighbours.contains(peer));
+        }
         self.pulls += 1;
         let source_peer = sources[self.pulls % sources.len()];
         let usual = cx.tuning.pull_timeout(far, self.failures);

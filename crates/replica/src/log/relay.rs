@@ -64,11 +64,18 @@ impl RelayPicker {
         (view, commit): (View, Head),
         batch: &Batch,
     ) {
-        let mut direct = backups_with.all;
+        // A backup that has fallen silent, and that the others commit without, gets nothing. Its copies
+        // would only fill the line that it shares with its neighbours. It pulls them if it returns.
+        let absent = backups_with
+            .all
+            .minus(peers.detector.punctual(cx))
+            .minus(backups_with.caught_up);
+        let present = backups_with.all.minus(absent);
+        let mut direct = present;
         let is_large = batch.blocks().len() as u64 >= cx.tuning.relay_blocks;
-        let mut groups = peers.sites.remote(cx, backups_with.all);
+        let mut groups = peers.sites.remote(cx, present);
         if groups.is_empty() {
-            groups.extend(is_large.then_some(backups_with.all));
+            groups.extend(is_large.then_some(present));
         } else if !is_large {
             groups.retain(|site| !site.minus(backups_with.keeping_up).is_empty());
         }

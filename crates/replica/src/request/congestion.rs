@@ -22,8 +22,10 @@ const GROWTH: usize = 3;
 /// A limit on the transfers in flight on one path.
 #[derive(Clone, Default)]
 pub(super) struct CongestionWindow {
-    /// `None` until the window first moves from `Tuning::initial_window`.
+    /// `None` until the window first moves.
     size: Option<usize>,
+    /// The size to start with, if that is more than `Tuning::initial_window`.
+    inherited: usize,
     /// How many transfers have ever been delivered.
     delivered: u64,
     /// The path's latency without a queue: the lowest since it was last almost empty.
@@ -50,7 +52,8 @@ pub(super) struct Target {
 impl CongestionWindow {
     /// How many transfers may be in flight.
     pub fn size(&self, tuning: &Tuning) -> usize {
-        self.size.unwrap_or(tuning.initial_window())
+        self.size
+            .unwrap_or(self.inherited.max(tuning.initial_window()))
     }
 
     /// Notes that transfers are being sent behind `in_flight` others.
@@ -106,9 +109,13 @@ impl CongestionWindow {
     /// A window for a new path, which is probably like this one. It is much smaller, so that paths
     /// which keep failing under their backlog are given less each time.
     pub fn for_new_path(&self, tuning: &Tuning) -> Self {
-        let size = self.size(tuning) / (GROWTH + 1);
+        Self::starting_at(self.size(tuning) / (GROWTH + 1))
+    }
+
+    /// A window for a path that is believed to have room for this many transfers.
+    pub fn starting_at(transfers: usize) -> Self {
         Self {
-            size: Some(size.max(tuning.initial_window())),
+            inherited: transfers,
             ..Self::default()
         }
     }

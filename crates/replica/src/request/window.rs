@@ -35,6 +35,7 @@ use crate::Tuning;
 /// and a half round trips. Allowing twice that leaves room to catch up after a stall.
 const WHOLE: Span = Span {
     round_trips: 3,
+    flushes: 4,
     processing: Duration::from_millis(30),
 };
 /// The span of time from which one bank's share of the window for large requests is computed. The
@@ -42,17 +43,25 @@ const WHOLE: Span = Span {
 /// which leaves the throughput a little room to grow.
 const ONE_BANK: Span = Span {
     round_trips: 2,
+    flushes: 3,
     processing: Duration::from_millis(10),
 };
 /// The primary's disk has enough to write once its unflushed transfers would take this long at the
 /// recent throughput, and number at least three quarters of the window's usual size. By
 /// default those three quarters are just over one request of the largest size, so that a second
-/// such request can be queued for the disk.
-const DISK_BACKLOG: Duration = Duration::from_millis(10);
+/// such request can be queued for the disk. A round trip's worth delays nothing, since a commit
+/// waits that long for the backups anyway.
+const DISK_BACKLOG: Span = Span {
+    round_trips: 1,
+    flushes: 3,
+    processing: Duration::from_millis(10),
+};
 /// A bank with fewer transfers than this in the fair queue counts as having no backlog. A bank that
 /// sends a tenth of the cluster's peak throughput queues about this many transfers during one slow
 /// write.
 const NO_BACKLOG: usize = 1024;
+/// The time of a superblock's write is averaged over about this many writes.
+const FLUSH_SMOOTHING: u32 = 16;
 /// The minimum time for which the lowest measured round trip is remembered. It must be longer than
 /// a burst that fills the links, so that queueing on the links does not enlarge the window.
 const ROUND_TRIP_MEMORY: Duration = Duration::from_secs(10);
@@ -69,6 +78,10 @@ pub(super) struct ReplicationWindow {
     unflushed: usize,
     whole: CongestionWindow,
     one_bank: CongestionWindow,
+    /// A moving average of how long the primary takes to write its superblock.
+    flush_time: Duration,
+    /// How many such writes had finished at the last look, and their total time.
+    flushes: (u64, Duration),
     round_trip: RecentMinimum,
     /// The peers that were in reach when `round_trip` was measured.
     reachable: ReplicaSet,
@@ -78,6 +91,8 @@ pub(super) struct ReplicationWindow {
 /// as many transfers as are applied in this time.
 struct Span {
     round_trips: u32,
+    /// How many writes of the superblock are allowed for. Their cost does not depend on the load.
+    flushes: u32,
     /// The time allowed for writing and applying a batch, in addition to the round trips.
     processing: Duration,
 }
@@ -108,7 +123,10 @@ impl ReplicationWindow {
     pub fn limits(&self, tuning: &Tuning) -> Limits {
         let all = self.whole.size(tuning);
         let usual = all.min(tuning.usual_window_transfers);
-        let at_disk = all as f64 * DISK_BACKLOG.div_duration_f64(self.duration(WHOLE));
+        let at_disk = all as f64
+            * self
+                .duration(DISK_BACKLOG)
+                .div_duration_f64(self.duration(WHOLE));
         let disk_backlog = (usual - usual / 4).max(at_disk as usize);
         let holds_large_back = self.small > 0 && self.unflushed >= disk_backlog;
         Limits {
@@ -123,7 +141,7 @@ impl ReplicationWindow {
     }
 
     fn duration(&self, span: Span) -> Duration {
-        self.round_trip.get() * span.round_trips + span.processing
+        self.round_trip.get() * span.round_trips + self.flush_time * span.flushes + span.processing
     }
 
     /// Forgets the round trip if the peers in reach have changed, since the nearest majority may now
@@ -137,6 +155,21 @@ impl ReplicationWindow {
     /// Records how many sealed transfers are neither flushed by the primary nor committed.
     pub fn set_unflushed(&mut self, transfers: usize) {
         self.unflushed = transfers;
+    }
+
+    /// Updates the time of a superblock's write, given the `count` and `total` time of all so far.
+    pub fn on_flushes(&mut self, count: u64, total: Duration) {
+        let (old_count, old_total) = std::mem::replace(&mut self.flushes, (count, total));
+        if count > old_count {
+            let latest = (total - old_total).div_f64((count - old_count) as f64);
+            self.flush_time = (self.flush_time * (FLUSH_SMOOTHING - 1) + latest) / FLUSH_SMOOTHING;
+        }
+    }
+
+    /// Gives an unused window room for at least this many transfers.
+    pub fn start_with(&mut self, transfers: usize) {
+        self.whole = CongestionWindow::starting_at(transfers);
+        self.one_bank = CongestionWindow::starting_at(transfers);
     }
 
     /// Shrinks the window to one transfer. It grows back only as batches are applied promptly.

@@ -33,8 +33,7 @@ fn the_backlog_of_an_outage_drains_at_nearly_the_peak_throughput() {
 }
 
 #[test]
-#[should_panic(expected = "the pipeline is not full")]
-fn known_bug_a171_one_bank_keeps_the_pipeline_full_between_distant_sites() {
+fn one_bank_keeps_the_pipeline_full_between_distant_sites() {
     let recorded = Scenario::draw(18).peak();
     // What this scenario reaches if a batch leaves the window as soon as it has its acks.
     let unrecorded = 180_000.0;
@@ -245,6 +244,25 @@ fn a_backup_whose_state_machine_was_lately_overdue_begins_its_view_with_a_small_
         .flow
         .window_limit;
     assert!(window < usual / 100, "{window} against {usual}");
+}
+
+#[test]
+fn a_new_primary_starts_with_a_window_for_the_rate_that_it_has_just_seen() {
+    let first_window = |lull| {
+        let mut cluster = six();
+        for _ in 0..60 {
+            send(cluster.run_for(millis(10)), A, 1, 1_000);
+        }
+        let primary = cluster.run_for(lull).crash([A]).primary();
+        cluster
+            .run_for(millis(20))
+            .status(primary)
+            .flow
+            .window_limit
+    };
+    let busy = first_window(millis(10));
+    assert!((4_000..=6_000).contains(&busy), "{busy}");
+    assert_eq!(first_window(seconds(2)), 1_000);
 }
 
 #[test]

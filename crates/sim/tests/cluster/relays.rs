@@ -74,6 +74,17 @@ fn a_batch_crosses_each_line_between_sites_once() {
 }
 
 #[test]
+fn a_frozen_backup_is_sent_no_batches_and_pulls_them_when_it_returns() {
+    let mut cluster = six();
+    cluster
+        .pause([F])
+        .run_for(millis(200))
+        .commit(transfer(1, 2, 1));
+    assert_eq!(copies_for_ten(&mut cluster)[0], 40);
+    cluster.resume([F]).assert_converges();
+}
+
+#[test]
 fn a_small_batch_goes_straight_to_all() {
     assert_eq!(copies_for_ten(&mut six()), [50, 0, 0, 0, 0, 0]);
 }

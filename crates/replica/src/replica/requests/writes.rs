@@ -167,6 +167,7 @@ impl Requests {
                     applied,
                     flushed: replication.log().flushed().max(commit),
                     apply_lag,
+                    first_burst: support.cluster.fitness().first_burst(),
                     time,
                     disk: DiskActivity::of(replication.log(), replication.superblock_writer()),
                     control,

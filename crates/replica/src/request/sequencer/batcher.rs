@@ -27,6 +27,8 @@ type Queue = FairQueue<(Origin, Request)>;
 pub(super) struct Batcher {
     inflight: VecDeque<InflightBatch>,
     window: ReplicationWindow,
+    /// Whether the window has been given its first size.
+    has_sized_window: bool,
     /// Whether the replication window is the bottleneck: a request has found no room in it, and no
     /// room has been freed since.
     is_saturated: bool,
@@ -60,6 +62,7 @@ impl Batcher {
         let mut batcher = Self::default();
         if was_overdue {
             batcher.window.start_slowly();
+            batcher.has_sized_window = true;
         }
         batcher
     }
@@ -99,7 +102,12 @@ impl Batcher {
 
     /// Follows the progress of the disk and of the state machine.
     pub fn update(&mut self, cx: &Context, primary: &PrimaryState) {
+        if !std::mem::replace(&mut self.has_sized_window, true) {
+            self.window.start_with(primary.first_burst);
+        }
         self.update_draining(cx, primary);
+        let flushes = &cx.counters.superblock_flushes;
+        self.window.on_flushes(flushes.count(), flushes.sum());
         self.window
             .set_reachable(primary.peers.detector.reachable(cx));
         let unflushed = primary.head.position - primary.flushed.position;

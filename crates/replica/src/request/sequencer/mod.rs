@@ -75,6 +75,8 @@ pub(crate) struct PrimaryState<'a> {
     /// How long the state machine has been trying to catch up with the commit point that it last
     /// fell behind. The time may have begun in an earlier view.
     pub apply_lag: Duration,
+    /// The window to start with, from the rate at which this replica has lately applied the log.
+    pub first_burst: usize,
     pub time: Time,
     pub disk: DiskActivity,
     /// A control entry, such as `Archived`, that the applied state shows to be due, and that the
