@@ -75,6 +75,8 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [hold-floods.md](hold-floods.md) | Why floods of holds delayed honest banks, and cheaper expiry queues |
 | [large-reads.md](large-reads.md) | A flood of large look-ups, and the statement that waited behind it |
 | [stalls.md](stalls.md) | A starved cluster that kept changing its primary |
+| [one-window.md](one-window.md) | One congestion window for admission and replication, so that no outage sustains itself |
+| [relays-by-site.md](relays-by-site.md) | Sending a batch once over each line between sites, and two storms of copies |
 | [slow-state-machines.md](slow-state-machines.md) | Inherited backlogs and a slow start, when no replica can apply what is offered |
 | [gray-failures.md](gray-failures.md) | A connection for heartbeats, BBR's pauses, the best placed primary, and leaving a slow replica |
 | [failover.md](failover.md) | Noticing a failed primary sooner, counting a restarted replica sooner, and a cold start in one view |

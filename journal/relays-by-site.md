@@ -1,0 +1,46 @@
+# A batch crosses each line once
+
+**The problem.** With [smaller windows](one-window.md), the simulator's narrow lines still had view changes. Relays were chosen in turn among all backups, so with a site down
+a batch crossed the only line twice: as two copies, or there and back. Small batches always went twice.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| A setting that names each replica's site | One more thing to get wrong, when round trips already show it |
+| The primary serves its neighbours, and one distant relay serves all the rest | It needs no knowledge of the peers' sites. But a bad line to one site would delay the other site too |
+| **A relay for each site, with sites inferred from round trips** | Chosen. Backups report their neighbours to the primary |
+
+The cost is that the primary sends three copies of a large batch, where it sent one. A million entries a second need about 2 Gbit/s from it (calculated).
+Small batches still go directly, until a site lags by 80 blocks or about 50 ms.
+
+## Two storms that were behind the first
+
+**Pulls.** With the line tightened to 26 Mbit/s, one fault in three never recovered: 74% of the load was served. A count of bytes by kind showed answers to pulls filling the line. A backup's notice
+overtook the batch that was queued for its neighbour, so it timed out and pulled from the primary. That answer was late too, and was asked for again every 250 ms.
+A backup now waits much longer for a running neighbour, and a repeated large pull backs off. The two were added together.
+
+**Copies for the dead.** In a shortened `target-failover`, the new primary lost its quorum twice within two seconds. My first guess was the switch to distant counting, which comes at about that time.
+It was not. A new primary took every backup to have its starting log, and sent the frozen one up to 32 MB. The audit's proxy buffered that, and its memory grew by 120 MB in a second.
+I infer that it stalled every link meanwhile. A real line would have been filled likewise. A silent backup that is not needed now gets nothing.
+
+| Shortened `target-failover`, quick profiles on 24 shared cores | Worst p99 |
+|---|---|
+| Before, three runs | 4,456, 1,229 and 1,491 ms |
+| Nothing for the silent, pulls from a neighbour, and an inherited first window; one run, with 3 s more between the faults and a faster apply | 406 ms |
+
+## Real processes
+
+One quick run each of the lab for gray failures, at 60,000 transfers a second with an MTU of 1,500. They include the control connection and BBR. No answer was wrong, and nothing failed.
+
+| Case | Before | After |
+|---|---|---|
+| A site down, 65 Mbit/s, a pause of 2 s | No recovery | 1 view change, and normal 3 s after the pause |
+| A site down, 40 Mbit/s | 4% of the load | All of it, at a p99 of 200 ms |
+| A site down, 1% loss | 4% of the load | All of it, at a p99 of 56 ms |
+| 1% loss everywhere | Pauses of 5 s | No view change, and a p99 of 59 ms |
+
+## Wrong in my own tests
+
+The first model of loss made a packet that was lost twice wait 200 ms, which caused view changes at 2% loss. Linux finds a lost retransmission from later packets, so each loss now costs a round trip.
+The lines' rates were set three times, since the load's need fell from 25 to 15 Mbit/s with relaying, and I first left out the acks' share of it.
