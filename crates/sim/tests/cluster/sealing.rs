@@ -74,9 +74,18 @@ fn the_backups_go_on_committing_while_the_primarys_disk_is_stalled() {
     for lane in [Lane::Log, Lane::Superblock] {
         let mut cluster = six();
         cluster.stall([A], lane);
-        for _ in 0..4 {
+        let batches = |it: &Cluster| it.status(A).counters.batches;
+        let mut last = None;
+        // A payment comes every 5 ms, and must be sealed at once. Its random delays on the backups'
+        // disks and links come to 4.4 ms on average, and under 7 ms at most.
+        for _ in 0..5 {
+            let before = batches(&cluster);
             let token = cluster.submit(A, transfer(1, 2, 1));
-            assert!(cluster.run_for(millis(5)).is_answered(token), "{lane:?}");
+            assert!(batches(cluster.run_for(micros(200))) > before, "{lane:?}");
+            cluster.run_for(micros(1800));
+            let earlier = last.replace(token);
+            assert!(earlier.is_none_or(|it| cluster.is_answered(it)), "{lane:?}");
+            cluster.run_for(millis(3));
         }
     }
 }
