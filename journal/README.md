@@ -33,6 +33,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [one-planner.md](one-planner.md) | Rebuilding `recover` and `restore` as one planner |
 | [loss-checker.md](loss-checker.md) | Listing all that a plan gives up, without reading a year's archive |
 | [census.md](census.md) | Listing the clusters and stores that a plan did not read |
+| [commit-path.md](commit-path.md) | Making commit records cheap, and why two rounds on the disk are unsafe |
 | [who-answers.md](who-answers.md) | Who answers a write, and why a short pause made a long wait |
 | [copies-on-the-wire.md](copies-on-the-wire.md) | Getting a batch to five backups without sending it five times |
 | [cluster-clock.md](cluster-clock.md) | How erring low expired holds early, and why the time is now two bounds |

@@ -32,6 +32,8 @@ Only the throughput under overload really gained: seed 44 kept just under 90%, a
 
 What is left is to make the record cost no turn of its own, for example by carrying it in the next append. That changes the format, and what a start may trust.
 
+With [cheaper records](../commit-path.md), at e241127d, seeds 9, 15 and 19 pass. Seeds 6, 30, 35, 44 and 48 still miss their p99, with 96, 36, 33, 57 and 114 ms, and 44 and 48 miss under overload too.
+
 **Test.** `known_bug_a170_half_the_peak_is_served_promptly_in_small_requests_on_slow_disks`
 
 **Cost.** None.

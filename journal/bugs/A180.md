@@ -22,4 +22,4 @@ half a round trip after the batch is sent: the primary's site's and its own. A p
 **Cost.** The first limit above is met only through the primary's site. Another site's is now 22 ms, since its own two records are not four. With a site down,
 the far site takes two round trips. If near links become slow, the old path is used for four more timeouts. Each superblock sends up to five more small messages.
 
-**Review.** None yet.
+**Review.** A model that had not written it read it, and found no fault. See [commit-path.md](../commit-path.md).
