@@ -117,6 +117,8 @@ fn judge(mut cluster: Cluster) -> Verdict {
             let mut statuses = cluster.all().into_iter().map(|it| cluster.status(it));
             statuses.all(|status| status.founding.is_some())
         });
+        // Its events come out at its next poll.
+        cluster.settle();
     }
     if cluster.has_event(|event| *event == Event::Empty) {
         // The other two cannot show that neither of their disks is old (rule 3).

@@ -93,8 +93,10 @@ fn a_new_primary_whose_state_machine_is_stuck_is_soon_replaced() {
     let mut cluster = six();
     cluster
         .stall([B], Lane::Apply)
+        .lose(Messages::of("pre-vote").from([C, D, E, F]))
         .stop([A])
         .run_until_leading(B)
+        .heal()
         .submit(B, transfer(1, 2, 1));
 
     let timeout = cluster.world.setup.tuning.timeout;

@@ -107,10 +107,10 @@ fn a_preferred_replica_is_given_the_lead_unless_it_is_distant() {
 fn a_replica_whose_batches_are_held_up_refuses_calls_within_300_ms_and_pulls_nothing() {
     let mut cluster = three_sites();
     pay_for(&mut cluster, A, seconds(1));
-    for kind in ["prepare", "sent", "answer"] {
+    for kind in ["prepare", "expect", "passed", "sent", "answer"] {
         cluster.hold(Messages::of(kind).to([E]));
     }
-    cluster.hold(Messages::of("pull"));
+    cluster.hold(Messages::of("pull").from([E]));
     let call = cluster.submit(E, transfer(1, 2, 1));
     pay_for(&mut cluster, A, millis(300));
     assert!(cluster.is_answered(call));

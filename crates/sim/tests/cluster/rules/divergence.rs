@@ -501,7 +501,15 @@ fn rule_17_a_candidate_does_not_count_voters_whose_commit_points_it_has_pruned()
     );
 
     set_outage(&mut cluster, None).run_until("E stops", |it| it.status(E).stopped.is_some());
-    cluster.accept_log().assert_served_by([A, B, C, D, F]);
+    // The start waits only if a candidate has confirmed the conflict before E stops.
+    if cluster
+        .run_for(seconds(3))
+        .find_wait(mendlog_replica::WaitKind::Log)
+        .is_some()
+    {
+        cluster.accept_log();
+    }
+    cluster.assert_served_by([A, B, C, D, F]);
     assert_eq!(cluster.status(E).stopped, Some(StopReason::PrunedElsewhere));
     assert_not_overwritten(&cluster, E, &staging);
     cluster.stop([E]).assert_holds(x);
