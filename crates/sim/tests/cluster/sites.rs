@@ -58,7 +58,7 @@ fn recording_a_payment_takes_no_round_trip_of_its_own_even_while_others_are_bein
 }
 
 #[test]
-fn a_medium_batch_skips_the_relay_between_sites_and_a_full_request_does_not() {
+fn a_small_batch_skips_the_relays_between_sites_and_larger_ones_do_not() {
     let mut cluster = three_sites();
     let mut is_relayed = |transfers| {
         let relayed = |cluster: &Cluster| {
@@ -69,7 +69,8 @@ fn a_medium_batch_skips_the_relay_between_sites_and_a_full_request_does_not() {
         cluster.commit_all(vec![Operation::Transfer(transfer(1, 2, 1)); transfers]);
         relayed(cluster.settle()) > before
     };
-    assert!(!is_relayed(3_000));
+    assert!(!is_relayed(300));
+    assert!(is_relayed(3_000));
     assert!(is_relayed(10_000));
 }
 
