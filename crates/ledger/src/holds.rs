@@ -46,16 +46,11 @@ pub(crate) struct Holds {
 impl Holds {
     /// Creates an empty table. `seed` keys its hash function.
     pub fn new(seed: u64) -> Self {
-        Self::with_pages(seed, Pages::Small)
-    }
-
-    /// Like [`Self::new`], with this kind of memory for the records and their index.
-    pub fn with_pages(seed: u64, pages: Pages) -> Self {
         let hasher = Hasher::new(seed);
         Self {
-            records: Slab::new(pages),
+            records: Slab::new(Pages::Huge),
             vacant: Slab::new(Pages::Small),
-            index: Index::new(pages),
+            index: Index::new(Pages::Huge),
             hasher,
             queues: ExpiryQueues::new(),
         }
@@ -85,7 +80,7 @@ impl Holds {
             Some(top) => {
                 let soon = self.vacant[top.saturating_sub(PREFETCH_VACANT)];
                 prefetch(&self.records[soon]);
-                self.queues.prefetch_place(soon);
+                prefetch(self.queues.place(soon));
                 let slot = self.vacant[top];
                 self.records[slot] = Record(hold);
                 slot
@@ -96,12 +91,10 @@ impl Holds {
         self.queues.insert(hold.expiry_key, slot);
     }
 
-    /// Removes an open hold.
+    /// Removes the open hold in `slot`.
     #[inline]
-    pub fn close(&mut self, hold: &Hold) {
-        let slot = self
-            .find(hold.sender, hold.id)
-            .expect("only an open hold is closed");
+    pub fn close(&mut self, slot: Slot) {
+        let hold = &self.records[slot].0;
         self.index.remove(self.tag(hold.sender, hold.id), slot);
         match self.vacant_count() {
             top if top < self.vacant.len() => self.vacant[top] = slot,
@@ -162,7 +155,7 @@ impl Holds {
     pub fn prefetch_record(&self, tag: Tag, burst: &mut Burst) -> Option<Slot> {
         let slot = self.index.find(tag, |_| true)?;
         burst.add(&self.records[slot]);
-        self.queues.prefetch_place(slot);
+        burst.add(self.queues.place(slot));
         Some(slot)
     }
 
@@ -178,8 +171,15 @@ impl Holds {
         }
     }
 
+    /// Returns the hold in `slot`.
     #[inline]
-    fn find(&self, sender: Caller, id: TransferId) -> Option<Slot> {
+    pub fn in_slot(&self, slot: Slot) -> &Hold {
+        &self.records[slot].0
+    }
+
+    /// Returns the slot of the open hold that `sender` placed with this ID.
+    #[inline]
+    pub fn find(&self, sender: Caller, id: TransferId) -> Option<Slot> {
         if !self.may_have_any_from(sender) {
             return None;
         }

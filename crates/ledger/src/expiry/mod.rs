@@ -191,16 +191,16 @@ impl ExpiryQueues {
         self.opened_by_banks += usize::from(!expiry_key.queue.is_operators());
     }
 
-    /// Prefetches the first thing that [`Self::remove`] reads.
+    /// The first thing that [`Self::remove`] reads, for prefetching.
     #[inline]
-    pub fn prefetch_place(&self, slot: Slot) {
-        self.queues.prefetch_place(slot);
+    pub fn place(&self, slot: Slot) -> &impl Sized {
+        self.queues.place(slot)
     }
 
-    /// Prefetches the second. Call [`Self::prefetch_place`] well before it.
+    /// The second. Prefetch [`Self::place`] well before calling this.
     #[inline]
-    pub fn prefetch_chunk(&self, slot: Slot) {
-        self.queues.prefetch_chunk(slot);
+    pub fn chunk(&self, slot: Slot) -> &impl Sized {
+        self.queues.chunk(slot)
     }
 
     /// Removes the hold in `slot` from its queue. It must be there.

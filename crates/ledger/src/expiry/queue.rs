@@ -79,10 +79,10 @@ impl Queues {
     pub fn new() -> Self {
         Self {
             queues: Vec::new(),
-            headers: Slab::new(Pages::Small),
+            headers: Slab::new(Pages::Huge),
             bodies: Slab::new(Pages::Small),
             vacant: Vec::new(),
-            places: Slab::new(Pages::Small),
+            places: Slab::new(Pages::Huge),
         }
     }
 
@@ -170,16 +170,16 @@ impl Queues {
         prefetch_all(&self.bodies[chunk]);
     }
 
-    /// Prefetches the first thing that [`Self::remove`] reads.
+    /// The first thing that [`Self::remove`] reads, for prefetching.
     #[inline]
-    pub fn prefetch_place(&self, slot: Slot) {
-        prefetch(&self.places[slot]);
+    pub fn place(&self, slot: Slot) -> &impl Sized {
+        &self.places[slot]
     }
 
-    /// Prefetches the second. Call [`Self::prefetch_place`] well before it.
+    /// The second. Prefetch [`Self::place`] well before calling this.
     #[inline]
-    pub fn prefetch_chunk(&self, slot: Slot) {
-        prefetch(&self.headers[self.places[slot] / LANES]);
+    pub fn chunk(&self, slot: Slot) -> &impl Sized {
+        &self.headers[self.places[slot] / LANES]
     }
 
     fn holds_in(&self, chunk: ChunkId) -> impl ExactSizeIterator<Item = (Key, Slot)> {

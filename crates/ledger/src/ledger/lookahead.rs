@@ -71,7 +71,7 @@ impl<'a> Lookahead<'a> {
                 }
             }
             for slot in self.holds.drain(..) {
-                ledger.holds.queues().prefetch_chunk(slot);
+                burst.add(ledger.holds.queues().chunk(slot));
             }
             for tag in self.tags.drain(..) {
                 self.holds.extend(ledger.holds.prefetch_record(tag, burst));

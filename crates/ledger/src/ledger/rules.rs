@@ -34,13 +34,19 @@ pub struct EntryContext {
 }
 
 /// The effect of an accepted transfer.
-pub(crate) struct Change {
-    pub debit: Slot,
-    pub credit: Slot,
+struct Change {
+    debit: Slot,
+    credit: Slot,
     moved: u64,
     opened: Option<Hold>,
-    pub closed: Option<Hold>,
+    closed: Option<Slot>,
     refund: Option<Refund>,
+}
+
+/// What a [`Change`] overwrites.
+struct Before {
+    balances: [(Slot, Balances); 2],
+    closed: Option<Hold>,
 }
 
 impl Ledger {
@@ -148,11 +154,11 @@ impl Ledger {
         match self.check_transfer(context, transfer, originals, taken, 0) {
             Ok(change) => {
                 if self.scans.are_any_open() {
-                    self.scans
-                        .preserve(self.balances_of(&change), change.closed);
+                    let before = self.before(&change);
+                    self.scans.preserve(before.balances, before.closed);
                 }
                 let posting = self.apply_change(&change, context.position);
-                self.record(&change);
+                self.record(&change, posting.closed_hold);
                 posting
             }
             Err(refusal) => refusal.into(),
@@ -187,14 +193,14 @@ impl Ledger {
             ) {
                 Ok(change) => {
                     chain_total = chain_total.saturating_add(moved_or_held(transfer));
-                    let before = self.balances_of(&change);
+                    let before = self.before(&change);
                     out.push(self.apply_change(&change, position));
                     made.push((change, before));
                 }
                 Err(refusal) => {
                     made.iter()
                         .rev()
-                        .for_each(|(change, before)| self.undo(change, *before));
+                        .for_each(|(change, before)| self.undo(change, before));
                     out.clear();
                     out.extend(transfers.map(|(transfer, taken)| {
                         let doubt = self.check_is_new(first, transfer, taken).err();
@@ -206,21 +212,25 @@ impl Ledger {
             }
         }
         for (change, before) in &made {
-            self.scans.preserve(*before, change.closed);
-            self.record(change);
+            self.scans.preserve(before.balances, before.closed);
+            self.record(change, before.closed.map(|it| it.expiry_key.position));
         }
         out
     }
 
-    /// The present balances of a change's two accounts.
+    /// Reads what a change is about to overwrite.
     #[inline(always)]
-    fn balances_of(&self, change: &Change) -> [(Slot, Balances); 2] {
-        [change.debit, change.credit].map(|slot| (slot, self.accounts.records[slot].balances))
+    fn before(&self, change: &Change) -> Before {
+        Before {
+            balances: [change.debit, change.credit]
+                .map(|slot| (slot, self.accounts.records[slot].balances)),
+            closed: change.closed.map(|slot| *self.holds.in_slot(slot)),
+        }
     }
 
     /// Records a change for the next checkpoint, once it has been applied for good.
     #[inline(always)]
-    fn record(&mut self, change: &Change) {
+    fn record(&mut self, change: &Change, closed_hold: Option<Position>) {
         let Some(changes) = &mut self.changes else {
             return;
         };
@@ -228,7 +238,9 @@ impl Ledger {
             changes.add_account(slot, &self.accounts.records[slot]);
         }
         change.opened.iter().for_each(|it| changes.add_opened(it));
-        change.closed.iter().for_each(|it| changes.add_closed(it));
+        closed_hold
+            .into_iter()
+            .for_each(|it| changes.add_closed(it));
     }
 
     /// Decides whether a transfer is accepted, without changing anything. `chain_total` is the
@@ -272,7 +284,7 @@ impl Ledger {
             .closes_hold()
             .then(|| self.hold_to_close(context, kind, transfer.hold, debit, credit))
             .transpose()?;
-        if let Some(hold) = closed {
+        if let Some(hold) = closed.map(|slot| self.holds.in_slot(slot)) {
             let fits = if moves {
                 amount <= hold.amount
             } else {
@@ -362,7 +374,7 @@ impl Ledger {
             credit,
             moved,
             opened,
-            closed: closed.copied(),
+            closed,
             refund,
         })
     }
@@ -372,11 +384,18 @@ impl Ledger {
     /// hold is refused with [`Outcome::HoldIdInUse`].
     #[inline(always)]
     pub(crate) fn hold_between(&self, id: TransferId, debit: Slot, credit: Slot) -> Option<&Hold> {
+        self.slot_between(id, debit, credit)
+            .map(|slot| self.holds.in_slot(slot))
+    }
+
+    #[inline(always)]
+    fn slot_between(&self, id: TransferId, debit: Slot, credit: Slot) -> Option<Slot> {
         let bank = Caller::Bank(self.accounts.records[debit].account.bank);
-        let mut holds = [bank, Caller::Operator]
+        let mut slots = [bank, Caller::Operator]
             .into_iter()
-            .filter_map(|sender| self.holds.get(sender, id));
-        holds.find(|hold| (hold.debit, hold.credit) == (debit, credit))
+            .filter_map(|sender| self.holds.find(sender, id));
+        let is_between = |hold: &Hold| (hold.debit, hold.credit) == (debit, credit);
+        slots.find(|&slot| is_between(self.holds.in_slot(slot)))
     }
 
     /// The deadline of the open hold that a post or a void names, if there is one.
@@ -396,7 +415,7 @@ impl Ledger {
         id: TransferId,
         debit: Slot,
         credit: Slot,
-    ) -> Result<&Hold, Outcome> {
+    ) -> Result<Slot, Outcome> {
         let is_expiry = matches!(kind, Kind::Expire);
         // The expiry may be logged much later than the deadline, as after an outage.
         let is_late = |hold: &Hold| {
@@ -404,17 +423,20 @@ impl Ledger {
                 && context.time >= hold.expiry_key.deadline
                 && self.level >= Level::FINALITY
         };
-        match self.hold_between(id, debit, credit) {
-            Some(hold) if is_late(hold) => Err(Outcome::HoldNotOpen),
-            Some(hold) if self.holds.queues().is_released(hold.expiry_key.queue) => Ok(hold),
+        let slot = self.slot_between(id, debit, credit);
+        match slot.map(|slot| (slot, self.holds.in_slot(slot))) {
+            Some((_, hold)) if is_late(hold) => Err(Outcome::HoldNotOpen),
+            Some((slot, hold)) if self.holds.queues().is_released(hold.expiry_key.queue) => {
+                Ok(slot)
+            }
             // An expiry has found a hold that is not due yet. So the expiry was meant for an
             // earlier hold with the same ID, which has been closed since. The other possible sender
             // (the operator or the account's bank) has then placed this hold, which must not expire
             // early.
-            Some(hold) if is_expiry && hold.expiry_key.deadline > context.time => {
+            Some((_, hold)) if is_expiry && hold.expiry_key.deadline > context.time => {
                 Err(Outcome::HoldNotOpen)
             }
-            Some(hold) => Ok(hold),
+            Some((slot, _)) => Ok(slot),
             // The caller has a hold with this ID, but between different accounts. Report the
             // mismatch only to the hold's sender, so that nobody else can learn that the ID is in
             // use.
@@ -447,7 +469,9 @@ impl Ledger {
     /// bits.
     #[inline(always)]
     fn apply_change(&mut self, change: &Change, position: Position) -> Posting {
-        if let Some(flow) = self.flow_of(change) {
+        let closed = change.closed.map(|slot| self.holds.in_slot(slot));
+        let closed_hold = closed.map(|hold| hold.expiry_key.position);
+        if let Some(flow) = self.flow_of(change, closed) {
             self.banks.add(flow);
         }
         if let Some(refund) = change.refund {
@@ -462,9 +486,9 @@ impl Ledger {
             payer.held += hold.amount;
             self.holds.open(hold);
         }
-        if let Some(hold) = change.closed {
-            payer.held -= hold.amount;
-            self.holds.close(&hold);
+        if let Some(slot) = change.closed {
+            payer.held -= self.holds.in_slot(slot).amount;
+            self.holds.close(slot);
         }
         payer.balance -= change.moved.cast_signed();
         let debit = Some(payer.extend(position, Side::Debit, account.bank));
@@ -480,7 +504,7 @@ impl Ledger {
             outcome: Outcome::Accepted,
             debit,
             credit,
-            closed_hold: change.closed.map(|hold| hold.expiry_key.position),
+            closed_hold,
             keeps_id: false,
         }
     }
@@ -488,31 +512,32 @@ impl Ledger {
     /// What a change does to the banks' settlement positions, or `None` if both accounts belong to
     /// one bank, since such a transfer does not affect them.
     #[inline(always)]
-    fn flow_of(&self, change: &Change) -> Option<Flow> {
+    fn flow_of(&self, change: &Change, closed: Option<&Hold>) -> Option<Flow> {
         let (from, to) = self.rows_between(change.debit, change.credit)?;
         Some(Flow {
             from,
             to,
             moved: change.moved,
             reserved: change.opened.as_ref().map_or(0, |hold| hold.amount),
-            released: change.closed.as_ref().map_or(0, |hold| hold.amount),
+            released: closed.map_or(0, |hold| hold.amount),
         })
     }
 
-    fn undo(&mut self, change: &Change, before: [(Slot, Balances); 2]) {
-        if let Some(flow) = self.flow_of(change) {
+    fn undo(&mut self, change: &Change, before: &Before) {
+        if let Some(flow) = self.flow_of(change, before.closed.as_ref()) {
             self.banks.undo(flow);
         }
         if let Some(refund) = change.refund {
             self.returns.undo(refund);
         }
-        for (slot, before) in before {
+        for (slot, before) in before.balances {
             self.accounts.records[slot].balances = before;
         }
         if let Some(hold) = change.opened {
-            self.holds.close(&hold);
+            let slot = self.holds.find(hold.sender, hold.id);
+            self.holds.close(slot.expect("the change opened it"));
         }
-        if let Some(hold) = change.closed {
+        if let Some(hold) = before.closed {
             self.holds.open(hold);
         }
     }

@@ -141,16 +141,10 @@ impl Stage {
                     return Ok(Some(None));
                 };
                 let (snapshot, accounts) = loading.begun.take().expect("this worker has begun");
-                let holds = snapshot
-                    .directory
-                    .holds
-                    .iter()
-                    .map(|it| u64::from(it.holds))
-                    .sum();
                 *self = Self::Holds(Box::new(Remainder {
                     loading,
                     snapshot,
-                    holds: accounts.finish(holds).map_err(|_| garbled)?,
+                    holds: accounts.finish().map_err(|_| garbled)?,
                     next_part: 0,
                 }));
                 Ok(None)

@@ -21,8 +21,8 @@ use crate::config::{
 use crate::context::Context;
 use crate::job::Finished;
 
-/// The least time between two lots, on average. It limits expiries to a million a second.
-const LOT_INTERVAL: Duration = Duration::from_millis(2);
+/// The least time between two lots, on average. It limits expiries to 1.3 million a second.
+const LOT_INTERVAL: Duration = Duration::from_micros(1500);
 /// The most lots that one search finds. Applying waits while it runs.
 const MAX_SEARCH_LOTS: usize = 4;
 /// A lot is slow if it takes this much more than one and a half times as long as the quickest.
@@ -141,8 +141,10 @@ impl Expiry {
             _ => 1,
         };
         let room = allowed.saturating_sub(self.in_flight.len() + self.found.len());
+        // A search visits every overdue queue, so wait until there is room for a large one.
+        let is_worthwhile = room >= (allowed / 4).min(MAX_SEARCH_LOTS);
         // Search while the last lot waits for its batch, so that the next batch has one too.
-        if self.found.len() > 1 {
+        if self.found.len() > 1 || !is_worthwhile {
             0
         } else {
             room.min(MAX_SEARCH_LOTS)

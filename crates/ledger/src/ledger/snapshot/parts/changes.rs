@@ -101,7 +101,23 @@ impl Changes {
     /// Records an account as an accepted transfer has left it.
     #[inline(always)]
     pub(crate) fn add_account(&mut self, slot: Slot, record: &Record) {
-        self.balances.push((slot, record.balances));
+        // The fields have just been written one by one. Copying them together would wait until every
+        // earlier write has reached the cache.
+        let Balances {
+            balance,
+            held,
+            count,
+            newest,
+        } = record.balances;
+        self.balances.push((
+            slot,
+            Balances {
+                balance,
+                held,
+                count,
+                newest,
+            },
+        ));
         let account = &record.account;
         let [a, b, c] = account.currency.0;
         let owner = u64::from(account.bank.0) << 32 | u64::from(u32::from_le_bytes([a, b, c, 0]));
@@ -118,8 +134,8 @@ impl Changes {
 
     /// Records the hold that an accepted transfer has closed.
     #[inline(always)]
-    pub(crate) fn add_closed(&mut self, hold: &Hold) {
-        self.closed.push(StoredHold::from(hold).position);
+    pub(crate) fn add_closed(&mut self, opened_at: Position) {
+        self.closed.push(opened_at);
     }
 
     /// Sorts and encodes the changes, for parts of `size` accounts. That leaves this value empty,

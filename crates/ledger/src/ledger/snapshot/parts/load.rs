@@ -16,14 +16,11 @@ use crate::bank_accounts::{BankAccounts, List};
 use crate::banks::Banks;
 use crate::chunks::require;
 use crate::expiry::{ExpiryKey, QueueId};
-use crate::holds::{Hold, Holds};
+use crate::holds::Hold;
 use crate::{Account, BadSnapshot, BankId, Ledger, SnapshotLoader};
 
 /// How many holds have their cache misses overlapped.
 const PREFETCH_COUNT: usize = 16;
-/// This many holds get huge pages, which another thread touches ahead of the one that loads them.
-const MANY_HOLDS: u64 = 1_000_000;
-
 /// Loads the accounts. Any number of threads may load parts at once, in any order.
 pub struct AccountsLoader {
     seed: u64,
@@ -155,8 +152,8 @@ impl AccountsLoader {
         self.shared.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Goes on to so many `holds`. Every part must have been loaded without an error.
-    pub fn finish(self, holds: u64) -> Result<HoldsLoader, BadSnapshot> {
+    /// Goes on to the holds. Every part must have been loaded without an error.
+    pub fn finish(self) -> Result<HoldsLoader, BadSnapshot> {
         let shared = self.shared.into_inner();
         let shared = shared.unwrap_or_else(PoisonError::into_inner);
         let records = self.records.finish(Pages::Huge);
@@ -171,9 +168,6 @@ impl AccountsLoader {
         let mut ledger = Ledger::new(self.seed);
         ledger.accounts = Accounts::of(self.seed, records, self.index.finish(Pages::Huge), by_bank);
         ledger.banks = shared.banks;
-        if holds >= MANY_HOLDS {
-            ledger.holds = Holds::with_pages(self.seed, Pages::Huge);
-        }
         Ok(HoldsLoader {
             ledger,
             tally: shared.tally,
