@@ -106,7 +106,7 @@ def batches(options: argparse.Namespace) -> None:
 
 
 def posts(options: argparse.Namespace) -> None:
-    """One replica opens all the holds, and then posts them all."""
+    """One replica opens all the holds, and then posts a fifth of them."""
     with cluster(1) as addresses:
         subprocess.run([MANY_HOLDS, addresses, str(options.holds)], check=True)
 

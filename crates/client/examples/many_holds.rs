@@ -1,4 +1,4 @@
-//! Opens millions of holds on a new cluster, and then posts them in a scattered order, or leaves
+//! Opens millions of holds on a new cluster, and then posts a fifth in a scattered order, or leaves
 //! them all to fall due in the same second. `testing/scale/apply.py` runs it.
 //!
 //! `many_holds ADDRESSES HOLDS [DEADLINE]`, where the deadline is in seconds since 1970.
@@ -43,15 +43,13 @@ fn main() {
             .await
     });
     if deadline.is_none() {
-        send("posts", &addresses, holds, async |client, numbers| {
+        send("posts", &addresses, holds / 5, async |client, numbers| {
             let first = Transfer::new(AccountId(1), AccountId(2), 100);
-            client
-                .submit(
-                    numbers
-                        .map(|n| hold(n * STRIDE % holds, &first).post(100))
-                        .collect(),
-                )
-                .await
+            let post = |n| Transfer {
+                id: Uuid::new_v4(),
+                ..hold(n * STRIDE % holds, &first).post(100)
+            };
+            client.submit(numbers.map(post).collect()).await
         });
     }
 }

@@ -25,8 +25,8 @@ use crate::job::Finished;
 const LOT_INTERVAL: Duration = Duration::from_micros(1500);
 /// The most lots that one search finds. Applying waits while it runs.
 const MAX_SEARCH_LOTS: usize = 4;
-/// A lot is slow if it takes this much more than one and a half times as long as the quickest.
-const LOT_SLACK: Duration = Duration::from_millis(5);
+/// A lot is slow if it takes this much more than twice as long as the quickest.
+const LOT_SLACK: Duration = Duration::from_millis(10);
 
 /// The primary's search for expired holds.
 #[derive(Default)]
@@ -66,7 +66,7 @@ impl Backlog {
     /// Takes account of a lot that was applied `latency` after it was sealed.
     fn on_applied(&mut self, latency: Duration, lots_in_flight: usize) {
         self.quickest = self.quickest.min(latency);
-        self.allowed_lots = if latency <= self.quickest * 3 / 2 + LOT_SLACK {
+        self.allowed_lots = if latency <= self.quickest * 2 + LOT_SLACK {
             // Allow little more than is in use, or slow lots would take long to have any effect.
             self.allowed_lots.min(lots_in_flight + 2 * MAX_SEARCH_LOTS) + 1
         } else {
