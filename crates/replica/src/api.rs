@@ -217,7 +217,7 @@ pub enum Unavailability {
     CutOff,
     /// This replica has not joined its cluster yet, has stopped, or has no room to keep up.
     #[error("this replica is not taking part in the cluster, and its status says why")]
-    Standby,
+    Joining,
     /// This replica is loading or rebuilding its state machine.
     #[error("this replica is reloading its state")]
     Reloading,
@@ -269,7 +269,7 @@ impl Rejection {
         Self::Unavailable(Unavailability::NoPrimary),
         Self::Unavailable(Unavailability::CutOff),
         Self::Unavailable(Unavailability::LeftBehind),
-        Self::Unavailable(Unavailability::Standby),
+        Self::Unavailable(Unavailability::Joining),
         Self::Unavailable(Unavailability::Reloading),
         Self::Unavailable(Unavailability::ClockInDoubt),
         Self::Unavailable(Unavailability::Closed),
@@ -302,7 +302,7 @@ impl Rejection {
             Self::Unavailable(Unavailability::CutOff) => "unavailable_cut_off",
             Self::Unavailable(Unavailability::LeftBehind) => "unavailable_left_behind",
             Self::Unavailable(Unavailability::Unfinished) => "unavailable_unfinished",
-            Self::Unavailable(Unavailability::Standby) => "unavailable_standby",
+            Self::Unavailable(Unavailability::Joining) => "unavailable_standby",
             Self::Unavailable(Unavailability::Reloading) => "unavailable_reloading",
             Self::Unavailable(Unavailability::ClockInDoubt) => "unavailable_clock_in_doubt",
             Self::Unavailable(Unavailability::Closed) => "unavailable_closed",

@@ -68,11 +68,6 @@ impl Quorums {
     pub fn trust_without_others(self, trust_levels: impl Iterator<Item = TrustLevel>) -> bool {
         trust_levels.filter(|it| it.is_sound()).count() >= self.majority()
     }
-
-    /// See [`Membership::turn`](crate::Membership::turn).
-    pub fn turn(self, last: ReplicaId, replica: ReplicaId) -> u8 {
-        (replica.0 + self.replicas - 1 - last.0) % self.replicas
-    }
 }
 
 #[cfg(test)]

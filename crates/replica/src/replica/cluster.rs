@@ -299,10 +299,10 @@ impl Cluster {
             .map(|(_, gossip)| gossip.alarms)
             .chain([self.alarms]);
         let full = alarms.clone().filter(|it| it.full).count();
-        let with_room = alarms.clone().filter(|it| !it.full).count();
+        let with_room = self.alarmed(cx, |it| !it.full);
         if repairer.summary().loss.is_some() || alarms.clone().any(|it| it.lost) {
             Some(Blocked::EntryLost)
-        } else if full > 0 && with_room < cx.members.quorums().majority() {
+        } else if full > 0 && !cx.members.is_majority(with_room) {
             Some(Blocked::DisksFull)
         } else if log.head().position >= cx.tuning.last_position
             || log.head().is_near_end(cx.levels.in_force())

@@ -123,7 +123,7 @@ impl Replica {
         {
             self.cx.effects.push(Effect::Reply(
                 token,
-                Err(Rejection::Unavailable(Unavailability::Standby)),
+                Err(Rejection::Unavailable(Unavailability::Joining)),
             ));
         }
         false
@@ -148,7 +148,7 @@ impl Replica {
         if !self.stage.has_opened() {
             self.cx.effects.push(Effect::Reply(
                 token,
-                Err(Rejection::Unavailable(Unavailability::Standby)),
+                Err(Rejection::Unavailable(Unavailability::Joining)),
             ));
             return None;
         }

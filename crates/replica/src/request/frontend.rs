@@ -407,7 +407,7 @@ impl Frontend {
     pub fn reject_reads_beyond(&mut self, cx: &mut Context, reach: Option<Head>) {
         let is_beyond = |point: u64| reach.is_none_or(|it| point > it.blocks);
         while let Some((_, call, _)) = self.unapplied.pop_back_if(|it| is_beyond(it.0)) {
-            let rejection = Rejection::Unavailable(Unavailability::Standby);
+            let rejection = Rejection::Unavailable(Unavailability::Joining);
             self.answer(cx, call, Err(rejection));
         }
     }

@@ -290,7 +290,7 @@ impl Requests {
     /// Times out the calls of a replica that is not running, or rejects them if it `has_stopped`.
     pub fn poll_idle(&mut self, cx: &mut Context, apply: &Apply, has_stopped: bool) {
         self.frontend
-            .expire(cx, None, Unavailability::Standby, has_stopped);
+            .expire(cx, None, Unavailability::Joining, has_stopped);
         self.tail_reader
             .poll(cx, None, apply.applier().generation());
     }

@@ -115,11 +115,11 @@ impl Requests {
         // operator accepts the loss by submitting a control entry.
         let blocked = support.permits.payments.as_ref().err();
         // The refusal of a wait is never sent to a peer, which may not know it.
-        let standby = Rejection::Unavailable(Unavailability::Standby);
+        let joining = Rejection::Unavailable(Unavailability::Joining);
         let refusal = |it: &Blocked| {
             it.rejection()
                 .filter(|_| support.permits.forwarding.is_ok())
-                .unwrap_or(standby)
+                .unwrap_or(joining)
         };
         let controls_only = halt.or(blocked.map(refusal));
         let (
