@@ -23,6 +23,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [log-choice.md](log-choice.md) | One rule for choosing a view's log, and the model that tests it |
 | [cold-start.md](cold-start.md) | Which starts wait for their stores, what counts as an answer, and `Permits` |
 | [replica-structure.md](replica-structure.md) | One place for timeouts, one failure detector, no import cycles, and invariants in release builds |
+| [owners.md](owners.md) | Dividing the replica into a life cycle and six owners, and membership as a value |
 | [state-machine-handles.md](state-machine-handles.md) | A writer, a reader and a maintainer, and a summary that needs no lock |
 | [one-way-to-mend.md](one-way-to-mend.md) | Repair, catch-up and recomputing as one mechanism |
 | [archive-upload.md](archive-upload.md) | Uploading to the archive without electing an uploader, and who reads it back |
@@ -89,6 +90,8 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [baseline.md](baseline.md) | The first version that did the main job, and its figures |
 | [peak-latency.md](peak-latency.md) | Where the time goes at the peak, and how long to wait for a batch |
 | [home-cores.md](home-cores.md) | Keeping a commit's threads on a few cores, which has since been removed |
+| [the-commit-thread.md](the-commit-thread.md) | Where the driver's time goes, moving the peer links off it, and what did not shorten the wait |
+| [nine-thousand-banks.md](nine-thousand-banks.md) | Threads, memory and connections that follow the machine, and feeds that wait for answers |
 | [wake-ups.md](wake-ups.md) | What a transfer costs in processor time, and which tuning for one machine was removed or kept |
 | [allocator.md](allocator.md) | Pauses of a tenth of a second, and why mimalloc replaced trimming the heap |
 | [where-a-payment-waits.md](where-a-payment-waits.md) | The profile of a payment's wait at the peak, and what did and did not shorten it |

@@ -58,7 +58,7 @@ pub struct TuningFlags {
     #[arg(long, value_name = "KIND", env = "MENDLOG_IO", default_value = "auto")]
     io: Io,
     /// How many threads serve clients. Raise it if `top -H` shows that these threads (clients-0,
-    /// clients-1 and so on) are nearly always busy [default: up to one for every four cores, which
+    /// clients-1 and so on) are nearly always busy [default: half the cores, and at most 8, which
     /// come into use as connections are added]
     #[arg(long, value_name = "N", env = "MENDLOG_CLIENT_THREADS")]
     pub client_threads: Option<NonZero<u8>>,

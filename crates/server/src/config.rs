@@ -357,10 +357,11 @@ pub const RECLAIM_PERIOD: Duration = Duration::from_millis(50);
 // -------------------------------------------------------------------------------------------------
 
 /// By default, a large machine has one client thread for this many cores.
-pub const CORES_PER_CLIENT_THREAD: usize = 4;
+pub const CORES_PER_CLIENT_THREAD: usize = 2;
 
-/// The most client threads that are started by default.
-pub const MAX_CLIENT_THREADS: u64 = 16;
+/// The most client threads that are started by default. A sixth of 9,000 banks with feeds keep about
+/// two cores busy.
+pub const MAX_CLIENT_THREADS: u64 = 8;
 
 /// By default, there is at most one client thread for this many descriptors that the process may have.
 pub const DESCRIPTORS_PER_CLIENT_THREAD: u64 = 512;

@@ -63,7 +63,7 @@ mod tests {
 
     #[test]
     fn threads_come_into_use_as_connections_are_added() {
-        let large = Placement::new(None, 16, 1 << 20);
+        let large = Placement::new(None, 8, 1 << 20);
         assert_eq!(spread(large, 150), [75, 75, 0, 0]);
         assert_eq!(spread(large, 1500), [375; 4]);
         assert_eq!(spread(Placement::new(None, 2, 1 << 20), 1500), [1500]);
