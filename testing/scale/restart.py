@@ -279,7 +279,7 @@ def rebuild(options: argparse.Namespace) -> None:
         p99s = [step["wait_ms"]["p99"] for step in timeline()]
         before, during = statistics.median(p99s[2:7]), p99s[8 : 9 + int(whole)]
         waits = {"p99_before": before, "p99": statistics.median(during), "worst_p99": max(during)}
-        report("rebuild", serving_s=serving, whole_s=whole, mb=fetched, **waits)
+        report("rebuild", serving_s=serving, whole_s=whole, mb=fetched, **waits, each=[round(it) for it in p99s])
 
 
 def failover(options: argparse.Namespace) -> None:

@@ -2,7 +2,7 @@
 
 use super::Part;
 
-/// A snapshot merges this many bytes of old patches for each byte of new ones. At 2, it writes
+/// A snapshot merges this many bytes of old patches for each byte of new balances. At 2, it writes
 /// about twice what has changed, the tables come to twice the state, and a load reads three quarters
 /// of them.
 const MERGE_RATIO: u64 = 2;
@@ -21,7 +21,12 @@ pub(super) struct Planned {
 /// Marks the parts to merge: those that cost little more to write whole than to patch, and then
 /// those that reach furthest back. Merging up to `cheap` bytes is not worth avoiding.
 pub(super) fn choose_merges(parts: &mut [Planned], cheap: u64) {
-    let new: u64 = parts.iter().map(|it| it.patch.len() as u64).sum();
+    // A new hold replaces nothing, so it leaves nothing to merge away.
+    let new: u64 = parts
+        .iter()
+        .filter(|it| it.part.holds == 0)
+        .map(|it| it.patch.len() as u64)
+        .sum();
     let old: u64 = parts.iter().map(|it| it.part.bytes()).sum();
     let mut budget = (new * MERGE_RATIO).max(old / (MAX_TABLES / 2)).max(cheap);
     let mut parts = Vec::from_iter(parts.iter_mut().filter(|it| !it.part.extents.is_empty()));

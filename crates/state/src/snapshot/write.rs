@@ -17,12 +17,16 @@ use crate::work::{BoxedWork, STEP_BLOCKS, Work};
 const CHEAP_BYTES_PER_ACCOUNT: u64 = 16;
 /// An unchanged piece is written again after this many segments, so that its table can be deleted.
 const MAX_PIECE_AGE: u32 = 32;
+/// How many blocks a late snapshot writes with each flush. Waiting for flushes is most of its time.
+const LATE_STEP_BLOCKS: usize = 8 * STEP_BLOCKS;
 
 /// What a snapshot is made from, apart from the one before it.
 pub(crate) struct Contents {
     pub accounts: u32,
     pub delta: Delta,
     pub streams: Streams<Vec<u8>>,
+    /// Whether it fell due before the last one had been written.
+    pub is_late: bool,
 }
 
 struct Writer {
@@ -39,6 +43,7 @@ struct Output {
     table: TableWriter,
     segments: u32,
     length: u64,
+    step_blocks: usize,
     /// The bytes that are in no leaf yet.
     waiting: VecDeque<u8>,
 }
@@ -89,6 +94,11 @@ pub(crate) fn write(
             table: TableWriter::new(store, name),
             segments,
             length: waiting.len() as u64,
+            step_blocks: if contents.is_late {
+                LATE_STEP_BLOCKS
+            } else {
+                STEP_BLOCKS
+            },
             waiting,
         },
         directory: Directory {
@@ -167,7 +177,8 @@ impl Work for Writer {
 impl Writer {
     /// Makes a step's worth of leaves.
     fn fill(&mut self) -> Result<(), Damage> {
-        while self.directory_offset.is_none() && self.output.waiting.len() < STEP_BLOCKS * BODY_SIZE
+        while self.directory_offset.is_none()
+            && self.output.waiting.len() < self.output.step_blocks * BODY_SIZE
         {
             if !self.append_part()? {
                 let bytes = borsh::to_vec(&self.directory).expect("a Vec takes any write");
@@ -206,7 +217,7 @@ impl Output {
     /// Turns up to a step's worth of the waiting bytes into leaves. If fewer wait, they must be the
     /// table's last.
     fn seal_leaves(&mut self) {
-        for _ in 0..self.waiting.len().div_ceil(BODY_SIZE).min(STEP_BLOCKS) {
+        for _ in 0..self.waiting.len().div_ceil(BODY_SIZE).min(self.step_blocks) {
             let leaf = &mut [0; BODY_SIZE][..self.waiting.len().min(BODY_SIZE)];
             std::io::Read::read_exact(&mut self.waiting, leaf).expect("so many bytes wait");
             self.table.push(leaf);

@@ -35,7 +35,8 @@ pub(crate) struct Snapshots {
     unpacked: VecDeque<(u32, Unpacked)>,
     /// The changes of each segment that no snapshot has taken. They are `None` until they are packed.
     deltas: BTreeMap<u32, Option<Delta>>,
-    cuts: VecDeque<(u32, Cut)>,
+    /// Each has a flag that is set if an earlier snapshot was unwritten when it fell due.
+    cuts: VecDeque<(u32, Cut, bool)>,
     is_writing: bool,
     /// Work that merges parts ahead of the writer, until it is handed out.
     merging: Option<BoxedWork<()>>,
@@ -61,7 +62,8 @@ impl Snapshots {
     pub fn add(&mut self, segments: u32, changes: Unpacked, cut: Option<Cut>) {
         self.unpacked.push_back((segments, changes));
         self.deltas.insert(segments, None);
-        self.cuts.extend(cut.map(|it| (segments, it)));
+        let is_late = self.is_writing || !self.cuts.is_empty();
+        self.cuts.extend(cut.map(|it| (segments, it, is_late)));
     }
 }
 
@@ -97,7 +99,7 @@ impl Maintainer {
             return None;
         }
         snapshots.is_writing = true;
-        let (_, cut) = snapshots.cuts.pop_front()?;
+        let (_, cut, is_late) = snapshots.cuts.pop_front()?;
         let later = snapshots.deltas.split_off(&(segments + 1));
         let deltas = std::mem::replace(&mut snapshots.deltas, later);
         let previous = snapshots.newest.clone();
@@ -107,7 +109,7 @@ impl Maintainer {
                 .into_values()
                 .flatten()
                 .for_each(|it| delta.append(it));
-            maintainer.write_snapshot(segments, previous, delta, cut)
+            maintainer.write_snapshot(segments, previous, delta, cut, is_late)
         });
         let install = move |maintainer: &Self, snapshot| {
             let mut snapshot = Arc::new(snapshot);
@@ -127,10 +129,12 @@ impl Maintainer {
         previous: Arc<Snapshot>,
         delta: Delta,
         cut: Cut,
+        is_late: bool,
     ) -> BoxedWork<Snapshot> {
         let contents = Contents {
             accounts: cut.accounts,
             delta,
+            is_late,
             streams: Streams {
                 new_accounts: account_table::untabled(&self.shared, cut.accounts),
                 ledger: cut.rest.pieces(),
