@@ -3,11 +3,14 @@
 //! behind, it pulls from other backups, to reduce the load on the primary. State transfer of a whole
 //! checkpoint is in `apply/state_transfer.rs`.
 
+mod ahead;
+
 use std::collections::BTreeMap;
 
 use mendlog_base::{Instant, ReplicaId, View};
 use mendlog_store::{BLOCK_SIZE, Batch};
 
+use self::ahead::PullsAhead;
 use super::Log;
 use super::pull_timer::PullTimer;
 use super::relay::PendingRelays;
@@ -24,6 +27,7 @@ pub(crate) struct LogPuller {
     /// The batches that another backup is expected to relay to this one.
     pub expected: PendingRelays,
     pull: Option<Pull>,
+    ahead: PullsAhead,
     pulls: usize,
     /// How many pulls in a row have brought nothing.
     failures: u32,
@@ -34,6 +38,7 @@ struct Pull {
     /// The peer that was asked, or `None` once it has replied that it has no blocks to send.
     source_peer: Option<ReplicaId>,
     from: u64,
+    sent_at: Instant,
     over_at: Instant,
 }
 
@@ -72,15 +77,19 @@ impl LogPuller {
         batches: Vec<Batch>,
         log: &mut Log,
     ) {
-        let mut accepted = 0;
-        for batch in &batches {
-            if log.accept(cx, batch) {
-                accepted += batch.blocks().len();
+        let Some(batches) = self.ahead.keep(from, batches) else {
+            return;
+        };
+        if accept_all(cx, log, &batches) {
+            // After a repeat, this could be the slow answer to the first pull.
+            if let Some(pull) = self
+                .pull
+                .take()
+                .filter(|it| it.from == from && self.failures == 0)
+            {
+                self.ahead
+                    .consider(source_peer, cx.now - pull.sent_at, &batches);
             }
-        }
-        cx.counters.catch_up_bytes += (accepted * BLOCK_SIZE) as u64;
-        if accepted > 0 {
-            self.pull = None;
             self.failures = 0;
         } else if let Some(pull) = self
             .pull
@@ -106,6 +115,12 @@ impl LogPuller {
             if log.unwritten_blocks() > cx.tuning.max_lag_blocks() {
                 return;
             }
+            if let Some(batches) = self.ahead.take(cx.now, matched) {
+                if !accept_all(cx, log, &batches) {
+                    self.ahead = PullsAhead::default();
+                }
+                continue;
+            }
             let Some(batch) = self
                 .early
                 .first_entry()
@@ -128,6 +143,12 @@ impl LogPuller {
         if self.expected.is_coming(cx, peers, primary, from) {
             self.pull = None;
             self.failures = 0;
+            return;
+        }
+        while let Some((peer, from)) = self.ahead.next(cx.now, from, target) {
+            cx.send(peer, Body::Pull { view, from });
+        }
+        if self.ahead.deadline().is_some_and(|it| !cx.due(it)) {
             return;
         }
         match &self.pull {
@@ -172,8 +193,17 @@ impl LogPuller {
         self.pull = Some(Pull {
             source_peer: Some(source_peer),
             from,
+            sent_at: cx.now,
             over_at: cx.now + self.timer.timeout(cx.now, target - from, usual),
         });
         cx.send(source_peer, Body::Pull { view, from });
     }
+}
+
+/// Adds those of `batches` that follow the log. Returns whether any did.
+fn accept_all(cx: &mut Context, log: &mut Log, batches: &[Batch]) -> bool {
+    let accepted = batches.iter().filter(|it| log.accept(cx, it));
+    let blocks: usize = accepted.map(|it| it.blocks().len()).sum();
+    cx.counters.catch_up_bytes += (blocks * BLOCK_SIZE) as u64;
+    blocks > 0
 }

@@ -449,3 +449,23 @@ fn known_bug_e119_reads_go_on_when_all_six_disks_fill_under_load() {
     cluster.leave_room(ALL, 1 << 40).assert_serves();
     assert!(is_answered, "no replica answers a read");
 }
+
+#[test]
+fn a_distant_backup_pulls_more_than_one_answer_of_the_log_in_each_round_trip() {
+    let mut cluster = six();
+    // No segment ends in the blocks that it misses, so there is no checkpoint to skip to.
+    cluster.commit_blocks(4100).assert_converges().stop([F]);
+    cluster.commit_blocks(3900);
+    cluster.delay([F], [A, B, C, D, E], mendlog_sim::millis(15));
+    cluster.start([F]);
+
+    let mut pulling_ms = 0;
+    for _ in 0..2000 {
+        let status = cluster.run_for(mendlog_sim::millis(1)).status(F);
+        pulling_ms += u32::from((1..3900 * 4096).contains(&status.counters.catch_up_bytes));
+    }
+
+    // One at a time, the seven answers after the first would take 210 ms.
+    assert!((1..180).contains(&pulling_ms), "{pulling_ms} ms");
+    cluster.assert_converges().assert_guarantees_hold();
+}
