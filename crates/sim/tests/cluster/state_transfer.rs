@@ -440,8 +440,9 @@ fn a_block_that_goes_bad_just_after_it_was_fetched_is_counted_as_damage_once_the
     setup.geometry.segment_blocks = 200;
     let mut cluster = Cluster::led_by(A, setup);
     let x = cluster.commit_blocks(70).commit(transfer(1, 2, 100));
+    // The history must take longer to fetch than the checkpoint takes to load.
     cluster
-        .commit_blocks(130)
+        .commit_blocks(1530)
         .run_for(seconds(1))
         .begin_rebuild(F)
         .run_until_caught_up(F);
@@ -451,6 +452,10 @@ fn a_block_that_goes_bad_just_after_it_was_fetched_is_counted_as_damage_once_the
     });
 
     cluster.damage(ALL, x.position).look_up(F, x.transfer.id);
+    assert!(
+        cluster.status(F).missing_blocks > 0,
+        "the gap closed too soon"
+    );
     cluster.run_until_event(F, "has caught up", |event| {
         matches!(event, Event::HistoryFetched(_))
     });
