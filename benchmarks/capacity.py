@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A large ledger's memory, disk use, and restart and rebuild times. docs/sizing.md summarizes the results."""
+"""A large ledger's memory, disk use, and rebuild time. docs/sizing.md summarizes the results."""
 
 import mmap
 import os
@@ -12,9 +12,6 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 import wire
 from cluster import DATA, MIB, Cluster, latency, main, print_result, timed, until
-
-# A large ledger takes a checkpoint after about this many entries.
-LONG_REPLAY = 10_000_000
 
 
 def print_memory(what, cluster, holds=0):
@@ -104,40 +101,6 @@ def ceiling(seconds=30, writers=6):
         times = sum(pool.map(append, [f"{folder}/{nth}" for nth in range(writers)]), [])
     steps = [sum(it // 3 == step for it in times) * MIB // 3_000_000 for step in range(int(max(times)) // 3)]
     print_result("the disk's ceiling", mb_a_second=len(times) * MIB / 1e6 / max(times), in_turn=steps)
-
-
-def restart(accounts=40_000_000, rate=150_000, batch=100, rounds=3, replicas=6):
-    """The time from SIGKILL to serving, under load. Each kill comes just before a checkpoint completes, the worst moment."""
-    with Cluster(replicas, accounts) as cluster:
-        cluster.open_accounts()
-        cluster.load(rate=rate, batch=batch, duration="1h", account_skew=0)
-        for _ in range(rounds):
-            replica = cluster.backup()
-            await_end_of_snapshot(replica)
-            status = replica.status()
-            replica.kill()
-            began = time.monotonic()
-            replica.start()
-            loaded = timed(lambda: replica.status()["appliedPosition"])
-            until(replica.is_serving)
-            to_replay = status["commitPosition"] - status["checkpointPosition"]
-            print_result("restart", to_replay=to_replay, loaded_s=loaded, serving_s=time.monotonic() - began)
-        print_memory("memory after restarts", cluster)
-
-
-def await_end_of_snapshot(replica):
-    """Measures how long the log after a checkpoint gets before the next one, and waits until it is nearly that long again."""
-
-    def checkpoint_and_lag():
-        status = replica.status()
-        return status["checkpointPosition"], status["commitPosition"] - status["checkpointPosition"]
-
-    first, most = checkpoint_and_lag()
-    # After a restart one checkpoint may be skipped. Ignore the unusually long lag that this causes.
-    while (now := checkpoint_and_lag())[0] == first or not LONG_REPLAY <= most < 2 * LONG_REPLAY:
-        first, most = now
-        time.sleep(0.02)
-    until(lambda: checkpoint_and_lag()[1] > 0.97 * most)
 
 
 def rebuild(accounts=1_000_000, entries=30_000_000, rate=60_000, seconds=60, fill_rate=700_000):
@@ -255,4 +218,4 @@ def probe(cluster, victim):
 
 
 if __name__ == "__main__":
-    main(__doc__, idle, costs, holds, ceiling, restart, rebuild, history, full_disk)
+    main(__doc__, idle, costs, holds, ceiling, rebuild, history, full_disk)

@@ -7,6 +7,7 @@ MENDLOG names the binary, and DATA where the data goes. Each result is a line of
 
 import argparse
 import http.client
+import itertools
 import json
 import multiprocessing
 import os
@@ -225,7 +226,8 @@ def restart(options: argparse.Namespace) -> None:
 
 
 def restart_once(replica: Replica, groups: int, seconds: float) -> None:
-    lags, positions = [], []
+    lags: list[int] = []
+    positions: list[int] = []
     with sending(pay, replica, groups):
         began = time.monotonic()
         while (elapsed := time.monotonic() - began) < seconds:
@@ -234,7 +236,7 @@ def restart_once(replica: Replica, groups: int, seconds: float) -> None:
                 positions += replica.status("commitPosition")
             time.sleep(0.01)
         timed(lambda: replica.lag() > 0.9 * max(lags) or time.monotonic() - began > 2 * seconds)
-    rates = sorted(after - before for before, after in zip(positions, positions[1:], strict=False))
+    rates = sorted(after - before for before, after in itertools.pairwise(positions))
     # These accounts are read before the kill, and must be the same after it unless a request was still on its way.
     ids = random.sample(range(GROUP, (groups + 1) * GROUP), 100)
     [position], before, replay, peak = replica.status("commitPosition"), replica.read(ids), replica.lag(), replica.peak_mib()
