@@ -41,6 +41,8 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [late-posts.md](late-posts.md) | Refusing a post after its hold's deadline, and clocks that are days fast at a start |
 | [leaps-of-time.md](leaps-of-time.md) | One rule for clocks that move on by over a day, at a start or later |
 | [readings-with-requests.md](readings-with-requests.md) | What holds and posts must wait for when the primary may have been suspended |
+| [reads-in-one-round-trip.md](reads-in-one-round-trip.md) | Why a distant reader asks every replica for its record |
+| [storms-of-reads.md](storms-of-reads.md) | Cold look-ups and statements against the limits of the disk |
 | [simulator.md](simulator.md) | What makes a random run worth running |
 | [simulator-bugs.md](simulator-bugs.md) | The bugs that it found |
 | [review.md](review.md) | What a reading with fresh eyes found, and what fuzzing did |

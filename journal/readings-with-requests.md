@@ -31,3 +31,5 @@ It also failed the old gate at first, which used a reading for as long as the re
 
 `hold_gate.rs` in the simulator's tests suspends the primary beside each other wrong clock, through each frontend. With sites 20 ms apart and one down, it also shows that a hold through the other
 site takes at most 3 ms more than a plain payment, even with one slow and one fast clock. It used to take a round trip more. Through the primary's site it still does, and now a post does too.
+
+On real processes in that layout, the carried bound [took p99 from 75 to 57 ms](results/2027-01-08-holds-and-reads.md), and left p50 at 50.

@@ -29,3 +29,5 @@ In one site nothing changes: two short trips cost less than ten messages.
 It assumes that catching up brings every committed entry, and has no clones.
 
 In the simulator, with sites 10 ms apart and a payment every millisecond, every read through every replica is answered within 17 ms, with all sites up or one down. Up to 3 ms of that is the gap between requests.
+
+On real processes, with sites 20 ms apart and one down, reads' p99 [went from 52 to 29 ms](results/2027-01-08-holds-and-reads.md).

@@ -11,7 +11,7 @@ The README had this as a limit that breaks no promise, but P89 allows `UNAVAILAB
 since [E2](E2.md). The replica keeps a memo of the facts that the query has read, none of which can change. The same query then runs again from its beginning and reads only the rest,
 whatever the cache has lost. A shorter page was the other option, but a client takes a short page of a statement for the last.
 
-A call whose memo has grown ends as `Unfinished`, and the server then makes it again within the client's one call. So every call to the core still ends in 4 s, and a silent archive is still reported that soon.
+A call whose memo has grown ends as `Unfinished`, and the server then makes it again within the client's one call. So every call to the core still ends in 4 s, and a silent archive is reported by the first call that makes no progress.
 
 **What is left.** A search of a range of time keeps its documented contract: it gets `UNAVAILABLE`, and goes on when it is sent again. It can take minutes, and our clients add an attempt
 after each silence of 6 s without closing the last, so holding its calls open would pile them up. A feed's late page also still ends the feed. P89 does not hold for those two.

@@ -1,9 +1,10 @@
 //! The budget for background I/O: how much disk bandwidth may be used by anything other than
 //! commits and point reads.
 //!
-//! Two [`Aimd`] controllers watch the latency of commits. One sets the speed of state transfer and
-//! scrubbing, which has no ceiling but the hardware's. The other sets a *share* between 0 and 1, which
-//! scales the number of scans that run at once. None of these is ever stopped altogether.
+//! Three [`Aimd`] controllers watch the latency of commits. One sets the speed of state transfer and
+//! scrubbing, which has no ceiling but the hardware's. Another sets a *share* between 0 and 1, which
+//! scales the number of scans that run at once, and a third the look-ups of entries.
+//! None of these is ever stopped altogether.
 //!
 //! Flushes, compactions and checkpoints cannot be postponed, but gain nothing by finishing early.
 //! They are paced by the growth of the log, slightly faster than is needed to keep up.
@@ -19,6 +20,17 @@ use crate::config::{
     SEGMENT_BYTES_PER_ENTRY, SNAPSHOT_BYTES_PER_ENTRY, TRANSFER_BYTES_PER_ENTRY,
 };
 use crate::context::Context;
+
+/// The settings for look-ups of entries, in jobs. Each job has one read on the device at a time. They
+/// give way sooner than other work, so that a storm of status checks does not slow payments.
+const LOOK_UPS: AimdConfig = AimdConfig {
+    floor: 4.0,
+    ceiling: 32.0,
+    step: 1.0,
+    headroom: Duration::from_millis(1),
+    growth: 0.0,
+    tolerance: 0.2,
+};
 
 /// The settings for scans. They let background work add a few milliseconds to commit
 /// latency.
@@ -126,6 +138,10 @@ pub(crate) struct Budget {
     pub archive_rate: Option<f64>,
     aimd: Aimd,
     sweep_aimd: Aimd,
+    look_up_aimd: Aimd,
+    look_up_jobs: f64,
+    /// The most jobs of look-ups that have run at once in the current gossip period.
+    look_ups_used: usize,
     /// The share of full speed (0 to 1) that the AIMD controller allows, or `None` while there is
     /// no client traffic to protect.
     share: Option<f64>,
@@ -173,6 +189,9 @@ impl Budget {
             sweep_aimd: Aimd::new(SWEEPS),
             share: None,
             scans_used: 0,
+            look_up_aimd: Aimd::new(LOOK_UPS),
+            look_up_jobs: LOOK_UPS.ceiling,
+            look_ups_used: 0,
             applied: Speed::default(),
             committed: Speed::default(),
         }
@@ -188,8 +207,14 @@ impl Budget {
         (self.share() * MAX_SCAN_JOBS as f64).ceil() as usize
     }
 
-    /// Records how many scan jobs are running.
-    pub fn observe_scans(&mut self, jobs: usize) {
+    /// How many jobs may look entries up at once.
+    pub fn look_up_jobs(&self) -> usize {
+        self.look_up_jobs as usize
+    }
+
+    /// Records how many jobs of scans and of look-ups are running.
+    pub fn observe_scans(&mut self, jobs: usize, look_ups: usize) {
+        self.look_ups_used = self.look_ups_used.max(look_ups);
         self.scans_used = self.scans_used.max(jobs);
     }
 
@@ -217,6 +242,12 @@ impl Budget {
         let swept =
             std::mem::take(&mut self.sweeps.spent) as f64 / cx.tuning.gossip_period().as_secs_f64();
         let limited = cx.tuning.throttles_background_work && !latency.is_zero();
+        let look_ups = std::mem::take(&mut self.look_ups_used) as f64;
+        self.look_up_jobs = if limited {
+            self.look_up_aimd.adjust(latency, look_ups)
+        } else {
+            LOOK_UPS.ceiling
+        };
         self.share = limited.then(|| self.aimd.adjust(latency, used));
         self.sweeps.bytes_per_second =
             limited.then(|| mode.rate(&mut self.sweep_aimd, latency, swept, committed));
@@ -267,5 +298,21 @@ mod tests {
     #[test]
     fn with_none_to_spare_a_scrub_yields_before_latency_rises() {
         assert_eq!(rates(SweepMode::NoneToSpare, 2e9).1, MIN_SWEEP_RATE);
+    }
+
+    #[test]
+    fn look_ups_use_a_deep_queue_only_while_commits_are_under_a_quarter_slower() {
+        let settles_at = |slowdown_per_job: f64| {
+            let mut aimd = Aimd::new(LOOK_UPS);
+            let mut jobs = 0.0;
+            let limits = (0..1000).map(|_| {
+                let latency = Duration::from_millis(6).mul_f64(1.0 + jobs * slowdown_per_job);
+                jobs = aimd.adjust(latency, jobs);
+                jobs
+            });
+            limits.skip(900).sum::<f64>() / 100.0
+        };
+        assert_eq!(settles_at(0.001), LOOK_UPS.ceiling);
+        assert!((settles_at(0.03) - LOOK_UPS.floor) * 0.03 < 0.25);
     }
 }

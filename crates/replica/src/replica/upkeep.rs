@@ -136,8 +136,8 @@ impl Upkeep {
     }
 
     /// Tells the budget how many scans are running.
-    pub fn observe_scans(&mut self, jobs: usize) {
-        self.budget.observe_scans(jobs);
+    pub fn observe_scans(&mut self, jobs: usize, look_ups: usize) {
+        self.budget.observe_scans(jobs, look_ups);
     }
 
     /// Handles a peer's request for blocks, its answer to one, or its news of the archive.

@@ -44,9 +44,6 @@ use crate::{Lane, Overload, QueueStatus, Rejection, Reply, Unavailability};
 /// write is not run again.
 pub(crate) const NO_ARCHIVE: Rejection = Rejection::Unavailable(Unavailability::Archive);
 
-/// How many jobs that read entries may run for each job of scans that the budget allows. Each has
-/// only one read on the device at a time.
-const ENTRY_JOBS_PER_SCAN_JOB: usize = 4;
 /// How many entries one job reads, one after another. They are all answered when it ends.
 const ENTRY_JOB_ITEMS: usize = 8;
 /// A bank with this many calls in one queue is refused at once while that queue is slow.
@@ -56,6 +53,8 @@ const FLOOD_CALLS: usize = 256;
 pub(crate) struct Capacity {
     /// How many scan jobs the background budget allows at once.
     pub scan_jobs: usize,
+    /// The same for jobs that read a few entries.
+    pub look_up_jobs: usize,
     /// A store that reads through to the archive. `None` if there is no archive, or none of its
     /// buckets is answering.
     pub archive: Option<Store>,
@@ -295,10 +294,12 @@ impl QueryScheduler {
         [points, scans, old]
     }
 
-    /// How many jobs of scans are running, or the equivalent in jobs that read entries.
-    pub fn running_scans(&self) -> usize {
-        let entries = self.entries.small_jobs.div_ceil(ENTRY_JOBS_PER_SCAN_JOB);
-        entries.max(self.scans.small_jobs + self.scans.large_jobs)
+    /// How many jobs of scans are running, and how many that read a few entries.
+    pub fn running_scans(&self) -> (usize, usize) {
+        (
+            self.scans.small_jobs + self.scans.large_jobs,
+            self.entries.small_jobs,
+        )
     }
 
     /// Rejects every waiting look-up, because the state machine is being reloaded from a
@@ -360,7 +361,7 @@ impl QueryScheduler {
         self.poll_old(cx, state_machine, generation, frontend, capacity.archive);
         for (kind, jobs) in [
             (Kind::Point, MAX_POINT_READ_JOBS),
-            (Kind::Entries, capacity.scan_jobs * ENTRY_JOBS_PER_SCAN_JOB),
+            (Kind::Entries, capacity.look_up_jobs),
             (Kind::Scan, capacity.scan_jobs),
         ] {
             let queue = self.queue(kind);

@@ -60,6 +60,7 @@ impl Requests {
         if let Some(state_machine) = support.apply.state_machine() {
             let capacity = Capacity {
                 scan_jobs: support.upkeep.budget().scan_jobs(),
+                look_up_jobs: support.upkeep.budget().look_up_jobs(),
                 archive: support.upkeep.archiver().reads().cloned(),
                 hold: support.permits.lookup_refusal(),
             };
@@ -71,7 +72,8 @@ impl Requests {
                 &mut self.frontend,
                 capacity,
             );
-            support.upkeep.observe_scans(self.queries.running_scans());
+            let (scans, look_ups) = self.queries.running_scans();
+            support.upkeep.observe_scans(scans, look_ups);
         }
     }
 
