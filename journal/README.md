@@ -50,6 +50,8 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 
 | The ledger and the books | |
 |---|---|
+| [apply-pipeline.md](apply-pipeline.md) | Taking work off the applying thread, and hiding its cache misses |
+| [expiry-queues.md](expiry-queues.md) | Closing a hold without a search, and expiring millions between distant sites |
 | [accounts-in-memory.md](accounts-in-memory.md) | Finding, growing and saving 40 million accounts without stopping payments |
 | [id-index.md](id-index.md) | Recognizing any transfer ID at any age, in under 2 bytes of memory each |
 | [id-window.md](id-window.md) | Forgetting old transfer IDs and idle clients, without paying twice |

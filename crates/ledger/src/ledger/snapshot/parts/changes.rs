@@ -101,23 +101,7 @@ impl Changes {
     /// Records an account as an accepted transfer has left it.
     #[inline(always)]
     pub(crate) fn add_account(&mut self, slot: Slot, record: &Record) {
-        // The fields have just been written one by one. Copying them together would wait until every
-        // earlier write has reached the cache.
-        let Balances {
-            balance,
-            held,
-            count,
-            newest,
-        } = record.balances;
-        self.balances.push((
-            slot,
-            Balances {
-                balance,
-                held,
-                count,
-                newest,
-            },
-        ));
+        self.balances.push((slot, record.balances));
         let account = &record.account;
         let [a, b, c] = account.currency.0;
         let owner = u64::from(account.bank.0) << 32 | u64::from(u32::from_le_bytes([a, b, c, 0]));

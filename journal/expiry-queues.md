@@ -1,0 +1,36 @@
+# Expiry queues, and millions of holds due at once
+
+**The problems.** With 20 million holds open, a post took about 3 µs, much of it in a search of its bank's B-tree that nothing could prefetch.
+And the primary logged 2,000 expiries for each commit, so between distant sites 20 million would have taken eight minutes.
+
+## The queues
+
+Snapshots, the state hash and `ListOpenHolds` all need a bank's holds in order of deadline, starting from any hold. A bank may give every hold its own timeout.
+
+| Option | Outcome |
+|---|---|
+| A timer wheel that drops closed holds lazily | Not built. Most holds have long timeouts and close at once, so their dead entries would stay for a day. A page of a listing would have to sort a whole slot |
+| A list threaded through the holds, with a sparse index | Not built. Walking it is one dependent miss for each hold |
+| **Unsorted chunks of 32 in a linked list, and each hold's place recorded** | Chosen. Closing clears a bit, in two lines that can be prefetched. A chunk is sorted when it is read |
+
+A B-tree remains, as each queue's directory of chunks. It is touched when a chunk splits or merges, and by a hold that goes in neither the last chunk nor the one used before.
+Neighbours merge when they have 24 holds or fewer, or a bank could keep one hold in each chunk.
+A new last chunk begins just above the full one's highest key. Had it begun at the new key, falling deadlines would have got a chunk each.
+
+In quick profiles, posts with up to 20 million holds open ran at 0.83 to 1.17 million a second, with [the other changes](apply-pipeline.md).
+
+## Several lots in flight
+
+A cursor for each queue lets a search skip the holds whose expiries are in flight. It is dropped whenever nothing is in flight, and a search that is not full ends the backlog.
+So a hold that lands behind the cursor waits for that backlog at most.
+
+| How many lots | Outcome |
+|---|---|
+| A fixed number | Not built. Distant sites need 50, which a slow machine in one site would put in front of every payment |
+| In proportion to the quickest commit | Not built. It mistakes a slow state machine for distance |
+| One more for each quick lot and one fewer for each slow one, where slow is 1.5 times the quickest plus 5 ms | 300,000 to 480,000 a second in quick profiles, with three replicas 20 ms apart on a busy machine. The applying threads were a quarter busy, so I infer that jitter counted as congestion |
+| **The same, with twice the quickest plus 10 ms** | Chosen |
+
+**A mistake.** I first dropped the rule that no search starts while the state machine is behind where it has been. A test of a primary that replays its log caught it.
+
+One test relied on 80,000 expiries taking over 1.4 s. Its honest hold now falls due just after the flood, and must expire before half of it.
