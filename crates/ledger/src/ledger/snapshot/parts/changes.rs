@@ -77,7 +77,8 @@ impl<T: Copy> Journal<T> {
 /// The changes that a stretch of the log has made, in the order in which it made them.
 #[derive(Default)]
 pub struct Changes {
-    balances: Journal<(Slot, Balances)>,
+    /// Each slot takes a whole word. With padding, the compiler copies an item through the stack.
+    balances: Journal<(u64, Balances)>,
     opened: Journal<StoredHold>,
     /// The positions that had opened the holds that were closed.
     closed: Journal<Position>,
@@ -101,7 +102,7 @@ impl Changes {
     /// Records an account as an accepted transfer has left it.
     #[inline(always)]
     pub(crate) fn add_account(&mut self, slot: Slot, record: &Record) {
-        self.balances.push((slot, record.balances));
+        self.balances.push((slot.into(), record.balances));
         let account = &record.account;
         let [a, b, c] = account.currency.0;
         let owner = u64::from(account.bank.0) << 32 | u64::from(u32::from_le_bytes([a, b, c, 0]));
@@ -143,7 +144,7 @@ impl Changes {
     fn pack_balances(&self, size: u32) -> BTreeMap<u32, Vec<u8>> {
         // Each key is a slot, and then an index into the journal.
         let mut keys = Vec::with_capacity(self.balances.len());
-        (self.balances.iter()).for_each(|it| keys.push(u64::from(it.0) << 32 | keys.len() as u64));
+        (self.balances.iter()).for_each(|it| keys.push(it.0 << 32 | keys.len() as u64));
         radix::sort_by_key(&mut keys, |key| (key >> 32) as u32);
 
         let mut patches = BTreeMap::new();
@@ -162,7 +163,9 @@ impl Changes {
             put_patch(
                 &mut patch,
                 count,
-                accounts.drain(..).map(|it| (it.0 - part * size, it.1)),
+                accounts
+                    .drain(..)
+                    .map(|it| (it.0 as Slot - part * size, it.1)),
             );
             patches.insert(part, patch);
         }
