@@ -38,7 +38,7 @@ It also reads or writes about four lines in sequence. A post adds two buckets of
 - **That the serial stage's speed was all that mattered.** At 215 ns it was idle a third of the time: each job's result had to pass through an event loop that was busy sealing.
 - **That the remaining time was loads.** A fifth of the ledger's time was one instruction that read, as one word, what had just been written in pieces.
   Such a read waits for every earlier write, and some of those were misses. Inlining and prefetching the writes removed that one.
-  Two more remain where balances are copied for checkpoints, about 25 ns. Copying field by field did not change the machine code, and was taken out.
+  Two more, a tenth of the ledger's time, were where balances are copied for checkpoints. Copying field by field did not change the machine code. Removing the item's padding did.
 - **That a lone prefetch is free.** I took two out of their bursts. With 20 million holds they then took a fifth of the thread, waiting for page tables, as [an earlier page](accounts-in-memory.md) had found.
 - **That huge pages would help posts much.** Runs gave 0.83 to 1.17 million a second before and 0.88 after, on a busier machine, so nothing was shown. They stay because one kind of table is simpler than two.
   The cost may be a pause of a few milliseconds when the table of holds first grows past each 2 MiB. That was not measured again.

@@ -33,4 +33,5 @@ So a hold that lands behind the cursor waits for that backlog at most.
 
 **A mistake.** I first dropped the rule that no search starts while the state machine is behind where it has been. A test of a primary that replays its log caught it.
 
-One test relied on 80,000 expiries taking over 1.4 s. Its honest hold now falls due just after the flood, and must expire before half of it.
+One test relied on 40,000 expiries taking over 1.4 s. Its honest hold now falls due just after the flood, and must expire before half of it.
+I shortened its timeout and left the expected deadline, which allowed a second more. A review of changed tests found that.

@@ -226,6 +226,7 @@ fn holds_that_fall_due_together_do_not_take_a_commit_for_each_batch_and_expire_o
 fn expire_beside_a_backlog(delay: Duration, notice: Duration) -> Duration {
     const FLOOD: usize = 40_000;
     let mut cluster = with_two_banks(six());
+    let placing_began = cluster.world.now();
     // Place a flood of holds from two senders: bank 1 and the operator. The operator's holds are on
     // an account of bank 2, the honest bank whose own hold must still expire on time.
     for _ in 0..FLOOD / 20_000 {
@@ -238,19 +239,20 @@ fn expire_beside_a_backlog(delay: Duration, notice: Duration) -> Duration {
 
     // With this delay the floods take several slow commits to expire. The honest hold falls due
     // just after the last of them.
+    let placing = cluster.world.now() - placing_began;
     cluster
-        .run_for(millis(1900) - notice)
+        .run_for(millis(1900) - placing - notice)
         .delay(ALL, ALL, delay)
         .run_for(notice);
     let mut slowest = Duration::ZERO;
-    for _ in 0..8 {
+    // One payment follows another from before the first expiry until after the last.
+    assert_eq!(cluster.status(A).open_holds, FLOOD as u64 + 1);
+    for _ in 0..20 {
         let began = cluster.world.now();
         assert!(pay(&mut cluster, 2, 1, 1).is_ok());
         slowest = slowest.max(cluster.world.now() - began);
     }
-    cluster.run_until("all have expired", |cluster| {
-        cluster.status(A).open_holds == 0
-    });
+    assert_eq!(cluster.status(A).open_holds, 0);
 
     let log = cluster.heal().read_log();
     let is_expiry = |transfer: &Transfer| matches!(transfer.kind, TransferKind::Expire { .. });
@@ -261,14 +263,14 @@ fn expire_beside_a_backlog(delay: Duration, notice: Duration) -> Duration {
         ))
     });
     let expiries: Vec<_> = expiries.collect();
-    let deadline = log[opened.0 as usize - 1].time + seconds(3);
+    let deadline = log[opened.0 as usize - 1].time + seconds(2);
     let expired = expiries
         .iter()
         .find(|(_, expiry)| expiry.amount == 7)
         .unwrap()
         .0;
     assert!(
-        expiries[FLOOD].0 > expired,
+        expiries[FLOOD / 2].0 > expired,
         "it waited for half of the floods, or they were over too soon to be in the way"
     );
     assert!(
