@@ -1613,7 +1613,7 @@ fn an_empty_replica_learns_from_its_peers_what_its_block_without_a_header_follow
 #[should_panic(expected = "the read was not answered")]
 fn known_bug_e116_reads_go_on_when_a_full_disk_has_the_only_checkpoint_and_loses_it() {
     let mut cluster = Cluster::with(Setup::of(1).tiny());
-    cluster.commit_blocks(200).settle().stop([A]);
+    cluster.commit_blocks(800).settle().stop([A]);
     cluster.tamper([A], |drive| {
         for file in drive.medium.list() {
             if matches!(file, FileName::Table(_)) {
