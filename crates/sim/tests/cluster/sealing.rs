@@ -75,7 +75,7 @@ fn the_backups_go_on_committing_while_the_primarys_disk_is_stalled() {
         let mut cluster = six();
         cluster.stall([A], lane);
         let batches = |it: &Cluster| it.status(A).counters.batches;
-        let mut last = None;
+        let (mut last, mut prompt) = (None, 0);
         // A payment comes every 5 ms, and must be sealed at once. Its random delays on the backups'
         // disks and links come to 4.4 ms on average, and under 7 ms at most.
         for _ in 0..5 {
@@ -85,8 +85,9 @@ fn the_backups_go_on_committing_while_the_primarys_disk_is_stalled() {
             cluster.run_for(micros(1800));
             let earlier = last.replace(token);
             assert!(earlier.is_none_or(|it| cluster.is_answered(it)), "{lane:?}");
-            cluster.run_for(millis(3));
+            prompt += u32::from(cluster.run_for(millis(3)).is_answered(token));
         }
+        assert!(prompt >= 3, "{lane:?}: only {prompt} were answered in 5 ms");
     }
 }
 
