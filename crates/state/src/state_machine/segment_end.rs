@@ -96,10 +96,6 @@ impl Shared {
             Some(changes) => Unpacked::Changes(Box::new(changes)),
             None => Unpacked::Everything(Scan::begin(self, 0)),
         };
-        self.maintenance
-            .lock()
-            .snapshots
-            .add(segments, changes, cut);
-        begins.then_some(Capture::Changes)
+        Some(Capture::Changes(changes, cut.map(Box::new)))
     }
 }

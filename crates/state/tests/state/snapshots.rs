@@ -202,3 +202,55 @@ fn applying_must_wait_before_the_replay_gets_long() {
     rig.finish_maintenance();
     assert_eq!(rig.state_machine.backlog(), 0);
 }
+
+/// The simulator runs each job whole, so only real threads can come between two holds of a lock.
+#[test]
+#[allow(clippy::disallowed_methods, reason = "threads are its subject")]
+fn maintenance_on_other_threads_makes_the_same_checkpoints() {
+    let expected = wide_ledger(Level::FINALITY, 60);
+    let replay_beside_maintenance = || {
+        let mut rig = Rig::at_level(WIDE, Level::FINALITY);
+        let rest = &expected.log[rig.log.len()..];
+        for (batch, results) in rest {
+            rig.append(batch.clone(), results.clone());
+        }
+        let Rig {
+            writer,
+            maintainer,
+            state_machine,
+            ..
+        } = &mut rig;
+        let mut made = 0;
+        std::thread::scope(|scope| {
+            let writing = scope.spawn(|| {
+                for (batch, _) in rest {
+                    writer
+                        .apply(&state_machine.resolve(batch.clone()).unwrap())
+                        .unwrap();
+                    state_machine.advance(writer.published());
+                }
+            });
+            let mut is_last_round = false;
+            while !is_last_round {
+                is_last_round = writing.is_finished();
+                while let Some(mut task) = maintainer.next_task() {
+                    let mut steps = std::iter::repeat_with(|| task.work.step().unwrap());
+                    if let Some(Manifest { checkpoint, .. }) = steps.find_map(|it| it).flatten() {
+                        assert_eq!(
+                            checkpoint,
+                            expected.checkpoints[&checkpoint.manifest.name.end]
+                        );
+                        made += 1;
+                    }
+                }
+                std::thread::yield_now();
+            }
+        });
+        assert!(made > 0);
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..32 {
+            scope.spawn(replay_beside_maintenance);
+        }
+    });
+}

@@ -28,12 +28,12 @@ const MAX_OPEN_SCANS: usize = 4;
 /// The same from level 4, when each keeps only its packed changes. This bounds a restart's replay.
 const MAX_UNWRITTEN_SNAPSHOTS: usize = 5;
 
-/// How the snapshot of a checkpoint that has just begun will be made.
+/// How the next snapshot will be made.
 pub(crate) enum Capture {
     /// By a scan of the whole state, below level 4.
     Scan(Scan),
-    /// From the changes that [`Snapshots`](super::Snapshots) has been given.
-    Changes,
+    /// From each segment's changes. These are the last one's, and a checkpoint begins only with a cut.
+    Changes(super::Unpacked, Option<Box<super::Cut>>),
 }
 
 /// The checkpoints that are under way.
@@ -277,7 +277,18 @@ impl Maintenance {
         stores: Arc<StoreSet>,
         level: Level,
     ) {
-        if let Some(capture) = capture {
+        // A cut and its checkpoint must appear together. Other threads could otherwise write the
+        // snapshot first, and find no checkpoint for it.
+        let (begins, scan) = match capture {
+            None => (false, None),
+            Some(Capture::Scan(scan)) => (true, Some(scan)),
+            Some(Capture::Changes(changes, cut)) => {
+                let begins = cut.is_some();
+                self.snapshots.add(next.number, changes, cut.map(|it| *it));
+                (begins, None)
+            }
+        };
+        if begins {
             self.checkpoints.pending.push_back(PendingCheckpoint {
                 segments: next.number,
                 account_tables: self.tables.account_tables_full,
@@ -287,10 +298,7 @@ impl Maintenance {
                 horizon_epochs: self.catalog.horizon_epochs,
                 client_tables: None,
                 tree: None,
-                scan: match capture {
-                    Capture::Scan(scan) => Some(scan),
-                    Capture::Changes => None,
-                },
+                scan,
                 snapshot: None,
                 parts: Default::default(),
                 is_listing: false,

@@ -59,7 +59,7 @@ impl Snapshots {
     }
 
     /// Queues the changes of the segment that has just ended, and its snapshot if one is due.
-    pub fn add(&mut self, segments: u32, changes: Unpacked, cut: Option<Cut>) {
+    pub(super) fn add(&mut self, segments: u32, changes: Unpacked, cut: Option<Cut>) {
         self.unpacked.push_back((segments, changes));
         self.deltas.insert(segments, None);
         let is_late = self.is_writing || !self.cuts.is_empty();
