@@ -324,7 +324,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [E71](E71.md) | A restart forgets the blocks that a scrub skipped | fixed |
 | [E72](E72.md) | A primary whose monotonic clock gains expires a hold early | fixed |
 | [E73](E73.md) | Three replicas cannot mend their superblocks if a fourth restarts | **open, proved impossible** |
-| [E74](E74.md) | A look-up of an old hold gets `UNAVAILABLE` although the archive answers | fixed for statements and look-ups; a search of a range of time still takes several calls |
+| [E74](E74.md) | A look-up of an old hold gets `UNAVAILABLE` although the archive answers | **open, partly fixed** |
 | [E75](E75.md) | With a `--reserve` below 32 MiB, reads stopped on full disks | **open, partly fixed** |
 | [E76](E76.md) | Full disks that missed the raise stopped reads at level 3 | fixed |
 | [E77](E77.md) | Disks that filled during a state transfer never counted after a restart | fixed |

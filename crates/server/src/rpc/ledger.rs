@@ -16,7 +16,7 @@ use futures::StreamExt;
 use mendlog_api as api;
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{ClientId, Operation, Request, RequestId};
-use mendlog_replica::{Call, Rejection, Reply, Unavailability};
+use mendlog_replica::{Call, Reply};
 use mendlog_state::{Answer, Found, Query};
 
 use super::dispatch::Dispatcher;
@@ -102,21 +102,18 @@ impl Ledger {
     }
 }
 
-/// Runs a query. One that is still reading the archive at its deadline goes on, for as long as the
-/// caller stays.
 async fn read(
     dispatcher: &Dispatcher,
     caller_context: &CallerContext,
     query: Query,
 ) -> Result<Answer, ConnectError> {
-    loop {
-        let call = Call::Read(caller_context.caller, query.clone());
-        match dispatcher.call(caller_context, call).await {
-            Ok(Reply::Read(answer)) => return Ok(answer),
-            Ok(_) => return Err(encode::mismatch()),
-            Err(Rejection::Unavailable(Unavailability::Unfinished)) => {}
-            Err(rejection) => return Err(encode::refusal(rejection)),
-        }
+    match dispatcher
+        .call(caller_context, Call::Read(caller_context.caller, query))
+        .await
+        .map_err(encode::refusal)?
+    {
+        Reply::Read(answer) => Ok(answer),
+        _ => Err(encode::mismatch()),
     }
 }
 

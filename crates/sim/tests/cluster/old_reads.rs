@@ -493,3 +493,22 @@ fn look_up_pruned_ids_in_two_ways(first: usize) {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "refused although the archive answers")]
+fn known_bug_e74_a_long_page_of_an_old_statement_is_answered_in_one_call() {
+    let mut cluster = Cluster::led_by(A, archived(1, Duration::ZERO));
+    for _ in 0..400 {
+        cluster.commit(transfer(1, 2, 1));
+    }
+    let end = cluster.status(A).commit;
+    prune(cluster.run_for(seconds(40)), [A], end);
+    set_latency(&mut cluster, millis(100));
+    let query = Query::Statement {
+        account: AccountId(2),
+        before: None,
+        limit: 400,
+    };
+    let answer = cluster.ask(A, Call::Read(Caller::Operator, query));
+    assert!(answer.is_ok(), "refused although the archive answers");
+}
