@@ -95,12 +95,22 @@ impl Roster {
 
     /// Records where a replica of `archive`'s incarnation listens, unless that is listed.
     pub fn record_addresses(&self, archive: &Archive, addresses: &Addresses) -> Result<(), Outage> {
-        let bytes = borsh::to_vec(addresses).expect("a Vec takes any write");
-        let key = format!("{}{AT}{}", archive.prefix().origin(), Hash::of(&bytes));
+        let key = archive.addresses_key(addresses);
         if self.keys.contains(&key) {
             return Ok(());
         }
         metadata::write(archive.bucket(), &key, addresses).map(drop)
+    }
+
+    /// Whether the bucket knows this replica only by addresses that it has left. A restore would then
+    /// take it for stopped.
+    pub fn has_moved(&self, archive: &Archive, addresses: &Addresses) -> Result<bool, Outage> {
+        if self.keys.contains(&archive.addresses_key(addresses)) {
+            return Ok(false);
+        }
+        let own = (archive.prefix().incarnation, addresses.replica);
+        let recorded = self.addresses(archive.bucket())?;
+        Ok(recorded.iter().any(|it| (it.0, it.1.replica) == own))
     }
 
     /// Reads every intact record of a replica's addresses, each with the incarnation that made it.
@@ -164,6 +174,11 @@ impl Archive {
     /// Reads what [`put_report`](Self::put_report) stored.
     pub fn report<R: BorshDeserialize>(&self) -> Result<R, MetadataError> {
         metadata::read(self.bucket(), &(self.prefix().origin() + REPORT))
+    }
+
+    fn addresses_key(&self, addresses: &Addresses) -> String {
+        let bytes = borsh::to_vec(addresses).expect("a Vec takes any write");
+        format!("{}{AT}{}", self.prefix().origin(), Hash::of(&bytes))
     }
 
     fn call_key(&self, number: u64) -> String {

@@ -27,6 +27,7 @@ mod load;
 mod local;
 mod metrics;
 mod mistakes;
+mod moves;
 mod opening;
 mod operating;
 mod payments;

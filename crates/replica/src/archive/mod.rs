@@ -261,6 +261,11 @@ impl Archiver {
         !self.config.buckets.is_empty()
     }
 
+    /// The archive's settings.
+    pub fn config(&self) -> &ArchiveConfig {
+        &self.config
+    }
+
     /// How long archived history stays on the local disk.
     pub fn keep(&self) -> Duration {
         self.config.keep
@@ -436,7 +441,7 @@ impl Archiver {
         self.lineage.observe(founding, replica);
         let targets = self.connected.iter().flat_map(|it| &it.targets);
         for (nth, (check, target)) in self.start_checks.iter_mut().zip(targets).enumerate() {
-            check.poll(cx, replica, nth, target.archive(), &self.lineage);
+            check.poll(cx, replica, nth, target, &self.lineage);
         }
         if self.lineage.get().is_some() == was_known && !cx.due(self.review_at) {
             return;
@@ -501,6 +506,7 @@ impl Archiver {
         );
         self.store_warning = absent
             .or_else(|| self.targets().iter().find_map(|it| it.warning(cx)))
+            .or_else(|| self.targets().iter().find_map(Target::move_warning))
             .or(too_few.map(String::from));
     }
 

@@ -33,6 +33,8 @@ pub(super) enum Probed {
         /// did. A new ID is not enough to show that, since the ID also changes if only the identity
         /// object was lost, or if two replicas both wrote one.
         was_emptied: bool,
+        /// Whether this replica has moved, and the bucket would not record that.
+        has_old_addresses: bool,
     },
 }
 
@@ -154,12 +156,14 @@ impl ProbeRequest {
             None if is_new => return Ok(Probed::Unclaimed),
             _ => {}
         }
+        let mut has_old_addresses = false;
         if let Some(addresses) = &self.addresses
             && self.may_write
             && !founding.is_rehearsal()
+            && roster.record_addresses(archive, addresses).is_err()
         {
             // A bucket that refuses writes can still be read. The next probe tries again.
-            _ = roster.record_addresses(archive, addresses);
+            has_old_addresses = roster.has_moved(archive, addresses).unwrap_or(true);
         }
         let from = if is_new { 0 } else { self.verified };
         let first = from.saturating_mul(found.geometry.epoch_segments());
@@ -175,6 +179,7 @@ impl ProbeRequest {
             epoch_markers,
             is_new,
             was_emptied,
+            has_old_addresses,
         })
     }
 

@@ -3,15 +3,18 @@
 //! Only a bucket can show that the disks are old copies, or that a restore has replaced the cluster.
 //! This module only asks. [`Fencing`](crate::fencing::Fencing) decides what the answers mean. The
 //! question is repeated for as long as the cluster waits, so that no answer is stale when it serves.
+//!
+//! Its only write is the new addresses of a replica that has moved, to a bucket that agrees.
 
 use mendlog_archive::{
-    Archive, BucketId, Identity, MetadataError, Object, Outage, OutageCause, Roster,
+    Addresses, Archive, BucketId, Identity, MetadataError, Object, Outage, OutageCause, Roster,
 };
 use mendlog_base::{Head, Instant, Timestamp};
 use mendlog_store::{LogBlock, Store};
 
 use super::log_audit::{OwnHashes, reach};
 use super::succession::{self, Lineage, Standing};
+use super::target::Target;
 use super::{ArchiveJob, JobResult, ReplicaContext};
 use crate::config::{
     BUCKET_PROBE_PERIOD, COLD_START_LOOKS, FOREIGN_OBJECTS_TO_READ, MAX_BUCKET_RETRY_WAIT,
@@ -71,6 +74,8 @@ struct Request {
     own: OwnHashes,
     /// When the operator last gave up the entries that the disks lacked.
     accepted_at: Timestamp,
+    /// Where this replica listens, if the cluster waits for the bucket to know that.
+    addresses: Option<Addresses>,
 }
 
 impl StartCheck {
@@ -89,7 +94,7 @@ impl StartCheck {
         cx: &mut Context,
         replica: ReplicaContext,
         nth: usize,
-        archive: &Archive,
+        target: &Target,
         lineage: &Lineage,
     ) {
         let owed = self.is_owed.then_some(Subject::RunningLog);
@@ -128,9 +133,10 @@ impl StartCheck {
             from,
             own: OwnHashes::from(replica, from),
             accepted_at: replica.stores().disks_accepted_at(),
+            addresses: (target.addresses.clone()).filter(|_| subject != Subject::RunningLog),
         };
         self.is_running = true;
-        let archive = archive.clone();
+        let archive = target.archive().clone();
         cx.run(Lane::Archive, "check start", move |store| {
             let found = request.run(store, &archive);
             let checked = Checked {
@@ -209,6 +215,14 @@ impl Request {
         };
         // A share that was unmounted meanwhile would have listed nothing.
         archive.expect_bucket(id)?;
+        if let Some(addresses) = &self.addresses {
+            let roster = Roster::read(bucket)?;
+            if roster.has_moved(archive, addresses)?
+                && roster.record_addresses(archive, addresses).is_err()
+            {
+                return Ok(Found::Verdict(Verdict::Unrecorded));
+            }
+        }
         Ok(Found::Verdict(Verdict::Agrees(id)))
     }
 

@@ -51,6 +51,8 @@ pub(super) struct Target {
     identity: Identity,
     /// Where this replica listens, which probes record in the bucket.
     pub addresses: Option<Addresses>,
+    /// Whether the last probe found that this replica has moved, and could not record that.
+    has_old_addresses: bool,
     /// The bucket's ID, or `None` unless it is known to belong to this ledger.
     id: Option<BucketId>,
     probe: Probing,
@@ -198,6 +200,7 @@ impl Target {
             archive,
             identity,
             addresses: None,
+            has_old_addresses: false,
             id: None,
             probe: Probing::default(),
             lineage: None,
@@ -330,6 +333,17 @@ impl Target {
             verified_epochs: self.epoch_markers.verified(),
             counters: self.counters,
         }
+    }
+
+    /// What to tell the operator if the bucket knows only addresses that this replica has left.
+    pub fn move_warning(&self) -> Option<String> {
+        self.has_old_addresses.then(|| {
+            format!(
+                "the store {} has not recorded where this replica now listens, so a restore could take it \
+                 for stopped; let it write to the store",
+                self.name()
+            )
+        })
     }
 
     fn name(&self) -> String {
@@ -764,7 +778,9 @@ impl Target {
                 epoch_markers,
                 is_new,
                 was_emptied,
+                has_old_addresses,
             } => {
+                self.has_old_addresses = has_old_addresses;
                 if is_new {
                     if was_emptied && self.id.is_some() {
                         cx.event(Event::BucketEmptied(self.name()));

@@ -36,7 +36,7 @@ use crate::context::Context;
 use crate::message::{Body, Verdict};
 use crate::permits::Permit;
 use crate::superblock_writer::SuperblockWriter;
-use crate::{Decision, Message, StopReason};
+use crate::{ArchiveConfig, Decision, Message, StopReason};
 use mendlog_datadir::Membership;
 
 /// Owns the decisions about whether this replica's cluster may serve at all.
@@ -58,13 +58,13 @@ impl Fencing {
         ledger: LedgerId,
         superblock: &SuperblockWriter,
         used: UsedBlocks,
-        has_archive: bool,
+        archive: &ArchiveConfig,
     ) -> Self {
         let state = superblock.state();
         Self {
             founder,
-            start: Start::new(state.continued_from),
-            divergence: Divergence::open(cx, state, has_archive),
+            start: Start::new(state.continued_from, archive.addresses.is_some()),
+            divergence: Divergence::open(cx, state, !archive.buckets.is_empty()),
             environments,
             lineages: Lineages::open(cx, ledger, superblock.durable().reported().0),
             unknown_log: UnknownLogNote::open(cx, ledger, state, used),

@@ -6,7 +6,8 @@
 //!   throughout, and one of them holds every acknowledged entry. This is the test by which a view
 //!   change tells a cold start (rule 3), except that catching up in a waiting cluster does not count;
 //! - or else, at a cold start, its primary finds that every store has answered or been waived, and
-//!   that none has contradicted the log.
+//!   that none has contradicted the log. Unless one is waived, the stores must also know where a
+//!   majority listens, since a restore takes a refusal at a recorded address for a stopped replica.
 //!
 //! A waived store is still asked. If it turns out to contradict the log, the clearance is *revoked*:
 //! every process forgets that it has served, so the next view is a cold start.
@@ -44,6 +45,8 @@ pub(crate) struct StartFacts {
 /// This process's part in clearing views.
 #[derive(Default)]
 pub(super) struct Start {
+    /// Whether the replicas have addresses to record in the stores.
+    has_addresses: bool,
     election: Option<Election>,
     has_served: bool,
     revocations: u32,
@@ -88,8 +91,9 @@ struct Peer {
 
 impl Start {
     /// The state of a new process. `halted_at` is the halt that its superblock records.
-    pub fn new(halted_at: Option<u64>) -> Self {
+    pub fn new(halted_at: Option<u64>, has_addresses: bool) -> Self {
         Self {
+            has_addresses,
             halted_at,
             ..Self::default()
         }
@@ -391,6 +395,17 @@ impl Start {
         };
         let recorded = facts.recorded.as_ref().unwrap_or(&unknown);
         self.awaited = stores::awaited(&answers, recorded, &self.waived);
+        if self.has_addresses && has_majority && self.awaited.is_empty() && self.waived.is_empty() {
+            let is_located = |it: &[(String, Verdict)]| stores::unaware(it, &answers).is_none();
+            let mut located = self.select(cx, |it| is_member(it) && is_located(&it.said.stores));
+            if is_located(&facts.answers) {
+                located.insert(cx.me);
+            }
+            if !cx.members.is_majority(located) {
+                let unaware = answers.iter().find_map(|it| stores::unaware(it, &answers));
+                self.awaited.extend(unaware);
+            }
+        }
 
         let is_halted = self.is_halted(start);
         if is_halted && self.accepted != Some(start) {

@@ -40,6 +40,10 @@ impl Awaited {
             Some(Verdict::Unidentified) => {
                 "has lost its identity, and perhaps more; put its objects back"
             }
+            Some(Verdict::Unrecorded) => {
+                "has not confirmed where a majority of the replicas listen, so a restore could take them for \
+                 stopped; let them reach it and write to it"
+            }
             Some(Verdict::Agrees(_) | Verdict::Contradicts(_)) => {
                 "is not the store that the log records, so it has been emptied or replaced; check --archive"
             }
@@ -102,6 +106,19 @@ pub(super) fn awaited(
         }),
     };
     names.into_iter().map(describe).collect()
+}
+
+/// A store that may know a replica only by addresses that it has left, given that replica's `own`
+/// answers. That is one that would not record a move, or else any, if only other replicas are answered.
+pub(super) fn unaware(own: &[(String, Verdict)], all: &[&[(String, Verdict)]]) -> Option<Awaited> {
+    let is_answered = |it: &[(String, Verdict)]| it.iter().any(|it| id_of(it.1).is_some());
+    let is_left_out = !is_answered(own) && all.iter().any(|it| is_answered(it));
+    let refusal = own.iter().find(|it| it.1 == Verdict::Unrecorded);
+    let (name, _) = refusal.or(own.first().filter(|_| is_left_out))?;
+    Some(Awaited {
+        name: name.clone(),
+        verdict: Some(Verdict::Unrecorded),
+    })
 }
 
 /// The ID of a store that has been compared with the log.

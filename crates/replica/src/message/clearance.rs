@@ -54,4 +54,6 @@ pub(crate) enum Verdict {
     Agrees(BucketId),
     /// The store, whose ID is given if it has one, holds entries that the log lacks.
     Contradicts(Option<BucketId>),
+    /// The store agrees, but the replica has moved, and could not record its new addresses there.
+    Unrecorded,
 }

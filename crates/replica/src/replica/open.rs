@@ -156,7 +156,6 @@ impl Replica {
         let log = Log::open(&mut cx, superblock_writer.state(), used);
         let upkeep = Upkeep::new(&mut cx, superblock_writer.state(), archiver);
         let requests = Requests::open(&cx);
-        let has_archive = upkeep.archiver().is_configured();
         let fencing = Fencing::open(
             &cx,
             founder,
@@ -164,7 +163,7 @@ impl Replica {
             ledger,
             &superblock_writer,
             used,
-            has_archive,
+            upkeep.archiver().config(),
         );
         let apply = Apply::new(&cx, &superblock_writer.state().critical, &log, receipt_key);
         Self {
