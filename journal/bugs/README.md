@@ -402,6 +402,6 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [H51](H51.md) | An unfinished restore takes the old cluster off the next list | fixed |
 | [H52](H52.md) | A replaced cluster stays off the list although its disk has gone on | fixed |
 | [H53](H53.md) | A plan does not say that a store may be a mirror at the same URL | fixed |
-| [H54](H54.md) | Addresses that a running cluster has left show that it has stopped | **open, untouched** |
+| [H54](H54.md) | Addresses that a running cluster has left show that it has stopped | **open, partly fixed** |
 | [H55](H55.md) | A loopback client address shows that an unreachable replica has stopped | fixed |
 | [H56](H56.md) | After a hole, a plan keeps one cluster's log under another's name | fixed |
