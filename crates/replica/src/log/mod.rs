@@ -574,6 +574,15 @@ impl Log {
         let mut blocks = Vec::new();
         let mut last = None;
         let mut has_small_batch = false;
+        // A small batch's commit cannot be recorded during this write, so keep the write short.
+        let delays_small_batch = self
+            .recent
+            .range(..self.written)
+            .next_back()
+            .is_some_and(|it| {
+                it.batch.blocks().len() < LARGE_BATCH_BLOCKS
+                    && it.batch.head().blocks > self.commit.blocks
+            });
         let first_extends = self.recent[self.written].extends;
         for Recent { batch, extends, .. } in self.recent.range(self.written..) {
             // Never put new blocks in the same write as blocks that repair a damaged range. Repairs
@@ -583,7 +592,7 @@ impl Log {
                 break;
             }
             let is_large = batch.blocks().len() >= LARGE_BATCH_BLOCKS;
-            if is_large && has_small_batch {
+            if is_large && (has_small_batch || delays_small_batch && !blocks.is_empty()) {
                 break;
             }
             has_small_batch |= !is_large;
