@@ -21,9 +21,10 @@ use std::time::Duration;
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 use mendlog_store::Batch;
 
+use crate::Role;
 use crate::cluster::gossip::Peers;
 use crate::context::Context;
-use crate::message::Body;
+use crate::message::{Body, Gossip};
 
 /// The primary's side: chooses how each batch is sent.
 #[derive(Default)]
@@ -210,11 +211,15 @@ impl PendingRelays {
         let Some(&(relay, announced_at)) = self.batches.get(&start) else {
             return false;
         };
-        // A neighbour that is running, and has not skipped the batch, is probably still receiving it
-        // over the very line that a pull would use.
+        // A neighbour that still hears the primary, and has not skipped the batch, is probably
+        // receiving it over the very line that a pull would use.
+        let follows = |(peer, gossip): (ReplicaId, &Gossip)| {
+            peer == relay && gossip.role == Role::Backup && gossip.hears.contains(primary)
+        };
         let shares_the_line = peers.sites.neighbours(cx).contains(relay)
             && !peers.sites.neighbours(cx).contains(primary)
             && peers.detector.punctual(cx).contains(relay)
+            && peers.gossip(cx).any(follows)
             && self.passed[relay.index()] <= start;
         let wait = if shares_the_line {
             cx.tuning.max_queue_delay

@@ -85,6 +85,19 @@ fn a_frozen_backup_is_sent_no_batches_and_pulls_them_when_it_returns() {
 }
 
 #[test]
+fn a_relay_that_stops_hearing_the_primary_holds_up_its_neighbour_only_briefly() {
+    let mut cluster = relaying_across(millis(5));
+    cluster.crash([E]).run_for(seconds(1)).cut([A], [C]);
+    for _ in 0..4 {
+        let token = cluster.submit(A, transfer(1, 2, 1));
+        let began = cluster.world.now();
+        cluster.response(token).unwrap();
+        let waited = cluster.world.now() - began;
+        assert!(waited < millis(300), "{waited:?}");
+    }
+}
+
+#[test]
 fn a_small_batch_goes_straight_to_all() {
     assert_eq!(copies_for_ten(&mut six()), [50, 0, 0, 0, 0, 0]);
 }
