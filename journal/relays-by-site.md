@@ -19,6 +19,7 @@ Small batches still go directly, until a site lags by 80 blocks or about 50 ms.
 **Pulls.** With the line tightened to 26 Mbit/s, one fault in three never recovered: 74% of the load was served. A count of bytes by kind showed answers to pulls filling the line. A backup's notice
 overtook the batch that was queued for its neighbour, so it timed out and pulled from the primary. That answer was late too, and was asked for again every 250 ms.
 A backup now waits much longer for a running neighbour, and a repeated large pull backs off. The two were added together.
+The longer wait at first applied even to a neighbour that had stopped hearing the primary, whose fault then held up its healthy partner. It now ends with that neighbour's next gossip.
 
 **Copies for the dead.** In a shortened `target-failover`, the new primary lost its quorum twice within two seconds. My first guess was the switch to distant counting, which comes at about that time.
 It was not. A new primary took every backup to have its starting log, and sent the frozen one up to 32 MB. The audit's proxy buffered that, and its memory grew by 120 MB in a second.

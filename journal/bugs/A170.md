@@ -34,6 +34,18 @@ What is left is to make the record cost no turn of its own, for example by carry
 
 With [cheaper records](../commit-path.md), at e241127d, seeds 9, 15 and 19 pass. Seeds 6, 30, 35, 44 and 48 still miss their p99, with 96, 36, 33, 57 and 114 ms, and 44 and 48 miss under overload too.
 
+**A second attempt,** after distant backups began to record unasked and the windows were [replaced](../one-window.md). At 9bdf71a7, 149 of the 200 runs finished in the time allowed, and ten missed.
+
+| Seeds | Miss | Now |
+|---|---|---|
+| 6, 15, 30, 35, 44, 48 | p99 at half the peak: 101, 58, 35, 29, 54 and 104 ms, against 81, 55, 34, 28.6, 43 and 83 | Open |
+| 48 | It kept just under 90% under overload. Seed 44 now passes | Open |
+| 1, 15 | A small bank's p99 beside a flood was 324 and 420 ms, against 245 and 330 | Fixed: 192 and 262. Large batches are written singly while a small one waits for its record. Those floods keep 80% and 91% of their rate |
+| 31 | The backlog did not drain in time. Two replicas that were still replaying turned callers away, and these banks never move | Open, and not caused by records |
+
+Nothing that the primary can do helped the p99. Wider windows changed nothing. Sealing less often gave 97, 58 and 106 ms in seeds 6, 44 and 48, and sealing every 1.5 ms gave 122, 60 and 268.
+Letting the record wait for a queued append gave 95, 51 and 89. By my estimate a payment waits for about three turns of the disk, where the limits allow two and a half, and most of a turn's fixed cost is the superblock's.
+
 **Test.** `known_bug_a170_half_the_peak_is_served_promptly_in_small_requests_on_slow_disks`
 
 **Cost.** None.

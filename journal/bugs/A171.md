@@ -11,7 +11,7 @@ In seeds 16 and 18 the window's minimum is what binds, so a round trip more in i
 
 **Fix.** Distant backups now record a commit unasked, so a batch leaves the window a round trip sooner, and the window
 [follows each delivery](../one-window.md). Seed 18's peak was 120,000. It was 130,000 with the new window alone, and is 170,000 with both.
-Seed 25 came back only to 580,000 of its 750,000, measured before the window allowed for slow flushes.
+At 9bdf71a7, seeds 16, 18 and 25 had 330,000, 160,000 and 560,000. So seed 25 is still a quarter short of its old peak, for a reason that was not looked into.
 
 **Earlier attempts.** Extending the window by the transfers between `Node::held_commit` and the commit point restored the rates, to 780,000, 360,000 and 170,000.
 But against the higher peaks more runs showed [A170](A170.md), 6 of the 45 made. That broke `twice_the_peak_throughput_is_shared_fairly_and_small_banks_are_not_refused`,

@@ -18,6 +18,7 @@ Dated measurements, each with its commits and machines. A page describes the cod
 | 2027-01-08 | [The cost of level 4](2027-01-08-cost-of-level-4.md) | bd276b04 against 2c15272b, on three shortened loads |
 | 2027-01-08 | [IDs, receipts, denials and stores](2027-01-08-ids-receipts-denials-and-stores.md) | Other inputs for paying twice, receipts, denials and feeds, and the check before pruning |
 | 2027-01-08 | [A review of `recover` and `restore`](2027-01-08-review-of-the-planner.md) | Wrong disks and stores, six faults, and the reads that a plan makes |
+| 2027-01-08 | [`target` and `target-failover`](2027-01-08-target.md) | A million entries a second with a site down, and failovers at 600,000 |
 | 2027-01-08 | [Imports, files and clocks](2027-01-08-imports-files-and-clocks.md) | Other inputs for repeated imports, saved files, late posts, fast clocks and the unasked raise |
 | 2027-01-03 | [The cost of the final code](2027-01-03-cost-of-the-final-code.md) | 2245b39e against 2f3fc728, on three full loads |
 | 2027-01-03 | [The last long runs](2027-01-03-last-long-runs.md) | Fresh seeds and their 13 failures, the evaluation, the enumeration, the soak test and CI |

@@ -672,9 +672,9 @@ impl Tuning {
         self.heartbeat / 4 * failures.min(16)
     }
 
-    /// When the backups are distant, no batch is relayed while fewer than this many blocks are
-    /// uncommitted, counting the batch itself. The default is about 6,500 transfers, which is twice
-    /// what the peak load keeps uncommitted between sites that are 10 ms apart.
+    /// Small batches go directly to each backup at another site while it lacks fewer than this many
+    /// blocks, counting the batch itself. The default is about 6,500 transfers, which is twice what
+    /// the peak load keeps in flight between sites that are 10 ms apart.
     pub(crate) fn far_direct_blocks(&self) -> u64 {
         self.relay_blocks.saturating_mul(5)
     }
