@@ -2,7 +2,7 @@
 
 A model that wrote none of mendlog reviewed them at 3cb9f9e4, after [the third review](2027-01-08-third-review-of-the-planner.md) and [the census](../census.md), with the same question.
 **It found silent losses: 1, 2 and 3 below.** In 4 and 5, two ledgers paid. So this is not one of the two clean reviews that the planner needs.
-The same model wrote the fixes, and no other has checked them. **5 is open, and 4 is only listed, not prevented.**
+The same model wrote the fixes, and another has [read them](#a-reading-of-the-fixes). **5 is open, and 4 is only listed, not prevented.**
 
 Each but 7 was found by reading, and reproduced with six real replicas on one machine: a debug build, level 4, the tiny geometry, no TLS, and an S3 server in memory.
 In the steps, `old/*` is six stopped directories of a ledger that has taken 10 payments and archived them in store A.
@@ -121,3 +121,13 @@ Its larger gap is in what it draws. Every plan runs to its end, a listed cluster
 - A plan's check takes a running replica of its own incarnation for harmless. So the recovery that was repeated on copies might also pass while the first one's cluster runs.
 
 Not tried: TLS, receipts, power cuts, damaged sources, pruned disks, and ledgers of an earlier release.
+
+## A reading of the fixes
+
+A second model read the fixes, and found that each closes its case. It suspects these gaps, and reproduced none. The next review should begin with them.
+
+- **H51.** A `superseded` mark in any one store settles the old cluster. If that plan was cut short, and the cluster then ran under a waiver, it is on no list.
+- **H52.** The given disk must itself hold a loss. A lagging disk of a cluster that went on shows nothing.
+- **H55.** `[::ffff:127.0.0.1]` is not taken for loopback, and a refusal at a loopback peer address still counts.
+- **H56.** If a plan's list is missing, the wanted incarnation's name is still used.
+- **The oracles.** In `sites.rs`, a warning of a hole widens every listed branch. `slips.rs` counts items, not distinct incarnations.
