@@ -61,3 +61,33 @@ A trace of every input and effect, at 100,000 a second on a busy machine, where 
 | From the commit to the answer | 1.4 to 2 |
 
 The primary took 9,400 forwards and 8,000 other messages a second. An input that arrived during a turn met one of 0.7 ms on average.
+
+## Sleeping, and changing cores
+
+These are quick profiles on 24 cores of a busy machine: `peak` at 120,000 a second, with the data in memory. All six replicas switched variants together, several times a second.
+The wait is the median from a call's decoding to its reply. Each figure is one run, against the unchanged variant of the same run.
+
+| Variant | Change in the wait |
+|---|---|
+| Take the protocol's inputs first, and poll before taking the rest | +4%, 0% |
+| Submit the write before the other effects | +10%, −3% |
+| No jobs inline | −2%, −6% |
+| A higher priority for the driver than for the other threads | −2%, −1% |
+| Poll for 50 µs before sleeping | −16%, −12% |
+| Poll for 200 µs before sleeping | −26%, −29% |
+| **Never sleep under load** | −41%, −29%, −43%, −43%, −35%, −36% |
+| **Tie the driver to a fixed core** | −24%, −29%, −29%, −28% |
+| Tie it to whichever core it is on, while it is busy and seldom waits | −8%, −25% |
+| The same for the client threads too | −15%, −36% |
+
+So on that machine the cost was in sleeping and moving, and not in the order of the work. Whole runs, one of each, showed a price:
+
+| | The clients' p50, ms | p99, ms | µs a transfer |
+|---|---|---|---|
+| Unchanged; never sleeping | 9.0; 5.8 | 21; 36 | 110; 135 |
+| Unchanged; the driver tied while busy; client threads too | 8.2; 7.0; 7.4 | 18; 31; 29 | 110; 112; 108 |
+
+**Neither is in the product.** Both had a longer tail, which is what the goal is about, and neither was timed on an idle machine. That is the next thing to do.
+[The patch](the-commit-thread.affinity.patch) ties busy threads. It is a simpler form of [home cores](home-cores.md), and its unit tests have not been run.
+
+Huge pages for the whole heap took 8% off the p50 in two pairs, did nothing for the p99, and added 55 MiB. They stay off.
