@@ -72,6 +72,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | At size, and under strain | |
 |---|---|
 | [restart.md](restart.md) | Restarting with 40 million accounts, and staying within memory |
+| [incremental-checkpoints.md](incremental-checkpoints.md) | Checkpoints that hold only what has changed, and load in parallel |
 | [rosters.md](rosters.md) | Not writing 40 million accounts' terms again at every checkpoint |
 | [bulk-rate.md](bulk-rate.md) | What bounds full batches, and the bytes that each transfer costs |
 | [catch-up-budget.md](catch-up-budget.md) | How fast a late replica may fetch |

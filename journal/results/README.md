@@ -6,6 +6,7 @@ Dated measurements, each with its commits and machines. A page describes the cod
 
 | Date | Page | Covers |
 |---|---|---|
+| 2027-01-08 | [Restart](2027-01-08-restart.md) | Restarts at up to 400 million accounts, rebuilds, and the archive at a low rate |
 | 2027-01-08 | [Holds and reads](2027-01-08-holds-and-reads.md) | Bounds that travel with holds, reads from records, and storms of cold reads |
 | 2027-01-08 | [The commit path](2027-01-08-commit-path.md) | Backups that count, against no records, two rounds and overlapping writes |
 | 2027-01-08 | [A review of the choice of a log and of cold starts](2027-01-08-review-of-cold-starts.md) | Waits, restarts, and the earlier reproductions |

@@ -560,7 +560,7 @@ fn flow_control(page: &mut Page, status: &Status) {
     );
     page.gauge(
         "background_share_ratio",
-        "How much of their full speed catch-up, scrubbing and scans have",
+        "How much of their full speed scans have",
         flow.background_share,
     );
 }
