@@ -46,3 +46,8 @@ Only the chosen ones were built. The other figures are estimates.
 - The snapshots come to about twice the state, as two whole ones did.
 - Two checkpoints now share tables. If every replica loses one of those, the replay starts from an archived base checkpoint or from the beginning, as for a lost run of the index, and not from the previous checkpoint.
 - A checkpoint no longer reads unchanged accounts. Memory that goes wrong there is not written to disk, but nor is it noticed until a transfer names the account, or state hashes are compared.
+
+## A wrong assumption
+
+The first version queued a snapshot under one hold of the scheduler's lock, and its checkpoint under the next. On an overloaded machine the snapshot was written in between, and the replica aborted.
+The simulator cannot show that, since its jobs are atomic. The audit's `blackout` did. Both are now queued together.

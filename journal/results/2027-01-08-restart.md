@@ -33,7 +33,10 @@ the data in memory the p99 doubled too. The cause was not found. One suspect is 
 **A failover that needs a replica which is catching up** (`failover --replicas 6 --accounts 8e6 --transfers 2e6 --seconds 12`). These are single quick runs on 12 cores of a busy machine, 1.3 to 1.5 million entries behind.
 The longest wait was 1.19 s with one pull at a time and 0.92 s with four, in memory, and 1.34 s with four on the disk. Of that last, 0.66 s was from the new view until the replica counted.
 It still grows with the lag, up to twice the size of a checkpoint. Skipping to a checkpoint would not help a replica that has restarted, which must fetch all of it before it counts.
-With three replicas, the two that were left did not resume before the load's deadline. That was not traced: a restarted replica may need both peers before it counts.
+With three replicas, the two that were left did not resume before the load's deadline. That was not traced, but fits the rule that such a cluster needs three witnesses unless a majority did not restart.
+
+**Memory.** In quick runs of the audit's `bulk` for 10 s, a replica's peak was 774 MiB, against 499 at bd276b04 and a budget of 664. By calculation, the lists of changes and their sorting are 100 to 200 MiB of that.
+Packing them several times in each segment would cut it.
 
 ## Quick runs
 
