@@ -17,3 +17,17 @@ With 225 banks and 250,000 entries a second in requests of 24, one replica sent 
 The tail still holds 131,072 entries, which is only 130 ms at a million a second. A feed that stalls for longer reads history until it has caught up. That was not measured.
 
 The Python client started a thread for each page. It now has one for each stream, at most four pages ahead. Its rate was not measured.
+
+## Quick runs
+
+One replica with mutual TLS and its data in memory took 25,000 single payments a second for 10 s. It and the load had 14 cores of a very busy machine. Every run is here.
+
+| | Payments' p99, ms | Feeds' lag at p99, ms |
+|---|---|---|
+| 9588f56d, 1,500 banks | 52, 1,196, 66 | 83, 233, 94 |
+| fa43e178, 1,500 banks | 375, 83, 14, 8.3, 9.4, 19 | 160, 84, 45, 41, 42, 45 |
+| fa43e178, 150 banks | 3.9, 65, 4.7, 5.4 | 37, 43, 37, 37 |
+
+**These do not show that the goal of 1.5 times is met.** The last four runs were back to back, and give 1.5, 1.7 and 3.6 times. In those with 1,500 banks the load generator was itself 2.3 to 5.7 ms late at p99.
+I blame the machine for the runs of 375 and 83 ms, since one with 150 banks was slow too, but did not check that. An earlier pair on 12 cores had 3.9 against 3.1 ms in its first second.
+Nothing was run on an idle machine, or with six replicas and all 9,000 banks.
