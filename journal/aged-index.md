@@ -72,3 +72,19 @@ The example `aged_index` compares it with whole runs. One run each, on an idle 3
 | 5.9 billion | Summaries | 14.13 GB | | | 8.2 s, which is 1.7 GB/s |
 
 Four tiers are eight places, or about 130 ns by the roofline, so a look-up is within twice that. One directory for the two lowest tiers would save two places, and was not tried.
+
+Run the example with `cargo run --release -p mendlog-server --features aged-window --example aged_index`.
+
+## A whole replica
+
+[Sizing](../docs/sizing.md#an-old-ledger) has every run of this, at 4aa5b7dd:
+
+    testing/scale/aged.py --load "--batch=8000 --clients=16 --accounts=1000000 --duration=8s --threads=12" random:0 random:13e9 version-7:0 version-7:50e9
+
+| | Goal | The review, at bd276b04 | Each run, against the young one before it | Memory beyond the young replica's |
+|---|--:|--:|---|--:|
+| 13 billion random IDs | 80% | 14% | 99%, 97%, 97% | 2.35 to 2.41 bytes an ID |
+| 50 billion version 7 IDs | 90% | 4% | **85%**, 99%, 93% | 2.2 to 2.7 GB |
+
+One run missed its goal, and the cause was not found. The review aged its replica in another way, so its figures are not from the same benchmark.
+The young rate includes that day's changes to apply. What this change gains by itself on a young ledger was not measured.
