@@ -1,6 +1,6 @@
 //! Measures an aged ID index by itself, on a real disk: its memory, look-ups, upkeep and loading.
 //!
-//! `cargo run --release --features aged-window --example aged_index -- DIRECTORY random:13e9 MODE`
+//! `cargo run --release --features aged-window -p mendlog-server --example aged_index -- DIRECTORY random:13e9 MODE`
 //!
 //! | Mode | The disk has | It measures |
 //! |---|---|---|
