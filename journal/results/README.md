@@ -6,6 +6,8 @@ Dated measurements, each with its commits and machines. A page describes the cod
 
 | Date | Page | Covers |
 |---|---|---|
+| 2027-01-08 | [The promises after the speed work](2027-01-08-promises-after-the-speed-work.md) | Faults between distant sites, power cuts with a disk cache, and upgrades. A crash and overlong calls, both fixed |
+| 2027-01-08 | [A second review of the changed tests](2027-01-08-second-review-of-changed-tests.md) | Three that had become weaker without a reason, and those that have one |
 | 2027-01-08 | [Restart](2027-01-08-restart.md) | Restarts at up to 400 million accounts, rebuilds, and the archive at a low rate |
 | 2027-01-08 | [Holds and reads](2027-01-08-holds-and-reads.md) | Bounds that travel with holds, reads from records, and storms of cold reads |
 | 2027-01-08 | [The commit path](2027-01-08-commit-path.md) | Backups that count, against no records, two rounds and overlapping writes |
