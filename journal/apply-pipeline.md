@@ -3,7 +3,7 @@
 **The problem.** One thread applies every entry. On a mix of holds and posts, about 23 to a request from 900 banks, it took 1,110 ns an entry, so it alone ruled out a million a second.
 In full batches it was busy 79% of the time at 2.2 million a second.
 
-The figures here are **quick profiles**: single runs, without link-time optimization, on 10 to 16 cores of a machine whose other cores were compiling. The same binary varied by a third.
+[On an idle machine](results/2027-01-08-apply.md), full batches ended at 2.4 times their old rate, and posts at 5.4 times. The figures here are **quick profiles**: single runs, without link-time optimization, on 10 to 16 cores of a machine whose other cores were compiling. The same binary varied by a third.
 Several changes were only measured together, and then the profile's share for a function is all that separates them.
 
 ## The limit

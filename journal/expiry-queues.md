@@ -29,7 +29,7 @@ So a hold that lands behind the cursor waits for that backlog at most.
 | A fixed number | Not built. Distant sites need 50, which a slow machine in one site would put in front of every payment |
 | In proportion to the quickest commit | Not built. It mistakes a slow state machine for distance |
 | One more for each quick lot and one fewer for each slow one, where slow is 1.5 times the quickest plus 5 ms | 300,000 to 480,000 a second in quick profiles, with three replicas 20 ms apart on a busy machine. The applying threads were a quarter busy, so I infer that jitter counted as congestion |
-| **The same, with twice the quickest plus 10 ms** | Chosen |
+| **The same, with twice the quickest plus 10 ms** | Chosen. [On an idle machine](results/2027-01-08-apply.md), 680,000 a second. The stricter rule was not run there |
 
 **A mistake.** I first dropped the rule that no search starts while the state machine is behind where it has been. A test of a primary that replays its log caught it.
 
