@@ -44,12 +44,17 @@ Two other ways were considered. Switching to BBR only when a socket retransmits 
 One number serves for both a distant and a starved primary: the round trip to the nearest majority, timed by gossip on the commit's own thread.
 Comparing commit latencies was the first idea, but a backup cannot know what its own would be.
 
+With real replicas, a primary that became 60 ms from the others was replaced after 1.5 s, and one that shared a core with eight busy loops after 2.1 s.
+
 Overload makes whoever leads look starved, so tenures double. In the simulator, a delay that follows the primary moves the lead at most eight times in two minutes.
 
 ## Leaving a slow replica
 
 A fixed limit on lag would make every backup refuse under overload, and send all callers to the primary. So a replica refuses only while two peers are ahead of it.
 Those peers must still be advancing, or the different places at which replicas stop in a failover would count.
+
+With the refusals and the hedge together, the p99 was 67 ms beside one narrow link and 68 ms beside one lossy link, against 59 and 77 before the fault. A cut link's worst second had 210 ms.
+The two were not timed apart. The refusals have a cost: on a machine with a load average of 100, replicas that were only short of processor time turned callers away too.
 
 The clients' hedge has a fixed delay, because their timeout grows with recent waits, and a slow replica thus excused itself. The first version dialled a new connection for each hedge,
 and hedged during a change of primary. Three existing tests failed, and were right: it now keeps the connection, and first asks the slow replica whether it is serving.

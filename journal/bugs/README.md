@@ -405,3 +405,4 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [H54](H54.md) | Addresses that a running cluster has left show that it has stopped | **open, partly fixed** |
 | [H55](H55.md) | A loopback client address shows that an unreachable replica has stopped | fixed |
 | [H56](H56.md) | After a hole, a plan keeps one cluster's log under another's name | fixed |
+| [H57](H57.md) | A plan that stops at a hole gives up payments that it does not list | **open, untouched** |

@@ -46,3 +46,13 @@ Seed 050000432 fails with the same message on the last build.
 That seed was diagnosed later, on 9588f56d. Its first restore kept one block, and recorded the last hash of the log that it gave up. The simulated operator then deleted an unreadable object of that log, blocks 81 to 83.
 What came before the gap now ended at a hash that no list names, so the planner was right to ask. The simulated operator now answers in just that case, and
 `a_log_that_was_given_up_is_asked_about_again_once_it_loses_its_end` scripts it. Seed 030000863 fits that description, but could not be replayed.
+
+## After the speed work
+
+At 2ba276ea, with fresh seeds:
+
+| Run | First seed | Seeds | Failed |
+|---|---|--:|---|
+| Six replicas | 909000000000000 | 4,000 | None |
+| Three replicas | 909000030000000 | 2,000 | None |
+| Disasters, six replicas | 909000060000000 | 2,000 | One, which is [H57](../bugs/H57.md) |
