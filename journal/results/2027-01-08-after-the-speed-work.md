@@ -42,3 +42,8 @@ The rate is the last phase's. Times are in ms, over all phases. Processor time i
 - `target` is far worse than [at 9bdf71a7](2027-01-08-target.md), whose worst p99 was 109 to 188 ms. The host is the likely cause, since the generator was late too. **A regression since then is not ruled out:** run the two side by side on a quiet host.
 - In `peak` and `mixed`, latency is in the order of the cores taken. The one quiet `peak` matches [bd276b04's earlier runs](2027-01-08-cost-of-level-4.md), and the quietest `mixed` has a p50 about 10 ms shorter than they had.
 - A replica takes more memory than 2c15272b did on that page: about 850 MiB against 590 in `bulk`, and 605 against 402 in `mixed`.
+
+## A second try
+
+Three more runs of `target`, on the same product code, gave no figures. Each was cut off by a limit of 90 s, which was too short for the load and its checks.
+The host was still busy: it withheld 159 to 288 core-seconds from each.
