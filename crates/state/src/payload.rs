@@ -68,7 +68,7 @@ pub fn seal_with_seed(
     for request in requests {
         for (item, index) in request.items().zip(0..) {
             let certificate = request.certificate();
-            if index == 0 || certificate.is_some() || writer.would_start_block(1 + item.len()) {
+            if index == 0 || certificate.is_some() || writer.would_start_block(1 + item.len(), 0) {
                 bytes.clear();
                 if let Some(seed) = seed.take_if(|_| request.id().caller == Caller::Operator) {
                     bytes.push(SEEDED);

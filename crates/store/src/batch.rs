@@ -8,7 +8,7 @@ use std::{fmt, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, Head, Position, Timestamp, View};
 
-use crate::entry::{Frame, chain_start};
+use crate::entry::{Contents, Frame, chain_start};
 use crate::{Address, BODY_SIZE, Block, LedgerId, LogBlock, Stamp};
 
 /// The most blocks in one batch. The largest request fits with room to spare.
@@ -21,7 +21,8 @@ pub struct Batch(Arc<[LogBlock]>);
 
 impl Batch {
     /// Groups `blocks` into whole batches, stopping at the first block that is malformed, breaks
-    /// the hash chain or makes a batch too long. Blocks after the last whole batch are dropped. The
+    /// the hash chain or an attachment, or makes a batch too long. Blocks after the last whole batch
+    /// are dropped. The
     /// caller must know that the first block starts a batch, for example by checking that the
     /// result [`follows`](Self::follows) a head.
     pub fn split(blocks: impl IntoIterator<Item = Block>) -> Vec<Self> {
@@ -29,7 +30,9 @@ impl Batch {
         let mut open = Vec::<LogBlock>::new();
         for block in blocks.into_iter().map_while(LogBlock::parse) {
             let before = open.last().or(batches.last().map(Self::last_block));
+            let begun = open.last().and_then(LogBlock::last_piece);
             if open.len() == MAX_BATCH_BLOCKS
+                || usize::from(block.first_piece().offset) != begun.map_or(0, |it| it.0.end())
                 || before.is_some_and(|before| !continues(&block, before.head()))
             {
                 break;
@@ -144,33 +147,81 @@ impl BatchWriter {
         }
     }
 
-    /// Returns whether an entry with a payload of this many bytes would be the first in its block.
-    pub fn would_start_block(&self, payload: usize) -> bool {
-        self.body.is_empty() || self.body.len() + Frame::size(self.body.len(), payload) > BODY_SIZE
+    /// Returns whether an entry with a payload and an attachment of these sizes would be the first
+    /// in its block.
+    #[inline]
+    pub fn would_start_block(&self, payload: usize, attachment: usize) -> bool {
+        self.body.is_empty() || !self.fits(payload, (attachment > 0).then_some(attachment))
+    }
+
+    #[inline]
+    fn fits(&self, payload: usize, piece: Option<usize>) -> bool {
+        self.body.len() + Frame::size(self.body.len(), payload, piece) <= BODY_SIZE
     }
 
     /// Appends an entry, and returns its position. The payload is the concatenation of `parts`, and
-    /// may have at most 255 bytes.
+    /// must fit in a block. Below level 4 it may have at most 254 bytes.
+    #[inline]
     pub fn push(&mut self, parts: &[&[u8]]) -> Position {
-        if !self.body.is_empty()
-            && self.would_start_block(parts.iter().map(|part| part.len()).sum())
-        {
-            self.seal_block();
+        self.push_attached(parts, &[])
+    }
+
+    /// Like [`push`](Self::push), for an entry that may have an attachment, which needs level 4.
+    #[inline]
+    pub fn push_attached(&mut self, parts: &[&[u8]], attachment: &[u8]) -> Position {
+        let mut contents = Contents {
+            parts,
+            piece: attachment,
+            offset: 0,
+        };
+        if !attachment.is_empty() {
+            self.spill(&mut contents);
+        } else if !self.fits(contents.payload_size(), None) {
+            self.seal_block(self.body.len());
         }
         self.left = self
             .left
             .checked_sub(1)
             .expect("more entries than were announced");
+        let position = self.write(contents);
+        self.count += 1;
+        position
+    }
+
+    /// Fills blocks with the start of an attachment, until the rest fits with the payload.
+    fn spill(&mut self, contents: &mut Contents) {
+        let payload = contents.payload_size();
+        assert!((1..BODY_SIZE / 2).contains(&payload));
+        while !self.fits(payload, Some(contents.piece.len())) {
+            let used = self.body.len();
+            let room = BODY_SIZE.saturating_sub(used + Frame::size(used, 0, Some(0)));
+            let (piece, rest) = contents.piece.split_at(room.min(contents.piece.len()));
+            if !piece.is_empty() {
+                self.write(Contents {
+                    parts: &[],
+                    piece,
+                    offset: contents.offset,
+                });
+            }
+            contents.piece = rest;
+            contents.offset += piece.len();
+            self.seal_block(used);
+        }
+    }
+
+    /// Appends a frame of the next entry, and returns that entry's position.
+    #[inline]
+    fn write(&mut self, contents: Contents) -> Position {
         let position = self.stamp.first + u64::from(self.count);
         self.chain = Frame::write(
             &mut self.body,
             self.stamp,
+            self.parent,
             position,
-            parts,
+            contents,
             self.left == 0,
             self.chain,
         );
-        self.count += 1;
         position
     }
 
@@ -178,12 +229,12 @@ impl BatchWriter {
     /// pushed.
     pub fn finish(mut self) -> Batch {
         assert_eq!(self.left, 0, "fewer entries than were announced");
-        self.seal_block();
+        self.seal_block(self.body.len());
         assert!(self.sealed.len() <= MAX_BATCH_BLOCKS);
         Batch(self.sealed.into())
     }
 
-    fn seal_block(&mut self) {
+    fn seal_block(&mut self, entries_end: usize) {
         let block = Block::seal(
             self.ledger,
             Address::Log(self.index),
@@ -196,6 +247,7 @@ impl BatchWriter {
             block,
             self.stamp,
             self.count,
+            entries_end,
             self.left == 0,
         ));
         self.stamp.first = self.stamp.first + u64::from(self.count);

@@ -1,11 +1,15 @@
 //! The framing of entries inside a log block. Each entry is tagged with its position, and has a
 //! checksum that is chained to the previous entry's. An intact entry can therefore be recognized in
 //! a block that is otherwise damaged.
+//!
+//! An entry may have an *attachment*, which can be larger than a block. What does not fit in the
+//! entry's own frame comes *before* it, in frames with no payload that fill up the earlier blocks.
+//! So an entry belongs to the block in which it ends, and every prefix of a log has whole entries.
 
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Head, Position, Timestamp, View};
+use mendlog_base::{Hash, Head, Position, Timestamp, View};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::block::HEADER_SIZE;
@@ -15,6 +19,10 @@ const PREFIX_SIZE: usize = 3;
 const STAMP_SIZE: usize = 24;
 const CHECKSUM_SIZE: usize = 4;
 const ENDS_BATCH: u16 = 1 << 15;
+/// The length byte of a *wide* frame, whose lengths are in a header after any stamp.
+const WIDE: u8 = u8::MAX;
+/// That header has the lengths of the payload and of the [`Piece`], and the piece's other fields.
+const WIDE_HEADER_SIZE: usize = 2 + 2 + 2 + 4;
 
 /// The metadata that all entries of a block share. It is stored inside the block's first entry, not
 /// in the header, so that it survives with that entry.
@@ -35,56 +43,163 @@ pub struct RawEntry<'a> {
     pub position: Position,
     /// The bytes that the state machine decodes.
     pub payload: &'a [u8],
+    /// The end of the entry's attachment. It is empty and at offset 0 if there is none.
+    pub piece: Piece<'a>,
     /// The byte range of the whole entry, including its framing, within the block.
     pub span: Range<usize>,
 }
 
-/// One entry's bytes, parsed but not verified.
+/// The part of an attachment that is in one block.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Piece<'a> {
+    /// The attachment's bytes in this block.
+    pub bytes: &'a [u8],
+    /// How many of its bytes are in earlier blocks.
+    pub offset: u16,
+    /// If there are any, the start of the previous block's hash. Positions alone would not show
+    /// that a rebuilt copy of that block lacks its last piece.
+    parent: u32,
+}
+
+impl Piece<'_> {
+    /// How many bytes the attachment has, up to the end of this piece.
+    #[inline]
+    pub fn end(&self) -> usize {
+        usize::from(self.offset) + self.bytes.len()
+    }
+
+    /// The whole attachment that ends with this piece. `earlier` are the blocks before the piece's
+    /// own, newest first, and only as many are taken as the attachment reaches into.
+    pub fn joined<'b>(&self, earlier: impl IntoIterator<Item = &'b LogBlock>) -> Vec<u8> {
+        let mut whole = vec![0; self.end()];
+        let mut earlier = earlier.into_iter();
+        let mut piece = Some(*self);
+        while let Some(Piece { bytes, offset, .. }) = piece {
+            whole[offset.into()..][..bytes.len()].copy_from_slice(bytes);
+            let before = (offset > 0).then(|| earlier.next()?.last_piece()).flatten();
+            piece = before
+                .map(|it| it.0)
+                .filter(|it| it.end() == usize::from(offset));
+        }
+        whole
+    }
+}
+
+/// The bytes that one entry has in one block, parsed but not verified.
 pub(crate) struct Frame<'a> {
     tag: u16,
     payload: &'a [u8],
+    piece: Piece<'a>,
+    /// Whether the entry ends with this frame. If not, the frame has only a piece.
+    ends_entry: bool,
     pub(crate) bytes: &'a [u8],
 }
 
+/// What a new frame holds.
+#[derive(Clone, Copy)]
+pub(crate) struct Contents<'a> {
+    /// The payload is the concatenation of these.
+    pub parts: &'a [&'a [u8]],
+    /// See [`Piece::bytes`].
+    pub piece: &'a [u8],
+    /// See [`Piece::offset`].
+    pub offset: usize,
+}
+
+impl Contents<'_> {
+    #[inline]
+    pub(crate) fn payload_size(&self) -> usize {
+        self.parts.iter().map(|part| part.len()).sum()
+    }
+}
+
+#[inline]
+const fn is_wide(payload: usize, piece: Option<usize>) -> bool {
+    piece.is_some() || payload >= WIDE as usize
+}
+
+/// Where the wide header or the payload begins, in a frame that starts at `offset` in the body.
+#[inline]
+const fn contents_start(offset: usize) -> usize {
+    PREFIX_SIZE + if offset == 0 { STAMP_SIZE } else { 0 }
+}
+
 impl<'a> Frame<'a> {
-    /// Returns the framed size of an entry that starts at `offset` in the body. The first entry
-    /// also holds the stamp.
-    pub(crate) const fn size(offset: usize, payload: usize) -> usize {
-        PREFIX_SIZE + if offset == 0 { STAMP_SIZE } else { 0 } + payload + CHECKSUM_SIZE
+    /// Returns the size of a frame that starts at `offset` in the body. `piece` is the size of its
+    /// piece, if its entry has an attachment. The first frame also holds the stamp.
+    #[inline]
+    pub(crate) fn size(offset: usize, payload: usize, piece: Option<usize>) -> usize {
+        let header = usize::from(is_wide(payload, piece)) * WIDE_HEADER_SIZE;
+        contents_start(offset) + header + piece.unwrap_or(0) + payload + CHECKSUM_SIZE
     }
 
-    /// Parses the entry that starts at `offset` in `body`, if it fits.
+    /// Parses the frame that starts at `offset` in `body`, if it fits.
+    #[inline]
     pub(crate) fn at(body: &'a [u8], offset: usize) -> Option<Self> {
-        let &[length, low, high] = body.get(offset..)?.first_chunk()?;
-        let bytes = body[offset..].get(..Self::size(offset, usize::from(length)))?;
-        let end = bytes.len() - CHECKSUM_SIZE;
+        let rest = body.get(offset..)?;
+        let &[length, low, high] = rest.first_chunk()?;
+        let tag = u16::from_le_bytes([low, high]);
+        let mut start = contents_start(offset);
+        let mut payload_size = usize::from(length);
+        let mut piece = Piece::default();
+        if length == WIDE {
+            let header: &[u8; WIDE_HEADER_SIZE] = rest.get(start..)?.first_chunk()?;
+            let number = |at: usize| u16::from_le_bytes([header[at], header[at + 1]]);
+            start += WIDE_HEADER_SIZE;
+            payload_size = number(0).into();
+            piece = Piece {
+                bytes: rest[start..].get(..number(2).into())?,
+                offset: number(4),
+                parent: u32::from_le_bytes(*header.last_chunk()?),
+            };
+            start += piece.bytes.len();
+        }
+        let bytes = rest.get(..start + payload_size + CHECKSUM_SIZE)?;
         Some(Self {
-            tag: u16::from_le_bytes([low, high]),
-            payload: &bytes[end - usize::from(length)..end],
+            tag,
+            payload: &bytes[start..][..payload_size],
+            piece,
+            ends_entry: length != WIDE || payload_size > 0,
             bytes,
         })
     }
 
-    /// Appends an entry to `body`, and returns its checksum. `chain` is the previous entry's
-    /// checksum, which seeds this one's. `last` marks the entry as the last of its batch.
+    /// Appends a frame to the `body` of the block after `parent`, and returns its checksum. `chain`
+    /// is the previous frame's checksum, which seeds this one's. `last` marks the entry as the last
+    /// of its batch.
+    #[inline]
     pub(crate) fn write(
         body: &mut Vec<u8>,
         stamp: Stamp,
+        parent: Hash,
         position: Position,
-        parts: &[&[u8]],
+        contents: Contents,
         last: bool,
         chain: u32,
     ) -> u32 {
+        let Contents {
+            parts,
+            piece,
+            offset,
+        } = contents;
         let start = body.len();
-        body.push(
-            u8::try_from(parts.iter().map(|part| part.len()).sum::<usize>())
-                .expect("entries are short"),
-        );
+        let payload = contents.payload_size();
+        let is_wide = is_wide(payload, (offset + piece.len() > 0).then_some(piece.len()));
+        body.push(if is_wide { WIDE } else { payload as u8 });
         body.extend(
             (position.0 as u16 & !ENDS_BATCH | if last { ENDS_BATCH } else { 0 }).to_le_bytes(),
         );
         if start == 0 {
             stamp.serialize(body).expect("a Vec takes any write");
+        }
+        if is_wide {
+            for number in [payload, piece.len(), offset] {
+                let number = u16::try_from(number).expect("attachments are short");
+                body.extend(number.to_le_bytes());
+            }
+            let parent = if offset > 0 { parent.short() as u32 } else { 0 };
+            body.extend(parent.to_le_bytes());
+            body.extend_from_slice(piece);
         }
         parts.iter().for_each(|part| body.extend_from_slice(part));
         let checksum = checksum(&body[start..], chain);
@@ -121,6 +236,8 @@ pub struct LogBlock {
     block: Block,
     stamp: Stamp,
     count: u16,
+    /// Where the last entry ends in the body. Any more bytes are a piece of the next entry.
+    entries_end: u16,
     ends_batch: bool,
 }
 
@@ -143,6 +260,16 @@ impl LogBlock {
             if ends_batch || !frame.is_tagged(stamp.first + u64::from(count)) {
                 return None;
             }
+            if offset > 0 && frame.piece.offset > 0 {
+                return None;
+            }
+            if !frame.ends_entry {
+                let is_last = offset + frame.bytes.len() == body.len();
+                if is_last && frame.tag & ENDS_BATCH == 0 && !frame.piece.bytes.is_empty() {
+                    break;
+                }
+                return None;
+            }
             offset += frame.bytes.len();
             count += 1;
             ends_batch = frame.tag & ENDS_BATCH != 0;
@@ -151,14 +278,22 @@ impl LogBlock {
             block,
             stamp,
             count,
+            entries_end: offset as u16,
             ends_batch,
         })
     }
 
     /// Wraps a block that a [`BatchWriter`](crate::BatchWriter) has just built. The block is known
     /// to be valid, so it is not parsed.
-    pub(crate) fn written(block: Block, stamp: Stamp, count: u16, ends_batch: bool) -> Self {
+    pub(crate) fn written(
+        block: Block,
+        stamp: Stamp,
+        count: u16,
+        entries_end: usize,
+        ends_batch: bool,
+    ) -> Self {
         Self {
+            entries_end: entries_end as u16,
             block,
             stamp,
             count,
@@ -181,9 +316,10 @@ impl LogBlock {
         self.stamp
     }
 
-    /// Returns the position of the block's last entry. A block has at least one.
+    /// Returns the position of the block's last entry. A block in the middle of an attachment has no
+    /// entry, and this is then the position before its [first](Stamp::first).
     pub fn last(&self) -> Position {
-        self.stamp.first + u64::from(self.count - 1)
+        Position(self.stamp.first.0 - 1) + u64::from(self.count)
     }
 
     /// Returns the head of a log that ends with this block.
@@ -201,7 +337,27 @@ impl LogBlock {
         self.ends_batch
     }
 
-    /// Iterates over the block's entries in order.
+    /// The piece of the next entry's attachment with which the block ends, if any, and the byte
+    /// range of its frame within the block.
+    pub fn last_piece(&self) -> Option<(Piece<'_>, Range<usize>)> {
+        let (body, start) = (self.block.body(), usize::from(self.entries_end));
+        let frame = Frame::at(body, start)?;
+        Some((frame.piece, HEADER_SIZE + start..HEADER_SIZE + body.len()))
+    }
+
+    /// The piece in the block's first frame. It is empty and at offset 0 if there is none.
+    pub(crate) fn first_piece(&self) -> Piece<'_> {
+        Frame::at(self.block.body(), 0).map_or_else(Piece::default, |frame| frame.piece)
+    }
+
+    /// Whether the block goes on with an attachment from some block other than its parent.
+    pub(crate) fn continues_another_block(&self) -> bool {
+        let piece = self.first_piece();
+        piece.offset > 0 && piece.parent != self.block.parent().short() as u32
+    }
+
+    /// Iterates in order over the entries that end in the block.
+    #[inline]
     pub fn entries(&self) -> impl Iterator<Item = RawEntry<'_>> {
         let body = self.block.body();
         let mut offset = 0;
@@ -212,6 +368,7 @@ impl LogBlock {
             Some(RawEntry {
                 position: self.stamp.first + nth,
                 payload: frame.payload,
+                piece: frame.piece,
                 span: start..HEADER_SIZE + offset,
             })
         })

@@ -40,7 +40,7 @@ pub use block::{
 pub use chain_splicer::ChainSplicer;
 pub use disk::Disk;
 pub use durable_write::{DurableWrite, Extent};
-pub use entry::{LogBlock, RawEntry, Stamp};
+pub use entry::{LogBlock, Piece, RawEntry, Stamp};
 pub use floor::PruneFloor;
 pub use geometry::{ClusterId, FORMAT_VERSION, Geometry, LedgerId};
 pub use memory::MemoryDisk;

@@ -69,7 +69,9 @@ pub fn reseal(
     let block = seal_remains(ledger, parent.blocks, copies, parent.hash)?;
     let stamp = block.stamp();
     let is_named = Header::claimed(&copies[0])?.parent == parent.hash;
-    let is_next = stamp.first == parent.position + 1 && stamp.time >= parent.time;
+    let is_next = stamp.first == parent.position + 1
+        && stamp.time >= parent.time
+        && !block.continues_another_block();
     (is_next && (is_named || follows(stamp.view))).then_some(block)
 }
 

@@ -1,5 +1,6 @@
 //! Tests of the block store, against disks that have been tampered with.
 
+mod attachments;
 mod batches;
 mod blocks;
 mod caches;
