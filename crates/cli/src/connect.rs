@@ -36,7 +36,7 @@ pub struct Cluster {
     /// The cluster's CA certificate. With it, connections use mutual TLS
     #[arg(long, value_name = "FILE", env = "MENDLOG_TLS_CA", requires_all = ["tls_cert", "tls_key"])]
     tls_ca: Option<PathBuf>,
-    /// Your certificate: a bank's or the operator's
+    /// Your certificate, such as a bank's or an operator's
     #[arg(
         long,
         value_name = "FILE",

@@ -193,6 +193,8 @@ pub enum Control {
         bank: Option<u32>,
         /// The serial number of one certificate, in hex.
         certificate_serial: Option<String>,
+        /// Any other holder, such as `operator-alice` or `bank-7-readonly`.
+        holder: Option<String>,
         /// Whether it may make calls.
         allowed: bool,
     },
@@ -413,10 +415,12 @@ impl Control {
             Self::SetAccess {
                 bank,
                 certificate_serial,
+                holder,
                 allowed,
             } => api::SetAccess {
                 bank: bank.unwrap_or(0),
                 certificate_serial: certificate_serial.unwrap_or_default(),
+                holder: holder.unwrap_or_default(),
                 allowed,
                 ..Default::default()
             }
@@ -508,7 +512,9 @@ impl Control {
             },
             api::control::KindView::SetAccess(it) => Self::SetAccess {
                 bank: Some(it.bank).filter(|&bank| bank != 0),
-                certificate_serial: (it.bank == 0).then(|| it.certificate_serial.to_owned()),
+                certificate_serial: Some(it.certificate_serial.to_owned())
+                    .filter(|it| !it.is_empty()),
+                holder: Some(it.holder.to_owned()).filter(|it| !it.is_empty()),
                 allowed: it.allowed,
             },
             api::control::KindView::RaiseLevel(raise) => Self::RaiseLevel { level: raise.level },

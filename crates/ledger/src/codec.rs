@@ -351,8 +351,11 @@ impl SetLimit {
     }
 }
 
+/// What a [`Subject::Holder`] begins with. No bank has this number.
+const HOLDER_SUBJECT: u64 = 1 << 32;
+
 impl Subject {
-    /// Appends a bank's number, or else 0 and a serial number.
+    /// Appends a bank's number, or 0 and a serial number, or [`HOLDER_SUBJECT`] and a holder's text.
     pub(crate) fn encode(self, out: &mut Vec<u8>) {
         match self {
             Self::Bank(bank) => varint::put(out, bank.0.into()),
@@ -360,13 +363,20 @@ impl Subject {
                 out.push(0);
                 out.extend_from_slice(&serial.0);
             }
+            Self::Holder(holder) => {
+                varint::put(out, HOLDER_SUBJECT);
+                put_short_text(out, &holder.to_string());
+            }
         }
     }
 
     pub(crate) fn take(bytes: &mut &[u8]) -> Option<Self> {
-        Some(match take_u32(bytes)? {
+        Some(match varint::take(bytes)? {
             0 => Self::Certificate(CertificateSerial(take_array(bytes)?)),
-            bank => Self::Bank(BankId(bank)),
+            HOLDER_SUBJECT => {
+                Self::Holder(str::from_utf8(take_short_text(bytes)?).ok()?.parse().ok()?)
+            }
+            bank => Self::Bank(BankId(bank.try_into().ok()?)),
         })
     }
 }
@@ -562,6 +572,18 @@ pub(crate) fn take_flag(bytes: &mut &[u8]) -> Option<bool> {
     take_array(bytes)
         .filter(|&[flag]| flag <= 1)
         .map(|[flag]| flag == 1)
+}
+
+/// Appends a text of under 256 bytes, after a byte that gives its length.
+pub(crate) fn put_short_text(out: &mut Vec<u8>, text: &str) {
+    out.push(text.len() as u8);
+    out.extend_from_slice(text.as_bytes());
+}
+
+/// Removes what [`put_short_text`] wrote from the front of `bytes`, and returns the text's bytes.
+pub(crate) fn take_short_text<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = *bytes.split_off_first()?;
+    bytes.split_off(..usize::from(length))
 }
 
 /// Decodes limits that say something. Those that say nothing have the shorter encoding.

@@ -1,4 +1,4 @@
-//! Denials: the banks and certificates that the log says must be refused.
+//! Denials: the holders and certificates that the log says must be refused.
 //!
 //! The ledger only keeps the set. Replicas enforce it, before a request is logged or a read is run.
 
@@ -6,26 +6,37 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
-use crate::{BankId, Caller, CertificateSerial};
+use crate::{BankId, Caller, CertificateSerial, Holder};
 
-/// A bank, with all its certificates, or one certificate of any holder. It is written `bank-17` or
-/// `serial=HEX`.
+/// A holder, with all its certificates, or one certificate of any holder. It is written as the holder
+/// is, or `serial=HEX`.
 ///
 /// A certificate is not named by its fingerprint, because ECDSA signatures are malleable: its holder
 /// can make a valid copy with a different fingerprint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Subject {
-    /// A bank.
+    /// A bank, with its read-only certificates too.
     Bank(BankId),
     /// The certificate with this serial number.
     Certificate(CertificateSerial),
+    /// Any holder but a [`Holder::Bank`].
+    Holder(Holder),
+}
+
+impl From<Holder> for Subject {
+    fn from(holder: Holder) -> Self {
+        match holder {
+            Holder::Bank(bank) => Self::Bank(bank),
+            other => Self::Holder(other),
+        }
+    }
 }
 
 /// Who made a call, and with which certificate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Credentials {
     /// The certificate's holder.
-    pub caller: Caller,
+    pub holder: Holder,
     /// `None` without TLS.
     pub certificate: Option<CertificateSerial>,
 }
@@ -33,9 +44,19 @@ pub struct Credentials {
 impl Credentials {
     /// Those of the replica's own calls, which nothing can deny.
     pub const OPERATOR: Self = Self {
-        caller: Caller::Operator,
+        holder: Holder::OPERATOR,
         certificate: None,
     };
+
+    /// The subjects whose denial refuses a call with these credentials.
+    pub fn subjects(self) -> impl Iterator<Item = Subject> {
+        let bank = match self.holder.caller() {
+            Caller::Bank(bank) => Some(Subject::Bank(bank)),
+            Caller::Operator => None,
+        };
+        let certified = move |serial| [Subject::Certificate(serial), self.holder.into()];
+        self.certificate.into_iter().flat_map(certified).chain(bank)
+    }
 }
 
 /// The subjects that are denied access, as of some log position.
@@ -59,13 +80,7 @@ impl Denials {
     /// Whether the caller or its certificate is denied.
     #[inline]
     pub fn covers(&self, credentials: Credentials) -> bool {
-        let bank = match credentials.caller {
-            Caller::Bank(bank) => Some(Subject::Bank(bank)),
-            Caller::Operator => None,
-        };
-        let certificate = credentials.certificate.map(Subject::Certificate);
-        let mut subjects = bank.into_iter().chain(certificate);
-        subjects.any(|subject| self.subjects.contains(&subject))
+        !self.subjects.is_empty() && credentials.subjects().any(|it| self.subjects.contains(&it))
     }
 
     pub(crate) fn set_access(&mut self, subject: Subject, is_allowed: bool) {
@@ -83,6 +98,7 @@ impl fmt::Display for Subject {
         match self {
             Self::Bank(bank) => write!(f, "bank-{}", bank.0),
             Self::Certificate(serial) => write!(f, "serial={serial}"),
+            Self::Holder(holder) => holder.fmt(f),
         }
     }
 }
@@ -94,9 +110,7 @@ impl FromStr for Subject {
         if let Some(serial) = text.strip_prefix("serial=") {
             return serial.parse().map(Self::Certificate);
         }
-        let number = text.strip_prefix("bank-").and_then(|it| it.parse().ok());
-        let bank = number.filter(|&it| it > 0).map(BankId).map(Self::Bank);
-        bank.filter(|bank| bank.to_string() == text)
-            .ok_or_else(|| format!("{text:?} is neither bank-N (from 1) nor serial=HEX"))
+        let holder = text.parse::<Holder>().map(Self::from);
+        holder.map_err(|why| format!("{why}. One certificate is serial=HEX"))
     }
 }

@@ -24,6 +24,7 @@ mod codec;
 mod control;
 mod denials;
 mod expiry;
+mod holder;
 mod holds;
 mod id_use;
 mod ids;
@@ -50,6 +51,7 @@ pub use codec::HoldStep;
 pub use control::{AccountRange, BankStatus, Control, CursorLimits, GaveUp, Restored};
 pub use denials::{Credentials, Denials, Subject};
 pub use expiry::{ExpiryCursor, QueueId};
+pub use holder::{Holder, Name};
 pub use ids::{AccountId, BankId, Caller, Currency, TransferId};
 pub use incarnation::IncarnationFlags;
 pub use ledger::{

@@ -4,8 +4,8 @@
 //! read back, and `rules.rs` never sees an amount of 0 or a transfer from an account to itself.
 
 use crate::{
-    Account, BankId, Control, Currency, Limit, Operation, Reference, SetLimit, Subject, Transfer,
-    TransferId, TransferKind,
+    Account, BankId, Control, Currency, Holder, Limit, Operation, Reference, SetLimit, Subject,
+    Transfer, TransferId, TransferKind,
 };
 
 /// The largest amount, balance or overdraft limit.
@@ -44,9 +44,11 @@ impl Operation {
                 Control::SetIdWindow(_) | Control::MoveHorizon(_) | Control::AllowDates { .. },
             ) => None,
             Self::Control(Control::RecordStore(_) | Control::DropStore { .. }) => None,
-            Self::Control(Control::SetAccess { subject, .. }) => {
-                (*subject == Subject::Bank(BankId(0))).then_some("set_access.bank must not be 0")
-            }
+            Self::Control(Control::SetAccess { subject, .. }) => match subject {
+                Subject::Bank(BankId(0)) => Some("set_access.bank must not be 0"),
+                Subject::Holder(Holder::Bank(_)) => Some("set_access.holder must not be a bank"),
+                _ => None,
+            },
             Self::Control(Control::AcceptDisks { .. }) => None,
             Self::Control(Control::RaiseLevel(level)) => {
                 (level.0 == 0).then_some("raise_level.level must not be 0")

@@ -341,8 +341,12 @@ impl Message<'_> {
                 match subject {
                     Subject::Bank(bank) => m.number(1, bank.0),
                     Subject::Certificate(serial) => m.text(2, serial.to_string().as_bytes()),
+                    Subject::Holder(_) => {}
                 }
                 m.number(3, is_allowed);
+                if let Subject::Holder(holder) = subject {
+                    m.text(4, holder.to_string().as_bytes());
+                }
             }),
             Control::RaiseLevel(level) => self.nested(16, |m| m.number(1, level.0)),
         }

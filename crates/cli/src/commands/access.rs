@@ -13,7 +13,7 @@ use crate::connect::Cluster;
 use crate::error::Result;
 use crate::output::Format;
 
-/// Deny a bank or a certificate access to every replica, or allow it again; only the operator may
+/// Deny a holder or a certificate access to every replica, or allow it again; only the operator may
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -22,12 +22,13 @@ pub struct Args {
 
 #[derive(Subcommand)]
 enum Action {
-    /// Refuse all calls from a bank or with a certificate, and close its connections
+    /// Refuse all calls from a holder or with a certificate, and close its connections
     #[command(after_help = "\
 The denial is logged, so it also holds at replicas that are down now. It needs level 4.
 
 Examples:
   mendlog access deny bank-17
+  mendlog access deny operator-alice
   mendlog access deny \"$(openssl x509 -noout -serial -in certs/bank-17.pem)\"")]
     Deny(Change),
     /// End a denial
@@ -46,7 +47,7 @@ Examples:
 
 #[derive(clap::Args)]
 struct Change {
-    /// bank-N for a bank, or serial=HEX for one certificate
+    /// A holder, such as bank-17, bank-17-readonly or operator-alice, or serial=HEX for one certificate
     #[arg(value_name = "WHOM", required = true)]
     subjects: Vec<Subject>,
     #[command(flatten)]
@@ -88,11 +89,19 @@ impl Change {
             Subject::Bank(bank) => Control::SetAccess {
                 bank: Some(bank.0),
                 certificate_serial: None,
+                holder: None,
                 allowed,
             },
             Subject::Certificate(serial) => Control::SetAccess {
                 bank: None,
                 certificate_serial: Some(serial.to_string()),
+                holder: None,
+                allowed,
+            },
+            Subject::Holder(holder) => Control::SetAccess {
+                bank: None,
+                certificate_serial: None,
+                holder: Some(holder.to_string()),
                 allowed,
             },
         });

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use mendlog_base::ReplicaId;
-use mendlog_ledger::BankId;
+use mendlog_ledger::{BankId, Holder};
 use mendlog_server::{CertIdentity, Identity};
 use mendlog_text::pem;
 use rcgen::{
@@ -42,6 +42,7 @@ const SECRET: u32 = 0o600;
 Examples:
   mendlog certs --dir certs --cluster harrowgate --replicas 6 --hosts a,b,c,d,e,f --banks 1-900
   mendlog certs --dir certs --cluster harrowgate --issue bank-901
+  mendlog certs --dir certs --cluster harrowgate --issue operator-alice,operator-bob,auditor,monitor
   mendlog certs --dir certs --cluster harrowgate --issue replica-2 --hosts c,10.0.1.7")]
 pub struct Args {
     /// Where to write the certificates and keys
@@ -61,7 +62,8 @@ pub struct Args {
     /// The banks' numbers, or ranges of them such as 1-900
     #[arg(long, value_name = "N,...", value_delimiter = ',', value_parser = banks)]
     banks: Vec<RangeInclusive<u32>>,
-    /// Use the CA that is in DIR to issue or renew only these: replica-I, bank-N or operator
+    /// Use the CA that is in DIR to issue or renew only these: replica-I, bank-N, bank-N-readonly,
+    /// operator, auditor or monitor. The last three may have a name, as in operator-alice
     #[arg(long, value_name = "HOLDER,...", value_delimiter = ',', conflicts_with_all = ["replicas", "banks"])]
     issue: Vec<Identity>,
     /// How long the certificates are good for. A new CA is good for ten years
@@ -175,14 +177,14 @@ impl Args {
             .cloned()
             .flatten()
             .map(BankId)
-            .map(Identity::Bank);
-        replicas.chain(banks).chain([Identity::Operator]).collect()
+            .map(|bank| Identity::Client(Holder::Bank(bank)));
+        replicas.chain(banks).chain([Identity::OPERATOR]).collect()
     }
 
     /// Checks `--cluster` against the operator's certificate in `--dir`, if there is one. A typo
     /// would replace a good certificate with one that no replica accepts.
     fn check_cluster(&self) -> Result {
-        let path = self.dir.join(format!("{}.pem", Identity::Operator));
+        let path = self.dir.join(format!("{}.pem", Identity::OPERATOR));
         let Some(earlier) = first_certificate(&path) else {
             return Ok(());
         };

@@ -181,10 +181,12 @@ pub fn describe(control: &Control) -> String {
         Control::SetAccess {
             bank,
             ref certificate_serial,
+            ref holder,
             allowed,
         } => {
             let serial = certificate_serial.as_deref().unwrap_or_default();
             let subject = bank.map_or(format!("serial={serial}"), |bank| format!("bank-{bank}"));
+            let subject = holder.as_ref().unwrap_or(&subject);
             format!("{subject} {}", if allowed { "allowed" } else { "denied" })
         }
         Control::Unknown => "something that only a newer mendlog can show".to_owned(),

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use mendlog_base::ReplicaId;
-use mendlog_ledger::BankId;
+use mendlog_ledger::{BankId, Holder};
 use mendlog_server::Identity;
 
 use super::certs;
@@ -21,6 +21,15 @@ const CLUSTER: &str = "dev";
 const DEFAULT_LISTEN: &str = "127.0.0.1:7400";
 const DEFAULT_REPLICAS: u8 = 6;
 const DEFAULT_BANKS: u32 = 3;
+
+/// The holders that `--tls` makes certificates for, besides the operator and the banks.
+const OTHER_HOLDERS: [&str; 5] = [
+    "operator-alice",
+    "operator-bob",
+    "auditor",
+    "monitor",
+    "bank-1-readonly",
+];
 const PEER_PORTS_ABOVE: u16 = 100;
 const HTTP_PORTS_ABOVE: u16 = 200;
 
@@ -163,8 +172,9 @@ impl Args {
     fn set_up_tls(&self, cluster: &mut LocalCluster) -> Result {
         // The paths are absolute, so that the files work from any directory.
         let directory = std::path::absolute(self.data.join("certs"))?;
-        let banks = (1..=self.banks()).map(BankId).map(Identity::Bank);
-        let clients: Vec<_> = banks.chain([Identity::Operator]).collect();
+        let banks = (1..=self.banks()).map(|bank| Identity::Client(Holder::Bank(BankId(bank))));
+        let others = OTHER_HOLDERS.map(|it| it.parse().expect("each is a holder"));
+        let clients: Vec<_> = banks.chain([Identity::OPERATOR]).chain(others).collect();
         let replicas = (0..cluster.replicas().len() as u8).map(ReplicaId);
         let holders: Vec<_> = replicas
             .map(Identity::Replica)

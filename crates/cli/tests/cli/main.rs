@@ -40,6 +40,7 @@ mod recover;
 mod reference;
 mod renewals;
 mod restore;
+mod roles;
 mod s3;
 mod scheme;
 mod settings;

@@ -29,7 +29,7 @@ impl Replica {
             token,
             call,
             Credentials {
-                caller,
+                holder: caller.into(),
                 certificate,
             },
         );

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use mendlog_ledger::{Caller, Outcome};
+use mendlog_ledger::{Holder, Outcome};
 use mendlog_replica::Reply;
 use parking_lot::Mutex;
 
@@ -26,7 +26,7 @@ static LINES: LazyLock<Mutex<LogRateLimiter<&'static str>>> =
 
 /// The metrics of every caller that has connected since the replica started.
 pub struct Callers {
-    known: Mutex<HashMap<Caller, Arc<CallerMetrics>>>,
+    known: Mutex<HashMap<Holder, Arc<CallerMetrics>>>,
     other: Arc<CallerMetrics>,
     /// The metrics of connections that have not presented a valid certificate.
     pub anonymous: Arc<CallerMetrics>,
@@ -74,20 +74,25 @@ impl Default for Callers {
 }
 
 impl Callers {
-    /// The metrics of a caller. This takes a lock, so callers should keep the result.
-    pub fn of(&self, caller: Caller) -> Arc<CallerMetrics> {
+    /// The metrics of a holder, which all operators share. This takes a lock, so callers should keep
+    /// the result.
+    pub fn of(&self, holder: Holder) -> Arc<CallerMetrics> {
         let mut known = self.known.lock();
-        let label = match caller {
-            Caller::Operator => "operator".to_owned(),
-            Caller::Bank(_)
-                if known.len() >= MAX_LABELLED_BANKS && !known.contains_key(&caller) =>
-            {
+        let holder = if holder.is_operator() {
+            Holder::OPERATOR
+        } else {
+            holder
+        };
+        let label = match holder {
+            Holder::Operator(_) => holder.to_string(),
+            _ if known.len() >= MAX_LABELLED_BANKS && !known.contains_key(&holder) => {
                 return self.other.clone();
             }
-            Caller::Bank(bank) => bank.0.to_string(),
+            Holder::Bank(bank) => bank.0.to_string(),
+            _ => holder.to_string(),
         };
         known
-            .entry(caller)
+            .entry(holder)
             .or_insert_with(|| CallerMetrics::new(label))
             .clone()
     }
@@ -205,11 +210,11 @@ mod tests {
     #[test]
     fn the_number_of_labels_is_bounded() {
         let callers = Callers::default();
-        (1..10_000).for_each(|bank| drop(callers.of(Caller::Bank(BankId(bank)))));
+        (1..10_000).for_each(|bank| drop(callers.of(Holder::Bank(BankId(bank)))));
 
         assert_eq!(callers.all().len(), MAX_LABELLED_BANKS + 1);
-        assert_eq!(callers.of(Caller::Bank(BankId(17))).label, "17");
-        assert_eq!(callers.of(Caller::Bank(BankId(9_999))).label, "other");
-        assert_eq!(callers.of(Caller::Operator).label, "operator");
+        assert_eq!(callers.of(Holder::Bank(BankId(17))).label, "17");
+        assert_eq!(callers.of(Holder::Bank(BankId(9_999))).label, "other");
+        assert_eq!(callers.of(Holder::OPERATOR).label, "operator");
     }
 }

@@ -18,7 +18,7 @@ use tokio::runtime;
 use super::Monitor;
 use super::scrape::{self, BankLabels};
 use crate::config::{LARGE_METRICS, LARGE_METRICS_KEPT, PROBE_TIMEOUT};
-use crate::rpc::OperatorPages;
+use crate::rpc::{OperatorPages, Right};
 use crate::status::readiness;
 use crate::status_cache::StatusCache;
 
@@ -54,7 +54,7 @@ const CONSOLE: [(&str, &str, &str); 4] = [
 pub(super) enum Port {
     /// The `--http` port, which anyone may call.
     Open,
-    /// The client port, on a connection that has authenticated as the operator.
+    /// The client port, on a connection whose holder has the right to see the page.
     Operator,
 }
 
@@ -132,6 +132,22 @@ impl Pages {
                 "this port is read-only; the API is on --listen\n",
             );
         }
+        let not_found = || {
+            page(
+                StatusCode::NOT_FOUND,
+                TEXT,
+                "try /, /metrics, /livez or /readyz\n",
+            )
+        };
+        match Right::needed_for(path) {
+            Some(Right::WatchOpenly) => {}
+            Some(Right::Watch) if self.is_operator(port) => {}
+            Some(Right::Watch) => {
+                let why = "this needs the operator's certificate, or an auditor's or a monitor's, on the port of --listen\n";
+                return page(StatusCode::FORBIDDEN, TEXT, why);
+            }
+            _ => return not_found(),
+        }
         if let Some((_, kind, body)) = CONSOLE.into_iter().find(|&(name, ..)| name == path) {
             return page(StatusCode::OK, kind, body);
         }
@@ -142,11 +158,7 @@ impl Pages {
         };
         let found = match path {
             "/console.json" => Ok((JSON, self.monitor.console().into())),
-            "/banks.json" if self.is_operator(port) => Ok((JSON, self.monitor.banks().into())),
-            "/banks.json" => {
-                let why = "this needs the operator's certificate, on the port of --listen\n";
-                return page(StatusCode::FORBIDDEN, TEXT, why);
-            }
+            "/banks.json" => Ok((JSON, self.monitor.banks().into())),
             "/metrics" => status()
                 .await
                 .map(|status| (scrape::CONTENT_TYPE, self.metrics(port, &status))),
@@ -155,13 +167,7 @@ impl Pages {
                 .await
                 .and_then(|status| readiness(&status))
                 .map(|()| (TEXT, "ready\n".into())),
-            _ => {
-                return page(
-                    StatusCode::NOT_FOUND,
-                    TEXT,
-                    "try /, /metrics, /livez or /readyz\n",
-                );
-            }
+            _ => return not_found(),
         };
         match found {
             Ok((kind, body)) => page(StatusCode::OK, kind, body),

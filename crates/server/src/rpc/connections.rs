@@ -4,7 +4,7 @@
 //! [`Connections`] registers every authenticated connection, and keeps what a bank's connections
 //! share: its [`MemoryQuota`] and its [`BankLimits`]. That state outlives the connections, so a
 //! bank cannot reset it by reconnecting. The operator is trusted, and is subject only to the
-//! replica's total number of connections.
+//! replica's total number of connections. Every other holder is limited as if it were a bank of its own.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use connectrpc::ConnectError;
 use hyper::Request;
 use hyper::header::{HeaderName, HeaderValue};
 use mendlog_base::TokenBucket;
-use mendlog_ledger::Caller;
+use mendlog_ledger::Holder;
 use mendlog_replica::{Overload, Rejection};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -64,7 +64,7 @@ pub struct Connections {
 
 #[derive(Default)]
 struct Registry {
-    callers: HashMap<Caller, CallerConnections>,
+    callers: HashMap<Holder, CallerConnections>,
     count: usize,
     next_id: u64,
 }
@@ -139,11 +139,11 @@ impl Connections {
 
     /// The current usage of every caller that has ever connected.
     pub fn usage(&self) -> Vec<Usage> {
-        let usage = |(caller, it): (&Caller, &CallerConnections)| Usage {
+        let usage = |(caller, it): (&Holder, &CallerConnections)| Usage {
             label: it.metrics.label.clone(),
             connections: it.open.len(),
             open_calls: it.limits.open_calls.load(Relaxed),
-            memory: if *caller == Caller::Operator {
+            memory: if caller.is_operator() {
                 self.operator_pool.used()
             } else {
                 it.quota.used()
@@ -155,11 +155,11 @@ impl Connections {
     /// How full the replica may be for a caller that has `open` connections to get another. The last
     /// quarter is for banks that have none, and the end of that for the operator. So callers that hold
     /// many cannot lock the others out.
-    fn limit(&self, caller: Caller, open: usize) -> usize {
+    fn limit(&self, caller: Holder, open: usize) -> usize {
         match (caller, open) {
-            (Caller::Operator, _) => self.capacity,
-            (Caller::Bank(_), 0) => self.capacity - self.capacity.div_ceil(64),
-            (Caller::Bank(_), _) => self.capacity - self.capacity / 4,
+            (Holder::Operator(_), _) => self.capacity,
+            (_, 0) => self.capacity - self.capacity.div_ceil(64),
+            _ => self.capacity - self.capacity / 4,
         }
     }
 
@@ -169,7 +169,7 @@ impl Connections {
     /// is closed, because a crashed machine leaves connections behind that still look open.
     pub(super) fn register(
         self: &Arc<Self>,
-        caller: Caller,
+        caller: Holder,
         metrics: Arc<CallerMetrics>,
         now: Instant,
     ) -> Result<ConnectionSlot, &'static str> {
@@ -192,8 +192,8 @@ impl Connections {
         } else {
             FULL_CONNECTION_BYTES
         };
-        let is_bank = caller != Caller::Operator;
-        if is_bank
+        let is_limited = !caller.is_operator();
+        if is_limited
             && !own
                 .limits
                 .handshakes
@@ -203,12 +203,12 @@ impl Connections {
             metrics.refused("handshake_rate");
             return Err(TOO_FAST);
         }
-        let replaces_oldest = is_bank && own.open.len() >= MAX_BANK_CONNECTIONS;
+        let replaces_oldest = is_limited && own.open.len() >= MAX_BANK_CONNECTIONS;
         if !replaces_oldest && count >= self.limit(caller, own.open.len()) {
             metrics.refused("replica_connections");
             return Err(NO_ROOM);
         }
-        let (quota, buffers) = if is_bank {
+        let (quota, buffers) = if is_limited {
             (
                 own.quota.clone(),
                 Some(own.quota.charge(bytes).ok_or(NO_MEMORY)?),
@@ -217,7 +217,8 @@ impl Connections {
             (self.operator_pool.quota(metrics), None)
         };
         let caller_context = CallerContext {
-            caller,
+            holder: caller,
+            caller: caller.caller(),
             quota,
             limits: own.limits.clone(),
             certificate: None,
@@ -248,7 +249,7 @@ impl Connections {
 
     /// Closes all of a caller's connections, and counts a refusal for `reason`. A bank may not
     /// connect again for [`RECONNECT_DELAY`].
-    pub(super) fn disconnect(&self, caller: Caller, reason: &'static str) {
+    pub(super) fn disconnect(&self, caller: Holder, reason: &'static str) {
         self.register.lock().close_all(caller, reason);
     }
 
@@ -289,7 +290,7 @@ impl Connections {
 }
 
 impl Registry {
-    fn close_all(&mut self, caller: Caller, reason: &'static str) {
+    fn close_all(&mut self, caller: Holder, reason: &'static str) {
         if let Some(own) = self
             .callers
             .get_mut(&caller)
@@ -305,7 +306,7 @@ impl Registry {
         }
     }
 
-    fn close_oldest(&mut self, caller: Caller, reason: &'static str) {
+    fn close_oldest(&mut self, caller: Holder, reason: &'static str) {
         if let Some(own) = self.callers.get_mut(&caller)
             && own.open.pop_first().is_some()
         {
@@ -327,7 +328,7 @@ impl Drop for ConnectionSlot {
         let mut register = self.connections.register.lock();
         if register
             .callers
-            .get_mut(&self.caller_context.caller)
+            .get_mut(&self.caller_context.holder)
             .and_then(|own| own.open.remove(&self.id))
             .is_some()
         {
@@ -372,7 +373,7 @@ impl OpenCall {
             charge: caller_context.quota.overdraw(0),
             refusal_frames: 0,
         };
-        if !caller_context.is_bank() {
+        if !caller_context.is_limited() {
             return (call, Ok(()));
         }
         let field_size =
@@ -428,10 +429,10 @@ mod tests {
 
     use super::*;
 
-    const GREEDY: Caller = Caller::Bank(BankId(1));
-    const MODEST: Caller = Caller::Bank(BankId(2));
+    const GREEDY: Holder = Holder::Bank(BankId(1));
+    const MODEST: Holder = Holder::Bank(BankId(2));
 
-    fn connect(connections: &Arc<Connections>, caller: Caller) -> Option<ConnectionSlot> {
+    fn connect(connections: &Arc<Connections>, caller: Holder) -> Option<ConnectionSlot> {
         connections
             .register(caller, Arc::default(), Instant::now())
             .ok()
@@ -448,9 +449,9 @@ mod tests {
         let mut flood: Vec<_> = (0..100)
             .filter_map(|_| connect(&connections, GREEDY))
             .collect();
-        let mut late = connect(&connections, Caller::Bank(BankId(3))).unwrap();
-        let refused = connections.register(Caller::Bank(BankId(4)), Arc::default(), Instant::now());
-        let operator = connect(&connections, Caller::Operator).unwrap();
+        let mut late = connect(&connections, Holder::Bank(BankId(3))).unwrap();
+        let refused = connections.register(Holder::Bank(BankId(4)), Arc::default(), Instant::now());
+        let operator = connect(&connections, Holder::OPERATOR).unwrap();
 
         assert_eq!(refused.err(), Some(NO_ROOM));
         assert_eq!((flood.len(), connections.count()), (7, 10));
@@ -463,7 +464,7 @@ mod tests {
     fn nine_thousand_banks_fit_with_three_connections_each_if_the_machine_has_the_memory() {
         for (gib, do_all_fit) in [(64, true), (4, false)] {
             let connections = Connections::within(u64::MAX, gib << 30);
-            let banks = (1..=9000).flat_map(|bank| [Caller::Bank(BankId(bank)); 3]);
+            let banks = (1..=9000).flat_map(|bank| [Holder::Bank(BankId(bank)); 3]);
             let mut slots: Vec<_> = banks
                 .filter_map(|bank| connect(&connections, bank))
                 .collect();
@@ -480,7 +481,7 @@ mod tests {
 
     #[test]
     fn a_refused_call_is_charged_once_and_by_the_size_of_its_headers() {
-        let bank = CallerContext::alone(GREEDY);
+        let bank = CallerContext::alone(GREEDY.caller());
         // The allowance does not refill before this time, however slowly the test runs.
         let later = Instant::now() + Duration::from_secs(3600);
         let path = "/".repeat(10 * REFUSED_HEADER_BYTES);
@@ -511,7 +512,7 @@ mod tests {
 
         assert_eq!(flood(GREEDY, now), (256, 64));
         assert_eq!(flood(GREEDY, now + Duration::from_secs(1)), (50, 50));
-        assert_eq!(flood(Caller::Operator, now), (5000, 5000));
+        assert_eq!(flood(Holder::OPERATOR, now), (5000, 5000));
     }
 
     #[test]
@@ -568,10 +569,10 @@ mod tests {
     #[test]
     fn a_hundred_banks_that_take_all_they_can_leave_an_honest_one_its_share() {
         let connections = Connections::within(u64::MAX, 0);
-        let mut honest = connect(&connections, Caller::Bank(BankId(999))).unwrap();
+        let mut honest = connect(&connections, Holder::Bank(BankId(999))).unwrap();
         let mut hostile = Vec::new();
         for bank in 1..=100 {
-            let slot = connect(&connections, Caller::Bank(BankId(bank))).unwrap();
+            let slot = connect(&connections, Holder::Bank(BankId(bank))).unwrap();
             let held: Vec<_> =
                 std::iter::from_fn(|| slot.caller_context.quota.charge(16 << 10)).collect();
             hostile.push((slot, held));
@@ -586,7 +587,7 @@ mod tests {
     #[test]
     fn nine_hundred_banks_fit_with_three_connections_each_and_full_quotas() {
         let connections = Connections::within(u64::MAX, 0);
-        let banks = (1..=900).flat_map(|bank| [Caller::Bank(BankId(bank)); 3]);
+        let banks = (1..=900).flat_map(|bank| [Holder::Bank(BankId(bank)); 3]);
         let mut slots: Vec<_> = banks
             .map(|bank| connect(&connections, bank).unwrap())
             .collect();

@@ -4,8 +4,8 @@
 use mendlog_api as api;
 use mendlog_base::Level;
 use mendlog_ledger::{
-    AccountId, AccountRange, BankId, BankStatus, Control, Currency, Horizon, IdWindow, Limit,
-    Operation, SetLimit, StoreName, StoreRecord, Subject,
+    AccountId, AccountRange, BankId, BankStatus, Control, Currency, Holder, Horizon, IdWindow,
+    Limit, Operation, SetLimit, StoreName, StoreRecord, Subject,
 };
 use mendlog_state::BankLimits;
 
@@ -106,13 +106,16 @@ pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
 }
 
 fn decode_subject(access: &api::SetAccessView) -> Result<Subject, &'static str> {
-    match (access.bank, access.certificate_serial) {
-        (bank @ 1.., "") => Ok(Subject::Bank(BankId(bank))),
-        (0, serial) if !serial.is_empty() => serial
+    match (access.bank, access.certificate_serial, access.holder) {
+        (bank @ 1.., "", "") => Ok(Subject::Bank(BankId(bank))),
+        (0, serial, "") if !serial.is_empty() => serial
             .parse()
             .map(Subject::Certificate)
             .or(Err(".set_access.certificate_serial must be in hex")),
-        _ => Err(".set_access must have either a bank or a certificate_serial"),
+        (0, "", holder) if !holder.is_empty() => holder.parse::<Holder>().map(Subject::from).or(
+            Err(".set_access.holder must be a client, such as operator-alice or bank-7-readonly"),
+        ),
+        _ => Err(".set_access must have one of bank, certificate_serial and holder"),
     }
 }
 
@@ -177,6 +180,7 @@ pub fn encode(control: Control) -> api::Control {
             match subject {
                 Subject::Bank(bank) => access.bank = bank.0,
                 Subject::Certificate(serial) => access.certificate_serial = serial.to_string(),
+                Subject::Holder(holder) => access.holder = holder.to_string(),
             }
             access.into()
         }

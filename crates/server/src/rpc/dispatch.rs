@@ -201,7 +201,7 @@ impl Dispatcher {
         Ok(Accepted {
             call,
             credentials: Credentials {
-                caller: caller_context.caller,
+                holder: caller_context.holder,
                 certificate: caller_context.certificate,
             },
             kind,

@@ -85,7 +85,7 @@ impl Feed {
             .follow
             .then(|| {
                 subscribers
-                    .subscribe(caller_context.caller, feed)
+                    .subscribe(caller_context.holder, feed)
                     .ok_or_else(too_many)
             })
             .transpose()?;

@@ -198,7 +198,7 @@ impl<B: Body<Data = Bytes> + Unpin> Stream for Requests<B> {
                 return Poll::Ready(Some(request));
             }
             let message = self.take_message()?;
-            let holds_buffer = self.caller_context.is_bank() && !self.frame.is_empty();
+            let holds_buffer = self.caller_context.is_limited() && !self.frame.is_empty();
             self.frame_charge
                 .set(if holds_buffer { PINNED_BUFFER_BYTES } else { 0 });
             if let Some(message) = message {

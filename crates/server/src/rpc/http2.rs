@@ -44,16 +44,16 @@ const USUAL_CHUNKS: usize = 64;
 /// Serves HTTP/2 on a connection until it closes, with one task per call.
 pub(super) async fn serve(session: &Arc<Session>, transport: Metered) -> Result<(), h2::Error> {
     let heard = transport.heard.clone();
-    let is_bank = session.caller_context.is_bank();
+    let is_limited = session.caller_context.is_limited();
     let handshake = h2::server::Builder::new()
         .initial_window_size(STREAM_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
-        .max_frame_size(if is_bank {
+        .max_frame_size(if is_limited {
             BANK_MAX_FRAME
         } else {
             OPERATOR_MAX_FRAME
         })
-        .max_concurrent_streams(if is_bank {
+        .max_concurrent_streams(if is_limited {
             BANK_MAX_STREAMS
         } else {
             OPERATOR_MAX_STREAMS
@@ -183,7 +183,7 @@ enum End {
 struct Receiver {
     stream: RecvStream,
     received: Arc<Mutex<Received>>,
-    is_bank: bool,
+    is_limited: bool,
 }
 
 /// The consuming half of a request body, which the call reads, possibly on another task or thread.
@@ -203,7 +203,7 @@ impl Receiver {
             Self {
                 stream,
                 received,
-                is_bank: session.caller_context.is_bank(),
+                is_limited: session.caller_context.is_limited(),
             },
             body,
         )
@@ -214,7 +214,7 @@ impl Receiver {
         poll_fn(|context| {
             self.receive(context);
             let poll = call.as_mut().poll(context);
-            if self.is_bank && poll.is_pending() {
+            if self.is_limited && poll.is_pending() {
                 self.received.lock().copy_unread();
             }
             poll

@@ -171,7 +171,7 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::ApplyControlsRequest>,
     ) -> ServiceResult<api::WriteResponse> {
-        let caller_context = CallerContext::operator(&context, "apply controls, such as limits")?;
+        let caller_context = CallerContext::of(&context)?;
         let message = request.view();
         let request = decode::controls(caller_context.caller, message)?;
         for control in message.controls.iter() {

@@ -63,7 +63,7 @@ impl Metered {
             transport,
             start: start.into(),
             heard: Arc::default(),
-            scanner: (is_http2 && caller_context.is_bank()).then(FrameScanner::default),
+            scanner: (is_http2 && caller_context.is_limited()).then(FrameScanner::default),
             reading_since: None,
             yielding: None,
             pause: None,
@@ -77,7 +77,7 @@ impl Metered {
     /// Ready when the connection may read. A bank's connection yields after reading for one time
     /// slice, and pauses while the bank is over its rate of control frames.
     fn poll_may_read(&mut self, context: &mut Context) -> Poll<()> {
-        while self.caller_context.is_bank() {
+        while self.caller_context.is_limited() {
             if let Some(task) = &mut self.yielding {
                 ready!(Pin::new(task).poll(context)).ok();
                 self.yielding = None;
@@ -163,7 +163,7 @@ impl Metered {
     /// Called when a write or a flush would block. Ready with an error once the connection must be
     /// closed.
     fn poll_stall(&mut self, context: &mut Context) -> Poll<io::Error> {
-        if !self.caller_context.is_bank() {
+        if !self.caller_context.is_limited() {
             return Poll::Pending;
         }
         let quota = &self.caller_context.quota;

@@ -39,6 +39,7 @@ mod receipt_vectors;
 mod receipts;
 mod replica;
 mod request_body;
+mod rights;
 mod session;
 mod settlement;
 mod stall;
@@ -62,7 +63,7 @@ use connectrpc_reflection::Reflector;
 use futures::future::BoxFuture;
 use http_body_util::Full;
 use hyper::{Method, Response};
-use mendlog_ledger::{Caller, CertificateSerial};
+use mendlog_ledger::{Caller, CertificateSerial, Holder};
 use mendlog_replica::Config;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
@@ -90,14 +91,15 @@ use offload_thread::OffloadThread;
 pub use open_gate::{COMPARING_STORES, OpenGate, STAYS_CLOSED};
 use page_pacer::PagePacer;
 pub use placement::Placement;
+pub use rights::Right;
 use subscribers::Subscribers;
 use turn_away::turn_away;
 
 use session::Session;
 use time_slice::TimeSlicer;
 
-/// Renders a web page, such as the console, given a request's method and path. Only the operator's
-/// requests may be passed to it.
+/// Renders a web page, such as the console, given a request's method and path. The caller's
+/// right must have been checked.
 pub type OperatorPages =
     Box<dyn Fn(Method, String) -> BoxFuture<'static, Response<Full<Bytes>>> + Send + Sync>;
 
@@ -145,6 +147,8 @@ impl Shared {
 /// The authenticated caller on a connection, with its memory quota and its limits.
 #[derive(Clone)]
 struct CallerContext {
+    holder: Holder,
+    /// The caller whose view of the ledger the holder has.
     caller: Caller,
     quota: Arc<MemoryQuota>,
     limits: Arc<BankLimits>,
@@ -161,17 +165,18 @@ impl CallerContext {
             .ok_or_else(|| ConnectError::unauthenticated("the caller is unknown"))
     }
 
-    /// Whether the caller is a bank, and so subject to limits. The operator is trusted.
-    fn is_bank(&self) -> bool {
-        self.caller != Caller::Operator
+    /// Whether the caller is subject to a bank's limits. Only operators are trusted.
+    fn is_limited(&self) -> bool {
+        !self.holder.is_operator()
     }
 
     /// The caller of one of the server's own tasks. It has a memory pool of its own, so that callers
     /// who fill the shared pools cannot stop the task.
     fn internal(metrics: &Metrics) -> Self {
         Self {
+            holder: Holder::OPERATOR,
             caller: Caller::Operator,
-            quota: MemoryPool::new(OPERATOR_POOL_BYTES).quota(metrics.callers.of(Caller::Operator)),
+            quota: MemoryPool::new(OPERATOR_POOL_BYTES).quota(metrics.callers.of(Holder::OPERATOR)),
             limits: Arc::default(),
             certificate: None,
         }
@@ -181,20 +186,12 @@ impl CallerContext {
     #[cfg(test)]
     fn alone(caller: Caller) -> Self {
         Self {
+            holder: caller.into(),
             caller,
             quota: MemoryQuota::alone(),
             limits: Arc::default(),
             certificate: None,
         }
-    }
-
-    /// Returns the caller of an RPC that only the operator may make. If the caller is a bank,
-    /// returns the error "only the operator may `to`". All other calls are authorized by the
-    /// ledger.
-    fn operator<'a>(context: &'a RequestContext, to: &str) -> Result<&'a Self, ConnectError> {
-        Some(Self::of(context)?)
-            .filter(|caller_context| caller_context.caller == Caller::Operator)
-            .ok_or_else(|| ConnectError::permission_denied(format!("only the operator may {to}")))
     }
 }
 
@@ -208,7 +205,7 @@ struct ClientThread {
     /// How many connections the thread serves.
     connections: AtomicUsize,
     /// Each bank's time slicer for this thread, and its handle to the offload thread.
-    banks: Mutex<HashMap<Caller, (Arc<TimeSlicer>, OffloadThread)>>,
+    banks: Mutex<HashMap<Holder, (Arc<TimeSlicer>, OffloadThread)>>,
 }
 
 /// Starts the client threads. Their connections are accepted and authenticated on the
@@ -300,6 +297,7 @@ fn service(
     let reflector = Reflector::from_descriptor_set_bytes(mendlog_api::FILE_DESCRIPTOR_SET)
         .expect("the descriptors were made by the build");
     let router = connectrpc_reflection::install(health::install(router, status), reflector);
+    rights::assert_all_listed(router.methods());
     let limits = Limits::default()
         .with_max_message_size(MAX_MESSAGE)
         .with_max_request_body_size(MAX_MESSAGE)
@@ -361,8 +359,8 @@ impl ClientThread {
         mut slot: ConnectionSlot,
         metrics: Arc<CallerMetrics>,
     ) {
-        let caller = slot.caller_context.caller;
-        let (time_slicer, offload_thread) = if slot.caller_context.is_bank() {
+        let caller = slot.caller_context.holder;
+        let (time_slicer, offload_thread) = if slot.caller_context.is_limited() {
             let new = || {
                 (
                     TimeSlicer::new(CLIENT_LONGEST_POLL, metrics.clone()),

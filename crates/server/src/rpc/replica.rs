@@ -17,7 +17,7 @@ use mendlog_replica::{
 };
 
 use super::dispatch::Dispatcher;
-use super::{CallerContext, Shared, encode};
+use super::{CallerContext, Right, Shared, encode};
 use crate::status_cache::StatusCache;
 
 /// One client thread's instance of `ReplicaService`.
@@ -32,8 +32,7 @@ pub struct Replica {
 
 impl Replica {
     async fn call(&self, context: &RequestContext, call: Call) -> Result<Reply, ConnectError> {
-        let caller_context =
-            CallerContext::operator(context, "scrub a replica or read its state hash")?;
+        let caller_context = CallerContext::of(context)?;
         self.dispatcher
             .call(caller_context, call)
             .await
@@ -49,7 +48,7 @@ impl api::ReplicaService for Replica {
     ) -> ServiceResult<api::GetStatusResponse> {
         let mut fresh = Arc::unwrap_or_clone(self.status.fresh().await);
         let mut denied = Vec::new();
-        if CallerContext::of(&context)?.is_bank() {
+        if !Right::Watch.is_held_by(CallerContext::of(&context)?.holder) {
             redact(&mut fresh);
         } else {
             denied = self.shared.security.denied();
@@ -87,7 +86,6 @@ impl api::ReplicaService for Replica {
         context: RequestContext,
         request: ServiceRequest<'_, api::EndWaitRequest>,
     ) -> ServiceResult<api::EndWaitResponse> {
-        CallerContext::operator(&context, "end a wait")?;
         let Some(kind) = WaitKind::from_label(request.kind) else {
             return Response::ok(api::EndWaitResponse::default());
         };
@@ -107,7 +105,6 @@ impl api::ReplicaService for Replica {
         context: RequestContext,
         request: ServiceRequest<'_, api::HandOverRequest>,
     ) -> ServiceResult<api::HandOverResponse> {
-        CallerContext::operator(&context, "hand over the lead")?;
         let wanted = request
             .replica
             .map(|it| mendlog_base::ReplicaId(it.try_into().unwrap_or(u8::MAX)));

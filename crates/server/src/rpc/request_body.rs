@@ -86,7 +86,7 @@ struct Message {
 pub struct ChargedRequestBody<B> {
     body: B,
     account: BodyAccount,
-    is_bank: bool,
+    is_limited: bool,
 }
 
 impl BodyAccount {
@@ -98,7 +98,7 @@ impl BodyAccount {
             || media_type.starts_with(b"application/connect+");
         Self(Arc::new(Mutex::new(BodyState {
             charge: caller_context.quota.overdraw(0),
-            cost: match (caller_context.is_bank(), is_json) {
+            cost: match (caller_context.is_limited(), is_json) {
                 (false, _) => 1,
                 (true, true) => JSON_COST,
                 (true, false) => PROTOBUF_COST,
@@ -125,7 +125,7 @@ impl BodyAccount {
         ChargedRequestBody {
             body,
             account: self.clone(),
-            is_bank: caller_context.is_bank(),
+            is_limited: caller_context.is_limited(),
         }
     }
 
@@ -318,7 +318,7 @@ where
             }
             // Copy a bank's chunk. Otherwise a one-byte chunk could keep a whole read buffer
             // allocated.
-            Ok(Frame::data(if self.is_bank {
+            Ok(Frame::data(if self.is_limited {
                 Bytes::copy_from_slice(&chunk)
             } else {
                 chunk

@@ -10,20 +10,19 @@ use connectrpc::{ConnectError, ConnectRpcBody};
 
 use http_body_util::Either;
 use hyper::body::Body;
-use hyper::header::{CONTENT_TYPE, HeaderMap, HeaderValue, ORIGIN};
+use hyper::header::{CONTENT_TYPE, HeaderMap, HeaderValue};
 
-use hyper::{Method, Request, Response, StatusCode, Uri};
+use hyper::{Request, Response, StatusCode, Uri};
 
 use tower_service::Service;
 
 use super::connections::OpenCall;
 use super::response_body::ChargedResponseBody;
-use crate::config::MAX_PATH_BYTES;
 
 use super::offload_thread::OffloadThread;
 use super::request_body::BodyAccount;
 use super::time_slice::TimeSlicer;
-use super::{CallerContext, ClientThread, grpc_stream};
+use super::{CallerContext, ClientThread, grpc_stream, rights};
 
 /// What the tasks of one connection share.
 pub(super) struct Session {
@@ -53,7 +52,7 @@ impl Session {
                 self.thread
                     .shared
                     .connections
-                    .disconnect(self.caller_context.caller, "memory_overdraft");
+                    .disconnect(self.caller_context.holder, "memory_overdraft");
             }
         };
         time_slicer.run(task, check_quota).await
@@ -62,7 +61,7 @@ impl Session {
     /// Counts a call against its caller's limits, and returns whether it is admitted or refused.
     /// This is done as soon as the call's headers have arrived.
     pub fn admit<B>(&self, request: &mut Request<B>) -> Admission {
-        if self.caller_context.is_bank() {
+        if self.caller_context.is_limited() {
             // Copy the URI. The original is a slice of one of the connection's read buffers, and
             // would keep the whole buffer allocated.
             let copy = request
@@ -84,51 +83,30 @@ impl Session {
     where
         B: Body<Data = Bytes, Error: Error + Send + Sync + 'static> + Send + Unpin + 'static,
     {
-        let response = match admitted.and_then(|()| self.check_browser(&request)) {
-            Err(refusal) => refusal
-                .into_http_response(request.headers())
-                .map(Either::Right),
-            Ok(()) if request.uri().path().len() > MAX_PATH_BYTES => {
-                ConnectError::unimplemented("no method has so long a name")
+        let response =
+            match admitted.and_then(|()| rights::check(self.caller_context.holder, &request)) {
+                Err(refusal) => refusal
                     .into_http_response(request.headers())
-                    .map(Either::Right)
-            }
-            Ok(()) if is_for_page(&request) => {
-                let path = request.uri().path().to_owned();
-                let page = (self.thread.shared.pages)(request.method().clone(), path).await;
-                page.map(|body| Either::Right(ConnectRpcBody::Full(body)))
-            }
-            Ok(()) if grpc_stream::can_serve(&request) => {
-                let dispatcher = self.thread.dispatcher.clone();
-                let offload_thread = self.offload_thread.clone();
-                grpc_stream::serve(
-                    dispatcher,
-                    offload_thread,
-                    self.caller_context.clone(),
-                    request.into_body(),
-                )
-                .map(Either::Left)
-            }
-            Ok(()) => self.call_library(request).await.map(Either::Right),
-        };
+                    .map(Either::Right),
+                Ok(()) if rights::is_for_page(&request) => {
+                    let path = request.uri().path().to_owned();
+                    let page = (self.thread.shared.pages)(request.method().clone(), path).await;
+                    page.map(|body| Either::Right(ConnectRpcBody::Full(body)))
+                }
+                Ok(()) if grpc_stream::can_serve(&request) => {
+                    let dispatcher = self.thread.dispatcher.clone();
+                    let offload_thread = self.offload_thread.clone();
+                    grpc_stream::serve(
+                        dispatcher,
+                        offload_thread,
+                        self.caller_context.clone(),
+                        request.into_body(),
+                    )
+                    .map(Either::Left)
+                }
+                Ok(()) => self.call_library(request).await.map(Either::Right),
+            };
         ChargedResponseBody::of(response, self.caller_context.quota.clone(), call)
-    }
-
-    /// Refuses a bank's request for a web page, and refuses API calls that a web page makes as the
-    /// operator (cross-site request forgery).
-    ///
-    /// A browser that has the operator's certificate presents it on behalf of any site that is open
-    /// in the browser. Browsers add an `Origin` header to every POST, and other clients do not, so
-    /// that header identifies such calls.
-    fn check_browser<B>(&self, request: &Request<B>) -> Result<(), ConnectError> {
-        let why = match (self.caller_context.is_bank(), is_for_page(request)) {
-            (true, true) => "only the operator may see the console and the metrics on this port",
-            (false, false) if request.headers().contains_key(ORIGIN) => {
-                "a web page may not call the API as the operator"
-            }
-            _ => return Ok(()),
-        };
-        Err(ConnectError::permission_denied(why))
     }
 
     async fn call_library<B>(&self, request: Request<B>) -> Response<ConnectRpcBody>
@@ -163,13 +141,6 @@ impl Session {
         }
         response
     }
-}
-
-/// Whether a request is a `GET` of a web page. A page's path has one segment, and an RPC's path has
-/// two. `HEAD` requests are not accepted, because this HTTP/2 server would wrongly answer them with
-/// a body.
-fn is_for_page<B>(request: &Request<B>) -> bool {
-    request.method() == Method::GET && request.uri().path().rfind('/') == Some(0)
 }
 
 /// An error as a JSON body, for a person who has made the wrong kind of request.

@@ -11,7 +11,7 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 
 use mendlog_base::Position;
-use mendlog_ledger::{BankId, Caller, Restores};
+use mendlog_ledger::{BankId, Caller, Holder, Restores};
 use mendlog_replica::{Call, Rejection, Reply};
 use mendlog_state::Query;
 use mendlog_state::feed::{Cursor, Page, Tail, TailChunk};
@@ -56,7 +56,7 @@ struct Feeds {
     queue: WakeQueue<Caller>,
     /// For each bank, a semaphore that limits how many subscriptions the bank may have open. The
     /// operator's subscriptions to a bank's feed do not count.
-    permits: HashMap<BankId, Arc<Semaphore>>,
+    permits: HashMap<Holder, Arc<Semaphore>>,
 }
 
 /// A feed (one bank's, or the whole log) that has at least one subscriber.
@@ -103,14 +103,14 @@ impl Subscribers {
     }
 
     /// Subscribes `caller` to `feed`. `None` if the caller has too many subscriptions.
-    pub fn subscribe(self: &Arc<Self>, caller: Caller, feed: Caller) -> Option<Subscription> {
+    pub fn subscribe(self: &Arc<Self>, caller: Holder, feed: Caller) -> Option<Subscription> {
         let mut feeds = self.feeds.lock();
         let permit = match caller {
-            Caller::Operator => None,
-            Caller::Bank(bank) => {
+            Holder::Operator(_) => None,
+            limited => {
                 let permits = feeds
                     .permits
-                    .entry(bank)
+                    .entry(limited)
                     .or_insert_with(|| Semaphore::new(MAX_BANK_SUBSCRIPTIONS).into());
                 Some(permits.clone().try_acquire_owned().ok()?)
             }

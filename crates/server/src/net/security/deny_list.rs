@@ -1,7 +1,7 @@
 //! The deny list: callers that are refused although their certificates are valid.
 //!
 //! It has two sources: the log's denials, and the lines of the file `--deny-list`. A line applies at
-//! this replica at once. From level 4 the replica also logs each line that names a bank or a
+//! this replica at once. From level 4 the replica also logs each line that names a client or a
 //! certificate. The lines `operator` and `replica-I` are never logged, since nobody might be left to
 //! undo such a denial.
 
@@ -10,14 +10,14 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use mendlog_ledger::{Denials, Subject};
+use mendlog_ledger::{Credentials, Denials, Holder, Subject};
 
 use super::identity::{CertIdentity, Identity};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Line {
     Loggable(Subject),
-    /// The operator or a replica.
+    /// The operator with no name, or a replica.
     Local(Identity),
 }
 
@@ -70,11 +70,21 @@ impl DenyList {
 
     /// Whether the certificate or its holder is on the list.
     pub fn covers(&self, cert_identity: &CertIdentity) -> bool {
-        let certificate = Line::Loggable(Subject::Certificate(cert_identity.serial));
-        [cert_identity.identity.into(), certificate].iter().any(|line| {
-            self.lines.contains(line)
-                || matches!(line, Line::Loggable(subject) if self.logged.subjects().contains(subject))
-        })
+        let is_listed = |subject| {
+            self.lines.contains(&Line::Loggable(subject))
+                || self.logged.subjects().contains(&subject)
+        };
+        let certificate = Some(cert_identity.serial);
+        self.lines.contains(&Line::Local(cert_identity.identity))
+            || match cert_identity.identity {
+                Identity::Replica(_) => is_listed(Subject::Certificate(cert_identity.serial)),
+                Identity::Client(holder) => Credentials {
+                    holder,
+                    certificate,
+                }
+                .subjects()
+                .any(is_listed),
+            }
     }
 
     /// The entries of both sources, as the file would spell them.
@@ -88,8 +98,8 @@ impl DenyList {
 impl From<Identity> for Line {
     fn from(holder: Identity) -> Self {
         match holder {
-            Identity::Bank(bank) => Self::Loggable(Subject::Bank(bank)),
-            Identity::Operator | Identity::Replica(_) => Self::Local(holder),
+            Identity::Client(Holder::OPERATOR) | Identity::Replica(_) => Self::Local(holder),
+            Identity::Client(client) => Self::Loggable(client.into()),
         }
     }
 }

@@ -1,5 +1,4 @@
-//! The identity in a certificate: which replica or bank it belongs to, or that it is the
-//! operator's.
+//! The identity in a certificate: the replica or the client that it belongs to.
 //!
 //! The identity is one URI among the subject alternative names, such as
 //! `urn:mendlog:harrowgate:bank-17`. Any CA can issue that, and the subject name stays free for the
@@ -10,7 +9,7 @@ use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
 use mendlog_base::ReplicaId;
-use mendlog_ledger::{BankId, CertificateSerial};
+use mendlog_ledger::{CertificateSerial, Holder};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
 
@@ -27,13 +26,14 @@ const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC
 pub enum Identity {
     /// A replica, which may connect only to the peer port.
     Replica(ReplicaId),
-    /// A bank, which may act on its own accounts.
-    Bank(BankId),
-    /// The cluster's operator, who may make any call.
-    Operator,
+    /// A client, which may connect only to the client port.
+    Client(Holder),
 }
 
 impl Identity {
+    /// The operator with no name.
+    pub const OPERATOR: Self = Self::Client(Holder::OPERATOR);
+
     /// The URI that a certificate must carry to have this identity in `cluster`.
     pub fn uri(self, cluster: &str) -> String {
         format!("{PREFIX}{}:{self}", utf8_percent_encode(cluster, ESCAPED))
@@ -44,8 +44,7 @@ impl fmt::Display for Identity {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Replica(replica) => write!(f, "replica-{}", replica.0),
-            Self::Bank(bank) => write!(f, "bank-{}", bank.0),
-            Self::Operator => f.write_str("operator"),
+            Self::Client(holder) => holder.fmt(f),
         }
     }
 }
@@ -54,27 +53,18 @@ impl FromStr for Identity {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let identity = match text.split_once('-') {
-            Some(("replica", number)) => number
-                .parse()
-                .ok()
-                .filter(|&at| at < ReplicaId::LIMIT)
-                .map(ReplicaId)
-                .map(Self::Replica),
-            Some(("bank", number)) => number
-                .parse()
-                .ok()
-                .filter(|&n| n > 0)
-                .map(BankId)
-                .map(Self::Bank),
-            _ => Some(Self::Operator),
+        let Some(number) = text.strip_prefix("replica-") else {
+            return text.parse().map(Self::Client);
         };
-        // Accept only the canonical spelling, so that a certificate issued for `bank-017` cannot
-        // act as `bank-17`.
-        identity
+        let number = number.parse().ok().filter(|&at| at < ReplicaId::LIMIT);
+        number
+            .map(|at| Self::Replica(ReplicaId(at)))
             .filter(|identity| identity.to_string() == text)
             .ok_or_else(|| {
-                format!("{text:?} is not one of replica-I, bank-N (from 1) and operator")
+                format!(
+                    "{text:?} is not replica-I, with I below {}",
+                    ReplicaId::LIMIT
+                )
             })
     }
 }
@@ -131,7 +121,7 @@ fn identify<'a>(uris: impl Iterator<Item = &'a str>, cluster: &str) -> Result<Id
     let uris: Vec<_> = uris.filter(|uri| uri.starts_with(PREFIX)).collect();
     let [uri] = uris[..] else {
         let count = uris.len();
-        let example = Identity::Operator.uri(cluster);
+        let example = Identity::OPERATOR.uri(cluster);
         return Err(format!(
             "it has {count} alternative names like {example}, and must have one"
         ));
@@ -170,10 +160,10 @@ mod tests {
 
     #[test]
     fn a_certificate_names_one_holder_in_one_cluster() {
-        let bank = Identity::Bank(BankId(17));
+        let bank = "bank-17".parse::<Identity>().unwrap();
         let cluster = "north:eu é";
         let ours = bank.uri(cluster);
-        let operator = Identity::Operator.uri(cluster);
+        let operator = Identity::OPERATOR.uri(cluster);
         let identify = |uris: &[&str], cluster| identify(uris.iter().copied(), cluster).ok();
 
         assert_eq!(ours, "urn:mendlog:north%3Aeu%20%C3%A9:bank-17");

@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use mendlog_base::ReplicaId;
-use mendlog_ledger::{Caller, CertificateSerial, Denials, Subject};
+use mendlog_ledger::{CertificateSerial, Denials, Holder, Subject};
 use rustls::pki_types::ServerName;
 use rustls::{CertificateError, InvalidMessage, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
@@ -143,11 +143,11 @@ impl Security {
     pub(crate) async fn accept_client(
         &self,
         socket: TcpStream,
-    ) -> io::Result<(Box<dyn Transport>, Caller, ConnectionGrant)> {
+    ) -> io::Result<(Box<dyn Transport>, Holder, ConnectionGrant)> {
         let (transport, identity, grant) = self.accept(socket, |trust| &trust.for_clients).await?;
         match identity {
-            None | Some(Identity::Operator) => Ok((transport, Caller::Operator, grant)),
-            Some(Identity::Bank(bank)) => Ok((transport, Caller::Bank(bank), grant)),
+            None => Ok((transport, Holder::OPERATOR, grant)),
+            Some(Identity::Client(holder)) => Ok((transport, holder, grant)),
             Some(replica) => Err(refusal(format!("{replica} is not a client"))),
         }
     }
@@ -215,7 +215,7 @@ impl Security {
                     cert_reloader.issue(&trust, transport.get_ref().1.peer_certificates())?;
                 let mut socket = std::mem::take(transport.get_mut().0.get_mut());
                 let mut buffer = TLS_READ_BUFFER;
-                if let Identity::Bank(_) = identity {
+                if matches!(identity, Identity::Client(holder) if !holder.is_operator()) {
                     buffer = BANK_READ_BUFFER;
                     socket.limit_unsent(BANK_UNSENT_BYTES)?;
                 }
