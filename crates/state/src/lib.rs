@@ -41,6 +41,7 @@ mod segment_index;
 mod snapshot;
 mod state_machine;
 mod statement;
+mod statement_index;
 mod work;
 
 pub use archive_marks::ArchiveMarks;
@@ -65,4 +66,5 @@ pub use state_machine::{
     MaintenanceTask, Published, Receipt, RequestResult, Resolved, RetryLookup, SearchProgress,
     SearchStep, StateMachine, Stats, WindowUse, Writer,
 };
+pub use statement_index::StatementIndexer;
 pub use work::{BoxedWork, Work};

@@ -10,9 +10,13 @@
 //! So computing a page's running balances needs fewer than `skip_key_gap` transfers from outside
 //! the page.
 //!
+//! A replica that keeps a [statement index](crate::statement_index) takes the links and the
+//! transfers from there when it can.
+//!
 //! When history is read from the archive, following each link costs a network round trip. To save
 //! time, the reader then walks from all of the page's skip keys in parallel.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
@@ -24,6 +28,7 @@ use crate::Entry;
 use crate::index::Key;
 use crate::outcome::OutcomeRecord;
 use crate::reader::LogReader;
+use crate::statement_index::{IndexedLines, StatementIndex};
 
 /// One line of a statement: a transfer of the account, and its ordinal among the account's
 /// transfers, from 1.
@@ -55,6 +60,7 @@ pub(crate) struct Page {
 /// Reads the newest of the account's transfers that are within the bounds.
 pub(crate) fn page(
     reader: &LogReader,
+    index: &StatementIndex,
     account_head: AccountHead,
     bounds: &Bounds,
 ) -> Result<Page, Damage> {
@@ -63,6 +69,7 @@ pub(crate) fn page(
     };
     let walk = Walk {
         reader,
+        indexed: IndexedLines::new(index, reader.store, account_head.state.account.id),
         account: account_head.state.account.id,
         gap: reader.store.geometry().skip_key_gap.into(),
     };
@@ -105,7 +112,10 @@ pub(crate) fn page(
         }
         next = match known.get(&link.position) {
             Some(&previous) => previous,
-            None => previous_of(link, reader.record(link.position)?),
+            None if link.position >= before => {
+                walk.previous(link, limit.saturating_add(walk.gap as usize))?
+            }
+            None => walk.previous(link, limit - (links.len() - skipped) + 1)?,
         };
     }
     if links.len() == skipped {
@@ -200,18 +210,31 @@ fn change_in_balance(entry: &Entry, side: Side) -> i64 {
 fn previous_of(link: Link, record: OutcomeRecord) -> Option<Link> {
     record
         .previous(link.side)
-        .filter(|previous| (1..link.position.0).contains(&previous.position.0))
+        .filter(|&previous| leads_back(link, previous))
+}
+
+fn leads_back(link: Link, previous: Link) -> bool {
+    (1..link.position.0).contains(&previous.position.0)
 }
 
 /// A reader of one account's transfers.
 struct Walk<'a> {
     reader: &'a LogReader<'a>,
+    indexed: IndexedLines<'a>,
     account: AccountId,
     /// A transfer has a skip key if its ordinal is a multiple of this.
     gap: u64,
 }
 
 impl Walk<'_> {
+    /// Returns the account's transfer before `link`. The walk expects to want `wanted` transfers from
+    /// `link` backward.
+    fn previous(&self, link: Link, wanted: usize) -> Result<Option<Link>, Damage> {
+        let from_log = || Ok(self.reader.record(link.position)?.previous(link.side));
+        let previous = self.indexed.previous(link, wanted, from_log)?;
+        Ok(previous.filter(|&previous| leads_back(link, previous)))
+    }
+
     /// Finds the first transfer in `links[nth..]` whose balance is recorded in an annotation. If
     /// there is none, appends older transfers to `links` until it reaches an annotated transfer, or
     /// the account's opening balance of 0.
@@ -222,7 +245,7 @@ impl Walk<'_> {
             }
             nth += 1;
             if nth == links.len() {
-                links.extend(previous_of(link, self.reader.record(link.position)?));
+                links.extend(self.previous(link, self.gap as usize)?);
             }
         }
         Ok(Anchor::at(nth, 0))
@@ -231,10 +254,16 @@ impl Walk<'_> {
     /// Reads consecutive transfers of the account, newest first, and works out their balances from
     /// the anchor's.
     fn read(&self, links: &[Link], anchor: Anchor) -> Result<Page, Damage> {
-        let oldest_first = links.iter().rev();
-        let wanted = oldest_first.map(|link| (link.position, Some(Outcome::Accepted)));
-        let mut entries = self.reader.entries(&wanted.collect::<Vec<_>>())?;
-        entries.reverse();
+        let mut entries = Vec::with_capacity(links.len());
+        let mut wanted = Vec::new();
+        for &link in links.iter().rev() {
+            match self.indexed.take(link) {
+                Some(entry) => entries.push(entry),
+                None => wanted.push((link.position, Some(Outcome::Accepted))),
+            }
+        }
+        entries.extend(self.reader.entries(&wanted)?);
+        entries.sort_by_key(|entry| Reverse(entry.position));
 
         // A running sum of the changes may overflow, but every true balance fits in an `i64`, so
         // wrapping arithmetic gives the right balances.

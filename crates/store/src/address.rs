@@ -142,6 +142,13 @@ pub enum FileName {
         /// The number of the log file.
         number: u64,
     },
+    /// A file of the statement index, which is only a cache of the log.
+    Statements {
+        /// The first segment that the file covers.
+        first: u32,
+        /// One past the last segment that it covers.
+        end: u32,
+    },
 }
 
 /// What a note is about.
@@ -203,6 +210,7 @@ impl fmt::Display for FileName {
             Self::Superseded(by) => write!(f, "superseded-{by:x}"),
             Self::Directory(id) => write!(f, "directory-{id:016x}"),
             Self::SetAside { id, number } => write!(f, "aside-{id:016x}-log-{number:08}"),
+            Self::Statements { first, end } => write!(f, "statements-{first:08}-{end:08}"),
             Self::Note(kind, copy) => write!(f, "{}-{copy}", kind.word()),
             Self::Table(TableName { kind, first, end }) => {
                 write!(f, "{}-{first:08}-{end:08}", kind.word())
@@ -241,6 +249,10 @@ impl FromStr for FileName {
                 let kind = NoteKind::ALL.into_iter().find(|kind| kind.word() == word)?;
                 Some(Self::Note(kind, copy.parse().ok()?))
             }
+            ["statements", first, end] => Some(Self::Statements {
+                first: first.parse().ok()?,
+                end: end.parse().ok()?,
+            }),
             [word, first, end] => {
                 let kind = TableKind::ALL
                     .into_iter()

@@ -67,6 +67,7 @@ use crate::catalog::Catalog;
 use crate::memo::Memo;
 use crate::open_segment::OpenSegment;
 use crate::reader::LogReader;
+use crate::statement_index::StatementIndex;
 use crate::work::{self, BoxedWork};
 use crate::{ArchiveMarks, MAX_EXPIRIES, SignedHead};
 
@@ -102,6 +103,7 @@ pub(crate) struct Shared {
     pub known_duplicates: Mutex<Vec<Weak<KnownDuplicates>>>,
     pub maintenance: Mutex<Maintenance>,
     pub counts: Mutex<BankCounts>,
+    pub statement_index: Arc<StatementIndex>,
     /// The newest tree heads that a majority has signed, by position.
     pub signed_heads: Mutex<BTreeMap<Position, Arc<SignedHead>>>,
 }

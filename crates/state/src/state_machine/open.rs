@@ -224,6 +224,7 @@ impl Handles {
                 tree,
             )),
             counts: Mutex::default(),
+            statement_index: Arc::default(),
             accounts: state.ledger.account_index(),
             state: Arc::new(RwLock::new(state)),
             clients: RwLock::new(clients),

@@ -7,9 +7,10 @@
 use super::balances::ITEMS_PER_TURN;
 use super::limits;
 use crate::feed_pages::{self, Page};
+use crate::reader::LogReader;
 use crate::statement::Bounds;
 use crate::{Answer, Found, Query};
-use crate::{Entry, StateMachine, statement};
+use crate::{Entry, StateMachine, StatementIndexer, statement};
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{AccountId, AccountState, BankId, Caller, Operation, Outcome};
 use mendlog_store::Damage;
@@ -130,6 +131,23 @@ impl StateMachine {
         Ok(Answer { position, found })
     }
 
+    /// Does one step of the work on the statement index. Returns about how many bytes it read and
+    /// wrote, or `None` if there is nothing to do for now.
+    ///
+    /// The index takes at most `limit` bytes, and at most half of what the disk would otherwise have
+    /// free beyond `reserve`.
+    pub fn index_statements(
+        &self,
+        indexer: &mut StatementIndexer,
+        limit: u64,
+        reserve: u64,
+    ) -> std::io::Result<Option<u64>> {
+        let catalog = self.catalog();
+        let written = catalog.open_segments[0].start.position;
+        let reader = LogReader::new(&self.shared.store, &catalog, written);
+        indexer.step(&self.shared.statement_index, &reader, limit, reserve)
+    }
+
     fn statement(
         &self,
         caller: Caller,
@@ -145,7 +163,7 @@ impl StateMachine {
             return Ok((position, Found::NoAccount));
         };
         let mut page = self.read(position, |reader| {
-            statement::page(reader, account_head, bounds)
+            statement::page(reader, &self.shared.statement_index, account_head, bounds)
         })?;
         page.entries
             .iter_mut()

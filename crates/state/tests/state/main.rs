@@ -14,4 +14,5 @@ mod kept_ids;
 mod model;
 mod rig;
 mod snapshots;
+mod statement_index;
 mod traffic;
