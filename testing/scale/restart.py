@@ -18,7 +18,7 @@ import subprocess
 import tempfile
 import time
 import uuid
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -69,8 +69,8 @@ class Replica:
         self.pid = 0
         subprocess.run([MENDLOG, "format", *self.flags, f"--replicas={count}"], check=True, stdout=subprocess.DEVNULL)
 
-    def start(self, *flags: str) -> None:
-        command = [MENDLOG, "start", *self.flags, f"--peers={self.peers}", f"--listen={self.address}", "--insecure"]
+    def start(self, *flags: str, security: Iterable[str] = ("--insecure",)) -> None:
+        command = [MENDLOG, "start", *self.flags, f"--peers={self.peers}", f"--listen={self.address}", *security]
         log = (os.POSIX_SPAWN_OPEN, 2, f"{self.data}.log", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
         settings = {**os.environ, "MENDLOG_ALLOW_NO_ARCHIVE": "true"}
         self.pid = os.posix_spawn(MENDLOG, [*command, *flags], settings, file_actions=[log])
