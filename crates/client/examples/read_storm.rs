@@ -143,7 +143,7 @@ fn repeat(address: &str, callers: u64, call: impl AsyncFn(&Client, u64) -> bool 
         };
         let client = Client::new([address], options).unwrap();
         let caller = async |_| while call(&client, next.fetch_add(1, Relaxed)).await {};
-        futures::future::join_all((0..callers / THREADS).map(|it| caller(it))).await;
+        futures::future::join_all((0..callers / THREADS).map(caller)).await;
     };
     std::thread::scope(|scope| {
         for _ in 0..THREADS {

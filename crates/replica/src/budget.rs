@@ -54,6 +54,11 @@ const SWEEPS: AimdConfig = AimdConfig {
     headroom: Duration::from_millis(2),
 };
 
+/// The bytes that the statement index reads and writes for each entry, with some to spare.
+const INDEXING_BYTES_PER_ENTRY: f64 = 1600.0;
+/// The least and the most bytes a second that it gets, before the share of scans is applied.
+const INDEXING_RATES: (f64, f64) = (64e6, 320e6);
+
 /// What sweeps are doing, and how much the cluster can bear.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum SweepMode {
@@ -136,6 +141,8 @@ pub(crate) struct Budget {
     pub snapshots: RateLimit,
     /// The upload rate for each of the archive's buckets, in bytes a second. `None` for no limit.
     pub archive_rate: Option<f64>,
+    /// The same for the work on the statement index.
+    pub indexing_rate: Option<f64>,
     aimd: Aimd,
     sweep_aimd: Aimd,
     look_up_aimd: Aimd,
@@ -185,6 +192,7 @@ impl Budget {
             compactions: RateLimit::default(),
             snapshots: RateLimit::default(),
             archive_rate: None,
+            indexing_rate: None,
             aimd: Aimd::new(SHARE),
             sweep_aimd: Aimd::new(SWEEPS),
             share: None,
@@ -255,6 +263,9 @@ impl Budget {
         self.compactions.bytes_per_second =
             limited.then_some(maintenance(COMPACTION_BYTES_PER_ENTRY));
         self.snapshots.bytes_per_second = limited.then_some(MIN_SNAPSHOT_RATE.max(snapshots));
+        let (least, most) = INDEXING_RATES;
+        let indexing = (INDEXING_BYTES_PER_ENTRY * committed).clamp(least, most);
+        self.indexing_rate = self.share.map(|share| share * indexing);
         self.archive_rate =
             limited.then_some(MIN_ARCHIVE_RATE.max(ARCHIVE_BYTES_PER_ENTRY * entries));
     }

@@ -158,6 +158,11 @@ pub struct Tuning {
     pub stride_blocks: u64,
     /// The size of the block cache, in blocks. Two thirds are for the log, and the rest for tables.
     pub cache_blocks: usize,
+    /// The most disk space that the statement index may take. The index cuts a cold statement of 100
+    /// lines from 200 reads to a few. It is off by default, because it more than doubles what a
+    /// transfer takes on the disk. Turn it on at the replicas that serve many statements. See
+    /// journal/statement-index.md.
+    pub statement_index_bytes: u64,
     /// The most entries that the replicas have memory for in the ID window. From level 3, the
     /// primary refuses banks' writes so as to stay below it. `None` for the default, which
     /// `window_capacity` gives.
@@ -209,6 +214,7 @@ impl Default for Tuning {
             old_read_jobs: 64,
             stride_blocks: 252,
             cache_blocks: 12_288,
+            statement_index_bytes: 0,
             max_window_entries: None,
             memory_bytes: 0,
             duplicates_per_second: 5000,

@@ -222,6 +222,7 @@ pub(crate) enum Finished {
     Screened(View, Option<Arc<KnownDuplicates>>),
     Listed(io::Result<Vec<FileName>>),
     Removed,
+    StatementsIndexed(Payload),
     StateMachine(Generation, Payload),
 }
 

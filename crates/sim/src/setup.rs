@@ -155,6 +155,7 @@ impl Setup {
             old_read_jobs: 8,
             stride_blocks: rng.of(&[2, 9, 252]),
             cache_blocks: rng.of(&[0, 0, 8, 16_384]),
+            statement_index_bytes: 0,
             scrub_period: seconds(rng.of(&[5, 20, 24 * 3600])),
             throttles_background_work: !rng.one_in(4),
             reserve_bytes: rng.of(&[64 << 10, 1 << 20, 512 << 20]),

@@ -72,6 +72,8 @@ impl Replica {
             stored_bytes: (checkpoints.stored_blocks() + self.replication.log().head().blocks)
                 .saturating_sub(checkpoints.floor.blocks + self.missing_blocks())
                 * BLOCK_SIZE as u64,
+            statement_index_bytes: self.support.upkeep.statement_indexing().bytes(),
+            statement_index_entries: self.support.upkeep.statement_indexing().entries(),
             free_bytes: self.support.cluster.health().free_bytes().unwrap_or(0),
             counters: self.cx.counters,
             flow: self

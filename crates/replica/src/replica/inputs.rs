@@ -220,6 +220,7 @@ impl Replica {
             | Finished::Swept(_)
             | Finished::FetchedFromArchive(_)
             | Finished::Archive(_)
+            | Finished::StatementsIndexed(_)
             | Finished::Listed(_) => {
                 let peers = support.cluster.peers();
                 let recorded = replication.superblock_writer().critical();

@@ -1,6 +1,8 @@
 //! [`Upkeep`], the owner of the background work that keeps history intact: repair, scrubbing, the
 //! archive and pruning, and the budget that they share.
 
+mod statement_indexing;
+
 use std::time::Duration;
 
 use mendlog_base::{Head, Position, ReplicaId, View};
@@ -9,6 +11,7 @@ use mendlog_state::Epoch;
 use mendlog_store::Address;
 use mendlog_vsr::Node;
 
+use self::statement_indexing::StatementIndexing;
 use super::apply::Apply;
 use super::cluster::Cluster;
 use crate::apply::{CheckpointSet, ReloadAction, Swept};
@@ -35,6 +38,7 @@ pub(super) struct Upkeep {
     scrubber: Scrubber,
     archiver: Archiver,
     pruner: Pruner,
+    statement_indexing: StatementIndexing,
     budget: Budget,
 }
 
@@ -68,6 +72,7 @@ impl Upkeep {
             scrubber,
             pruner: Pruner::new(archiver.keep()),
             archiver,
+            statement_indexing: StatementIndexing::new(),
             budget: Budget::new(),
         }
     }
@@ -90,6 +95,11 @@ impl Upkeep {
     /// The state of the archive.
     pub fn archiver(&self) -> &Archiver {
         &self.archiver
+    }
+
+    /// The state of the statement index.
+    pub fn statement_indexing(&self) -> &StatementIndexing {
+        &self.statement_indexing
     }
 
     /// The share of the disk that background work may use.
@@ -253,7 +263,13 @@ impl Upkeep {
                 self.scrubber
                     .on_swept(cx, id, &swept, repairer, apply.checkpoints());
             }
+            Finished::StatementsIndexed(step) => {
+                let rate = self.budget.indexing_rate;
+                self.statement_indexing.on_step(cx, step.unpack(), rate)
+            }
             Finished::Listed(files) => {
+                self.statement_indexing
+                    .on_listed(files.as_deref().unwrap_or_default());
                 apply.on_listed(cx, files, recorded, peers, &mut self.archiver)
             }
             _ => unreachable!("a result went to the wrong owner"),
@@ -312,7 +328,7 @@ impl Upkeep {
         self.block_server.poll(cx);
     }
 
-    /// Lets state transfer, maintenance and file deletion use the budget.
+    /// Lets state transfer, maintenance, file deletion and the statement index use the budget.
     pub fn poll_growth(
         &mut self,
         cx: &mut Context,
@@ -330,6 +346,11 @@ impl Upkeep {
             &mut self.budget,
         );
         apply.poll_file_gc(cx, superblock_writer.critical(), &self.archiver);
+        if let Some(state_machine) = apply.state_machine()
+            && apply.checkpoints().gap.is_none()
+        {
+            self.statement_indexing.poll(cx, state_machine);
+        }
     }
 
     /// Advances the background scrub, and any that has been requested.
@@ -394,7 +415,11 @@ impl Upkeep {
         let conditions = Conditions {
             verified_epochs: self.archiver.verified_epochs(),
             rechecked_epochs: self.archiver.removable_epochs(),
-            free_bytes: cluster.health().free_bytes(),
+            // The statement index gives its space up, so no history is deleted early for its sake.
+            free_bytes: cluster
+                .health()
+                .free_bytes()
+                .map(|free| free.saturating_add(self.statement_indexing.bytes())),
             time: cluster.clocks().own_wall(),
         };
         if let Some((epoch, reason)) =

@@ -90,6 +90,10 @@ pub struct Status {
     pub scrub_progress: f64,
     /// The size of the replica's log and of its checkpoint's tables, in bytes.
     pub stored_bytes: u64,
+    /// The size of the statement index, in bytes.
+    pub statement_index_bytes: u64,
+    /// How many entries of the log the statement index covers.
+    pub statement_index_entries: u64,
     /// The free space on the replica's disk, in bytes.
     pub free_bytes: u64,
     /// Totals since the process started.
