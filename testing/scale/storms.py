@@ -7,7 +7,6 @@ MENDLOG names another binary, and DATA where the data goes. Each result is a lin
 
 import argparse
 import json
-import os
 import statistics
 import subprocess
 import tempfile
