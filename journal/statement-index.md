@@ -1,0 +1,29 @@
+# The statement index
+
+**The problem.** A cold statement of 100 lines reads 200 scattered blocks, and the test disk reads 52,000 a second. That is 260 statements a second against a goal of 2,500,
+and [no queue can change it](storms-of-reads.md). The goal allows 20 reads for each, or about 10 if payments are not to feel them. So whole lines must lie together.
+
+| Option | Reads for a page | Cost |
+|---|---|---|
+| Sort only the positions by account | 100, at once | About 500 a second, by calculation. Not built |
+| Cache each account's last page | 200 the first time | A cold statement is a first time. Not built |
+| Sorted lines as tables of the state machine | One for each run | Every replica writes each transfer eight more times, and applying stalls when that falls behind. At a million a second it is 700 MB/s. Checkpoints, rebuilds and the archive would all carry them. Not built |
+| Local files, built when a span has been read often | The same, later | Sorting an epoch takes many minutes, so it would miss the storm that asked for it, and then double the disk unannounced. Not built |
+| **Local files, within a size that the operator gives** | One for each file | Chosen. Nothing waits for them, and applying is untouched |
+
+It is off by default, because it more than doubles what a transfer takes on the disk.
+
+## Why it cannot give a wrong answer
+
+A line holds the transfer and its link to the account's previous one. A statement walks the links from the ledger's own head, as before, and asks the index for exactly that line. So a line that is
+missing cannot shorten a page: it is read from the log. Each page has a hash, its own number, and a seal made from the hashes of the log and of the segment index at the span's end. A file that survives
+a restore to another log fails that seal. An entry is copied only if its bytes decode to the same entry again, so a new field in entries can make the index useless but not wrong.
+
+That also makes repair trivial. A file that fails one read is removed, and built again from the log.
+
+## Smaller choices
+
+- **Pages of 16 KiB, with their first keys in memory.** The device takes about 20 µs for one, against 16 for a block. Keys for single blocks would take four times the memory, and a tree on the disk would double the reads.
+- **Direct reads.** A cold page is not wanted again, and would push the recent log out of the page cache.
+- **Room.** To give up the oldest file and then build it again would never end. So the index grows backward only while a quarter of its room is free, and no merge takes over an eighth.
+  That needs no memory of what was given up. The index also takes at most half of the space that would be free without it, so it is gone before the disk fills.
