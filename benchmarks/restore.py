@@ -89,7 +89,8 @@ def wipe(rate=150_000, seconds=8, disks=0, rounds=5, interrupt_after=0.0):
             salvage = ["--salvage", *random.sample(old, disks)] if disks else []
             began, was_interrupted = time.monotonic(), False
             token = mendlog("restore", *salvage)[0]["token"]
-            restore = ["restore", "--confirm", token, *salvage, "--data", *(it.data for it in cluster.replicas)]
+            restore = ["restore", "--confirm", token, "--gone", "0,1,2,3,4,5", *salvage]
+            restore += ["--data", *(it.data for it in cluster.replicas)]
             if interrupt_after:
                 first = subprocess.Popen([MENDLOG, *restore], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
                 until(lambda: any(cluster.replicas[0].data.glob("recovery-*")))

@@ -203,7 +203,7 @@ restore() {
     for replica in $1; do salvage+=("$home/disk-$replica/lost"); done
     restore_one() { "$MENDLOG" restore --replica "$1" --replicas 6 --data "$home/disk-$1/data" --salvage "${salvage[@]}" "${@:2}" </dev/null; }
     token=$(restore_one 0 2>&1 | tee -a "$home/restores" | awk '/^TOKEN/ { print $2 }')
-    { restore_one 0 --confirm "$token" && each "1 2 3 4 5" restore_one --confirm "$token"; } >>"$home/restores" 2>&1 &&
+    { restore_one 0 --confirm "$token" --gone 0,1,2,3,4,5 && each "1 2 3 4 5" restore_one --confirm "$token"; } >>"$home/restores" 2>&1 &&
         ${2:-true} && rm -rf "$home"/disk-?/lost && each "$all" act start && sleep 1 && "$MENDLOG" open --addresses "$addresses" --deadline 60s
 }
 

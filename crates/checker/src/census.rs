@@ -1,16 +1,17 @@
 //! Which clusters and stores may hold more than the sources that were read.
 //!
 //! Every incarnation that any source names is a cluster that may have run, and every store that any
-//! source names may hold more. A name stays off the list on one of two proofs only: that very thing was
-//! read, or the kept log has already accounted for it.
+//! source names may hold more. Every such cluster is on the list. It is *settled*, and need not be
+//! stopped again, only if the kept log's hashes show that it continues a plan which replaced it.
 
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_archive::Identity;
-use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_base::{Head, ReplicaId, ReplicaSet};
 use mendlog_ledger::StoreName;
 
+use crate::kept::Kept;
 use crate::list::Loss;
 use crate::names::Names;
 use crate::sources::{CheckError, KeptLog, Sources};
@@ -18,7 +19,7 @@ use crate::sources::{CheckError, KeptLog, Sources};
 /// What the caller has decoded from superblocks and stored plans. Leaving out a disk or a plan can only
 /// lengthen the list.
 pub struct Facts {
-    /// The incarnation whose log is kept.
+    /// The incarnation whose log is kept. It comes first on the list, and excuses no other.
     pub incarnation: u64,
     /// The size that is assumed for a cluster whose size no source gives.
     pub replicas: u8,
@@ -48,6 +49,8 @@ pub struct EarlierPlan {
     pub incarnation: u64,
     /// The size of its cluster.
     pub replicas: u8,
+    /// The end of the log that it made.
+    pub head: Head,
     /// Its list. An earlier release stored none.
     pub list: Option<(Vec<Loss>, Census)>,
 }
@@ -57,7 +60,7 @@ pub struct EarlierPlan {
 pub struct Census {
     /// The clusters that may have run, beginning with the one whose log is kept.
     pub clusters: Vec<NamedCluster>,
-    /// The incarnations that were accounted for when the kept log's began.
+    /// The incarnations that a plan in the kept log replaced, and of which the sources show nothing new.
     pub settled: BTreeSet<u64>,
     /// The stores that were read.
     pub stores: Vec<String>,
@@ -88,7 +91,7 @@ pub enum Unknown {
     Copies,
     /// A plan leaves a trace only in the stores that it reads and the disks that it writes.
     #[error(
-        "whether a cluster has run that left no trace here: one that was restored or recovered without these stores, or a replaced one that was started again"
+        "whether a cluster has run that left no trace here: one that was restored or recovered without these stores"
     )]
     OtherCluster,
     /// The plan reads no store, and so leaves no trace in one.
@@ -107,6 +110,9 @@ pub enum Unknown {
         "whether these stores are backups or mirrors at the same URLs. The real ones may then hold more, and would not tell the old cluster to stop"
     )]
     StoreCopies,
+    /// This incarnation is settled, but may have run on copies of its disks, or after a false `--gone`.
+    #[error("whether the cluster of incarnation {0} has run since it was replaced")]
+    Replaced(u64),
 }
 
 impl Census {
@@ -117,33 +123,39 @@ impl Census {
         losses: &[Loss],
         facts: &Facts,
     ) -> Result<Self, CheckError> {
-        let accepted = facts.list_of(facts.incarnation);
+        let mut names = Names::default();
+        let kept = names.read_kept(sources, log)?;
+        let continued = facts.continued(&kept)?;
+        let accepted = continued.and_then(|it| facts.list_of(it));
         let is_new = |loss: &&Loss| accepted.is_none_or(|it| !it.0.contains(loss));
         let new_losses = Vec::from_iter(losses.iter().filter(is_new));
-        let mut names = Names::read(sources, log, &new_losses)?;
+        names.read_others(sources, &kept, &new_losses)?;
         let on_disks = facts.disks.iter().flat_map(|it| &it.incarnations);
         names.incarnations.extend(on_disks);
         (names.incarnations).extend(facts.plans.iter().map(|it| it.incarnation));
         names.add_stores(&facts.stores);
 
-        // Without its list, an incarnation is known to have replaced only the first cluster, and
-        // those that it marked.
-        let mut settled = accepted.map_or_else(
-            || BTreeSet::from_iter(names.superseded_by(facts.incarnation).chain([0])),
-            |it| it.1.incarnations().collect(),
-        );
-        // After a plan that was cut short, any cluster that it had not marked may have gone on.
-        let is_carried_out = names.published.contains(&facts.incarnation)
-            || (facts.disks.iter()).any(|it| it.incarnations.contains(&facts.incarnation));
-        if !is_carried_out {
-            let was_settled = |named| accepted.is_some_and(|it| it.1.settled.contains(&named));
-            settled.retain(|&it| was_settled(it) || names.is_superseded(it));
-        }
-        // A cluster with entries that the list lacks may have run since.
-        let has_more = |named| new_losses.iter().any(|it| facts.is_of(it, named));
-        settled.retain(|&it| it != facts.incarnation && !has_more(it));
+        // After a plan that was cut short, the clusters on its list may have gone on.
+        let carried_out = continued.filter(|plan| {
+            names.published.contains(plan)
+                || (facts.disks.iter()).any(|it| it.incarnations.contains(plan))
+        });
+        let mut settled = match accepted {
+            Some((_, theirs)) if carried_out.is_some() => theirs.incarnations().collect(),
+            Some((_, theirs)) => theirs.settled.clone(),
+            None => BTreeSet::new(),
+        };
+        names.incarnations.extend(&settled);
+        // A cluster with entries that the list lacks may have run since. A disk that is still that
+        // cluster's may only lag behind the others.
+        let shows_more = |named| {
+            new_losses.iter().any(|it| facts.is_of(it, named))
+                || (facts.disks.iter()).any(|it| it.incarnations.last() == Some(&named))
+        };
+        settled.retain(|&it| it != facts.incarnation && !shows_more(it));
 
         let mut unknowns = vec![Unknown::OtherCluster];
+        unknowns.extend(settled.iter().copied().map(Unknown::Replaced));
         let mut clusters: Vec<NamedCluster> = Vec::new();
         let mut identities = Vec::new();
         for store in &sources.stores {
@@ -155,7 +167,7 @@ impl Census {
             match facts.list_of(incarnation) {
                 Some((_, theirs)) => {
                     names.add_stores(&theirs.stores);
-                    if incarnation != facts.incarnation || !is_carried_out {
+                    if Some(incarnation) != carried_out {
                         names.add_stores(&theirs.unread_stores);
                         names.incarnations.extend(theirs.incarnations());
                     }
@@ -213,6 +225,19 @@ impl Census {
 }
 
 impl Facts {
+    /// The incarnation of the last plan with a list to which the kept log's hashes lead back.
+    fn continued(&self, kept: &Kept) -> Result<Option<u64>, CheckError> {
+        let mut plans = Vec::from_iter(self.plans.iter().filter(|it| it.list.is_some()));
+        plans.sort_by_key(|it| it.head.blocks);
+        for plan in plans.into_iter().rev() {
+            let Head { blocks, hash, .. } = plan.head;
+            if kept.holes().iter().all(|it| it.end <= blocks) && kept.has(blocks, hash)? {
+                return Ok(Some(plan.incarnation));
+            }
+        }
+        Ok(None)
+    }
+
     /// Whether a loss is under an incarnation's keys, or on one of its disks.
     fn is_of(&self, loss: &Loss, incarnation: u64) -> bool {
         let mut disks = self.disks.iter().filter(|it| it.name == loss.source);

@@ -26,8 +26,6 @@ pub(crate) struct Names {
     pub records_a_store: bool,
     /// The incarnations that a store lists, as it does once their plans are published in full.
     pub published: BTreeSet<u64>,
-    /// Each incarnation that a store calls superseded, and by which.
-    marks: Vec<(u64, u64)>,
 }
 
 /// The incarnations that the stores' rosters and the names of the disks' files show. It reads no log.
@@ -38,38 +36,29 @@ pub fn named_incarnations(sources: &Sources) -> Result<BTreeSet<u64>, CheckError
 }
 
 impl Names {
-    /// Reads the kept log, which speaks for every source that it includes, and each source of `losses`.
-    pub fn read(sources: &Sources, log: &KeptLog, losses: &[&Loss]) -> Result<Self, CheckError> {
-        let mut names = Self::default();
-        let kept = names.read_kept(sources, log)?;
+    /// Reads the listings, and each source of `losses`. The kept log speaks for every other source.
+    pub fn read_others(
+        &mut self,
+        sources: &Sources,
+        kept: &Kept,
+        losses: &[&Loss],
+    ) -> Result<(), CheckError> {
         for (source, disk) in sources.disks.iter().zip(kept.disks()) {
             if losses.iter().any(|it| it.source == source.name) {
-                let start = names.read_newest(disk.checkpoints.clone(), &kept)?;
-                disk.loose.iter().for_each(|it| names.add_block(it));
-                let read = disk.read_log(start..u64::MAX, |it| names.add_block(&it));
+                let start = self.read_newest(disk.checkpoints.clone(), kept)?;
+                disk.loose.iter().for_each(|it| self.add_block(it));
+                let read = disk.read_log(start..u64::MAX, |it| self.add_block(&it));
                 read.map_err(CheckError::of_disk(&source.name))?;
             }
         }
         for prefix in kept.prefixes() {
-            names.add_incarnations([prefix.incarnation]);
+            self.add_incarnations([prefix.incarnation]);
             let place = (prefix.store(), Some(prefix.incarnation));
             if (losses.iter()).any(|it| (&*it.source, it.incarnation) == place) {
-                names.read_prefix(prefix, &kept)?;
+                self.read_prefix(prefix, kept)?;
             }
         }
-        names.read_listings(sources)?;
-        Ok(names)
-    }
-
-    /// The incarnations that some store says this one has replaced.
-    pub fn superseded_by(&self, incarnation: u64) -> impl Iterator<Item = u64> {
-        let marks = self.marks.iter().filter(move |it| it.1 == incarnation);
-        marks.map(|it| it.0)
-    }
-
-    /// Whether some store tells this incarnation to stop.
-    pub fn is_superseded(&self, incarnation: u64) -> bool {
-        self.marks.iter().any(|it| it.0 == incarnation)
+        self.read_listings(sources)
     }
 
     /// Adds stores that are known only by their URLs.
@@ -121,14 +110,13 @@ impl Names {
                 let by = MetadataError::allow_lost(archive.superseded_by());
                 let by = by.map_err(CheckError::of_store(&**store))?.flatten();
                 self.add_incarnations(by);
-                self.marks.extend(by.map(|it| (old, it)));
             }
         }
         Ok(())
     }
 
-    /// Only the kept log's own entries can take a store off its record.
-    fn read_kept(&mut self, sources: &Sources, log: &KeptLog) -> Result<Kept, CheckError> {
+    /// Reads the kept log. Only its own entries can take a store off its record.
+    pub fn read_kept(&mut self, sources: &Sources, log: &KeptLog) -> Result<Kept, CheckError> {
         let mut newest_first = Vec::new();
         let kept = Kept::follow_and(sources, log, |block| {
             newest_first.extend(Vec::from_iter(controls(block)).into_iter().rev());

@@ -265,8 +265,8 @@ pub fn explain(error: RestoreError) -> Error {
             .help("nothing was changed; to go on with this plan, give the same disks and surveys as when it was made")
             .help("if the old cluster has run since, or the disk is lost, make a new plan: leave out --confirm, and give `restore` empty directories"),
         RestoreError::NotStopped(..) => failure
-            .help("nothing was changed; if they are running behind a firewall, there would be two ledgers")
-            .help("a disk may be a snapshot, so it does not count if it is only salvaged, or if its replica's address cannot be reached"),
+            .help("nothing was changed; if they are running anywhere, there would be two ledgers")
+            .help("a directory may be a copy, so it counts only if its replica has run in it on this machine, since the machine booted, and has not moved"),
         RestoreError::BeyondEnd(_) => failure.help("give an earlier position, or the other store, or disks with --salvage"),
         RestoreError::Missing(_) => failure.help("give every store and every disk that you have, or choose an earlier point"),
         RestoreError::Overtaken(incarnation) => failure.help(format!(

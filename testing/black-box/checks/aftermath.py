@@ -85,7 +85,7 @@ def restore():
     time.sleep(3)
     c.kill(*ALL)
     [shutil.rmtree(d) for d in c.data]
-    r = ["restore", *A, "--data", *c.data]
+    r = ["restore", *A, "--gone", "0,1,2,3,4,5", "--data", *c.data]
     assert (x := c.cli(*r, "--confirm", c.cli(*r)[1].split("TOKEN:")[1].split()[0]))[0] == 0, x
     c.start(*ALL)
     c.cli("open", "--deadline", "30s")

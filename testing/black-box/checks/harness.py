@@ -203,7 +203,7 @@ class Cluster:
         command = ["restore", *arguments, "--data", *self.data]
         plan = self.cli(*command)[1]
         token = re.search(r"TOKEN: (\w+)", plan) or set_up_failed(plan)
-        code, text = self.cli(*command, "--confirm", token[1])
+        code, text = self.cli(*command, "--confirm", token[1], "--gone", "0,1,2,3,4,5")
         if code:
             set_up_failed(text)
 

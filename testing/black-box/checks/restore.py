@@ -55,7 +55,7 @@ s.delay = 0
 
 def restore(name, *more, n=6):
     d = Cluster(name, n=n, geometry="tiny", flags=[] if "--rehearsal" in more else c.flags)
-    args = ["restore", "--archive", s.url, "--replicas", n, "--data", *d.data, *more]
+    args = ["restore", "--archive", s.url, "--replicas", n, "--gone", "0,1,2,3,4,5", "--data", *d.data, *more]
     code, text = d.cli(*args)
     token = re.search(r"TOKEN: (\w+)", text)
     assert token, text

@@ -347,7 +347,8 @@ fn apply(
     };
     plan.expect_unchanged(&Vec::from_iter(directories.iter().map(member)))
         .map_err(explain)?;
-    planning.expect_safe(plan, &sources)?;
+    let local = directories.iter().map(|it| it.assignment.replica);
+    planning.expect_safe(plan, &sources, local.collect())?;
 
     // A survey holds its directory's lock, so it must go before that is opened for writing.
     sources.surveys.retain(Survey::is_saved);
@@ -367,6 +368,7 @@ fn apply(
         paths.push(path);
     }
     plan.claim_members(&members).map_err(explain)?;
+    planning.close_salvaged(plan, &sources)?;
     plan.publish(&sources, &Progress::default())
         .map_err(explain)?;
     for (path, member) in paths.iter().zip(&members) {

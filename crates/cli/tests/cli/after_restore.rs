@@ -11,6 +11,7 @@ use rustix::process::Signal;
 use crate::bench;
 use crate::cluster::{Cluster, eventually, signal};
 use crate::payments::{balance, json_of};
+use crate::restore::declaring_gone;
 
 /// One replica with an archive. Accounts 1 and 3 may be overdrawn, and account 2 may not.
 async fn archiving() -> Cluster {
@@ -55,10 +56,7 @@ pub fn restore_closed(cluster: &mut Cluster, target: &str) {
     let line = format!("restore {} {target}", archive_flag(cluster));
     let plan = json_of(cluster, &line);
     let token = plan["token"].as_str().unwrap();
-    // A restored replica may have been stopped before it recorded its address.
-    cluster
-        .run(&format!("{line} --confirm {token} --gone 0 --data 0"))
-        .assert_ok();
+    declaring_gone(cluster, &format!("{line} --confirm {token} --data 0")).assert_ok();
     cluster.start([0]);
 }
 

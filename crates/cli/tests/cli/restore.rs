@@ -40,6 +40,20 @@ fn confirmed(cluster: &Cluster, restore: &str) -> String {
     format!("{restore} --confirm {}", incarnation(cluster, restore))
 }
 
+/// Runs a confirmed plan, which must ask for `--gone`, and then again with all that it asks for.
+#[track_caller]
+pub fn declaring_gone(cluster: &Cluster, command: &str) -> Ran {
+    let mut command = command.to_owned();
+    let mut ran = cluster.run(&command).assert_fails(1, "nothing shows that");
+    while let Some((_, names)) = ran.stderr.split_once("and then add --gone ") {
+        let flag = format!(" --gone {} ", names.trim());
+        assert!(!command.contains(&flag), "{ran:?}");
+        command += &flag;
+        ran = cluster.run(&command);
+    }
+    ran
+}
+
 #[tokio::test]
 async fn a_restore_does_not_stop_an_idle_cluster() {
     let archive = tempfile::tempdir().unwrap();
@@ -77,9 +91,7 @@ async fn a_restore_does_not_stop_an_idle_cluster() {
     pay(&cluster, 1).await;
 
     let number = incarnation(cluster.stop([0]), &restore);
-    cluster
-        .run(&format!("{restore} --confirm {number}"))
-        .assert_ok();
+    declaring_gone(&cluster, &format!("{restore} --confirm {number}")).assert_ok();
     cluster.start([0]);
     cluster.wait_for_exit(0).await;
     Ran::of(&mut cluster.start_command(0)).assert_fails(2, "restored elsewhere");
@@ -160,7 +172,8 @@ async fn a_restore_notices_a_replica_with_tls_unless_it_says_that_it_is_empty() 
     confirm_restore(&cluster, "").assert_fails(1, "unless what listens at");
 
     restart_empty(&mut cluster).await;
-    confirm_restore(&cluster, OPERATOR).assert_ok();
+    confirm_restore(&cluster, OPERATOR).assert_fails(1, "add --gone 0");
+    confirm_restore(&cluster, &format!("{OPERATOR} --gone 0")).assert_ok();
 }
 
 #[tokio::test]
@@ -197,6 +210,17 @@ async fn a_restore_that_was_cut_short_is_not_finished_unasked_or_after_more_paym
             marker[..mendlog_store::BLOCK_SIZE].fill(0);
             std::fs::write(path, marker).unwrap();
         } else {
+            std::fs::remove_file(path).unwrap();
+        }
+    }
+    // Nor had it closed the old directory yet.
+    for path in cluster
+        .data(0)
+        .read_dir()
+        .unwrap()
+        .map(|it| it.unwrap().path())
+    {
+        if path.to_string_lossy().contains("superseded-") {
             std::fs::remove_file(path).unwrap();
         }
     }
@@ -440,7 +464,7 @@ async fn an_earlier_clusters_addresses_do_not_show_that_a_later_one_has_stopped(
         cluster.run(&format!("{command} --confirm {number}"))
     };
     // This cluster records no address, just like one that runs and cannot write to the store.
-    confirm("--data mistaken").assert_ok();
+    confirm("--data mistaken --gone 0").assert_ok();
 
     let undo = confirm("--salvage 0 --from-incarnation 0 --data new");
 
@@ -489,8 +513,7 @@ async fn a_plan_says_that_its_store_may_be_a_copy_at_the_same_url() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the cluster was taken for stopped")]
-async fn known_bug_h54_addresses_that_a_cluster_has_left_do_not_show_that_it_has_stopped() {
+async fn addresses_that_a_cluster_has_left_do_not_show_that_it_has_stopped() {
     let mut before = cut_off_from_its_archive(Cluster::formatted(1)).await;
     let store = format!("file://{}", before.root().join("archive").display());
     let mut moved = Cluster::formatted(1);
@@ -507,5 +530,73 @@ async fn known_bug_h54_addresses_that_a_cluster_has_left_do_not_show_that_it_has
     let restore = confirm_restore(&before, "");
 
     pay(&moved, 1).await;
-    assert_ne!(restore.code, Some(0), "the cluster was taken for stopped");
+    restore.assert_fails(1, "add --gone 0");
+}
+
+fn copy(from: &std::path::Path, to: &std::path::Path) {
+    Ran::of(Command::new("cp").arg("-aT").arg(from).arg(to)).assert_ok();
+}
+
+#[tokio::test]
+async fn a_restore_from_a_mirror_at_the_stores_url_keeps_the_old_cluster_from_starting() {
+    let archive = tempfile::tempdir().unwrap();
+    let (mut cluster, flag) = stopped_with_archive(archive.path()).await;
+    let real = cluster.root().join("real-store");
+    copy(archive.path(), &real);
+    let without_disks = confirmed(&cluster, &format!("restore {flag} --data new"));
+    cluster.run(&without_disks).assert_fails(1, "add --gone 0");
+
+    let restore = format!("restore {flag} --salvage 0 --data new");
+    cluster.run(&confirmed(&cluster, &restore)).assert_ok();
+
+    std::fs::remove_dir_all(archive.path()).unwrap();
+    copy(&real, archive.path());
+    cluster.start([0]).wait_for_exit(0).await;
+    Ran::of(&mut cluster.start_command(0)).assert_fails(2, "restored elsewhere");
+}
+
+#[tokio::test]
+async fn only_the_directory_in_which_a_replica_ran_shows_that_it_has_stopped() {
+    let archive = tempfile::tempdir().unwrap();
+    let (cluster, flag) = stopped_with_archive(archive.path()).await;
+    copy(&cluster.data(0), &cluster.root().join("copy"));
+    let confirm = |command: &str| cluster.run(&confirmed(&cluster, &format!("{command} {flag}")));
+
+    confirm("restore --salvage copy --data new").assert_fails(1, "add --gone 0");
+    confirm("recover --data copy").assert_fails(1, "add --gone 0");
+
+    confirm("recover --data 0").assert_ok();
+}
+
+#[tokio::test]
+async fn without_an_archive_a_closed_directory_still_gives_the_plan_that_closed_it() {
+    let mut cluster = running(&[]).await;
+    let restore = "restore --salvage 0 --replicas 3 --never-started";
+    let first = incarnation(cluster.stop([0]), restore);
+
+    for replica in 0..2 {
+        let fill = format!("{restore} --confirm {first} --data new{replica} --replica {replica}");
+        cluster.run(&fill).assert_ok();
+    }
+
+    let next = cluster.run(restore).assert_ok();
+    assert!(
+        next.contains(&format!("replica 2 of incarnation {first}")),
+        "{next}"
+    );
+}
+
+#[tokio::test]
+async fn a_recovery_is_not_repeated_on_a_copy_while_the_recovered_cluster_runs() {
+    let mut cluster = running(&[]).await;
+    copy(&cluster.stop([0]).data(0), &cluster.root().join("copy"));
+    cluster.run("recover --data 0 --save survey").assert_ok();
+    let recover = confirmed(&cluster, "recover --survey survey --gone 0");
+    cluster.run(&format!("{recover} --data 0")).assert_ok();
+    cluster.start([0]).settle().await;
+    pay(&cluster, 1).await;
+
+    let again = cluster.run(&format!("{recover} --data copy"));
+
+    again.assert_fails(1, "already runs with this plan");
 }

@@ -243,33 +243,26 @@ impl Chooser<'_> {
         })
     }
 
-    /// The incarnation whose log is kept, if a hole has cut that of `wanted` short at `tip`. No hash
-    /// leads past a hole, so `tip` may be in the log of a cluster from which `wanted` does not descend.
+    /// The incarnation that logged `tip`, at which a hole has cut the log of `wanted` short. No hash leads
+    /// past a hole, so nothing shows that the log of `wanted` begins with this one.
     fn owner_before_hole(&self, tip: Head, wanted: u64) -> Result<u64, RestoreError> {
-        let plans = self.pool.all_plans()?;
+        let pool = self.pool;
+        let plans = pool.all_plans()?;
         let ours = self.walk.compare(tip, plans.iter().map(Plan::head))?;
         let included = plans
             .iter()
             .filter(|it| ours.includes(it.head()) == Some(true));
-        let Some(owner) = included
+        let newest = included
             .map(|it| it.founding)
-            .max_by_key(|it| it.generation())
-        else {
-            return Ok(wanted);
-        };
-        let mut ancestor = self.pool.founding(wanted);
-        while ancestor.generation() > owner.generation() {
-            let mut listed = plans.iter().filter(|it| it.report.is_some());
-            match listed.find(|it| it.founding == ancestor) {
-                Some(plan) => ancestor.incarnation = plan.kept_incarnation(),
-                None => return Ok(wanted),
-            }
-        }
-        Ok(if ancestor == owner {
-            wanted
-        } else {
-            owner.incarnation
-        })
+            .max_by_key(|it| it.generation());
+        let newest = newest.unwrap_or(pool.founding(0));
+        // If the owner's plan is lost, its views still give its generation.
+        let last = pool.source.last_block(tip.blocks, tip.hash)?;
+        let generation = last.map(|it| Founding::generation_of(it.stamp().view));
+        let candidates = [newest, pool.founding(wanted)];
+        let mut candidates = candidates.iter().chain(&pool.foundings);
+        let owner = candidates.find(|it| Some(it.generation()) == generation && !it.is_rehearsal());
+        Ok(owner.unwrap_or(&newest).incarnation)
     }
 
     /// Walks back to one of the bases, and leaves in `controls` those that it has passed.

@@ -40,7 +40,7 @@ pub(super) fn is_open(pool: &Pool, kept: Head) -> Result<bool, RestoreError> {
             .source
             .last_block(block.index(), block.block().parent())?;
     }
-    Ok(kept.blocks == 0 || pool.next_generation() == 1)
+    Ok(kept.blocks == 0 || pool.next_generation()? == 1)
 }
 
 /// The last position that comes before every fork, and that is vouched for by every earlier

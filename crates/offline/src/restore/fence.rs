@@ -2,21 +2,27 @@
 //! has stopped, and the sources hold nothing new.
 //!
 //! An old cluster that is running goes on acknowledging payments until it next reaches a store, and
-//! the new ledger would lack them.
+//! the new ledger would lack them. Silence never shows that a replica has stopped, whether at an
+//! address or in a store. Only two things do: the plan closes the directory in which the replica ran,
+//! or the operator says so.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 
 use mendlog_archive::{Addresses, Archive, MetadataError, Roster};
 use mendlog_base::{Hash, ReplicaId, ReplicaSet};
 use mendlog_checker::{Loss, LossKind};
+use mendlog_datadir::superblock::mark_superseded;
 use mendlog_ledger::StoreName;
+use mendlog_store::{Disk, FileName};
 use mendlog_vsr::Quorums;
 
 use super::contents::Contents;
+use super::marker::Marker;
 use super::pool::Pool;
 use super::source::Sources;
-use super::{DiskReport, Plan, RestoreError, unless_missing};
+use super::{DiskReport, Plan, RestoreError, Survey, SurveyError, unless_missing};
 
 /// A replica of some incarnation.
 pub type OldReplica = (u64, ReplicaId);
@@ -42,37 +48,67 @@ impl Plan {
         }
     }
 
-    /// The replicas whose disks or saved surveys a recovery in place is given, each with whether this
-    /// process holds the disk itself. A salvaged disk is not among them: it may be a snapshot of a
-    /// replica that runs on.
-    pub fn taken_over(
-        &self,
-        sources: &Sources,
-    ) -> Result<BTreeMap<OldReplica, bool>, RestoreError> {
-        let mut found = BTreeMap::new();
-        for survey in sources.surveys.iter().filter(|it| it.evidence.is_used()) {
-            for incarnation in survey.incarnations()? {
-                found.insert((incarnation, survey.replica()), !survey.is_saved);
+    /// The replicas that a disk stands for, among those that this plan replaces.
+    fn replaced_on(&self, disk: &Arc<dyn Disk>) -> Result<Vec<OldReplica>, RestoreError> {
+        let survey = match Survey::take_for_salvage(disk.clone(), None) {
+            Err(SurveyError::Unassigned) => return Ok(Vec::new()),
+            survey => survey?,
+        };
+        let evidence = &survey.evidence;
+        if !evidence.is_used() || evidence.metadata.ledger != self.founding.ledger {
+            return Ok(Vec::new());
+        }
+        let mut own = survey.incarnations()?;
+        own.retain(|&own| self.report().census.incarnations().any(|it| it == own));
+        Ok(own.into_iter().map(|it| (it, survey.replica())).collect())
+    }
+
+    /// The replicas whose [homes](Sources::homes) the plan will close or take over. If a store is ahead
+    /// of every disk, the cluster has gone on in other directories, so there are none.
+    fn held(&self, sources: &Sources) -> Result<BTreeSet<OldReplica>, RestoreError> {
+        let report = self.report();
+        let mut held = BTreeSet::new();
+        if (report.disks.iter()).any(|it| it.last.blocks >= report.committed.blocks) {
+            for disk in &sources.homes {
+                held.extend(self.replaced_on(disk)?);
             }
         }
-        Ok(found)
+        Ok(held)
+    }
+
+    /// Keeps any replica from starting on a salvaged disk, if this plan replaces its cluster. Call this
+    /// before the plan is published. The mark holds the plan, since it changes the plan that the same
+    /// sources would give.
+    pub fn close(&self, disk: &Arc<dyn Disk>) -> Result<(), RestoreError> {
+        let by = self.founding.incarnation;
+        let file = FileName::Superseded(by);
+        let replaced = self.replaced_on(disk)?;
+        let Some(&(_, replica)) = replaced.first().filter(|_| !self.is_rehearsal) else {
+            return Ok(());
+        };
+        mark_superseded(&**disk, by)?;
+        if Marker::read(&**disk, file)?.is_none() {
+            // A full disk has room only for the name, which is enough to close it.
+            Marker::write_to(&**disk, file, replica, self).ok();
+        }
+        Ok(())
     }
 
     /// Fails unless a majority of each cluster on the list have stopped. Half are not enough, since the
     /// other half could go on with one that starts on an empty disk.
     ///
-    /// `has_stopped` gives what a replica's own addresses or the operator say of it. If they say
-    /// nothing, it counts only if this process is taking over its disk.
+    /// `has_stopped` is true for a replica that the operator declares gone, and false for one that may
+    /// have left its home. Any other counts only if this process holds its home.
     pub fn expect_stopped(
         &self,
         sources: &Sources,
         has_stopped: impl Fn(OldReplica) -> Option<bool>,
     ) -> Result<(), RestoreError> {
-        let held = self.taken_over(sources)?;
+        let held = self.held(sources)?;
         for cluster in &self.report().census.clusters {
             let may_run = |&replica: &ReplicaId| {
                 let it = (cluster.incarnation, replica);
-                has_stopped(it).or(held.get(&it).copied()) != Some(true)
+                !has_stopped(it).unwrap_or(held.contains(&it))
             };
             let quorums = Quorums::of(cluster.replicas);
             let unknown: ReplicaSet = quorums.everyone().iter().filter(may_run).collect();

@@ -61,10 +61,20 @@ impl Marker {
 
     /// Writes and flushes a marker.
     pub fn write(disk: &dyn Disk, replica: ReplicaId, plan: &Plan) -> io::Result<()> {
+        Self::write_to(disk, plan.marker_file(), replica, plan)
+    }
+
+    /// Like [`write`](Self::write), to any file.
+    pub fn write_to(
+        disk: &dyn Disk,
+        file: FileName,
+        replica: ReplicaId,
+        plan: &Plan,
+    ) -> io::Result<()> {
         let body = borsh::to_vec(&(replica, plan, plan.report()))?;
         let sealed = borsh::to_vec(&(Hash::of(&body), body))?;
         let bytes = [MAGIC, &[FORMAT_VERSION], &sealed].concat();
-        write_padded(disk, plan.marker_file(), FLAG_BLOCK + 1, &bytes)
+        write_padded(disk, file, FLAG_BLOCK + 1, &bytes)
     }
 
     /// What the plan does to this disk, if it is a recovery in place.
@@ -91,6 +101,17 @@ impl Plan {
         let mut plans = Vec::new();
         for file in marker_files(disk)? {
             plans.extend(Marker::read(disk, file)?.map(|it| it.plan));
+        }
+        Ok(plans)
+    }
+
+    /// The plans that have [closed](Self::close) a disk.
+    pub fn closing(disk: &dyn Disk) -> Result<Vec<Self>, RestoreError> {
+        let mut plans = Vec::new();
+        for file in disk.list()? {
+            if matches!(file, FileName::Superseded(_)) {
+                plans.extend(Marker::read(disk, file)?.map(|it| it.plan));
+            }
         }
         Ok(plans)
     }

@@ -113,7 +113,11 @@ impl Plan {
     pub fn keeps_named_log(&self, settings: &Settings) -> bool {
         let is_same_log = match (settings.branch, settings.from) {
             (None, None) => return true,
-            (None, Some(from)) => self.kept_incarnation() == from,
+            (None, Some(from)) => {
+                // What precedes a hole may be an earlier incarnation's log.
+                let kept = self.kept_incarnation();
+                kept == from || kept < from && self.stranded_blocks > 0
+            }
             // A log that was cut short is itself on the list, but only from the cut on.
             (Some(branch), _) => {
                 let is_cut = self.target != Target::End || self.stranded_blocks > 0;

@@ -211,7 +211,7 @@ impl Plan {
 
         // One incarnation must never have two different entries, so the token covers all of this. The
         // stores' names are in it, so two sites that each restore from their own get two numbers.
-        let generation = pool.next_generation();
+        let generation = pool.next_generation()?;
         let new = (&self.cluster, generation, self.is_rehearsal, self.level);
         let old = (
             chosen.incarnation,

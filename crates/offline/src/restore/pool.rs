@@ -8,7 +8,7 @@ use mendlog_checker::{EarlierPlan, Facts, SourceDisk, UsedDisk};
 use mendlog_datadir::superblock::checkpoints_on_disk;
 use mendlog_datadir::{Cluster, Founding};
 use mendlog_state::Checkpoint;
-use mendlog_store::{Address, BlockRef, LedgerId, LogBlock};
+use mendlog_store::{Address, BlockRef, FileName, LedgerId, LogBlock};
 
 use super::contents::Contents;
 use super::source::{ATTEMPTS, Source, Sources};
@@ -176,13 +176,21 @@ impl Pool {
 
     /// A generation above any that has left a trace. Otherwise a disk of an earlier plan could be
     /// taken for a member of the new cluster.
-    pub fn next_generation(&self) -> u64 {
+    pub fn next_generation(&self) -> Result<u64, RestoreError> {
+        let mut named = self.foundings.clone();
+        for disk in &self.disks {
+            for file in disk.survey.disk.list()? {
+                if let FileName::Superseded(by) = file {
+                    named.push(self.founding(by));
+                }
+            }
+        }
         let on_disks = self
             .disks
             .iter()
             .map(|it| it.survey.evidence.latest_generation());
-        let named = self.foundings.iter().map(|it| it.generation());
-        on_disks.chain(named).max().unwrap_or(0) + 1
+        let named = named.iter().map(|it| it.generation());
+        Ok(on_disks.chain(named).max().unwrap_or(0) + 1)
     }
 
     /// The plans in the stores and on the disks, apart from rehearsals.
@@ -190,6 +198,7 @@ impl Pool {
         let mut plans = self.plans.clone();
         for disk in &self.disks {
             plans.extend(Plan::on_disk(&*disk.survey.disk)?);
+            plans.extend(Plan::closing(&*disk.survey.disk)?);
         }
         plans.retain(|it| !it.is_rehearsal);
         Ok(plans)
@@ -216,6 +225,7 @@ impl Pool {
         let earlier = |plan: Plan| EarlierPlan {
             incarnation: plan.founding.incarnation,
             replicas: plan.cluster.replicas,
+            head: plan.head(),
             list: plan.report.map(|it| (it.losses, it.census)),
         };
         let stores = given.buckets.iter().map(|it| it.name().to_owned());

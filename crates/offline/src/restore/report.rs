@@ -125,7 +125,10 @@ impl Report {
         let is_ever_known = |it: &Unknown| {
             !matches!(
                 it,
-                Unknown::Copies | Unknown::StoreCopies | Unknown::OtherCluster
+                Unknown::Copies
+                    | Unknown::StoreCopies
+                    | Unknown::OtherCluster
+                    | Unknown::Replaced(_)
             )
         };
         let keeps_all = self.given_up().next().is_none()

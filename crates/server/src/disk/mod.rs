@@ -8,6 +8,7 @@
 mod ballast;
 mod directory;
 mod file;
+mod home;
 mod overflow;
 mod page_cache;
 mod prezero;
@@ -115,6 +116,11 @@ impl FileDisk {
             Directory::find(path)?.refuse_old_format()?.lock_shared()?,
             Access::Read,
         ))
+    }
+
+    /// Opens for writing a directory that the caller has [open and locked](Self::open_stopped).
+    pub fn reopen_stopped(path: &Path) -> io::Result<Self> {
+        Ok(Self::new(Directory::find(path)?, Access::Write))
     }
 
     /// Opens a directory read-only without locking it. A running replica may be changing it.

@@ -35,8 +35,10 @@ impl Cluster {
         whom: impl IntoIterator<Item = u8>,
     ) -> Result<Sources, SurveyError> {
         let surveys = whom.into_iter().map(|replica| self.survey(replica));
+        let surveys: Vec<Survey> = surveys.collect::<Result<_, _>>()?;
         Ok(Sources {
-            surveys: surveys.collect::<Result<_, _>>()?,
+            homes: surveys.iter().map(Survey::disk).collect(),
+            surveys,
             ..self.restore_sources([])
         })
     }

@@ -15,8 +15,7 @@ use mendlog_archive::OutageCause;
 use mendlog_base::{Hash, Head, ReplicaId, ReplicaSet};
 use mendlog_ledger::{Control, Operation};
 use mendlog_offline::restore::{
-    Caution, History, Loss, LossKind, Plan, RestoreError, Sequential, Settings, Survey, Target,
-    Unknown,
+    History, Loss, LossKind, Plan, RestoreError, Sequential, Settings, Survey, Target, Unknown,
 };
 use mendlog_replica::{Call, Reply, WaitKind};
 use mendlog_store::FileName;
@@ -396,15 +395,7 @@ impl Sites {
             );
         }
         let kept = BTreeSet::from_iter(self.log(plan.kept.hash));
-        // The warning of a hole covers the blocks between the kept log and those that follow the hole.
-        let has_hole = (report.cautions.iter()).any(|it| matches!(it, Caution::Hole(_)));
-        let blocks_of = |it: &Loss| {
-            let start = match has_hole {
-                true => it.blocks.start.min(plan.kept.blocks),
-                false => it.blocks.start,
-            };
-            self.log(it.id).take((start..it.blocks.end).count())
-        };
+        let blocks_of = |it: &Loss| self.log(it.id).take(it.blocks.clone().count());
         let listed = BTreeSet::from_iter(report.given_up().flat_map(blocks_of));
         for (&payer, it) in &self.incarnations {
             for payment in it.paid.iter().filter(|it| !kept.contains(it)) {

@@ -372,13 +372,13 @@ fn check(plan: &Plan, lost: &[LogBlock], given: &Gathered, right: &Gathered) -> 
             continue;
         }
         let unread = report.losses.iter().filter(|it| it.kind == LossKind::Gone);
-        let is_named = |it: &Loss| it.source.split(" of incarnation ").next() == Some(name);
-        let items = if is_store {
-            1
-        } else {
-            report.census.clusters.len()
+        let unread = Vec::from_iter(unread.map(|it| &it.source));
+        let clusters = &report.census.clusters;
+        let is_listed = |incarnation| match is_store || incarnation == 0 && clusters.len() == 1 {
+            true => unread.contains(&name),
+            false => unread.contains(&&format!("{name} of incarnation {incarnation}")),
         };
-        if unread.filter(|it| is_named(it)).count() < items {
+        if !clusters.iter().all(|it| is_listed(it.incarnation)) {
             return Err(format!("{name} was not read, and is not listed"));
         }
         if is_store && plan.expect_stores_declared(&given.sources).is_ok() {

@@ -496,7 +496,6 @@ fn sites_that_act_alone_give_up_no_payment_that_a_confirmed_list_does_not_cover(
 }
 
 #[test]
-#[should_panic(expected = "no item covers block")]
-fn known_bug_h57_a_plan_that_stops_at_a_hole_lists_every_cluster_whose_payments_it_gives_up() {
+fn a_plan_that_stops_at_a_hole_lists_every_cluster_whose_payments_it_gives_up() {
     simulate_sites(909_000_060_001_159, 6, Trace::Off);
 }

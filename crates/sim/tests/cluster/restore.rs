@@ -539,9 +539,18 @@ fn a_stale_listing_does_not_hide_an_earlier_restore_from_the_next_plan() {
 
     cluster.bucket(0).service().lies = vec![(BucketLie::StaleList, 1.0)];
     let plans = (0..200).filter_map(|_| plan(&cluster, &Settings::default()).ok());
-    let mut parents: Vec<_> = plans.map(|plan| plan.parent).collect();
+    // Such a listing can also make a hole, and what precedes that is the first incarnation's log.
+    let (whole, short): (Vec<_>, Vec<_>) = plans.partition(|it| it.stranded_blocks == 0);
+    let mut parents: Vec<_> = whole.iter().map(|plan| plan.parent).collect();
     parents.dedup();
     assert_eq!(parents, [earlier.founding.incarnation]);
+    for plan in short {
+        assert_eq!(
+            plan.kept.blocks + plan.stranded_blocks,
+            earlier.head().blocks
+        );
+        crate::restore_slips::assert_lists_and_fences(&plan, earlier.founding.incarnation);
+    }
 }
 
 /// A bucket whose listings never show the keys that contain any of some texts, and whose

@@ -528,3 +528,86 @@ fn a_plan_that_falls_back_on_another_clusters_log_at_a_hole_names_that_cluster()
     assert_eq!(next.kept_incarnation(), short.founding.incarnation);
     assert_lists_and_fences(&next, undo.founding.incarnation);
 }
+
+#[test]
+fn a_plan_that_stops_at_a_hole_inherits_nothing_from_the_restore_beyond_it() {
+    for lost in [None, Some("-report"), Some("-plan")] {
+        let mut cluster = with_buckets(2);
+        cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+        pay_beside_a_lagging_store(cluster.commit_blocks(5));
+        let both = cluster.restore_sources([]);
+        let whole = Plan::new(&both, &Settings::default(), &Sequential).unwrap();
+        (cluster.carry_out_restore(&whole, &both, [], History::Recent)).unwrap();
+        for key in cluster.bucket(0).keys("incarnations/") {
+            if lost.is_some_and(|it| key.ends_with(it)) {
+                cluster.bucket(0).remove(&key);
+            }
+        }
+
+        let next = Plan::new(&with_only_store(0, both), &Settings::default(), &Sequential).unwrap();
+
+        assert!(next.kept.position < whole.kept.position);
+        assert_eq!(next.kept_incarnation(), 0, "without {lost:?}");
+        assert_lists_and_fences(&next, 0);
+        assert_lists_and_fences(&next, whole.founding.incarnation);
+    }
+}
+
+#[test]
+fn a_mark_in_a_store_does_not_account_for_a_cluster_if_its_restore_was_cut_short() {
+    let mut cluster = with_buckets(1);
+    let unfinished = restore_from_the_first_store(cluster.stop(ALL), &[]);
+    let origin = format!("{:016x}", unfinished.founding.incarnation);
+    for key in cluster.bucket(0).keys("incarnations/") {
+        if key.ends_with(&origin) {
+            cluster.bucket(0).remove(&key);
+        }
+    }
+
+    let next = plan(&cluster, &Settings::default(), &[]).unwrap();
+
+    assert_eq!(next.kept, unfinished.head());
+    assert_lists_and_fences(&next, 0);
+}
+
+#[test]
+fn a_replaced_cluster_is_always_named_and_is_fenced_again_if_any_of_its_disks_turns_up() {
+    let mut cluster = with_buckets(1);
+    let old = cluster.destroy_all_disks();
+    let sources = cluster.restore_sources(&old);
+    let restored = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+    (cluster.carry_out_restore(&restored, &sources, ALL, History::Recent)).unwrap();
+    let mut disks = ALL.map(|it| cluster.disk_image(it));
+    let next = plan(&cluster, &Settings::default(), &disks).unwrap();
+    let report = next.report();
+    assert!(report.census.unknowns.contains(&Unknown::Replaced(0)));
+    assert_eq!(report.witnesses.len(), 6);
+
+    // This disk holds nothing new, but the other five may have gone on without it.
+    disks[usize::from(F)] = old[usize::from(F)].clone();
+    let next = plan(&cluster, &Settings::default(), &disks).unwrap();
+
+    assert_eq!(next.report().old_disks_tolerated(), None);
+    assert!(matches!(
+        next.expect_stopped(&Sources::default(), |it| Some(it.0 != 0)),
+        Err(RestoreError::NotStopped(0, _))
+    ));
+}
+
+#[test]
+fn directories_that_are_behind_a_store_do_not_show_that_their_cluster_has_stopped() {
+    let mut cluster = with_buckets(1);
+    cluster.stop(ALL);
+    let left = ALL.map(|it| cluster.disk_image(it));
+    let is_stopped = |cluster: &Cluster| {
+        let mut sources = cluster.restore_sources(&left);
+        sources.homes = sources.disks.clone();
+        let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+        plan.expect_stopped(&sources, |_| None).is_ok()
+    };
+    assert!(is_stopped(&cluster));
+
+    cluster.start(ALL).assert_serves().assert_archived();
+
+    assert!(!is_stopped(&cluster));
+}

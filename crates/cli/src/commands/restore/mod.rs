@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use mendlog_base::{Position, ReplicaId, Timestamp};
+use mendlog_base::{Position, ReplicaId, ReplicaSet, Timestamp};
 use mendlog_offline::restore::{
     Destination, History, Installed, Plan, RestoreError, Settings, Target,
 };
@@ -152,7 +152,7 @@ pub fn run(args: Args) -> Result {
     }
     args.check_never_started(&plan)?;
     if !is_settled {
-        planning.expect_safe(&plan, &sources)?;
+        planning.expect_safe(&plan, &sources, ReplicaSet::NONE)?;
     }
 
     let mut destinations = Vec::new();
@@ -172,6 +172,7 @@ pub fn run(args: Args) -> Result {
         ));
     }
     plan.claim(&sources, &destinations).map_err(explain)?;
+    planning.close_salvaged(&plan, &sources)?;
     plan.publish(&sources, &progress).map_err(explain)?;
     let history = match (args.history, plan.is_rehearsal) {
         (Some(HistoryFlag::All), _) | (None, true) => History::All,

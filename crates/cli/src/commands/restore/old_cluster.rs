@@ -4,15 +4,15 @@
 //! release. So each known address is asked for its status, which names the ledger. A replica that
 //! is listening and will not give its status, as with TLS and no operator's certificate, counts as
 //! running. One that gives it and holds no ledger, another ledger or a rehearsal does not count.
+//! An address can only show that a replica may be running, and never that it has stopped.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use futures::future::join_all;
 use mendlog_archive::Addresses;
-use mendlog_base::ReplicaId;
+use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_client::api::GetStatusResponse;
 use mendlog_client::{Options, Replica, Tls};
 use mendlog_offline::restore::OldReplica;
@@ -58,39 +58,32 @@ fn still_running(place: String) -> Error {
 }
 
 impl OldCluster {
-    /// Whether each replica with a `recorded` address has stopped: all that it recorded refuse
-    /// connections or serve something else. For a replica that stays `in_place`, `--peers` is as good
-    /// as a record. Fails if a replica that `new` would replace is running.
-    pub fn stopped(
+    /// The replicas that may have left their homes, since they have `recorded` several addresses, or one
+    /// that cannot be reached. Fails if a replica that `new` would replace is running, or one of `new`
+    /// itself that is among `members`, which would then have two disks.
+    pub fn elsewhere(
         &self,
         new: Founding,
-        mut recorded: Vec<(u64, Addresses)>,
-        in_place: impl IntoIterator<Item = OldReplica>,
-    ) -> Result<BTreeMap<OldReplica, bool>> {
-        for (incarnation, replica) in in_place {
-            let own = self.configured().nth(replica.index());
-            recorded.extend(own.map(|it| (incarnation, it)));
-        }
-        // The rest of `--peers` may be the new cluster's, so silence there shows nothing.
+        members: ReplicaSet,
+        recorded: &[(u64, Addresses)],
+    ) -> Result<BTreeSet<OldReplica>> {
         let all = recorded.iter().map(|it| it.1.clone());
         let all: Vec<Addresses> = all.chain(self.configured()).collect();
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()?;
-        let found = runtime.block_on(self.ask_all(new, &all));
+        let found = runtime.block_on(self.ask_all(new, members, &all));
         // Do not wait for a look-up of a name that hangs.
         runtime.shutdown_background();
 
         let found = found?;
-        let is_reached = |address: &String| found[address] != Listening::Unreachable;
-        let mut stopped = BTreeMap::new();
-        for (incarnation, it) in &recorded {
-            let entry = stopped.entry((*incarnation, ReplicaId(it.replica)));
-            // A replica behind a proxy may listen for clients on its own machine's loopback address.
-            let client = it.client.as_ref().filter(|it| !is_loopback(it));
-            *entry.or_insert(true) &= is_reached(&it.peer) || client.is_some_and(is_reached);
-        }
-        Ok(stopped)
+        let owner = |(incarnation, it): &(u64, Addresses)| (*incarnation, ReplicaId(it.replica));
+        let is_in_doubt = |it: &&(u64, Addresses)| {
+            found[&it.1.peer] == Listening::Unreachable
+                || (recorded.iter())
+                    .any(|other| owner(other) == owner(it) && other.1.peer != it.1.peer)
+        };
+        Ok(recorded.iter().filter(is_in_doubt).map(owner).collect())
     }
 
     /// The addresses of `--peers`. Each is guessed to serve clients on this machine's port for them.
@@ -110,6 +103,7 @@ impl OldCluster {
     async fn ask_all<'a>(
         &'a self,
         new: Founding,
+        members: ReplicaSet,
         replicas: &'a [Addresses],
     ) -> Result<BTreeMap<&'a String, Listening>> {
         let clients = replicas.iter().filter_map(|it| it.client.as_ref());
@@ -125,6 +119,17 @@ impl OldCluster {
         let answers: Vec<(&String, GetStatusResponse)> = answers.into_iter().flatten().collect();
         if let Some((address, _)) = answers.iter().find(|it| is_replaced(&it.1.founding, new)) {
             return Err(still_running(format!("at {address}")));
+        }
+        let has_a_disk = |status: &GetStatusResponse| {
+            founding(&status.founding, new) == Some(new)
+                && members.iter().any(|it| u32::from(it.0) == status.replica)
+        };
+        if let Some((address, status)) = answers.iter().find(|it| has_a_disk(&it.1)) {
+            return Err(Error::new(format!(
+                "replica {} already runs with this plan, at {address}, so nothing was changed",
+                status.replica
+            ))
+            .help("a second disk for it would lack its payments; keep this one aside"));
         }
 
         // Every replica that has answered is harmless, and so is its peer port.
@@ -165,74 +170,18 @@ impl OldCluster {
     }
 }
 
-fn is_loopback(address: &str) -> bool {
-    let parsed = address.parse::<SocketAddr>();
-    parsed.is_ok_and(|it| it.ip().is_loopback())
-}
-
 fn host(address: &str) -> &str {
     address.rsplit_once(':').map_or(address, |(host, _)| host)
 }
 
-/// Whether the restore to `new` replaces a replica whose status gives this `founding`.
-fn is_replaced(founding: &str, new: Founding) -> bool {
-    let (ledger, incarnation) = founding.split_once('-').unwrap_or((founding, "0"));
-    let Ok(incarnation) = u64::from_str_radix(incarnation, 16) else {
-        return false;
-    };
-    let theirs = Founding { incarnation, ..new };
-    ledger == new.ledger.to_string() && theirs != new && theirs.is_rehearsal() == new.is_rehearsal()
+/// The founding that a status gives as `text`, if it is of the same ledger as `new`.
+fn founding(text: &str, new: Founding) -> Option<Founding> {
+    let (ledger, incarnation) = text.split_once('-').unwrap_or((text, "0"));
+    let incarnation = u64::from_str_radix(incarnation, 16).ok()?;
+    (ledger == new.ledger.to_string()).then_some(Founding { incarnation, ..new })
 }
 
-#[cfg(test)]
-mod tests {
-    use clap::{Args, FromArgMatches};
-    use mendlog_store::LedgerId;
-
-    use super::*;
-
-    #[test]
-    fn the_peers_of_a_larger_new_cluster_do_not_outvote_an_old_one_that_is_unreachable() {
-        let command = OldCluster::augment_args(clap::Command::new("restore"));
-        let closed = std::net::TcpListener::bind("127.0.0.1:0")
-            .and_then(|it| it.local_addr())
-            .unwrap();
-        let flags = ["restore", &format!("--peers={closed},{closed},{closed}")];
-        let old_cluster = OldCluster::from_arg_matches(&command.get_matches_from(flags)).unwrap();
-        // An address with no port is neither accepted nor refused.
-        let recorded = Addresses {
-            replica: 0,
-            peer: "unreachable".into(),
-            client: None,
-        };
-        let new = Founding {
-            ledger: LedgerId(1),
-            incarnation: 1,
-        };
-
-        let stopped = old_cluster.stopped(new, vec![(0, recorded)], []).ok();
-
-        assert_eq!(stopped, Some([((0, ReplicaId(0)), false)].into()));
-    }
-
-    #[test]
-    fn a_refusal_at_a_loopback_client_address_does_not_stand_for_an_unreachable_machine() {
-        let command = OldCluster::augment_args(clap::Command::new("restore"));
-        let flags = command.get_matches_from(["restore", "--deadline=1s"]);
-        let old_cluster = OldCluster::from_arg_matches(&flags).unwrap();
-        // Nothing can listen on port 0.
-        let recorded = Addresses {
-            replica: 0,
-            peer: "unreachable".into(),
-            client: Some("127.0.0.1:0".into()),
-        };
-        let new = Founding {
-            ledger: LedgerId(1),
-            incarnation: 1,
-        };
-
-        let stopped = old_cluster.stopped(new, vec![(0, recorded)], []).ok();
-
-        assert_eq!(stopped, Some([((0, ReplicaId(0)), false)].into()));
-    }
+/// Whether the restore to `new` replaces a replica whose status gives this founding.
+fn is_replaced(text: &str, new: Founding) -> bool {
+    founding(text, new).is_some_and(|it| it != new && it.is_rehearsal() == new.is_rehearsal())
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use mendlog_archive::Identity;
-use mendlog_base::{Hash, ReplicaId};
+use mendlog_base::{Hash, ReplicaId, ReplicaSet};
 use mendlog_ledger::StoreName;
 use mendlog_offline::restore::{
     LossKind, OldReplica, Plan, RestoreError, RollCall, Settings, Sources, Token,
@@ -30,7 +30,8 @@ pub const OPEN_FILES_PER_DIRECTORY: usize = 24;
 pub struct Planning {
     #[command(flatten)]
     pub archive: ArchiveFlags,
-    /// Directories of stopped replicas of the old cluster, which are only read. Give each one whole
+    /// Directories of stopped replicas of the old cluster, each one whole. A confirmed plan closes them, so
+    /// that no replica starts on them again
     #[arg(long, value_name = "DIR", num_args = 1..)]
     pub salvage: Vec<PathBuf>,
     /// Stores, by URL, and old replicas, by number, that are gone for good. Whatever only they hold
@@ -84,6 +85,7 @@ impl Planning {
                 .iter()
                 .map(|it| open_salvage(it))
                 .collect::<Result<_>>()?,
+            homes: homes(directories.iter().chain(&self.salvage)),
             gone: names.map(name_of).collect(),
             ..Sources::default()
         };
@@ -133,10 +135,17 @@ impl Planning {
         Ok(sources)
     }
 
-    /// The plan that `--confirm` names, if an earlier run has stored it in the archive.
+    /// The plan that `--confirm` names, if an earlier run has stored it in the archive, or has closed a
+    /// salvaged disk with it.
     pub fn published(&self, sources: &Sources) -> Result<Option<Plan>> {
-        let named = self.confirm.as_ref().map(|it| Plan::published(sources, it));
-        Ok(named.transpose().map_err(explain)?.flatten())
+        let Some(token) = &self.confirm else {
+            return Ok(None);
+        };
+        let mut plans = Vec::from_iter(Plan::published(sources, token).map_err(explain)?);
+        for disk in &sources.disks {
+            plans.extend(Plan::closing(&**disk).map_err(explain)?);
+        }
+        Ok(plans.into_iter().find(|it| it.is_named_by(token)))
     }
 
     /// Prints the plan. Fails if `--confirm` names another.
@@ -201,8 +210,8 @@ impl Planning {
     }
 
     /// Fails unless every store is accounted for, the old cluster has stopped, and the plan still lists
-    /// all that it gives up.
-    pub fn expect_safe(&self, plan: &Plan, sources: &Sources) -> Result {
+    /// all that it gives up. `members` are the replicas whose disks a recovery is about to take over.
+    pub fn expect_safe(&self, plan: &Plan, sources: &Sources, members: ReplicaSet) -> Result {
         let explain = |error| self.explain(error);
         plan.expect_stores_declared(sources).map_err(explain)?;
         let call = RollCall::begin(plan, sources, rand::random()).map_err(explain)?;
@@ -219,14 +228,40 @@ impl Planning {
             ));
         }
         let addresses = call.addresses().map_err(explain)?;
-        let in_place = plan.taken_over(sources).map_err(explain)?.into_keys();
-        let mut stopped = (self.old_cluster).stopped(plan.founding, addresses, in_place)?;
+        let elsewhere = (self.old_cluster).elsewhere(plan.founding, members, &addresses)?;
+        plan.expect_current(sources).map_err(explain)?;
         let kept = plan.kept_incarnation();
-        let gone = self.gone.iter().filter_map(|it| old_replica(it, kept));
-        stopped.extend(gone.map(|it| (it, true)));
-        plan.expect_stopped(sources, |it| stopped.get(&it).copied())
-            .map_err(|error| explain_running(error, kept))?;
-        plan.expect_current(sources).map_err(explain)
+        let has_stopped = |replica| {
+            let is_gone = self.is_gone(replica, kept);
+            (is_gone || elsewhere.contains(&replica)).then_some(is_gone)
+        };
+        plan.expect_stopped(sources, has_stopped)
+            .map_err(|error| explain_running(error, kept))
+    }
+
+    /// Closes the salvaged directories. If a home cannot be closed, only the operator's word shows that
+    /// the old cluster has stopped.
+    pub fn close_salvaged(&self, plan: &Plan, sources: &Sources) -> Result {
+        let mut left_open = None;
+        for path in &self.salvage {
+            let disk = FileDisk::reopen_stopped(path)?.keeping_open(OPEN_FILES_PER_DIRECTORY);
+            let is_home = disk.is_home();
+            if let Err(error) = plan.close(&(Arc::new(disk) as Arc<dyn Disk>)) {
+                let failure = format!("cannot close {}: {error}", path.display());
+                eprintln!("warning: {failure}; never start a replica on it");
+                left_open = left_open.or(is_home.then_some(failure));
+            }
+        }
+        let Some(failure) = left_open else {
+            return Ok(());
+        };
+        let kept = plan.kept_incarnation();
+        plan.expect_stopped(sources, |it| Some(self.is_gone(it, kept)))
+            .map_err(|error| explain_running(error, kept).during(failure))
+    }
+
+    fn is_gone(&self, replica: OldReplica, kept: u64) -> bool {
+        (self.gone.iter()).any(|it| old_replica(it, kept) == Some(replica))
     }
 
     /// Adds advice to an error, and the path of any disk that it is about.
@@ -262,9 +297,16 @@ fn explain_running(error: RestoreError, kept: u64) -> Error {
         false => format!("{it}@{incarnation}"),
     };
     explain(error).help(format!(
-        "check on their machines that they have stopped and will never run again, and then add --gone {}",
+        "check on their machines that they have stopped and will not be started as they are, and then add --gone {}",
         Vec::from_iter(replicas.iter().map(name)).join(",")
     ))
+}
+
+/// Those of the directories in which a replica last ran. The caller holds their locks.
+fn homes<'a>(paths: impl Iterator<Item = &'a PathBuf>) -> Vec<Arc<dyn Disk>> {
+    let disks = paths.filter_map(|it| FileDisk::peek(it).ok());
+    let share = |it: FileDisk| Arc::new(it.keeping_open(1)) as Arc<dyn Disk>;
+    disks.filter(FileDisk::is_home).map(share).collect()
 }
 
 fn open_salvage(path: &Path) -> Result<Arc<dyn Disk>> {
