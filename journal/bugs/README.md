@@ -401,8 +401,8 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [H50](H50.md) | A plan that is resumed without its disks still calls them witnesses | fixed |
 | [H51](H51.md) | An unfinished restore takes the old cluster off the next list | fixed |
 | [H52](H52.md) | A replaced cluster stays off the list although its disk has gone on | fixed |
-| [H53](H53.md) | A plan does not say that a store may be a mirror at the same URL | fixed |
-| [H54](H54.md) | Addresses that a running cluster has left show that it has stopped | **open, partly fixed** |
+| [H53](H53.md) | A restore from a mirror at the same URL leaves the old cluster free to start | fixed |
+| [H54](H54.md) | Addresses that a running cluster has left show that it has stopped | fixed |
 | [H55](H55.md) | A loopback client address shows that an unreachable replica has stopped | fixed |
 | [H56](H56.md) | After a hole, a plan keeps one cluster's log under another's name | fixed |
-| [H57](H57.md) | A plan that stops at a hole gives up payments that it does not list | **open, untouched** |
+| [H57](H57.md) | A plan that stops at a hole gives up payments that it does not list | fixed |

@@ -7,7 +7,7 @@
 //!   change tells a cold start (rule 3), except that catching up in a waiting cluster does not count;
 //! - or else, at a cold start, its primary finds that every store has answered or been waived, and
 //!   that none has contradicted the log. Unless one is waived, the stores must also know where a
-//!   majority listens, since a restore takes a refusal at a recorded address for a stopped replica.
+//!   majority listens, since a restore looks for running replicas there.
 //!
 //! A waived store is still asked. If it turns out to contradict the log, the clearance is *revoked*:
 //! every process forgets that it has served, so the next view is a cold start.
