@@ -105,6 +105,8 @@ pub(crate) enum Command {
 pub(crate) struct InflightRequest {
     pub request: Arc<Request>,
     shares: Vec<(Range<usize>, Caller)>,
+    /// Whether the request has been sent only once, on the current stream.
+    is_first_attempt: bool,
 }
 
 impl InflightRequest {
@@ -114,6 +116,7 @@ impl InflightRequest {
         Self {
             request: write.request,
             shares: vec![(write.items, caller)],
+            is_first_attempt: false,
         }
     }
 
@@ -132,6 +135,7 @@ impl InflightRequest {
         let alone = shared.map(|(items, caller)| Self {
             request: numbering.request(Items::Transfers(transfers[items.clone()].to_vec())),
             shares: vec![(0..items.len(), caller)],
+            is_first_attempt: false,
         });
         alone.collect()
     }
@@ -245,6 +249,7 @@ impl Batcher {
                 .or_insert(InflightRequest {
                     request,
                     shares: Vec::new(),
+                    is_first_attempt: false,
                 }),
         }
     }
@@ -302,6 +307,7 @@ impl Batcher {
         Some(InflightRequest {
             request: self.numbering.request(Items::Transfers(transfers)),
             shares,
+            is_first_attempt: true,
         })
     }
 
@@ -330,9 +336,24 @@ impl Batcher {
             true => ((self.in_flight.len() / 2).max(1), 1),
             false => (self.window.min(WINDOW_AFTER_FAILURE), FAST_GROWTH),
         };
+        for inflight in self.in_flight.values_mut() {
+            inflight.is_first_attempt = false;
+        }
         self.to_resend.extend(std::mem::take(&mut self.in_flight));
         self.items_in_flight = 0;
         self.stream_has_answered = false;
+    }
+
+    /// Fails the requests that were sent only on a stream which the replica refused to open, and so
+    /// have not run.
+    pub fn fail_first_attempts(&mut self, error: &Error) {
+        if self.stream_has_answered {
+            return;
+        }
+        let unread = self.in_flight.extract_if(.., |_, it| it.is_first_attempt);
+        for (_, caller) in unread.flat_map(|(_, inflight)| inflight.shares) {
+            caller.respond(Err(error.clone()));
+        }
     }
 
     /// Removes and returns the requests that are queued for resending.
@@ -356,7 +377,9 @@ impl Batcher {
         }
         self.waiting = waiting.into();
 
-        for InflightRequest { request, shares } in self
+        for InflightRequest {
+            request, shares, ..
+        } in self
             .to_resend
             .values_mut()
             .chain(self.in_flight.values_mut())

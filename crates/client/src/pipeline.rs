@@ -91,6 +91,9 @@ impl Pipeline {
                 Err(Stop::ClientDropped) => return,
             };
 
+            if let Failure::Final(error @ Error::Denied(_)) = &failure {
+                self.batcher.fail_first_attempts(error);
+            }
             self.batcher
                 .requeue(matches!(failure, Failure::Overloaded(_)));
             match self.retries.after(failure, &link, &self.route) {

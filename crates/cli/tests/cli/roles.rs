@@ -98,7 +98,7 @@ async fn readers_see_what_their_bank_or_the_operator_sees_and_cannot_pay() {
             .pay(Transfer::new(AccountId(1), AccountId(2), 5))
             .await;
         assert!(
-            matches!(&paid, Err(Error::Denied(_) | Error::Unknown(_))),
+            matches!(&paid, Err(Error::Denied(why)) if why.contains(holder)),
             "{paid:?}"
         );
         assert_eq!(
