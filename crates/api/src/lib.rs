@@ -18,3 +18,6 @@ pub const FILE_DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "
 
 /// The most accounts, transfers, controls or IDs that one request may carry.
 pub const MAX_ITEMS: usize = 10_000;
+
+/// The most bytes in a transfer's attachment.
+pub const MAX_ATTACHMENT: usize = 4096;

@@ -7,6 +7,7 @@
 
 mod allocator;
 mod archive;
+mod attachment;
 mod commands;
 mod connect;
 mod data;

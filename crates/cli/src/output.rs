@@ -202,12 +202,18 @@ pub fn kind(kind: TransferKind) -> &'static str {
         TransferKind::Void { .. } => "void",
         TransferKind::Expire { .. } => "expire",
         TransferKind::Return { .. } => "return",
+        TransferKind::Note => "note",
     }
 }
 
 /// A transfer's reference with control characters escaped. It is another bank's text, and must not
 /// be able to move the cursor, forge a line, or reverse the text that follows it.
 pub fn reference(transfer: &Transfer) -> String {
+    printable(&transfer.reference)
+}
+
+/// Another bank's text, with the characters escaped that could change a terminal's layout.
+pub fn printable(text: &str) -> String {
     let printable = |c: char| {
         // These are Unicode's line and paragraph separators, and its controls for the direction of
         // text.
@@ -218,7 +224,7 @@ pub fn reference(transfer: &Transfer) -> String {
             c.to_string()
         }
     };
-    transfer.reference.chars().map(printable).collect()
+    text.chars().map(printable).collect()
 }
 
 /// Replaces a file atomically and durably, so that neither a concurrent reader nor a crash finds

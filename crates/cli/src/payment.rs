@@ -1,7 +1,8 @@
-//! Code shared by `pay`, `hold`, `post`, `void` and `return`: their flags, sending one transfer, and
-//! reporting the result.
+//! Code shared by `pay`, `hold`, `post`, `void`, `return` and `note`: their flags, sending one
+//! transfer, and reporting the result.
 
 use std::ops::RangeInclusive;
+use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use mendlog_client::{
@@ -171,9 +172,12 @@ pub struct Sending {
     /// sender has reached the limit of undated IDs
     #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "id")]
     created_at: Option<SystemTime>,
-    /// A text for statements, of at most 35 bytes
+    /// A text for statements, of at most 35 characters
     #[arg(long, value_name = "TEXT")]
     reference: Option<String>,
+    /// A file of at most 4096 bytes that the other bank gets with the transfer, or - for standard input
+    #[arg(long, value_name = "FILE")]
+    attachment: Option<PathBuf>,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -276,6 +280,9 @@ impl Sending {
             (None, _) => transfer,
         };
         transfer.reference = self.reference.unwrap_or(transfer.reference);
+        if let Some(path) = &self.attachment {
+            transfer.attachment = crate::attachment::read(path)?;
+        }
         transfer.check()?;
 
         let date_flag = self
@@ -409,15 +416,20 @@ fn sentence(transfer: &Transfer, result: WriteResult) -> String {
         amount,
         ..
     } = transfer;
+    let already = if result.earlier { "already " } else { "" };
+    let position = result.position.unwrap_or_default();
     let verb = match transfer.kind {
+        TransferKind::Note => {
+            return format!(
+                "{already}sent a note from {debit} to {credit} at position {position}, as {id}"
+            );
+        }
         TransferKind::Immediate => "paid",
         TransferKind::Hold { .. } => "held",
         TransferKind::Post { .. } => "posted",
         TransferKind::Return { .. } => "returned",
         TransferKind::Void { .. } | TransferKind::Expire { .. } => "released",
     };
-    let already = if result.earlier { "already " } else { "" };
-    let position = result.position.unwrap_or_default();
     format!("{already}{verb} {amount} from {debit} to {credit} at position {position}, as {id}")
 }
 

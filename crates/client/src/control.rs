@@ -227,6 +227,8 @@ pub enum Limit {
     /// How many undated transfer IDs a bank may use, on a ledger with an archive. They are kept for
     /// good. The default applies to the operator too.
     UndatedIds,
+    /// How many bytes of attachments and notes a bank may send in a second.
+    AttachmentBytesPerSecond,
 }
 
 /// The limits of one bank, or the default limits for all banks.
@@ -581,7 +583,7 @@ impl StoreRecord {
 
 impl Limit {
     /// Every kind of limit.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::OpenHolds,
         Self::ReservedHolds,
         Self::TotalOpenHolds,
@@ -590,6 +592,7 @@ impl Limit {
         Self::OwnAccounts,
         Self::ReturnedPayments,
         Self::UndatedIds,
+        Self::AttachmentBytesPerSecond,
     ];
 
     fn to_wire(self) -> api::Limit {
@@ -602,6 +605,7 @@ impl Limit {
             Self::OwnAccounts => api::Limit::OwnAccounts,
             Self::ReturnedPayments => api::Limit::ReturnedPayments,
             Self::UndatedIds => api::Limit::UndatedIds,
+            Self::AttachmentBytesPerSecond => api::Limit::AttachmentBytesPerSecond,
         }
     }
 
@@ -621,6 +625,7 @@ impl fmt::Display for Limit {
             Self::OwnAccounts => "own accounts",
             Self::ReturnedPayments => "returned payments",
             Self::UndatedIds => "undated IDs",
+            Self::AttachmentBytesPerSecond => "attachment bytes a second",
         })
     }
 }

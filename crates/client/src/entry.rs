@@ -214,7 +214,7 @@ impl Receipts {
 pub enum Operation {
     /// Opens an account.
     Account(Account),
-    /// Moves or reserves money.
+    /// Moves or reserves money, or delivers a note.
     Transfer(Transfer),
     /// Administers the ledger, for example by changing a bank's limit.
     Control(Control),
@@ -245,6 +245,10 @@ pub struct Entry {
     /// The requested operation, whether or not it was accepted.
     #[serde(flatten)]
     pub operation: Option<Operation>,
+    /// The size of the transfer's attachment, if that is left out. A page of a statement, or a list
+    /// of holds, has only its first 256 attachments.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub omitted_attachment: Option<u32>,
 }
 
 impl Entry {
@@ -273,9 +277,10 @@ impl Entry {
             Some(api::entry::OperationView::Account(account)) => {
                 Some(Operation::Account(Account::from_wire(account)))
             }
-            Some(api::entry::OperationView::Transfer(transfer)) => {
-                Some(Operation::Transfer(Transfer::from_wire(transfer)?))
-            }
+            Some(
+                api::entry::OperationView::Transfer(transfer)
+                | api::entry::OperationView::Note(transfer),
+            ) => Some(Operation::Transfer(Transfer::from_wire(transfer)?)),
             Some(api::entry::OperationView::Control(control)) => {
                 let control = Control::from_wire(control).unwrap_or(Control::Unknown);
                 Some(Operation::Control(control))
@@ -291,6 +296,7 @@ impl Entry {
             certificate_serial: wire.certificate_serial.to_owned(),
             outcome: outcome.map_or(Some(Outcome::Unknown), Outcome::from_wire),
             operation,
+            omitted_attachment: Some(wire.omitted_attachment).filter(|&size| size > 0),
         })
     }
 

@@ -69,7 +69,7 @@ pub use feed::{Feed, Period};
 pub use idempotency::Owners;
 /// The API's generated message types. Some methods of [`Replica`] return them.
 pub use mendlog_api as api;
-pub use mendlog_api::MAX_ITEMS;
+pub use mendlog_api::{MAX_ATTACHMENT, MAX_ITEMS};
 /// Why a signed receipt, a consistency proof or a list of keys was refused.
 pub use mendlog_receipt::Error as VerifyError;
 pub use options::{Options, Tls};
@@ -77,5 +77,5 @@ pub use replica::Replica;
 pub use route::Stats;
 pub use settlement::{BankPosition, BankState, Cycle, Positions, Returnable, Totals};
 pub use signed_receipt::{Checkpoint, ReceiptKeys, ReceiptQuery, VerifiedReceipt};
-pub use transfer::{Original, Transfer, TransferKind, new_transfer_id};
+pub use transfer::{MAX_REQUEST_SIZE, Original, Transfer, TransferKind, new_transfer_id};
 pub use uuid::Uuid;

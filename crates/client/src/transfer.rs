@@ -8,6 +8,9 @@ use uuid::Uuid;
 
 use crate::AccountId;
 
+/// The most that the [sizes](Transfer::size) of one call's transfers may come to.
+pub const MAX_REQUEST_SIZE: usize = 1_600_000;
+
 /// What a transfer does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
@@ -41,13 +44,15 @@ pub enum TransferKind {
         /// The payment to pay back.
         original: Original,
     },
+    /// Moves nothing, and only delivers its reference and attachment. See [`Transfer::note`].
+    Note,
 }
 
 impl TransferKind {
     /// The ID of the hold that a post, a void or an expiry closes.
     pub fn hold_id(self) -> Option<Uuid> {
         match self {
-            Self::Immediate | Self::Hold { .. } | Self::Return { .. } => None,
+            Self::Immediate | Self::Hold { .. } | Self::Return { .. } | Self::Note => None,
             Self::Post { hold_id } | Self::Void { hold_id } | Self::Expire { hold_id } => {
                 Some(hold_id)
             }
@@ -95,7 +100,7 @@ impl Original {
     }
 }
 
-/// A payment, a hold, the closing of a hold, or the return of a payment.
+/// A payment, a hold, the closing of a hold, the return of a payment, or a note.
 ///
 /// Each transfer is created with a [new ID](new_transfer_id). If a payment must survive a crash of *your* process,
 /// give it an ID that you have stored ([`Transfer::with_id`]). When it is resent with the same ID
@@ -115,13 +120,19 @@ pub struct Transfer {
     pub debit: AccountId,
     /// The account that is paid.
     pub credit: AccountId,
-    /// The amount in the currency's minor units, at least 1.
+    /// The amount in the currency's minor units: 0 for a note, and otherwise at least 1.
     pub amount: u64,
     /// Whether the transfer is chained to the next transfer in the same call, so that both are
     /// accepted or neither is.
     pub linked: bool,
-    /// The sender's own text, at most 35 bytes.
+    /// The sender's own text, at most 35 characters.
     pub reference: String,
+    /// The sender's opaque message, of at most 4,096 bytes. As JSON it is in Base64.
+    #[serde(
+        skip_serializing_if = "Vec::is_empty",
+        with = "buffa::json_helpers::bytes"
+    )]
+    pub attachment: Vec<u8>,
     /// Why a hold is voided or a payment returned: up to four capital letters or digits, such as
     /// ISO 20022's `AC04`. It is optional for a void or a return, and must be empty for other kinds
     /// of transfer.
@@ -147,6 +158,7 @@ impl Transfer {
             amount,
             linked: false,
             reference: String::new(),
+            attachment: Vec::new(),
             reason: String::new(),
             created_at: Some(date_now()),
         }
@@ -162,6 +174,15 @@ impl Transfer {
         Self {
             kind: TransferKind::Hold { timeout_seconds },
             ..Self::new(debit, credit, amount)
+        }
+    }
+
+    /// A message from the bank of one account to the bank of another, which moves no money. It is in
+    /// both banks' feeds, and on no statement.
+    pub fn note(from: AccountId, to: AccountId, attachment: impl Into<Vec<u8>>) -> Self {
+        Self {
+            kind: TransferKind::Note,
+            ..Self::new(from, to, 0).with_attachment(attachment)
         }
     }
 
@@ -205,12 +226,25 @@ impl Transfer {
         }
     }
 
-    /// Sets the reference, a text of at most 35 bytes that appears in statements.
+    /// Sets the reference, a text of at most 35 characters that appears in statements.
     pub fn with_reference(self, reference: impl Into<String>) -> Self {
         Self {
             reference: reference.into(),
             ..self
         }
+    }
+
+    /// Sets the attachment: up to 4,096 bytes, which reach the other bank if the transfer is accepted.
+    pub fn with_attachment(self, attachment: impl Into<Vec<u8>>) -> Self {
+        Self {
+            attachment: attachment.into(),
+            ..self
+        }
+    }
+
+    /// What the transfer counts toward [`MAX_REQUEST_SIZE`].
+    pub fn size(&self) -> usize {
+        125 + self.reference.len() + self.attachment.len()
     }
 
     /// Sets the reason code of a void or a return.
@@ -248,6 +282,7 @@ impl Transfer {
             TransferKind::Void { .. } => (api::TransferKind::Void, 0),
             TransferKind::Expire { .. } => (api::TransferKind::Expire, 0),
             TransferKind::Return { .. } => (api::TransferKind::Return, 0),
+            TransferKind::Note => (api::TransferKind::Note, 0),
         };
         let original = match self.kind {
             TransferKind::Return { original } => original.to_wire().into(),
@@ -265,6 +300,7 @@ impl Transfer {
             reference: self.reference.clone(),
             original,
             reason: self.reason.clone(),
+            attachment: self.attachment.clone(),
             created_at: self.created_at.unwrap_or(0),
             ..Default::default()
         }
@@ -280,6 +316,7 @@ impl Transfer {
             api::TransferKind::Post => TransferKind::Post { hold_id },
             api::TransferKind::Void => TransferKind::Void { hold_id },
             api::TransferKind::Expire => TransferKind::Expire { hold_id },
+            api::TransferKind::Note => TransferKind::Note,
             api::TransferKind::Return => TransferKind::Return {
                 original: Original::from_wire(&wire.original)?,
             },
@@ -293,6 +330,7 @@ impl Transfer {
             linked: wire.linked,
             reference: wire.reference.to_owned(),
             reason: wire.reason.to_owned(),
+            attachment: wire.attachment.to_vec(),
             created_at: Some(wire.created_at).filter(|&date| date != 0),
         })
     }

@@ -3,13 +3,13 @@
 //! The server checks the same rules. Checking here too gives an error without a round trip, and
 //! keeps an invalid payment out of a request that it would share with other callers.
 
-use mendlog_api::MAX_ITEMS;
+use mendlog_api::{MAX_ATTACHMENT, MAX_ITEMS};
 
 use crate::error::require;
-use crate::{Account, Control, Error, Limit, Result, Transfer, TransferKind};
+use crate::{Account, Control, Error, Limit, MAX_REQUEST_SIZE, Result, Transfer, TransferKind};
 
 const MAX_TIMEOUT_SECONDS: u32 = 30 * 24 * 60 * 60;
-const MAX_REFERENCE_BYTES: usize = 35;
+const MAX_REFERENCE_CHARACTERS: usize = 35;
 const MAX_REASON_BYTES: usize = 4;
 
 impl Account {
@@ -98,12 +98,16 @@ impl Transfer {
             "the debit and credit accounts must differ",
         )?;
         require(
-            (1..=i64::MAX as u64).contains(&self.amount),
+            (1..=i64::MAX as u64).contains(&self.amount) || self.kind == TransferKind::Note,
             "the amount must be from 1 to 2^63 - 1",
         )?;
         require(
-            self.reference.len() <= MAX_REFERENCE_BYTES,
-            "the reference must be at most 35 bytes",
+            self.reference.chars().count() <= MAX_REFERENCE_CHARACTERS,
+            "the reference must be at most 35 characters",
+        )?;
+        require(
+            self.attachment.len() <= MAX_ATTACHMENT,
+            "the attachment must be at most 4096 bytes",
         )?;
         require(
             self.created_at != Some(0),
@@ -141,6 +145,7 @@ impl Transfer {
             TransferKind::Post { hold_id } | TransferKind::Void { hold_id } => {
                 require(!hold_id.is_nil(), "a hold's ID cannot be nil")
             }
+            TransferKind::Note => require(self.amount == 0, "a note's amount must be 0"),
             TransferKind::Expire { .. } => require(false, "only the cluster can expire a hold"),
         }
     }
@@ -157,6 +162,10 @@ pub(crate) fn check_count(items: usize) -> Result<()> {
 /// Validates the transfers of one call.
 pub(crate) fn check_transfers(transfers: &[Transfer]) -> Result<()> {
     check_all(transfers, Transfer::check)?;
+    require(
+        transfers.iter().map(Transfer::size).sum::<usize>() <= MAX_REQUEST_SIZE,
+        "one call's transfers may have 1,600,000 bytes, at 125 each plus references and attachments",
+    )?;
     require(
         transfers.last().is_some_and(|last| !last.linked),
         "the last transfer cannot be linked",

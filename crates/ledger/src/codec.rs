@@ -23,6 +23,7 @@ const ACCOUNT: u8 = 5;
 /// The first byte of a control. The second byte gives the kind of control.
 const CONTROL: u8 = 6;
 const RETURN: u8 = 7;
+const NOTE: u8 = 132;
 const LINKED: u8 = 8;
 /// Two flags, either of which says that the transfer has a `created_at` date after its amount. The
 /// date takes four bytes if it is a whole number of seconds that fits in them, and otherwise eight
@@ -74,6 +75,12 @@ pub(crate) fn hold_step(bytes: &[u8]) -> Option<HoldStep> {
         POST => Some(HoldStep::Post),
         _ => None,
     }
+}
+
+/// Whether the operation that `bytes` encode is a transfer of a kind that needs level 4.
+#[inline]
+pub(crate) fn is_level_4_transfer(bytes: &[u8]) -> bool {
+    bytes.first() >= Some(&128)
 }
 
 /// The size in bytes of the longest encoding of an [`Original`].
@@ -244,7 +251,7 @@ impl Operation {
             [CONTROL, SET_ACCESS, ..] => false,
             [CONTROL, RAISE_LEVEL, level] => Level(level) > Level::NEWEST,
             [CONTROL, RAISE_LEVEL, ..] => false,
-            [flags, ..] => !matches!(flags & !TRANSFER_FLAGS, IMMEDIATE..=EXPIRE | RETURN),
+            [flags, ..] => !matches!(flags & !TRANSFER_FLAGS, IMMEDIATE..=EXPIRE | RETURN | NOTE),
         }
     }
 }
@@ -461,6 +468,7 @@ impl Transfer {
             TransferKind::Post { .. } => POST,
             TransferKind::Void { .. } => VOID,
             TransferKind::Expire { .. } => EXPIRE,
+            TransferKind::Note => NOTE,
             TransferKind::Return { .. } => RETURN,
         };
         let reason = self.kind.reason();
@@ -525,6 +533,7 @@ impl Transfer {
             },
             kind: match kind {
                 IMMEDIATE => TransferKind::Immediate,
+                NOTE => TransferKind::Note,
                 HOLD => TransferKind::Hold {
                     timeout_seconds: take_u32(bytes)?,
                 },

@@ -144,7 +144,7 @@ impl Control {
             Self::GaveUp(_) => Level::FINALITY,
             Self::Restored(it) if it.cursors != CursorLimits::NONE => Level::SAFEGUARDS,
             Self::RecordStore(_) | Self::DropStore { .. } => Level::FINALITY,
-            Self::SetLimit(it) if it.limit == Limit::UndatedIds => Level::FINALITY,
+            Self::SetLimit(it) if it.limit >= Limit::UndatedIds => Level::FINALITY,
             Self::SetAccess { .. } => Level::FINALITY,
             Self::AcceptDisks { .. } => Level::FINALITY,
             _ => Level::FIRST,

@@ -13,6 +13,7 @@
 
 mod account_index;
 mod accounts;
+mod annex;
 mod bank_accounts;
 mod bank_map;
 mod banks;
@@ -43,6 +44,7 @@ mod window;
 mod window_shares;
 
 pub use account_index::AccountIndex;
+pub use annex::{Annex, MAX_ATTACHMENT};
 pub use banks::{BankPosition, BankState, Cycle, CycleStart, Totals};
 pub use certificate::CertificateSerial;
 pub use chunks::BadSnapshot;

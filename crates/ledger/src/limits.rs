@@ -2,7 +2,7 @@
 //!
 //! The operator changes limits with [`SetLimit`] entries, so the limits are part of the replicated
 //! state, of snapshots and of the state hash. The ledger enforces most limits as it applies entries
-//! (`rules.rs`, `scheme.rs`). The two rate limits are only stored here: the primary enforces them
+//! (`rules.rs`, `scheme.rs`). The rate limits are only stored here: the primary enforces them
 //! before a request is logged. Only [`Limit::UndatedIds`] applies to the operator.
 
 use std::collections::BTreeMap;
@@ -45,11 +45,13 @@ pub enum Limit {
     /// How many undated transfer IDs a bank may own, which are kept for good. The default applies
     /// to the operator too.
     UndatedIds = 8,
+    /// How many bytes of attachments and notes a bank may send in a second.
+    AttachmentBytesPerSecond = 10,
 }
 
 impl Limit {
     /// Every kind, in order of number.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::OpenHolds,
         Self::ReservedHolds,
         Self::TotalOpenHolds,
@@ -58,6 +60,7 @@ impl Limit {
         Self::OwnAccounts,
         Self::ReturnedPayments,
         Self::UndatedIds,
+        Self::AttachmentBytesPerSecond,
     ];
 
     /// Returns the limit with this number, or `None` if this version has no such limit.
@@ -67,7 +70,7 @@ impl Limit {
 
     /// The limit's value until the operator sets another.
     ///
-    /// Every limit except the two rate limits affects the outcomes of log entries. Changing such a
+    /// Every limit except the rate limits affects the outcomes of log entries. Changing such a
     /// limit's built-in value would make an existing log replay differently, so it needs a new
     /// level.
     pub const fn built_in(self) -> u64 {
@@ -94,6 +97,8 @@ impl Limit {
             // If 900 banks all reach this limit, their IDs take about 1.6 GB of memory, and 22 GB
             // of the disk.
             Self::UndatedIds => 1_000_000,
+            // Enough for 10,000 messages of a kilobyte a second.
+            Self::AttachmentBytesPerSecond => 10_000_000,
         }
     }
 }

@@ -139,6 +139,8 @@ pub enum TransferKind {
         /// The ID of the hold.
         hold: TransferId,
     },
+    /// Moves nothing, and only reaches both banks' feeds. Its amount is 0.
+    Note,
 }
 
 impl TransferKind {
@@ -146,7 +148,7 @@ impl TransferKind {
     #[inline]
     pub fn closes(self) -> Option<TransferId> {
         match self {
-            Self::Immediate | Self::Hold { .. } | Self::Return { .. } => None,
+            Self::Immediate | Self::Hold { .. } | Self::Return { .. } | Self::Note => None,
             Self::Post { hold } | Self::Void { hold, .. } | Self::Expire { hold } => Some(hold),
         }
     }
@@ -182,7 +184,7 @@ pub struct Reference {
 }
 
 impl Reference {
-    /// The longest reference, in bytes of UTF-8.
+    /// The most bytes of UTF-8 that it holds. A longer text is in an [`Annex`](crate::Annex).
     pub const MAX_LENGTH: usize = 35;
     /// The empty reference.
     pub const EMPTY: Self = Self {
@@ -200,6 +202,12 @@ impl Reference {
             length: text.len() as u8,
             bytes,
         })
+    }
+
+    /// How many bytes the text has.
+    #[inline]
+    pub(crate) fn size(&self) -> usize {
+        self.length.into()
     }
 
     /// Returns the text.

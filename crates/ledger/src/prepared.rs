@@ -65,6 +65,7 @@ pub(crate) enum Kind {
     Post,
     Void,
     Expire,
+    Note,
 }
 
 impl Kind {
@@ -154,6 +155,7 @@ impl PreparedBatch {
             TransferKind::Post { .. } => (Kind::Post, 0),
             TransferKind::Void { .. } => (Kind::Void, 0),
             TransferKind::Expire { .. } => (Kind::Expire, 0),
+            TransferKind::Note => (Kind::Note, 0),
             TransferKind::Return { original, .. } => {
                 self.originals.push(*original);
                 (Kind::Return, self.originals.len() as u32 - 1)

@@ -6,10 +6,20 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Few, Level};
 
-use crate::{Caller, CertificateSerial, Control, Operation, Transfer, TransferKind};
+use crate::{Annex, Caller, CertificateSerial, Control, Operation, Transfer, TransferKind};
 
 /// The most items in one request or look-up.
 pub const MAX_ITEMS: usize = 10_000;
+
+/// The most bytes that a request's transfers may count, at [`TRANSFER_BYTES`] each plus their
+/// references and attachments. Such a request fits in one batch.
+const MAX_REQUEST_BYTES: usize = 1_600_000;
+
+/// An upper bound on the bytes of log that a transfer takes, without its reference and attachment.
+const TRANSFER_BYTES: usize = 125;
+
+/// In place of an item's length, this byte says that the item begins with an [`Annex`].
+const ANNEXED: u8 = u8::MAX;
 
 /// A client's ID: a UUID, read as a big-endian number.
 #[derive(
@@ -43,17 +53,83 @@ pub struct Request {
     /// Worked out where the request is made or decoded, so that the primary need not scan it.
     #[borsh(skip)]
     first_hold_step: Option<crate::HoldStep>,
-    /// Each operation's encoding, after a byte that gives its length.
+    #[borsh(skip)]
+    bulk: Bulk,
+    /// Each operation's encoding, after any annex and a byte that gives the encoding's length.
     items: Few<u8, ONE_ITEM>,
     /// The serial number of the sender's certificate. It is boxed to keep other requests small,
     /// since only requests of controls have one.
     certificate: Option<Box<CertificateSerial>>,
 }
 
+/// What a request carries besides its payments. It is worked out like `first_hold_step`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Bulk {
+    annex_bytes: u32,
+    /// See [`Request::message_bytes`].
+    message_bytes: u32,
+    /// Whether a transfer has an annex, or is of a kind from level 4.
+    needs_level_4: bool,
+}
+
+/// Checks a request's annexes, and adds up its sizes.
+#[derive(Default)]
+struct Sizes {
+    bulk: Bulk,
+    /// What counts toward [`MAX_REQUEST_BYTES`].
+    counted: usize,
+}
+
+impl Sizes {
+    #[inline]
+    fn add(
+        &mut self,
+        index: usize,
+        operation: &Operation,
+        item: &[u8],
+        annex: Annex,
+    ) -> Result<(), Invalid> {
+        let Operation::Transfer(transfer) = operation else {
+            return match annex.size() {
+                0 => Ok(()),
+                _ => Err(Invalid("only a transfer has an annex".into())),
+            };
+        };
+        if annex.size() > 0
+            && let Some(flaw) = annex.flaw(&transfer.reference)
+        {
+            return Err(Invalid(format!("transfers[{index}].{flaw}")));
+        }
+        self.bulk.needs_level_4 |= annex.size() > 0 || crate::codec::is_level_4_transfer(item);
+        let is_note = matches!(transfer.kind, TransferKind::Note);
+        self.bulk.annex_bytes += annex.size() as u32;
+        self.bulk.message_bytes +=
+            (usize::from(is_note) * TRANSFER_BYTES + annex.attachment.len()) as u32;
+        self.counted += TRANSFER_BYTES + transfer.reference.size() + annex.size();
+        if self.counted > MAX_REQUEST_BYTES {
+            return Err(Invalid(format!(
+                "transfers may come to {MAX_REQUEST_BYTES} bytes, at {TRANSFER_BYTES} each plus their references and attachments; only the first {index} fit"
+            )));
+        }
+        Ok(())
+    }
+}
+
 impl Request {
     /// Validates a request by the API's rules, and encodes its operations.
     pub fn new(id: RequestId, operations: &[Operation]) -> Result<Self, Invalid> {
+        Self::with_annexes(id, operations, [])
+    }
+
+    /// Like [`new`](Self::new), with an annex for each of the first operations.
+    pub fn with_annexes<'a>(
+        id: RequestId,
+        operations: &[Operation],
+        annexes: impl IntoIterator<Item = Annex<'a>>,
+    ) -> Result<Self, Invalid> {
         check_heading(id, operations.len())?;
+        let mut annexes = annexes.into_iter().fuse();
+        let mut sizes = Sizes::default();
         let mut items = Vec::with_capacity(operations.len() * USUAL_ITEM_SIZE);
         for (index, operation) in operations.iter().enumerate() {
             check_item(
@@ -63,15 +139,22 @@ impl Request {
                 index,
                 operations.len(),
             )?;
+            let annex = annexes.next().unwrap_or(Annex::NONE);
+            if annex.size() > 0 {
+                items.push(ANNEXED);
+                annex.encode(&mut items);
+            }
             let start = items.len();
             items.push(0);
             operation.encode(&mut items);
             items[start] = (items.len() - start - 1) as u8;
+            sizes.add(index, operation, &items[start + 1..], annex)?;
         }
         Ok(Self {
             id,
             count: operations.len() as u16,
             first_hold_step: first_hold_step(&items),
+            bulk: sizes.bulk,
             items: items.into(),
             certificate: None,
         })
@@ -102,6 +185,9 @@ impl Request {
 
     /// The lowest level at which the request may be logged.
     pub fn level(&self) -> Level {
+        if self.bulk.needs_level_4 {
+            return Level::FINALITY;
+        }
         let levels = self.controls().map(|control| control.level());
         levels.fold(Level::FIRST, Level::max)
     }
@@ -146,16 +232,41 @@ impl Request {
         usize::from(self.count)
     }
 
-    /// The total size in bytes of the request's encoded operations, including the length byte
-    /// before each.
+    /// The total size in bytes of the request's encoded operations, including the annex and the
+    /// length byte before each.
     pub fn size(&self) -> usize {
         self.items.len()
     }
 
     /// Each operation's encoding.
     pub fn items(&self) -> impl Iterator<Item = &[u8]> + Clone {
+        self.annexed_items().map(|(item, _)| item)
+    }
+
+    /// Each operation's encoding, and its annex.
+    #[inline]
+    pub fn annexed_items(&self) -> impl Iterator<Item = (&[u8], Annex<'_>)> + Clone {
         let mut rest = &self.items[..];
         std::iter::from_fn(move || take_item(&mut rest))
+    }
+
+    /// Whether any transfer has an attachment or a long reference.
+    #[inline]
+    pub fn has_annexes(&self) -> bool {
+        self.bulk.annex_bytes > 0
+    }
+
+    /// What the request counts toward [`Limit::AttachmentBytesPerSecond`](crate::Limit).
+    #[inline]
+    pub fn message_bytes(&self) -> usize {
+        self.bulk.message_bytes as usize
+    }
+
+    /// The request's size for flow control, in transfers. Its annexes count as the transfers that
+    /// would take as many bytes.
+    #[inline]
+    pub fn load(&self) -> usize {
+        self.count() + (self.bulk.annex_bytes as usize).div_ceil(TRANSFER_BYTES)
     }
 
     /// Decodes the operations, in order.
@@ -164,12 +275,14 @@ impl Request {
             .map(|item| Operation::decode(item).expect("a request is checked when it is made"))
     }
 
-    fn check(&self) -> Result<(), Invalid> {
+    fn check(&self) -> Result<Bulk, Invalid> {
         check_heading(self.id, self.count())?;
         let mut rest = &self.items[..];
         let mut first = None;
+        let mut sizes = Sizes::default();
         for index in 0..self.count() {
-            let Some(operation) = take_item(&mut rest).and_then(Operation::decode) else {
+            let (item, annex) = take_item(&mut rest).unwrap_or_default();
+            let Some(operation) = Operation::decode(item) else {
                 return Err(Invalid(format!("item {index} is not an operation")));
             };
             check_item(
@@ -179,13 +292,14 @@ impl Request {
                 index,
                 self.count(),
             )?;
+            sizes.add(index, &operation, item, annex)?;
         }
         if !rest.is_empty() {
             Err(Invalid("there are bytes after the last item".into()))
         } else if self.certificate.is_some() && !self.has_controls() {
             Err(Invalid("only controls have a certificate".into()))
         } else {
-            Ok(())
+            Ok(sizes.bulk)
         }
     }
 }
@@ -195,14 +309,15 @@ impl BorshDeserialize for Request {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (id, count, items, certificate): (_, _, Few<u8, ONE_ITEM>, _) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let request = Self {
+        let mut request = Self {
             id,
             count,
             first_hold_step: first_hold_step(&items),
+            bulk: Bulk::default(),
             items,
             certificate,
         };
-        request
+        request.bulk = request
             .check()
             .map_err(|invalid| io::Error::new(io::ErrorKind::InvalidData, invalid))?;
         Ok(request)
@@ -217,13 +332,19 @@ const ONE_ITEM: usize = 88;
 /// reference, so that most requests allocate once.
 const USUAL_ITEM_SIZE: usize = 64;
 
-fn take_item<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let length = *rest.split_off_first()?;
-    rest.split_off(..usize::from(length))
+#[inline]
+fn take_item<'a>(rest: &mut &'a [u8]) -> Option<(&'a [u8], Annex<'a>)> {
+    let mut length = *rest.split_off_first()?;
+    let mut annex = Annex::NONE;
+    if length == ANNEXED {
+        annex = Annex::take(rest)?;
+        length = *rest.split_off_first()?;
+    }
+    Some((rest.split_off(..usize::from(length))?, annex))
 }
 
 fn first_hold_step(mut items: &[u8]) -> Option<crate::HoldStep> {
-    let items = std::iter::from_fn(|| take_item(&mut items));
+    let items = std::iter::from_fn(|| Some(take_item(&mut items)?.0));
     items.filter_map(crate::codec::hold_step).min()
 }
 

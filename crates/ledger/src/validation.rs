@@ -1,7 +1,7 @@
 //! Validation: the checks on an operation that do not depend on the ledger's state.
 //!
 //! Both new requests and the log's decoder use these checks. So anything that was accepted can be
-//! read back, and `rules.rs` never sees an amount of 0 or a transfer from an account to itself.
+//! read back, and `rules.rs` never sees a payment of 0 or a transfer from an account to itself.
 
 use crate::{
     Account, BankId, Control, Currency, Holder, Limit, Operation, Reference, SetLimit, Subject,
@@ -140,13 +140,16 @@ impl Transfer {
     }
 
     fn flaw_in_attributes(&self) -> Option<Flaw> {
+        let is_note = matches!(self.kind, TransferKind::Note);
         Some(if self.debit.0 == 0 {
             "debit_account must not be 0"
         } else if self.credit.0 == 0 {
             "credit_account must not be 0"
         } else if self.debit == self.credit {
             "credit_account must differ from debit_account"
-        } else if !(1..=MAX_AMOUNT).contains(&self.amount) {
+        } else if is_note && self.amount != 0 {
+            "amount must be 0 on a note"
+        } else if !is_note && !(1..=MAX_AMOUNT).contains(&self.amount) {
             "amount must be from 1 to 2^63 - 1"
         } else if self.kind.closes() == Some(TransferId::NIL) {
             "hold_id must be a UUID other than nil"

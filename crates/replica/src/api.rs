@@ -167,10 +167,10 @@ pub enum Rejection {
         "replicas {0:?} are out of reach or do not offer that level; start every replica with a release that offers it, and try again"
     )]
     LevelNotOffered(ReplicaSet),
-    /// The request has a control that needs a higher level than the ledger's. Clients get
+    /// The request needs a higher level than the ledger's. Clients get
     /// `FAILED_PRECONDITION`. No replica sends this to another.
     #[error(
-        "this control needs level {0}, and nothing ran; once every replica runs a release that offers it, run `mendlog level raise`"
+        "this request needs level {0}, and nothing ran; once every replica runs a release that offers it, run `mendlog level raise`"
     )]
     LevelTooLow(Level),
     /// The ID window is nearly full, and the bank has used its share. It gets `RESOURCE_EXHAUSTED`.
@@ -179,6 +179,12 @@ pub enum Rejection {
         "the ID window is nearly full, and the bank has used its share of it; tell the operator, and send the same request again later"
     )]
     IdWindowFull,
+    /// The bank has exceeded its rate of attachments and notes. It gets `RESOURCE_EXHAUSTED`. This
+    /// is sent only from level 4.
+    #[error(
+        "the bank is over its limit of bytes a second in attachments and notes; send the same request again later"
+    )]
+    AttachmentRateLimit,
 }
 
 /// Which queue or quota had no room for a call.
@@ -257,7 +263,7 @@ pub enum Unavailability {
 impl Rejection {
     /// Every possible rejection, so that each one's counter can be exported as zero before it first
     /// occurs.
-    pub const ALL: [Self; 27] = [
+    pub const ALL: [Self; 28] = [
         Self::NumberUsed,
         Self::Overloaded(Overload::Admission),
         Self::Overloaded(Overload::Sequencer),
@@ -285,6 +291,7 @@ impl Rejection {
         Self::LevelNotOffered(ReplicaSet::NONE),
         Self::LevelTooLow(Level::SAFEGUARDS),
         Self::IdWindowFull,
+        Self::AttachmentRateLimit,
     ];
 
     /// The value of the `reason` label in metrics and log lines.
@@ -317,6 +324,7 @@ impl Rejection {
             Self::LevelNotOffered(_) => "level_not_offered",
             Self::LevelTooLow(_) => "level_too_low",
             Self::IdWindowFull => "id_window_full",
+            Self::AttachmentRateLimit => "attachment_rate_limit",
         }
     }
 }

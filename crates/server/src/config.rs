@@ -226,8 +226,9 @@ pub const MAX_JSON_OBJECTS: usize = 2 * MAX_ITEMS + 2;
 pub const MAX_JSON_VALUES: usize = 20 * MAX_ITEMS;
 
 /// The most bytes in one string of a JSON message. The parser's errors quote a string in full, at
-/// up to thirty times its size. The longest valid one, with every character escaped, has half this.
-pub const MAX_JSON_STRING: usize = 2 << 10;
+/// up to thirty times its size. The longest valid one is an attachment in Base64, which fits even if
+/// every character is an escaped slash.
+pub const MAX_JSON_STRING: usize = 11 << 10;
 
 /// The longest path of a call that is looked up. The library's error quotes an unknown one in full.
 pub const MAX_PATH_BYTES: usize = 256;

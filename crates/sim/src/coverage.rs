@@ -428,7 +428,9 @@ impl Mark {
             Rejection::DisksFull | Rejection::LogFull => Self::RefusedDisksFull,
             Rejection::Unavailable(_) => Self::RefusedUnavailable,
             Rejection::DataLoss => Self::RefusedDataLoss,
-            Rejection::TransferRateLimit | Rejection::IdWindowFull => Self::RefusedTransferRate,
+            Rejection::TransferRateLimit
+            | Rejection::AttachmentRateLimit
+            | Rejection::IdWindowFull => Self::RefusedTransferRate,
             Rejection::NewClientLimit => Self::RefusedNewClient,
             Rejection::LevelNotOffered(_) => Self::RefusedRaise,
             Rejection::LevelTooLow(_) => Self::RefusedUnavailable,

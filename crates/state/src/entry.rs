@@ -1,8 +1,10 @@
 //! An entry as queries return it, and what of it each caller may see.
 
+use std::sync::Arc;
+
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{
-    AccountId, Caller, CertificateSerial, ClientId, Operation, Outcome, RequestId,
+    AccountId, Annex, Caller, CertificateSerial, ClientId, Operation, Outcome, RequestId,
 };
 
 use crate::payload::Payload;
@@ -22,19 +24,119 @@ pub struct Entry {
     pub result: Option<(Operation, Outcome)>,
     /// The operator's certificate, on a control that was sent over TLS.
     pub certificate: Option<CertificateSerial>,
+    /// What a transfer has besides its operation. See [`Self::reference`] and [`Self::attachment`].
+    pub annex: EntryAnnex,
+}
+
+/// A transfer's [`Annex`], from which the attachment may have been left out.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct EntryAnnex(Option<Arc<AnnexFields>>);
+
+#[derive(Debug, PartialEq, Eq)]
+struct AnnexFields {
+    long_reference: String,
+    attachment: Vec<u8>,
+    omitted: usize,
+}
+
+impl EntryAnnex {
+    #[inline]
+    fn new(long_reference: &str, attachment: Vec<u8>, omitted: usize) -> Self {
+        let fields = (long_reference.len() + attachment.len() + omitted > 0).then(|| AnnexFields {
+            long_reference: long_reference.to_owned(),
+            attachment,
+            omitted,
+        });
+        Self(fields.map(Arc::new))
+    }
+
+    /// The fields that it has.
+    #[inline]
+    pub fn get(&self) -> Annex<'_> {
+        self.0.as_ref().map_or(Annex::NONE, |fields| Annex {
+            long_reference: &fields.long_reference,
+            attachment: &fields.attachment,
+        })
+    }
+
+    /// The size of the attachment that has been left out, or 0.
+    #[inline]
+    pub fn omitted(&self) -> usize {
+        self.0.as_ref().map_or(0, |fields| fields.omitted)
+    }
+
+    /// About how many bytes of memory it takes, outside its entry.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.0
+            .as_ref()
+            .map_or(0, |_| size_of::<AnnexFields>() + self.get().size())
+    }
+}
+
+impl From<Annex<'_>> for EntryAnnex {
+    fn from(annex: Annex) -> Self {
+        Self::new(annex.long_reference, annex.attachment.to_vec(), 0)
+    }
 }
 
 impl Entry {
-    /// Decodes an entry's payload, and pairs it with its outcome.
+    /// Decodes an entry's payload, and pairs it with its outcome. Any attachment is left out.
     pub(crate) fn new(payload: &Payload, outcome: Option<Outcome>) -> Self {
+        Self::with(payload, Vec::new(), payload.piece.end(), outcome)
+    }
+
+    #[inline]
+    fn with(
+        payload: &Payload,
+        attachment: Vec<u8>,
+        omitted: usize,
+        outcome: Option<Outcome>,
+    ) -> Self {
         Self {
             position: payload.position,
             time: payload.time,
+            annex: match outcome {
+                Some(_) => EntryAnnex::new(payload.long_reference, attachment, omitted),
+                None => EntryAnnex::default(),
+            },
             request: payload.label.map(|label| label.request),
             certificate: payload.certificate.copied().map(CertificateSerial),
             result: outcome
                 .and_then(|outcome| Some((Operation::decode(payload.operation)?, outcome))),
         }
+    }
+
+    /// Like [`new`](Self::new), but with the entry's whole attachment.
+    #[inline]
+    pub(crate) fn whole(payload: &Payload, attachment: Vec<u8>, outcome: Option<Outcome>) -> Self {
+        Self::with(payload, attachment, 0, outcome)
+    }
+
+    /// The reference of the entry's transfer, whatever its length. Other entries have an empty one.
+    #[inline]
+    pub fn reference(&self) -> &str {
+        match (&self.result, self.annex.get().long_reference) {
+            (Some((Operation::Transfer(transfer), _)), "") => transfer.reference.as_str(),
+            (_, long) => long,
+        }
+    }
+
+    /// The attachment of the entry's transfer. It is empty if there is none, or if it is left out.
+    #[inline]
+    pub fn attachment(&self) -> &[u8] {
+        self.annex.get().attachment
+    }
+
+    /// Replaces the attachment, or the note that one is left out.
+    pub(crate) fn attach(&mut self, attachment: Vec<u8>) {
+        self.annex = EntryAnnex::new(self.annex.get().long_reference, attachment, 0);
+    }
+
+    /// Leaves the attachment out, and keeps its size.
+    pub(crate) fn omit_attachment(&mut self) {
+        let size = self.attachment().len() + self.annex.omitted();
+        self.annex = EntryAnnex::new(self.annex.get().long_reference, Vec::new(), size);
     }
 
     /// Returns who sent the entry, or `None` if the cluster wrote it itself.
@@ -77,7 +179,7 @@ impl Entry {
     /// Clears the fields that `viewer` may not see. Call this on every entry before returning it to
     /// a caller. A bank is not shown another sender's client ID and request number, which would
     /// reveal how much traffic that sender has. A bank is also not told that another sender lacks
-    /// funds, or is frozen, suspended or at a limit.
+    /// funds, or is frozen, suspended or at a limit. A refused transfer delivers no attachment.
     pub fn redact_for(&mut self, viewer: Caller) {
         if let Some(request) = &mut self.request
             && viewer != Caller::Operator
@@ -90,6 +192,9 @@ impl Entry {
             };
             if let Some((_, outcome)) = &mut self.result {
                 *outcome = outcome.for_counterparty();
+                if *outcome != Outcome::Accepted {
+                    self.attach(Vec::new());
+                }
             }
         }
     }

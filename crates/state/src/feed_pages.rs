@@ -8,7 +8,9 @@ use mendlog_ledger::{BankId, Caller, Outcome};
 use mendlog_store::Damage;
 
 use crate::Entry;
+use crate::payload::visit_whole;
 use crate::reader::{Caching, LogReader};
+use crate::work::STEP_BLOCKS;
 
 /// One page of a feed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,6 +20,37 @@ pub struct Page {
     pub entries: Vec<Entry>,
     /// How far the log has been read. The next page starts after this position.
     pub through: Position,
+}
+
+impl Page {
+    /// About how many bytes of memory the entries take.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.entries[..]) + annex_bytes(&self.entries)
+    }
+}
+
+/// About how many bytes of memory the annexes of `entries` take.
+pub(crate) fn annex_bytes(entries: &[Entry]) -> usize {
+    entries.iter().map(|entry| entry.annex.bytes()).sum()
+}
+
+/// Counts the annexes of a page, which ends once they come to 512 KiB. It then fits in a bank's
+/// smallest memory quota.
+#[derive(Default)]
+pub(crate) struct AnnexBudget(usize);
+
+impl AnnexBudget {
+    /// Whether the page has room for another entry.
+    pub fn has_room(&self) -> bool {
+        self.0 < 512 << 10
+    }
+
+    /// Counts `entry`, and returns whether the page had room for it.
+    pub fn admits(&mut self, entry: &Entry) -> bool {
+        let had_room = self.has_room();
+        self.0 += entry.annex.bytes() + entry.annex.omitted();
+        had_room
+    }
 }
 
 /// The most segments that one page searches. Each segment costs a few reads even if it holds
@@ -37,7 +70,7 @@ pub const WINDOW_POSITIONS: u64 = 1 << 16;
 /// needs few round trips.
 const MIN_ENTRIES: usize = 32;
 
-/// Reads up to `limit` entries of the whole log, all from one segment.
+/// Reads up to `limit` entries of the whole log, from about a megabyte of one segment at most.
 pub(crate) fn whole_page(
     reader: &LogReader,
     after: Position,
@@ -49,16 +82,18 @@ pub(crate) fn whole_page(
             through: after,
         });
     }
-    let stretch = reader.stretch(after + 1, limit as u64)?;
-    let mut records = reader.records(stretch.clone())?.into_iter();
+    let mut stretch = reader.stretch(after + 1, limit as u64)?;
+    let blocks = reader.stretch_blocks(&mut stretch, STEP_BLOCKS)?;
+    let records = reader.records(stretch)?;
     let mut entries = Vec::with_capacity(records.len());
-    reader.visit_stretch(stretch, |payload| {
-        entries.extend(
-            records
-                .next()
-                .map(|record| Entry::new(&payload, record.outcome())),
-        );
-    })?;
+    visit_whole(&blocks, |payload, attachment| {
+        if let Some(record) = records
+            .get(entries.len())
+            .filter(|_| payload.position > after)
+        {
+            entries.push(Entry::whole(payload, attachment, record.outcome()));
+        }
+    });
     Ok(Page {
         through: after + entries.len() as u64,
         entries,
@@ -108,8 +143,19 @@ pub(crate) fn bank_page(
     {
         *outcome = record.outcome();
     }
-    let mut entries = reader.entries_with(&found, Caching::Keep)?;
+    let mut entries = Vec::with_capacity(found.len());
+    let mut budget = AnnexBudget::default();
+    for wanted in found.chunks(STEP_BLOCKS / 2) {
+        if budget.has_room() {
+            let read = reader.entries_with(wanted, Caching::Keep)?;
+            entries.extend(read.into_iter().take_while(|it| budget.admits(it)));
+        }
+    }
+    if let Some(&(left_out, _)) = found.get(entries.len()) {
+        through = Position(left_out.0 - 1);
+    }
     Entry::screen(&mut entries, Caller::Bank(bank));
+    reader.attach(&mut entries, Caching::Keep)?;
     Ok(Page { entries, through })
 }
 

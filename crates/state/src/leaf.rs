@@ -190,7 +190,11 @@ impl Message<'_> {
         if let Some((operation, _)) = &entry.result {
             match operation {
                 Operation::Account(account) => self.nested(6, |m| m.account(account)),
-                Operation::Transfer(transfer) => self.nested(7, |m| m.transfer(transfer)),
+                Operation::Transfer(Transfer {
+                    kind: TransferKind::Note,
+                    ..
+                }) => {}
+                Operation::Transfer(transfer) => self.nested(7, |m| m.transfer(transfer, entry)),
                 Operation::Control(_) => {}
             }
         }
@@ -199,6 +203,11 @@ impl Message<'_> {
         }
         if let Some((Operation::Control(control), _)) = entry.result {
             self.nested(9, |m| m.control(control));
+        }
+        if let Some((Operation::Transfer(note), _)) = &entry.result
+            && matches!(note.kind, TransferKind::Note)
+        {
+            self.nested(10, |m| m.transfer(note, entry));
         }
         if let Some(serial) = entry.certificate {
             self.text(15, serial.to_string().as_bytes());
@@ -212,13 +221,14 @@ impl Message<'_> {
         self.number(4, account.overdraft_limit);
     }
 
-    fn transfer(&mut self, transfer: &Transfer) {
+    fn transfer(&mut self, transfer: &Transfer, entry: &Entry) {
         let kind: u8 = match transfer.kind {
             TransferKind::Immediate => 0,
             TransferKind::Hold { .. } => 1,
             TransferKind::Post { .. } => 2,
             TransferKind::Void { .. } => 3,
             TransferKind::Expire { .. } => 4,
+            TransferKind::Note => 6,
             TransferKind::Return { .. } => 5,
         };
         self.id(1, transfer.id);
@@ -233,7 +243,7 @@ impl Message<'_> {
             self.number(7, timeout_seconds);
         }
         self.number(8, transfer.linked);
-        self.text(9, transfer.reference.as_str().as_bytes());
+        self.text(9, entry.reference().as_bytes());
         self.number(10, transfer.created_at.map_or(0, |date| date.0));
         if let TransferKind::Return { original, .. } = transfer.kind {
             self.nested(11, |m| {
@@ -248,6 +258,10 @@ impl Message<'_> {
             transfer.kind
         {
             self.text(12, reason.as_str().as_bytes());
+        }
+        // The payee may have this leaf, and a refused transfer delivers no attachment.
+        if matches!(entry.result, Some((_, Outcome::Accepted))) {
+            self.text(15, entry.attachment());
         }
     }
 
@@ -439,6 +453,7 @@ mod tests {
             request: None,
             certificate: None,
             result: None,
+            annex: Default::default(),
         };
         let mut encoder = LeafEncoder::new(&[7; 32], None);
         let mut hasher = LeafHasher::new(LeafEncoder::new(&[7; 32], None));

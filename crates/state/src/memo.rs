@@ -28,6 +28,7 @@ pub(crate) struct Memo {
     /// The log block that holds each entry.
     pub blocks: Facts<Position, BlockRef>,
     pub entries: Facts<Position, Entry>,
+    pub attachments: Facts<Position, Vec<u8>>,
     /// The annotated balances, by position and by whether the account is on the debit side.
     pub balances: Facts<(Position, bool), Option<i64>>,
     /// For each hold, the entry in its own segment that closed it.
@@ -59,6 +60,10 @@ impl<K: Ord, V: Clone> Facts<K, V> {
 
     pub fn insert(&self, key: K, value: V) {
         self.0.lock().insert(key, value);
+    }
+
+    fn sum(&self, size: impl Fn(&V) -> usize) -> usize {
+        self.0.lock().values().map(size).sum()
     }
 
     /// A tree's nodes may be half empty.
@@ -105,6 +110,9 @@ impl Memo {
         self.records.bytes()
             + self.blocks.bytes()
             + self.entries.bytes()
+            + self.entries.sum(|entry| entry.annex.bytes())
+            + self.attachments.bytes()
+            + self.attachments.sum(Vec::len)
             + self.balances.bytes()
             + self.closings.bytes()
             + self.in_feed.bytes()

@@ -7,7 +7,7 @@
 use mendlog_base::memory::prefetch_all;
 use mendlog_base::{Head, Level, Position, Timestamp, View, varint};
 use mendlog_ledger::{Caller, ClientId, Control, KeySeed, Operation, Request, RequestId, Transfer};
-use mendlog_store::{Batch, BatchWriter, LedgerId, LogBlock};
+use mendlog_store::{Batch, BatchWriter, LedgerId, LogBlock, Piece};
 
 /// The tag of an entry that is the next item of the same request as the previous entry.
 const FOLLOWING: u8 = 0;
@@ -21,21 +21,25 @@ const CERTIFIED: u8 = 3;
 /// The tag of an entry that begins with a [`KeySeed`]. The rest of the entry is an ordinary
 /// payload, with its own tag.
 const SEEDED: u8 = 4;
+/// The tag of an entry that begins with the length and the text of a transfer's
+/// [long reference](mendlog_ledger::Annex). The rest of the entry is a payload with another tag.
+const LONG_REFERENCE: u8 = 8;
 /// The most bytes that a certificate's serial number and a [`Label`] take together.
 const CERTIFIED_SIZE: usize = 20 + 5 + 16 + 10 + 2 + 2;
 
 /// If the total [`weight`] (an upper bound on encoded size) of some requests is at most this, they
 /// are certain to fit in a batch of `MAX_BATCH_BLOCKS` blocks, along with `MAX_EXPIRIES` expiries.
 /// Any single request weighs less than this.
-pub const MAX_BATCH_WEIGHT: usize = 1_500_000;
+pub const MAX_BATCH_WEIGHT: usize = 1_650_000;
 /// The most expiries in one batch.
 pub const MAX_EXPIRIES: usize = 2_000;
 
 /// Returns an upper bound on the bytes of log that a request takes, not counting each block's own
 /// overhead.
 pub fn weight(request: &Request) -> usize {
+    let wide = if request.has_annexes() { 9 } else { 0 };
     let certified = request.certificate().map_or(0, |_| CERTIFIED_SIZE);
-    request.size() + (8 + certified) * request.count() + 40
+    request.size() + (8 + wide + certified) * request.count() + 40
 }
 
 /// Builds a batch from `requests`, in order, followed by one entry for each expiry. There must be
@@ -66,9 +70,16 @@ pub fn seal_with_seed(
     let mut writer = BatchWriter::new(ledger, parent, view, now, entries);
     let mut bytes = Vec::new();
     for request in requests {
-        for (item, index) in request.items().zip(0..) {
+        for ((item, annex), index) in request.annexed_items().zip(0..) {
+            let reference = annex.long_reference.as_bytes();
+            let reference_tag = [LONG_REFERENCE, reference.len() as u8];
+            let reference_tag = &reference_tag[..if reference.is_empty() { 0 } else { 2 }];
+            let size = reference_tag.len() + reference.len() + 1 + item.len();
             let certificate = request.certificate();
-            if index == 0 || certificate.is_some() || writer.would_start_block(1 + item.len(), 0) {
+            if index == 0
+                || certificate.is_some()
+                || writer.would_start_block(size, annex.attachment.len())
+            {
                 bytes.clear();
                 if let Some(seed) = seed.take_if(|_| request.id().caller == Caller::Operator) {
                     bytes.push(SEEDED);
@@ -87,7 +98,12 @@ pub fn seal_with_seed(
                     count: request.count() as u16,
                 }
                 .encode(&mut bytes);
-                writer.push(&[&bytes, item]);
+                writer.push_attached(&[reference_tag, reference, &bytes, item], annex.attachment);
+            } else if annex.size() > 0 {
+                writer.push_attached(
+                    &[reference_tag, reference, &[FOLLOWING], item],
+                    annex.attachment,
+                );
             } else {
                 writer.push(&[&[FOLLOWING], item]);
             }
@@ -154,8 +170,13 @@ pub fn seal_prefix(parent: Head, blocks: &[LogBlock], through: Position) -> Opti
         stamp.time,
         count,
     );
-    for entry in blocks.iter().flat_map(LogBlock::entries).take(count) {
-        writer.push(&[entry.payload]);
+    for (nth, block) in blocks.iter().enumerate() {
+        for entry in block.entries().take_while(|it| it.position <= last) {
+            writer.push_attached(
+                &[entry.payload],
+                &entry.piece.joined(blocks[..nth].iter().rev()),
+            );
+        }
     }
     Some(writer.finish())
 }
@@ -216,6 +237,10 @@ pub(crate) struct Payload<'a> {
     pub certificate: Option<&'a [u8; 20]>,
     /// The bytes of the [`KeySeed`] that the primary logged with this entry's request.
     pub key_seed: Option<&'a [u8; 32]>,
+    /// See [`Annex::long_reference`](mendlog_ledger::Annex).
+    pub long_reference: &'a str,
+    /// What this block has of the entry's attachment.
+    pub piece: Piece<'a>,
     has_unknown_mark: bool,
 }
 
@@ -236,6 +261,21 @@ pub(crate) fn prefetched(blocks: &[LogBlock]) -> impl Iterator<Item = &LogBlock>
     blocks.iter().inspect(move |_| _ = fetches.next())
 }
 
+/// Calls `visit` with each entry that ends in some consecutive blocks, and with its attachment. That
+/// is whole if it begins in those blocks.
+#[inline]
+pub(crate) fn visit_whole(blocks: &[LogBlock], mut visit: impl FnMut(&Payload, Vec<u8>)) {
+    for (nth, block) in prefetched(blocks).enumerate() {
+        for payload in payloads(block) {
+            let attachment = match payload.piece.end() {
+                0 => Vec::new(),
+                _ => payload.piece.joined(blocks[..nth].iter().rev()),
+            };
+            visit(&payload, attachment);
+        }
+    }
+}
+
 /// Parses the entries of a block, in order.
 #[inline]
 pub(crate) fn payloads(block: &LogBlock) -> impl Iterator<Item = Payload<'_>> {
@@ -245,6 +285,15 @@ pub(crate) fn payloads(block: &LogBlock) -> impl Iterator<Item = Payload<'_>> {
         #[inline(always)]
         move |entry| {
             let mut rest = entry.payload;
+            let mut long_reference = "";
+            if let [LONG_REFERENCE, length, after_length @ ..] = rest
+                && let Some((text, after_text)) =
+                    after_length.split_at_checked(usize::from(*length))
+                && let Ok(text) = str::from_utf8(text)
+            {
+                long_reference = text;
+                rest = after_text;
+            }
             let mut key_seed = None;
             if let [SEEDED, after_mark @ ..] = rest
                 && let Some((seed, after_seed)) = after_mark.split_first_chunk()
@@ -277,6 +326,8 @@ pub(crate) fn payloads(block: &LogBlock) -> impl Iterator<Item = Payload<'_>> {
                 operation,
                 certificate,
                 key_seed,
+                long_reference,
+                piece: entry.piece,
                 has_unknown_mark: mark > Some(SEEDED),
             }
         },

@@ -1,14 +1,17 @@
 //! Reads entries and outcomes from the log as it was at one position, whether their segments are on
 //! disk or still in memory.
 
+pub(crate) mod attachments;
+
 use std::cell::RefCell;
 use std::ops::{ControlFlow, Range};
 
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{BankId, Cycle, Link, Outcome, Side};
 use mendlog_receipt::TreeHash;
-use mendlog_store::{BlockRef, Damage, Flaw, LogBlock, Store, Table};
+use mendlog_store::{Block, BlockRef, Damage, Flaw, LogBlock, Store, Table};
 
+use self::attachments::continued_from;
 use crate::catalog::Catalog;
 use crate::index::{self, AnyBankKey, Key};
 use crate::memo::{Facts, Memo};
@@ -77,7 +80,7 @@ impl<'a> LogReader<'a> {
 
     /// The memo for facts about the entry at `position`. There is none while the entry's segment is
     /// open, since its annotations can still change.
-    fn memo_for(&self, position: Position) -> Option<&'a Memo> {
+    pub fn memo_for(&self, position: Position) -> Option<&'a Memo> {
         self.memo.filter(|_| self.open_segment(position).is_none())
     }
 
@@ -240,15 +243,22 @@ impl<'a> LogReader<'a> {
         Ok(first..(first + count).min(end.position.min(self.position) + 1))
     }
 
-    /// Calls `visit` for each entry in a non-empty range that [`stretch`](Self::stretch) returned.
-    pub fn visit_stretch(
+    /// Reads the blocks that have a non-empty range that [`stretch`](Self::stretch) returned, with
+    /// its attachments. It stops `most` blocks after the one in which the first entry ends, and
+    /// then shortens the range to what it has read.
+    pub fn stretch_blocks(
         &self,
-        stretch: Range<Position>,
-        visit: impl FnMut(Payload),
-    ) -> Result<(), Damage> {
+        stretch: &mut Range<Position>,
+        most: usize,
+    ) -> Result<Vec<LogBlock>, Damage> {
         let first = self.locate(stretch.start)?;
         let last = self.locate(Position(stretch.end.0 - 1))?;
-        let indexes = first.address.index()..last.address.index() + 1;
+        let indexes = first.address.index()
+            ..last
+                .address
+                .index()
+                .min(first.address.index() + most as u64)
+                + 1;
         let names = match self.source(stretch.start)? {
             Source::Disk(segment) => segment.log_blocks(self.store, indexes)?,
             Source::Memory(open_segment) => open_segment.log_blocks(indexes),
@@ -258,12 +268,17 @@ impl<'a> LogReader<'a> {
         } else {
             Caching::Skip
         };
-        self.visit(
-            &names,
-            caching,
-            |position| stretch.contains(&position),
-            visit,
-        )
+        let mut blocks = self.blocks(&names, caching)?;
+        stretch.end = stretch
+            .end
+            .min(blocks.last().map_or(stretch.start, |it| it.last() + 1));
+        while let Some(name) = blocks
+            .first()
+            .and_then(|it| continued_from(it, stretch.start))
+        {
+            blocks.splice(..0, self.blocks(&[name], caching)?);
+        }
+        Ok(blocks)
     }
 
     /// Calls `visit` for each entry in `stretch` that is in `bank`'s feed, until `visit` returns
@@ -334,14 +349,9 @@ impl<'a> LogReader<'a> {
                 Source::Memory(open_segment) => open_segment.log_blocks(middle..middle + 1),
             };
             let mut first_later = None;
-            self.visit(
-                &name,
-                Caching::PageCache,
-                |_| true,
-                |payload| {
-                    first_later = first_later.or((payload.time > time).then_some(payload.position));
-                },
-            )?;
+            self.visit(&name, Caching::PageCache, |payload| {
+                first_later = first_later.or((payload.time > time).then_some(payload.position));
+            })?;
             match first_later {
                 Some(position) => {
                     last = Position(position.0 - 1);
@@ -449,26 +459,20 @@ impl<'a> LogReader<'a> {
         caching: Caching,
     ) -> Result<Vec<Entry>, Damage> {
         let positions: Vec<Position> = wanted.iter().map(|&(position, _)| position).collect();
-        let locate = |position| self.locate(position);
-        let mut names = self.map_prefetched(&positions, |memo| &memo.blocks, locate)?;
+        let mut names = self.locate_all(&positions)?;
         names.dedup();
         let mut entries = Vec::with_capacity(wanted.len());
-        self.visit(
-            &names,
-            caching,
-            |_| true,
-            |payload| {
-                if let Some(&(position, outcome)) = wanted.get(entries.len())
-                    && position == payload.position
-                {
-                    let entry = Entry::new(&payload, outcome);
-                    if let Some(memo) = self.memo_for(position) {
-                        memo.entries.insert(position, entry.clone());
-                    }
-                    entries.push(entry);
+        self.visit(&names, caching, |payload| {
+            if let Some(&(position, outcome)) = wanted.get(entries.len())
+                && position == payload.position
+            {
+                let entry = Entry::new(&payload, outcome);
+                if let Some(memo) = self.memo_for(position) {
+                    memo.entries.insert(position, entry.clone());
                 }
-            },
-        )?;
+                entries.push(entry);
+            }
+        })?;
         Ok(entries)
     }
 
@@ -476,27 +480,31 @@ impl<'a> LogReader<'a> {
         &self,
         names: &[BlockRef],
         caching: Caching,
-        wanted: impl Fn(Position) -> bool,
         mut visit: impl FnMut(Payload),
     ) -> Result<(), Damage> {
         for names in names.chunks(STEP_BLOCKS) {
-            let blocks = match caching {
-                Caching::Keep => self.store.read_scattered_and_cache(names)?,
-                Caching::PageCache => self.store.read_scattered(names)?,
-                Caching::Skip => self.store.read_all(names)?,
-            };
-            for block in blocks {
-                let garbled = Damage {
-                    block: block.name(),
-                    flaw: Flaw::Garbled,
-                };
-                let block = LogBlock::parse(block).ok_or(garbled)?;
-                payloads(&block)
-                    .filter(|payload| wanted(payload.position))
-                    .for_each(&mut visit);
+            for block in self.blocks(names, caching)? {
+                payloads(&block).for_each(&mut visit);
             }
         }
         Ok(())
+    }
+
+    /// Reads and parses log blocks.
+    pub fn blocks(&self, names: &[BlockRef], caching: Caching) -> Result<Vec<LogBlock>, Damage> {
+        let blocks = match caching {
+            Caching::Keep => self.store.read_scattered_and_cache(names)?,
+            Caching::PageCache => self.store.read_scattered(names)?,
+            Caching::Skip => self.store.read_all(names)?,
+        };
+        let parse = |block: Block| {
+            let garbled = Damage {
+                block: block.name(),
+                flaw: Flaw::Garbled,
+            };
+            LogBlock::parse(block).ok_or(garbled)
+        };
+        blocks.into_iter().map(parse).collect()
     }
 
     /// Calls `read` for each position. When history may come from the archive, this first fetches
@@ -572,6 +580,15 @@ impl<'a> LogReader<'a> {
             .first()
             .map_or(open_segments[0].start, |segment| segment.start);
         start.position
+    }
+
+    /// The block in which each of these entries ends.
+    pub fn locate_all(&self, positions: &[Position]) -> Result<Vec<BlockRef>, Damage> {
+        self.map_prefetched(
+            positions,
+            |memo| &memo.blocks,
+            |position| self.locate(position),
+        )
     }
 
     fn locate(&self, position: Position) -> Result<BlockRef, Damage> {

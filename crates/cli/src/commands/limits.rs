@@ -102,6 +102,9 @@ struct Values {
     /// to the operator too
     #[arg(long, value_name = "N", value_parser = parse_value)]
     undated_ids: Option<Value>,
+    /// How many bytes of attachments and notes a bank may send in a second
+    #[arg(long, value_name = "N", value_parser = parse_value)]
+    attachment_bytes_per_second: Option<Value>,
 }
 
 /// A limit's new value, or `None` to reset it to the default.
@@ -153,6 +156,10 @@ async fn set(
         (Limit::OwnAccounts, values.own_accounts),
         (Limit::ReturnedPayments, values.returned_payments),
         (Limit::UndatedIds, values.undated_ids),
+        (
+            Limit::AttachmentBytesPerSecond,
+            values.attachment_bytes_per_second,
+        ),
     ];
     let control = |(limit, value): (Limit, Option<Value>)| {
         value.map(|Value(value)| Control::SetLimit {
@@ -199,6 +206,7 @@ fn table(banks: &[BankLimits]) -> String {
             cell(Limit::ReturnedPayments),
             bank.undated_ids.to_string(),
             cell(Limit::UndatedIds),
+            cell(Limit::AttachmentBytesPerSecond),
         ]
     });
     let headings = [
@@ -212,6 +220,7 @@ fn table(banks: &[BankLimits]) -> String {
         ">RETURNS",
         ">UNDATED IDS",
         ">UNDATED LIMIT",
+        ">ATTACHED B/S",
     ];
     let mut text = output::table(headings, rows);
     if banks

@@ -198,5 +198,8 @@ fn describe(transfer: &Transfer) -> String {
     if !reference.is_empty() {
         text += &format!("  {reference:?}");
     }
+    if !transfer.attachment.is_empty() {
+        text += &format!("  with {} bytes attached", transfer.attachment.len());
+    }
     text
 }

@@ -38,6 +38,9 @@ pub struct Args {
     /// Search what was logged up to this time, in UTC. A date alone means the start of that day
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     until: Option<SystemTime>,
+    /// Print only the transfer's attachment, byte for byte unless the output is a terminal
+    #[arg(long, conflicts_with = "json")]
+    attachment: bool,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -57,6 +60,11 @@ pub async fn run(args: Args) -> Result {
         (None, None) => find(&client, search.sender, &args.ids, &mut entries).await,
         _ => find_during(&client, search, &args.ids, &mut entries).await,
     };
+    if args.attachment {
+        searched?;
+        Error::if_any_missing("transfer", missing(&args.ids, &entries).iter())?;
+        return crate::attachment::print(&entries);
+    }
     args.format
         .print(&with_holds(&client, &entries).await?, |all| {
             let cards = all.iter().filter_map(|it| card(it.entry, it.hold.as_ref()));
@@ -258,6 +266,13 @@ pub fn card(entry: &Entry, hold: Option<&Hold>) -> Option<String> {
         ("to", transfer.credit.to_string()),
         ("amount", transfer.amount.to_string()),
         ("reference", output::reference(transfer)),
+        (
+            "attachment",
+            match transfer.attachment.len() {
+                0 => String::new(),
+                size => format!("{size} bytes"),
+            },
+        ),
         (
             "created",
             transfer.created_at.map(output::time).unwrap_or_default(),

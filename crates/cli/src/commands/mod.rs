@@ -24,6 +24,7 @@ mod limits;
 mod log;
 mod lookup;
 mod new_id;
+mod note;
 mod open;
 mod pay;
 mod position_at;
@@ -53,6 +54,7 @@ pub enum Command {
     Void(void::Args),
     Return(return_payment::Args),
     Lookup(lookup::Args),
+    Note(note::Args),
     NewId(new_id::Args),
     Receipt(receipt::Args),
     Holds(holds::Args),
@@ -98,6 +100,7 @@ impl Command {
             Self::Post(args) => block_on(post::run(args)),
             Self::Void(args) => block_on(void::run(args)),
             Self::Return(args) => block_on(return_payment::run(args)),
+            Self::Note(args) => block_on(note::run(args)),
             Self::NewId(args) => new_id::run(args),
             Self::Lookup(args) => block_on(lookup::run(args)),
             Self::Receipt(args) => block_on(receipt::run(args)),

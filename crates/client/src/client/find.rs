@@ -5,7 +5,7 @@
 //! in which stretch of history the sender has forgotten any, which is often none. Below level 4
 //! nothing checked the date in an ID, so that history may have any ID.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -25,6 +25,9 @@ const ALLOWED_LEAD_NANOS: u64 = 24 * MAX_DATE_LEAD_NANOS;
 /// The time allowed for looking for one ID in one epoch of the archive. A replica makes 32 such
 /// look-ups together, in up to eight round trips, so this allows 100 ms for a round trip.
 const TIME_PER_EPOCH: Duration = Duration::from_millis(25);
+
+/// The most attachments in one answer.
+const ANSWER_ATTACHMENTS: usize = 256;
 
 /// What one call to `GetTransfers` searches.
 #[derive(Clone, Copy)]
@@ -258,8 +261,45 @@ impl Client {
         Ok(entries)
     }
 
-    /// Makes one call to `GetTransfers`.
+    /// Calls `GetTransfers`, and then asks again for any attachments that its answer left out.
     pub(crate) async fn look_up(
+        &self,
+        sender: Option<Sender>,
+        scope: Scope,
+        ids: &[Uuid],
+    ) -> Result<LookUp> {
+        let mut first = self.get_transfers(sender, scope, ids).await?;
+        let entries = &mut first.found.entries;
+        let mut at_once = ANSWER_ATTACHMENTS;
+        loop {
+            let partial = entries.iter().filter(|it| it.omitted_attachment.is_some());
+            let ids = BTreeSet::from_iter(partial.filter_map(|it| Some(it.transfer()?.id)));
+            if ids.is_empty() {
+                return Ok(first);
+            } else if at_once == 0 {
+                let why = "some attachments could not be read; name the sender, and try again";
+                return Err(Error::Unavailable(why.to_owned()));
+            }
+            let mut whole = HashMap::new();
+            for ids in Vec::from_iter(ids).chunks(at_once) {
+                let again = self.get_transfers(sender, scope, ids).await?.found.entries;
+                let again = again
+                    .into_iter()
+                    .filter(|it| it.omitted_attachment.is_none());
+                whole.extend(again.map(|it| (it.position, it)));
+            }
+            for entry in entries.iter_mut() {
+                if let Some(found) = whole.get(&entry.position) {
+                    entry.clone_from(found);
+                }
+            }
+            // Any that still lack theirs have IDs that several senders have used.
+            at_once /= 16;
+        }
+    }
+
+    /// Makes one call to `GetTransfers`.
+    async fn get_transfers(
         &self,
         sender: Option<Sender>,
         scope: Scope,

@@ -240,7 +240,9 @@ impl Replica {
         let entry = Entry {
             position: position + 1,
             outcome: Outcome::Accepted.into(),
-            operation: Some(transfer.into()),
+            operation: Some(mendlog_client::api::entry::Operation::Transfer(
+                transfer.into(),
+            )),
             ..Default::default()
         };
         self.run_step(|| {

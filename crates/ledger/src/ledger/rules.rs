@@ -151,6 +151,9 @@ impl Ledger {
         originals: &[Original],
         taken: bool,
     ) -> Posting {
+        if transfer.kind == Kind::Note {
+            return outcome_of(self.check_note(context, transfer, taken)).into();
+        }
         match self.check_transfer(context, transfer, originals, taken, 0) {
             Ok(change) => {
                 if self.scans.are_any_open() {
@@ -184,14 +187,16 @@ impl Ledger {
         let mut chain_total = 0u64;
         for (index, (transfer, taken)) in transfers.clone().enumerate() {
             let position = first.position + index as u64;
-            match self.check_transfer(
-                EntryContext { position, ..first },
-                transfer,
-                originals,
-                taken,
-                chain_total,
-            ) {
-                Ok(change) => {
+            let context = EntryContext { position, ..first };
+            let checked = match transfer.kind {
+                Kind::Note => self.check_note(context, transfer, taken).map(|()| None),
+                _ => self
+                    .check_transfer(context, transfer, originals, taken, chain_total)
+                    .map(Some),
+            };
+            match checked {
+                Ok(None) => out.push(Outcome::Accepted.into()),
+                Ok(Some(change)) => {
                     chain_total = chain_total.saturating_add(moved_or_held(transfer));
                     let before = self.before(&change);
                     out.push(self.apply_change(&change, position));
@@ -241,6 +246,29 @@ impl Ledger {
         closed_hold
             .into_iter()
             .for_each(|it| changes.add_closed(it));
+    }
+
+    /// Decides whether a note is accepted. It changes nothing, and is on no statement. A recall is
+    /// often about an account that is frozen or closed, so neither stops it, nor does a suspension.
+    #[cold]
+    fn check_note(
+        &self,
+        context: EntryContext,
+        note: &PreparedTransfer,
+        taken: bool,
+    ) -> Result<(), Outcome> {
+        self.check_is_new(context, note, taken)?;
+        let account = |id| {
+            let slot = self.accounts.find(id).ok_or(Outcome::AccountNotFound)?;
+            Ok(self.accounts.records[slot].account)
+        };
+        let (from, to) = (account(note.debit)?, account(note.credit)?);
+        let may_send = [Caller::Operator, Caller::Bank(from.bank)].contains(&context.caller);
+        refuse_if(
+            !may_send || self.level < Level::FINALITY,
+            Outcome::NotPermitted,
+        )?;
+        refuse_if(from.currency != to.currency, Outcome::CurrencyMismatch)
     }
 
     /// Decides whether a transfer is accepted, without changing anything. `chain_total` is the
@@ -561,7 +589,7 @@ fn exceeds_bank_range(transfer: &PreparedTransfer, payer: &Record, chain_total: 
 fn moved_or_held(transfer: &PreparedTransfer) -> u64 {
     match transfer.kind {
         Kind::Immediate | Kind::Hold | Kind::Post | Kind::Return => transfer.amount,
-        Kind::Void | Kind::Expire => 0,
+        Kind::Void | Kind::Expire | Kind::Note => 0,
     }
 }
 

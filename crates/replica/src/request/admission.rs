@@ -125,7 +125,7 @@ impl Admission {
         let write = Admitted {
             call,
             tenant: Tenant::of(request),
-            transfers: request.count(),
+            transfers: request.load(),
             departure: Departure::default(),
         };
         self.pool(write).offer(now, tuning, write)

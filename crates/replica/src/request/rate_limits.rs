@@ -1,6 +1,6 @@
-//! The primary's enforcement of each bank's rate limits: transfers, refused transfers and repeated
-//! old transfer IDs a second, and new client IDs an hour. It also refuses a bank that has used its
-//! share of the ID window.
+//! The primary's enforcement of each bank's rate limits: transfers, refused transfers, repeated old
+//! transfer IDs and bytes of attachments a second, and new client IDs an hour. It also refuses a
+//! bank that has used its share of the ID window.
 //!
 //! The limits are replicated, but the token buckets that enforce them are not. A request that is
 //! over a limit is refused before it is logged, so it uses no disk and changes no state, and the
@@ -53,6 +53,7 @@ pub(super) struct OverLimit {
 #[derive(Default)]
 struct BankRates {
     transfers: TokenBucket<Instant>,
+    attachments: TokenBucket<Instant>,
     id_reads: TokenBucket<Instant>,
     refusals: TokenBucket<Instant>,
     new_clients: TokenBucket<Instant>,
@@ -116,6 +117,13 @@ impl RateLimits {
         WindowRoom::reserve_if_changed(state_machine, cx);
         let room = WindowRoom::of(state_machine, cx);
 
+        let message_bytes = request.message_bytes() as u64;
+        let allows_messages = message_bytes == 0 || {
+            let byte_rate = rate(Limit::AttachmentBytesPerSecond, TRANSFERS_PERIOD);
+            rates.attachments.refill(now, byte_rate);
+            rates.attachments.allows(byte_rate, message_bytes)
+        };
+
         let rejection = if room.is_some_and(|room| !room.admits(bank)) {
             Rejection::IdWindowFull
         } else if is_new_client && !rates.new_clients.allows(client_rate, 1) {
@@ -125,9 +133,12 @@ impl RateLimits {
             || id_reads > 0 && !rates.id_reads.allows(read_rate, id_reads)
         {
             Rejection::TransferRateLimit
+        } else if !allows_messages {
+            Rejection::AttachmentRateLimit
         } else {
             rates.transfers.take(transfers);
             rates.id_reads.take(id_reads);
+            rates.attachments.take(message_bytes);
             rates.new_clients.take(is_new_client.into());
             rates.clients.insert(id.client);
             return Ok(id_reads);

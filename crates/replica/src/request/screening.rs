@@ -39,7 +39,7 @@ impl Screening {
     pub fn push(&mut self, now: Instant, origin: Origin, request: Request) {
         let tenant = Tenant::of(&request);
         self.queue
-            .push(now, tenant, request.count(), (origin, request));
+            .push(now, tenant, request.load(), (origin, request));
     }
 
     /// Starts the next request's job, unless one is running, and drops old results.

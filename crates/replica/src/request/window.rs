@@ -186,7 +186,7 @@ impl ReplicationWindow {
     /// Whether a request may be sealed now. `backlog` is how many transfers the request's bank has
     /// in the fair queue.
     pub fn has_room(&self, limits: Limits, request: &Request, backlog: usize) -> bool {
-        match Size::of(request.count()) {
+        match Size::of(request.load()) {
             Size::Small => {
                 let extra = if backlog < NO_BACKLOG {
                     limits.small_reserve
@@ -203,7 +203,7 @@ impl ReplicationWindow {
                 let overshoot = if self.large.is_empty() {
                     0
                 } else {
-                    request.count() / 2
+                    request.load() / 2
                 };
                 self.in_flight + overshoot < limits.all && own < limits.one_bank
             }
@@ -218,20 +218,20 @@ impl ReplicationWindow {
 
     /// Reserves room in the window for a request that is being sealed.
     pub fn reserve(&mut self, request: &Request) {
-        self.in_flight += request.count();
-        match Size::of(request.count()) {
-            Size::Small => self.small += request.count(),
-            Size::Large => *self.large.entry(Tenant::of(request)).or_default() += request.count(),
+        self.in_flight += request.load();
+        match Size::of(request.load()) {
+            Size::Small => self.small += request.load(),
+            Size::Large => *self.large.entry(Tenant::of(request)).or_default() += request.load(),
         }
     }
 
     /// Frees the room in the window that was reserved for a request.
     pub fn release(&mut self, request: &Request) {
-        self.in_flight -= request.count();
-        if Size::of(request.count()) == Size::Small {
-            self.small -= request.count();
+        self.in_flight -= request.load();
+        if Size::of(request.load()) == Size::Small {
+            self.small -= request.load();
         } else if let Entry::Occupied(mut own) = self.large.entry(Tenant::of(request)) {
-            *own.get_mut() -= request.count();
+            *own.get_mut() -= request.load();
             if *own.get() == 0 {
                 own.remove();
             }
@@ -240,7 +240,7 @@ impl ReplicationWindow {
 
     /// Notes that a batch has been sealed, with requests that have already reserved their room.
     pub fn on_sealed(&self, now: Instant, tuning: &Tuning, requests: &[Request]) -> Departure {
-        let transfers: usize = requests.iter().map(Request::count).sum();
+        let transfers: usize = requests.iter().map(Request::load).sum();
         self.whole.depart(now, tuning, self.in_flight - transfers)
     }
 

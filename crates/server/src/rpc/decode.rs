@@ -10,8 +10,8 @@ use connectrpc::ConnectError;
 use mendlog_api as api;
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{
-    Account, AccountId, BankId, Caller, ClientId, Currency, MAX_ITEMS, Operation, Original, Reason,
-    Reference, Request, RequestId, Transfer, TransferId, TransferKind,
+    Account, AccountId, Annex, BankId, Caller, ClientId, Currency, MAX_ITEMS, Operation, Original,
+    Reason, Reference, Request, RequestId, Transfer, TransferId, TransferKind,
 };
 use mendlog_state::Query;
 
@@ -33,7 +33,13 @@ pub fn accounts(caller: Caller, request: &api::CreateAccountsRequestView) -> Res
 /// Decodes a `CreateTransfers` request, or one message of `StreamTransfers`.
 pub fn transfers(caller: Caller, request: &api::CreateTransfersRequestView) -> Result<Request> {
     let id = request_id(caller, request.client_id, request.request_number)?;
-    write(id, &list("transfers", &request.transfers, transfer)?)
+    let operations = list("transfers", &request.transfers, transfer)?;
+    let annexes = request
+        .transfers
+        .iter()
+        .map(|it| Annex::new(it.reference, it.attachment));
+    Request::with_annexes(id, &operations, annexes)
+        .map_err(|invalid| ConnectError::invalid_argument(invalid.0))
 }
 
 /// Decodes an `ApplyControls` request.
@@ -197,8 +203,8 @@ fn transfer(transfer: &api::TransferView) -> std::result::Result<Operation, Flaw
         amount: transfer.amount,
         linked: transfer.linked,
         created_at: (transfer.created_at != 0).then_some(Timestamp(transfer.created_at)),
-        reference: Reference::new(transfer.reference)
-            .ok_or(".reference must be at most 35 bytes")?,
+        // A longer reference is in the annex.
+        reference: Reference::new(transfer.reference).unwrap_or(Reference::EMPTY),
     }))
 }
 
@@ -230,6 +236,7 @@ fn kind(transfer: &api::TransferView) -> std::result::Result<TransferKind, Flaw>
                 .ok_or(".original must be what GetReturnable gave for the payment")?,
             reason,
         },
+        TRANSFER_KIND_NOTE => TransferKind::Note,
         TRANSFER_KIND_EXPIRE => {
             return Err(".kind must not be an expiry, which only the cluster logs");
         }

@@ -21,6 +21,7 @@ pub fn refusal(refusal: Rejection) -> ConnectError {
         | Rejection::DisksFull
         | Rejection::LogFull
         | Rejection::TransferRateLimit
+        | Rejection::AttachmentRateLimit
         | Rejection::IdWindowFull
         | Rejection::NewClientLimit => ErrorCode::ResourceExhausted,
         Rejection::Unavailable(_) => ErrorCode::Unavailable,
@@ -106,6 +107,7 @@ pub fn entry(entry: Entry) -> api::Entry {
     let mut message = api::Entry {
         position: entry.position.0,
         time: entry.time.0,
+        omitted_attachment: entry.annex.omitted() as u32,
         ..Default::default()
     };
     if let Some(request) = entry.request {
@@ -125,7 +127,12 @@ pub fn entry(entry: Entry) -> api::Entry {
         message.outcome = outcome(result);
         message.operation = match operation {
             Operation::Account(opened) => account(opened).into(),
-            Operation::Transfer(made) => transfer(made).into(),
+            Operation::Transfer(note) if matches!(note.kind, TransferKind::Note) => {
+                Some(api::entry::Operation::Note(transfer(note, &entry).into()))
+            }
+            Operation::Transfer(made) => Some(api::entry::Operation::Transfer(
+                transfer(made, &entry).into(),
+            )),
             Operation::Control(control) => super::controls::encode(control).into(),
         };
     }
@@ -158,7 +165,7 @@ fn account(account: Account) -> api::Account {
     }
 }
 
-fn transfer(transfer: Transfer) -> api::Transfer {
+fn transfer(transfer: Transfer, entry: &Entry) -> api::Transfer {
     use api::TransferKind::*;
     let (kind, timeout_seconds) = match transfer.kind {
         TransferKind::Immediate => (TRANSFER_KIND_IMMEDIATE, 0),
@@ -166,6 +173,7 @@ fn transfer(transfer: Transfer) -> api::Transfer {
         TransferKind::Post { .. } => (TRANSFER_KIND_POST, 0),
         TransferKind::Void { .. } => (TRANSFER_KIND_VOID, 0),
         TransferKind::Expire { .. } => (TRANSFER_KIND_EXPIRE, 0),
+        TransferKind::Note => (TRANSFER_KIND_NOTE, 0),
         TransferKind::Return { .. } => (TRANSFER_KIND_RETURN, 0),
     };
     let original = match transfer.kind {
@@ -191,7 +199,8 @@ fn transfer(transfer: Transfer) -> api::Transfer {
         created_at: transfer.created_at.map_or(0, |date| date.0),
         original,
         reason: transfer.kind.reason().as_str().to_owned(),
-        reference: transfer.reference.as_str().to_owned(),
+        reference: entry.reference().to_owned(),
+        attachment: entry.attachment().to_vec(),
         ..Default::default()
     }
 }

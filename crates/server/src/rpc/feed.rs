@@ -274,10 +274,7 @@ impl Feed {
             Some(page) => (page, PageSource::Tail),
             None => (self.read_history(&mut cursor).await?, PageSource::History),
         };
-        let charge = self
-            .caller_context
-            .quota
-            .charge(size_of_val(&page.entries[..]));
+        let charge = self.caller_context.quota.charge(page.bytes());
         self.charge = Some(charge.ok_or(Rejection::Overloaded(Overload::Memory))?);
         self.cursor = cursor;
         self.subscribers

@@ -179,6 +179,7 @@ fn entry((operation, index): (Option<Operation>, u64)) -> Entry {
         _ => Outcome::Accepted,
     };
     Entry {
+        annex: Default::default(),
         position: Position(FIRST_POSITION + index),
         time: Timestamp(1_798_000_001_000_000_000 + index / 3),
         request: caller.map(|caller| RequestId {

@@ -792,9 +792,10 @@ impl Money {
                 .find(|(sender, hold, _)| (*sender, Some(hold.id)) == (caller, closes))
         };
         let hold = match transfer.kind {
-            TransferKind::Immediate | TransferKind::Hold { .. } | TransferKind::Return { .. } => {
-                None
-            }
+            TransferKind::Immediate
+            | TransferKind::Hold { .. }
+            | TransferKind::Return { .. }
+            | TransferKind::Note => None,
             TransferKind::Post { .. } if self.level >= Level::FINALITY => named
                 .or_else(own)
                 .filter(|it| time < self.post_before[&hold_name(it.1)]),
@@ -880,8 +881,11 @@ impl Money {
                 original.is_some_and(is_at_return_limit),
             ),
         ];
+        // Only the first two apply to a note.
+        let is_note = transfer.kind == TransferKind::Note;
         refusals
             .into_iter()
+            .take(if is_note { 2 } else { usize::MAX })
             .find_map(|(outcome, applies)| applies.then_some(outcome))
     }
 }

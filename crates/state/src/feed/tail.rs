@@ -11,11 +11,14 @@ use mendlog_ledger::{BankId, Caller};
 use mendlog_store::Damage;
 
 use crate::bank_index::{self, BankKey};
-use crate::feed_pages::{self, Page};
+use crate::feed_pages::{self, AnnexBudget, Page, annex_bytes};
 use crate::{Entry, StateMachine};
 
 /// The most entries in a chunk. This keeps the job that reads a chunk to a few milliseconds.
 const CHUNK_ENTRIES: usize = 16_384;
+
+/// The most bytes of attachments and long references in a tail.
+const MAX_ANNEX_BYTES: usize = 64 << 20;
 
 /// A range of consecutive applied entries, with an index by bank.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,6 +27,7 @@ pub struct TailChunk {
     entries: Vec<Entry>,
     /// The index by bank, sorted. The keys' offsets are into `entries`.
     keys: Vec<BankKey>,
+    annex_bytes: usize,
     reaches_end: bool,
 }
 
@@ -46,13 +50,23 @@ impl TailChunk {
             .map(|keys| keys[0].bank())
     }
 
-    /// Adds a feed's entries after position `after` to `out`, until `out` has `limit` entries.
-    fn copy(&self, feed: Caller, after: Position, limit: usize, out: &mut Vec<Entry>) {
+    /// Adds a feed's entries after position `after` to `out`, until `out` has `limit` entries or
+    /// the budget is used.
+    fn copy(
+        &self,
+        feed: Caller,
+        after: Position,
+        limit: usize,
+        budget: &mut AnnexBudget,
+        out: &mut Vec<Entry>,
+    ) {
         let skipped = after.max(self.after) - self.after;
         let room = limit - out.len();
         match feed {
             Caller::Operator => {
-                out.extend(self.entries[skipped as usize..].iter().take(room).cloned())
+                let entries = self.entries[skipped as usize..].iter().take(room);
+                out.reserve(entries.len());
+                out.extend(entries.take_while(|it| budget.admits(it)).cloned());
             }
             Caller::Bank(bank) => {
                 let first = self
@@ -62,7 +76,8 @@ impl TailChunk {
                     .iter()
                     .take_while(|key| key.bank() == bank)
                     .take(room);
-                out.extend(keys.map(|key| self.entries[key.offset() as usize].clone()));
+                let entries = keys.map(|key| &self.entries[key.offset() as usize]);
+                out.extend(entries.take_while(|it| budget.admits(it)).cloned());
             }
         }
     }
@@ -87,6 +102,7 @@ impl StateMachine {
                     after: applied,
                     entries: Vec::new(),
                     keys: Vec::new(),
+                    annex_bytes: 0,
                     reaches_end: true,
                 });
             };
@@ -95,6 +111,7 @@ impl StateMachine {
             bank_index::sort(&mut keys);
             Ok(TailChunk {
                 after,
+                annex_bytes: annex_bytes(&entries),
                 entries,
                 keys,
                 reaches_end: through == applied,
@@ -107,6 +124,8 @@ impl StateMachine {
 pub struct Tail {
     capacity: usize,
     chunks: VecDeque<TailChunk>,
+    /// The sum over `chunks`.
+    annex_bytes: usize,
 }
 
 impl Default for Tail {
@@ -126,6 +145,7 @@ impl Tail {
         Self {
             capacity,
             chunks: VecDeque::new(),
+            annex_bytes: 0,
         }
     }
 
@@ -141,16 +161,17 @@ impl Tail {
     pub fn push(&mut self, chunk: TailChunk) -> bool {
         let follows = self.through() == Some(chunk.after);
         if !follows {
-            self.chunks.clear();
+            self.clear();
         } else if chunk.entries.is_empty() {
             return true;
         }
         let through = chunk.through();
-        while self
-            .chunks
-            .pop_front_if(|oldest| through - oldest.after > self.capacity as u64)
-            .is_some()
-        {}
+        self.annex_bytes += chunk.annex_bytes;
+        while let Some(dropped) = self.chunks.pop_front_if(|oldest| {
+            through - oldest.after > self.capacity as u64 || self.annex_bytes > MAX_ANNEX_BYTES
+        }) {
+            self.annex_bytes -= dropped.annex_bytes;
+        }
         self.chunks.push_back(chunk);
         follows
     }
@@ -160,12 +181,13 @@ impl Tail {
         let ends = self.chunks.front().zip(self.through());
         let entries = ends.map_or(0, |(oldest, through)| through - oldest.after) as usize;
         // Allow two keys for each entry, since a transfer is usually between two banks.
-        entries * (size_of::<Entry>() + 2 * size_of::<BankKey>())
+        entries * (size_of::<Entry>() + 2 * size_of::<BankKey>()) + self.annex_bytes
     }
 
     /// Drops all of the tail's entries.
     pub fn clear(&mut self) {
         self.chunks = VecDeque::new();
+        self.annex_bytes = 0;
     }
 
     /// Up to `limit` of a feed's entries after `after`. `None` if the tail does not go back that
@@ -179,9 +201,10 @@ impl Tail {
         let first = self
             .chunks
             .partition_point(|chunk| chunk.through() <= after);
+        let mut budget = AnnexBudget::default();
         for chunk in self.chunks.range(first..) {
-            chunk.copy(feed, after, limit, &mut entries);
-            if entries.len() == limit {
+            chunk.copy(feed, after, limit, &mut budget, &mut entries);
+            if entries.len() == limit || !budget.has_room() {
                 through = entries.last().map_or(after, |last| last.position);
                 break;
             }

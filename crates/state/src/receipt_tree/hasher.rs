@@ -20,7 +20,7 @@ use crate::Entry;
 use crate::leaf::LeafHasher;
 use crate::open_segment::OpenSegment;
 use crate::outcome::OutcomeRecord;
-use crate::payload::{payloads, prefetched};
+use crate::payload::visit_whole;
 use crate::work::STEP_BLOCKS;
 
 /// A task starts once this many blocks are queued, or sooner if a tree head is wanted or a segment
@@ -53,11 +53,10 @@ impl Step {
             return;
         };
         let mut records = records.iter();
-        for block in prefetched(batch.blocks()) {
-            for (payload, record) in payloads(block).zip(&mut records) {
-                leaves.push(&Entry::new(&payload, record.outcome()));
-            }
-        }
+        visit_whole(batch.blocks(), |payload, attachment| {
+            let outcome = records.next().and_then(|record| record.outcome());
+            leaves.push(&Entry::whole(payload, attachment, outcome));
+        });
     }
 }
 

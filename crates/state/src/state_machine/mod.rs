@@ -16,6 +16,7 @@
 
 mod account_table;
 mod apply;
+mod attachments;
 mod balances;
 mod deadlines;
 mod decode;

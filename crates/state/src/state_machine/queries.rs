@@ -128,7 +128,7 @@ impl StateMachine {
                 self.with_ledger(|ledger| Found::Limits(limits::query(ledger, caller, bank)))
             }
         };
-        Ok(Answer { position, found })
+        self.answer(position, found)
     }
 
     /// Does one step of the work on the statement index. Returns about how many bytes it read and

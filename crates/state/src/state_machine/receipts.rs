@@ -9,6 +9,7 @@ use mendlog_receipt::{Consistency, Receipt};
 use mendlog_store::Damage;
 
 use super::lookup::entries_at;
+use crate::reader::Caching;
 use crate::receipt_tree::{Prover, TreeStart};
 use crate::{Entry, Found, NoProof, ReceiptOf, SignedHead, StateMachine, TreeHead};
 
@@ -183,7 +184,9 @@ impl StateMachine {
                 Caller::Bank(bank) if !is_sender => reader.is_in_feed(bank, wanted)?,
                 Caller::Bank(_) | Caller::Operator => true,
             };
-            Ok(entry.filter(|entry| is_visible && !entry.is_hidden_from(caller)))
+            let mut entry = entry.filter(|entry| is_visible && !entry.is_hidden_from(caller));
+            reader.attach(&mut entry, Caching::PageCache)?;
+            Ok(entry)
         })
     }
 }

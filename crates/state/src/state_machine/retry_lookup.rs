@@ -12,12 +12,12 @@
 use std::ops::Range;
 
 use mendlog_base::Position;
-use mendlog_ledger::{Request, Seen};
-use mendlog_store::Damage;
+use mendlog_ledger::{Annex, Request, Seen};
+use mendlog_store::{Damage, MAX_BATCH_BLOCKS};
 
 use super::resolve::claim_of;
 use crate::index::Key;
-use crate::payload::Label;
+use crate::payload::{Label, visit_whole};
 use crate::reader::LogReader;
 use crate::{Receipt, StateMachine};
 
@@ -102,21 +102,29 @@ fn compare(
     first: Position,
     request: &Request,
 ) -> Result<Option<RetryLookup>, Damage> {
-    let stretch = reader.stretch(first, request.count() as u64)?;
+    let mut stretch = reader.stretch(first, request.count() as u64)?;
     let mut expected = Some(Label {
         request: request.id(),
         index: 0,
         count: request.count() as u16,
     });
-    let mut items = request.items();
+    let mut items = request.annexed_items();
     let mut named = false;
     let mut same = true;
-    reader.visit_stretch(stretch.clone(), |payload| {
+    let blocks = reader.stretch_blocks(&mut stretch, MAX_BATCH_BLOCKS)?;
+    visit_whole(&blocks, |payload, attachment| {
+        if !stretch.contains(&payload.position) {
+            return;
+        }
+        let annex = Annex {
+            long_reference: payload.long_reference,
+            attachment: &attachment,
+        };
         named |=
             payload.position == first && payload.label.is_some_and(|it| it.request == request.id());
-        same &= payload.label == expected && Some(payload.operation) == items.next();
+        same &= payload.label == expected && Some((payload.operation, annex)) == items.next();
         expected = expected.and_then(Label::next);
-    })?;
+    });
     if !same || expected.is_some() {
         return Ok(named.then_some(RetryLookup::OtherContents));
     }

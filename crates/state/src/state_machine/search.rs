@@ -19,6 +19,7 @@ use mendlog_base::{Hash, Position, Timestamp};
 use mendlog_ledger::{Caller, MAX_ITEMS, TransferId};
 use mendlog_store::Damage;
 
+use super::attachments::{MAX_ANSWER_ATTACHMENTS, attached};
 use super::lookup::{
     candidates_in, epochs_during, in_order_asked, is_during, prefetch_candidates, searched_times,
 };
@@ -51,6 +52,9 @@ pub struct SearchProgress {
     /// window moves, since it only loses old entries and gains later ones.
     window_read: Position,
     found: Arc<BTreeMap<Position, Entry>>,
+    /// How many of `found` have their attachments, and the memory that all its annexes take.
+    attachments: usize,
+    annex_bytes: usize,
     memo: Option<Arc<Memo>>,
     /// The memo's size when the last step was recorded. Running steps may have added to it since.
     memo_bytes: usize,
@@ -95,14 +99,18 @@ impl SearchProgress {
         }
         if has_probed || has_read {
             for entry in step.found {
-                Arc::make_mut(&mut self.found).insert(entry.position, entry);
+                if !self.found.contains_key(&entry.position) {
+                    self.attachments += usize::from(!entry.attachment().is_empty());
+                    self.annex_bytes += entry.annex.bytes();
+                    Arc::make_mut(&mut self.found).insert(entry.position, entry);
+                }
             }
         }
     }
 
     /// An estimate of the memory that the progress takes. A tree's nodes may be half empty.
     pub fn bytes(&self) -> usize {
-        2 * self.found.len() * size_of::<Entry>() + self.memo_bytes
+        2 * self.found.len() * size_of::<Entry>() + self.annex_bytes + self.memo_bytes
     }
 }
 
@@ -221,9 +229,14 @@ impl StateMachine {
                 candidates_in(reader, epochs.clone(), search.sender, ids)
             })
         };
-        let matches = |candidates: Vec<Position>| {
+        // Attachments are read with their entries, so that this work too is kept between steps.
+        let mut room = MAX_ANSWER_ATTACHMENTS.saturating_sub(progress.attachments);
+        let mut matches = |candidates: Vec<Position>| {
             let mut found = self.visible_at(position, search.caller, search.sender, candidates)?;
             found.retain(|entry| is_during(entry, search.times));
+            let entries = Vec::from_iter(attached(&mut found).take(room));
+            room -= entries.len();
+            self.attach(position, entries)?;
             Ok::<_, Damage>(found)
         };
         let mut ranges = self.read(position, |reader| {
@@ -287,6 +300,6 @@ impl StateMachine {
         entries.sort_unstable_by_key(|entry| entry.position);
         entries.dedup_by_key(|entry| entry.position);
         let found = Found::Transfers(in_order_asked(entries, search.ids), horizon);
-        Ok(Some(Answer { position, found }))
+        self.answer(position, found).map(Some)
     }
 }

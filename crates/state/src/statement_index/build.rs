@@ -14,6 +14,7 @@ use mendlog_store::{Damage, Store};
 
 use super::file::{FileWriter, IndexFile, MAX_READ_PAGES, Span};
 use super::line::{Line, LineKey, encode_entry};
+use crate::payload::payloads;
 use crate::reader::LogReader;
 
 /// How many blocks one step writes. A commit that shares the disk waits for no more than these.
@@ -108,9 +109,11 @@ struct SortedLine {
 impl Sorter {
     /// Reads the next entries, and returns how many. After the last, it sorts the lines.
     fn read(&mut self, reader: &LogReader) -> Result<u64, Damage> {
-        let stretch = reader.stretch(self.unread.start, STEP_ENTRIES)?;
+        let mut stretch = reader.stretch(self.unread.start, STEP_ENTRIES)?;
+        let blocks = reader.stretch_blocks(&mut stretch, STEP_BLOCKS)?;
         let records = reader.records(stretch.clone())?;
-        reader.visit_stretch(stretch.clone(), |payload| {
+        let payloads = blocks.iter().flat_map(payloads);
+        for payload in payloads.filter(|it| stretch.contains(&it.position)) {
             let position = payload.position;
             let record = records[(position - stretch.start) as usize];
             let start = self.entries.len() as u32;
@@ -128,7 +131,7 @@ impl Sorter {
                     entry: start..self.entries.len() as u32,
                 }));
             }
-        })?;
+        }
         self.unread.start = stretch.end;
         if self.unread.is_empty() {
             self.lines.sort_unstable_by_key(|line| Reverse(line.key));

@@ -108,5 +108,6 @@ fn decode_entry(position: Position, mut bytes: &[u8]) -> Option<Entry> {
         request,
         result: Some((Operation::decode(bytes)?, Outcome::Accepted)),
         certificate: None,
+        annex: Default::default(),
     })
 }

@@ -139,6 +139,7 @@ impl Model {
         result: Option<(Operation, Outcome)>,
     ) {
         self.log.push(Entry {
+            annex: Default::default(),
             position: Position(self.log.len() as u64 + 1),
             time,
             request,

@@ -28,6 +28,7 @@ impl DerivedId {
             TransferKind::Void { hold_id } | TransferKind::Expire { hold_id } => {
                 (3, hold_id.as_u128())
             }
+            TransferKind::Note => (6, 0),
             TransferKind::Return { original } => (4, original.position.into()),
         };
         let Transfer {

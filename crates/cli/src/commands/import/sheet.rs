@@ -399,6 +399,7 @@ fn transfer(row: Row, ids: Option<&mut Ids>) -> Result<(Transfer, Option<Derived
         },
         reference: row.optional("reference", "text")?.unwrap_or_default(),
         reason: String::new(),
+        attachment: Vec::new(),
         created_at: None,
     };
     let mut derived = None;

@@ -188,7 +188,7 @@ impl Batcher {
         let backlog = queue.next_backlog();
         let (_, request) = queue.peek()?;
         Some(NextRequest {
-            transfers: request.count(),
+            transfers: request.load(),
             has_room: self.window.has_room(limits, request, backlog),
         })
     }
@@ -217,7 +217,7 @@ impl Batcher {
             && let Some((origin, request)) = queue.pop_if(cx.now, |_| true)
         {
             self.window.reserve(&request);
-            transfers += request.count();
+            transfers += request.load();
             taken.extend([(origin, request)]);
         }
         taken

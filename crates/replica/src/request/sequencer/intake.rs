@@ -98,7 +98,7 @@ impl Intake {
             // segments, a request may be larger than any share, and holding it back would only
             // leave the disk idle.
             let fits_no_share = request.size() > self.open_segment_bytes / NEAR_STALL_SHARES;
-            let is_exempt = *sent == 0 && (request.count() <= SMALL_ITEMS || fits_no_share);
+            let is_exempt = *sent == 0 && (request.load() <= SMALL_ITEMS || fits_no_share);
             let leaves_too_little = !is_exempt && *sent + 2 * request.size() > *room;
             if *sent >= segment_bytes / NEAR_STALL_SHARES || leaves_too_little {
                 queue = &mut self.parked;
@@ -108,7 +108,7 @@ impl Intake {
                 *room = room.saturating_sub(logged);
             }
         }
-        queue.push(cx.now, tenant, request.count(), (origin, request));
+        queue.push(cx.now, tenant, request.load(), (origin, request));
     }
 
     /// While the state machine is about to stall, each tenant may use only a share of what is left
