@@ -30,6 +30,21 @@ pub struct Replica {
     pub lineage: Lineage,
 }
 
+impl Replica {
+    pub fn describe(&self, blocks: &Blocks) -> String {
+        format!(
+            "{} {:?} {:?}: view {}, log {}, {} committed, {:?}",
+            self.id,
+            self.origin,
+            self.trust_level,
+            self.log_view.0,
+            blocks.show(self.log),
+            blocks.length(self.commit),
+            self.lineage
+        )
+    }
+}
+
 /// Evidence that is kept from the candidate, to show that the checks fail without it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Withheld {
@@ -107,18 +122,7 @@ impl Election<'_> {
         let mut lines = vec![format!("candidate {}", self.up[self.candidate].id)];
         let destroyed = self.destroyed.map(|it| self.blocks.show(it));
         lines.extend(destroyed.map(|it| format!("the last block of {it} is destroyed")));
-        lines.extend(self.up.iter().map(|it| {
-            format!(
-                "{} {:?} {:?}: view {}, log {}, {} committed, {:?}",
-                it.id,
-                it.origin,
-                it.trust_level,
-                it.log_view.0,
-                self.blocks.show(it.log),
-                self.blocks.length(it.commit),
-                it.lineage
-            )
-        }));
+        lines.extend(self.up.iter().map(|it| it.describe(self.blocks)));
         lines.join("\n")
     }
 

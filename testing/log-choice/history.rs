@@ -1,35 +1,13 @@
 //! Random histories of a real cluster, its snapshots and a copy of it, and random starts at their ends.
 
-use mendlog_base::{Hash, ReplicaId};
+use mendlog_base::ReplicaId;
 use mendlog_vsr::{Choice, Quorums, TrustLevel};
 
 use crate::blocks::{Blocks, Log};
 use crate::cluster::{Cluster, RecordRule};
+use crate::dice::Dice;
 use crate::election::{Election, Origin, Replica, Withheld};
 use crate::tally::Tally;
-
-/// Random numbers that depend only on a seed.
-struct Dice(u64);
-
-impl Dice {
-    fn below(&mut self, limit: usize) -> usize {
-        self.0 = Hash::of(&self.0.to_le_bytes()).short();
-        (self.0 % limit as u64) as usize
-    }
-
-    fn one_in(&mut self, chances: usize) -> bool {
-        self.below(chances) == 0
-    }
-
-    /// At least `fewest` of the replicas.
-    fn several(&mut self, quorums: Quorums, fewest: usize) -> Vec<ReplicaId> {
-        let mut chosen: Vec<_> = quorums.everyone().iter().collect();
-        for _ in 0..self.below(chosen.len() - fewest + 1) {
-            chosen.remove(self.below(chosen.len()));
-        }
-        chosen
-    }
-}
 
 pub struct History {
     dice: Dice,

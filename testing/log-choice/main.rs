@@ -3,6 +3,7 @@
 //! Each seed plays a history: a cluster changes views and takes payments, its disks are
 //! snapshotted, and a copy of it starts cold from the snapshots and goes its own way. Many starts
 //! are then tried, each with some right disks, some old ones, some of the copy's, and perhaps damage.
+//! [`seats`] does the same for a cluster that replaces its members.
 //!
 //! `cargo test` runs a few thousand histories. For a longer search, which prints its counts:
 //!
@@ -14,9 +15,11 @@
 
 mod blocks;
 mod cluster;
+mod dice;
 mod election;
 mod false_record;
 mod history;
+mod seats;
 mod tally;
 
 use cluster::RecordRule;

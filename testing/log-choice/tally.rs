@@ -58,9 +58,13 @@ impl Tally {
     }
 
     fn add(&mut self, election: &Election, outcome: Outcome) {
-        if election.is_within_bounds() {
+        self.count(outcome, election.is_within_bounds(), || election.describe());
+    }
+
+    pub fn count(&mut self, outcome: Outcome, is_within: bool, describe: impl Fn() -> String) {
+        if is_within {
             let entry = self.within.entry(outcome);
-            entry.or_insert_with(|| (0, election.describe())).0 += 1;
+            entry.or_insert_with(|| (0, describe())).0 += 1;
         } else {
             *self.beyond.entry(outcome).or_default() += 1;
         }
@@ -68,7 +72,7 @@ impl Tally {
 }
 
 /// Whether the operator can truthfully answer the question that the status asks.
-fn may_accept(election: &Election, doubt: Doubt) -> bool {
+pub fn may_accept(election: &Election, doubt: Doubt) -> bool {
     doubt.acceptable.is_some()
         && election.count(Origin::Copy) == 0
         && (!doubt.is_bare_majority || election.count(Origin::Old) == 0)
