@@ -32,16 +32,20 @@ impl Start<'_> {
     /// Has a member campaign, with an operator who ends a wait if the manual says to. Returns `None`
     /// if the member finds that it may not lead.
     pub fn campaign(&self, candidate: &Member) -> Option<Attempt> {
-        let roster = self.roster_for(candidate);
+        let is_warm = |it: &Attempt| matches!(it.choice, Choice::Start { is_cold: false, .. });
+        let warm = candidate.is_caught_up().then(|| self.attempt(candidate, candidate.known));
+        warm.flatten().filter(is_warm).or_else(|| {
+            let mut attempt = self.attempt(candidate, self.roster_for(candidate))?;
+            if self.is_doubted(attempt.roster) {
+                attempt.choice = Choice::TooFew;
+            }
+            Some(attempt)
+        })
+    }
+
+    fn attempt(&self, candidate: &Member, roster: Roster) -> Option<Attempt> {
         if !candidate.is_seated_in(roster) || !candidate.is_seated_in(candidate.known) {
             return None;
-        }
-        if !candidate.is_caught_up() && self.is_doubted(roster) {
-            return Some(Attempt {
-                roster,
-                voters: ReplicaSet::NONE,
-                choice: Choice::TooFew,
-            });
         }
         let refusers = ids(self
             .witnesses()
@@ -64,16 +68,15 @@ impl Start<'_> {
         })
     }
 
-    /// The latest membership that a witness claims. A caught-up member believes only a caught-up peer.
+    fn have_forked(&self, one: &Member, other: &Member) -> bool {
+        let blocks = &self.world.blocks;
+        one.is_witness() && other.is_witness() && blocks.have_forked(one.replica.commit, other.replica.commit)
+    }
+
+    /// The latest membership that a witness claims, of those that may follow a member's own.
     fn roster_for(&self, member: &Member) -> Roster {
         let is_believed = |it: &&Member| {
-            self.world.has(Rule::News)
-                && !member.known.has_retired_any(it.known.seated())
-                && (it.is_caught_up() || !member.is_caught_up())
-                && !self
-                    .world
-                    .blocks
-                    .have_forked(member.replica.commit, it.replica.commit)
+            self.world.has(Rule::News) && !member.known.has_retired_any(it.known.seated()) && !self.have_forked(member, it)
         };
         let mut roster = member.known;
         self.witnesses()
@@ -85,12 +88,8 @@ impl Start<'_> {
     /// Whether a member withholds its promise, because it knows that one of the seated is retired.
     fn refuses(&self, member: &Member, candidate: &Member, roster: Roster) -> bool {
         self.world.has(Rule::News)
-            && member.known.has_retired_any(roster.seated())
-            && !self
-                .world
-                .blocks
-                .have_forked(member.replica.commit, candidate.replica.commit)
-    }
+&& member.known.has_retired_any(roster.seated()) && !self.have_forked(member, candidate)
+}
 
     fn is_doubted(&self, roster: Roster) -> bool {
         let Some(start) = roster.start.filter(|_| self.world.has(Rule::Abstain)) else {
@@ -152,17 +151,22 @@ impl Start<'_> {
             _ => Outcome::Stuck,
         };
         let describe = || self.describe(attempt, acknowledged);
-        tally.count(outcome, self.is_within_bounds(acknowledged), describe);
+        // A majority of a copy's disks are a working cluster.
+        let is_copy = |it: &&Member| it.replica.origin == Origin::Copy && attempt.voters.contains(it.id());
+        let is_real = self.witnesses().filter(is_copy).count() < self.quorums().majority();
+        tally.count(outcome, is_real && self.is_within_bounds(acknowledged), describe);
     }
 
     /// Whether the guarantees cover this start: enough of the present members have right and
-    /// undamaged disks, or at most one disk in touch is wrong.
+    /// undamaged disks, or at most one disk in touch is wrong. A member is no longer present once
+    /// any disk has put in force the real entry that retires it.
     pub fn is_within_bounds(&self, acknowledged: Log) -> bool {
         let is_right = |it: &&Member| it.replica.origin == Origin::Right;
         let blocks = &self.world.blocks;
         let mut roster = self.world.rosters.after(blocks, acknowledged);
         let right = self.witnesses().filter(is_right);
-        right.clone().for_each(|it| roster.learn(it.known));
+let claims = self.up.iter().map(|it| it.known);
+claims.filter(|it| !blocks.is_foreign(it.since)).for_each(|it| roster.learn(it));
         let is_reliable = |it: &&Member| {
             let is_damaged = |block| blocks.includes(it.replica.log, block);
             it.is_seated_in(roster) && !self.destroyed.is_some_and(is_damaged)
