@@ -33,9 +33,11 @@ impl Start<'_> {
     /// if the member finds that it may not lead.
     pub fn campaign(&self, candidate: &Member) -> Option<Attempt> {
         let is_warm = |it: &Attempt| matches!(it.choice, Choice::Start { is_cold: false, .. });
-        let warm = candidate.is_caught_up().then(|| self.attempt(candidate, candidate.known));
+        let warm = candidate
+            .is_caught_up()
+            .then(|| self.attempt(candidate, |it| it.known));
         warm.flatten().filter(is_warm).or_else(|| {
-            let mut attempt = self.attempt(candidate, self.roster_for(candidate))?;
+            let mut attempt = self.attempt(candidate, |it| self.roster_for(it))?;
             if self.is_doubted(attempt.roster) {
                 attempt.choice = Choice::TooFew;
             }
@@ -43,13 +45,17 @@ impl Start<'_> {
         })
     }
 
-    fn attempt(&self, candidate: &Member, roster: Roster) -> Option<Attempt> {
+    fn attempt(&self, candidate: &Member, in_use: impl Fn(&Member) -> Roster) -> Option<Attempt> {
+        let roster = in_use(candidate);
         if !candidate.is_seated_in(roster) || !candidate.is_seated_in(candidate.known) {
             return None;
         }
-        let refusers = ids(self
-            .witnesses()
-            .filter(|it| self.refuses(it, candidate, roster)));
+        let refuses = |it: &&Member| {
+            self.world.has(Rule::News)
+                && !self.have_forked(it, candidate)
+                && (it.known.has_retired_any(roster.seated()) || in_use(it).serial > roster.serial)
+        };
+        let refusers = ids(self.witnesses().filter(refuses));
         let election = self.election(
             candidate,
             roster.seated().minus(refusers.without(candidate.id())),
@@ -70,13 +76,17 @@ impl Start<'_> {
 
     fn have_forked(&self, one: &Member, other: &Member) -> bool {
         let blocks = &self.world.blocks;
-        one.is_witness() && other.is_witness() && blocks.have_forked(one.replica.commit, other.replica.commit)
+        one.is_witness()
+            && other.is_witness()
+            && blocks.have_forked(one.replica.commit, other.replica.commit)
     }
 
     /// The latest membership that a witness claims, of those that may follow a member's own.
     fn roster_for(&self, member: &Member) -> Roster {
         let is_believed = |it: &&Member| {
-            self.world.has(Rule::News) && !member.known.has_retired_any(it.known.seated()) && !self.have_forked(member, it)
+            self.world.has(Rule::News)
+                && !member.known.has_retired_any(it.known.seated())
+                && !self.have_forked(member, it)
         };
         let mut roster = member.known;
         self.witnesses()
@@ -84,12 +94,6 @@ impl Start<'_> {
             .for_each(|it| roster.learn(it.known));
         roster
     }
-
-    /// Whether a member withholds its promise, because it knows that one of the seated is retired.
-    fn refuses(&self, member: &Member, candidate: &Member, roster: Roster) -> bool {
-        self.world.has(Rule::News)
-&& member.known.has_retired_any(roster.seated()) && !self.have_forked(member, candidate)
-}
 
     fn is_doubted(&self, roster: Roster) -> bool {
         let Some(start) = roster.start.filter(|_| self.world.has(Rule::Abstain)) else {
@@ -152,9 +156,14 @@ impl Start<'_> {
         };
         let describe = || self.describe(attempt, acknowledged);
         // A majority of a copy's disks are a working cluster.
-        let is_copy = |it: &&Member| it.replica.origin == Origin::Copy && attempt.voters.contains(it.id());
+        let is_copy =
+            |it: &&Member| it.replica.origin == Origin::Copy && attempt.voters.contains(it.id());
         let is_real = self.witnesses().filter(is_copy).count() < self.quorums().majority();
-        tally.count(outcome, is_real && self.is_within_bounds(acknowledged), describe);
+        tally.count(
+            outcome,
+            is_real && self.is_within_bounds(acknowledged),
+            describe,
+        );
     }
 
     /// Whether the guarantees cover this start: enough of the present members have right and
@@ -165,8 +174,10 @@ impl Start<'_> {
         let blocks = &self.world.blocks;
         let mut roster = self.world.rosters.after(blocks, acknowledged);
         let right = self.witnesses().filter(is_right);
-let claims = self.up.iter().map(|it| it.known);
-claims.filter(|it| !blocks.is_foreign(it.since)).for_each(|it| roster.learn(it));
+        let claims = self.up.iter().map(|it| it.known);
+        claims
+            .filter(|it| !blocks.is_foreign(it.since))
+            .for_each(|it| roster.learn(it));
         let is_reliable = |it: &&Member| {
             let is_damaged = |block| blocks.includes(it.replica.log, block);
             it.is_seated_in(roster) && !self.destroyed.is_some_and(is_damaged)
