@@ -114,7 +114,7 @@ impl Member {
 
     /// The cluster's configuration, given its number of replicas. `flag` is the flag that gave that
     /// number, such as `--peers`, and is quoted in error messages.
-    pub fn cluster(&self, replicas: usize, flag: &str) -> Result<Cluster> {
+    pub fn cluster_of(&self, replicas: usize, flag: &str) -> Result<Cluster> {
         if !(1..=usize::from(ReplicaId::LIMIT)).contains(&replicas) {
             let error = format!(
                 "{flag} gives {replicas} replicas, but a cluster has from 1 to {}",
@@ -122,6 +122,16 @@ impl Member {
             );
             return Err(Error::new(error).exit(Exit::Usage));
         }
+        Ok(Cluster {
+            name: self.cluster.clone(),
+            replicas: replicas as u8,
+            geometry: self.geometry.sizes(),
+        })
+    }
+
+    /// Like [`Self::cluster_of`], for a cluster of which this replica must be a founder.
+    pub fn cluster(&self, replicas: usize, flag: &str) -> Result<Cluster> {
+        let cluster = self.cluster_of(replicas, flag)?;
         if usize::from(self.replica) >= replicas {
             return Err(Error::new(format!(
                 "--replica is {}, but {flag} makes a cluster of {replicas}",
@@ -130,11 +140,7 @@ impl Member {
             .help(format!("replicas are numbered from 0 to {}", replicas - 1))
             .exit(Exit::Usage));
         }
-        Ok(Cluster {
-            name: self.cluster.clone(),
-            replicas: replicas as u8,
-            geometry: self.geometry.sizes(),
-        })
+        Ok(cluster)
     }
 
     /// Formats the data directory, as an initial member of the new `cluster`.

@@ -97,6 +97,11 @@ impl FoundingFile {
         }
     }
 
+    /// The path of this file, with one more extension.
+    pub fn sibling(&self, extension: &str) -> PathBuf {
+        self.path.with_added_extension(extension)
+    }
+
     fn directory(&self) -> &Path {
         self.path.parent().unwrap_or(&self.path)
     }

@@ -49,6 +49,7 @@ pub use archive::{ArchiveUrl, ArchiveUrlError, IfAbsent, OpenStoreError, with_re
 pub use disk::{ARCHIVE_URLS_FILE, DirectoryError, FileDisk, IoInUse, IoMode};
 pub use inbox::Handle;
 pub use net::knock::{Listening, knock};
+pub use net::peers::AddressBook;
 pub use net::security::{CertIdentity, Identity, Security, TlsError, TlsFiles};
 pub use receipt_key::{KeyPlace, RECEIPT_KEY_FILE, ReceiptKeyFile};
 pub use rpc::{COMPARING_STORES, STAYS_CLOSED};

@@ -25,7 +25,7 @@ use crate::directory_watch::DirectoryWatch;
 use crate::disk::{AtPath, Writer, spawn_space_keeper};
 use crate::inbox::{Handle, Input};
 use crate::metrics::Metrics;
-use crate::net::peers::{Links, Runtimes};
+use crate::net::peers::{AddressBook, Links, Runtimes};
 use crate::net::security::TlsError;
 use crate::observe::{Monitor, Pages};
 use crate::runtime::{Clock, Driver};
@@ -40,9 +40,8 @@ pub struct Options {
     pub data: PathBuf,
     /// The file of the key that signs receipts. It must also be the `receipt_key` of `config`.
     pub receipt_key: Arc<ReceiptKeyFile>,
-    /// The peer address of each replica, as `host:port` in order of replica number, including this
-    /// one.
-    pub peers: Vec<String>,
+    /// Where the members listen for their peers. It must have this one.
+    pub peers: AddressBook,
     /// The address on which to listen for peers.
     pub peer_listen: String,
     /// The address on which to listen for clients.
@@ -120,7 +119,6 @@ impl Server {
             io,
             client_threads,
         } = options;
-        assert_eq!(peers.len(), usize::from(config.cluster.replicas));
         let open_files = raise_open_file_limit();
         if open_files < MIN_OPEN_FILES {
             return Err(StartError::TooFewFiles(open_files));
@@ -195,9 +193,9 @@ impl Server {
             let monitor = monitor.clone();
             Box::new(move |peer, sample: &[u8]| monitor.on_peer_sample(peer, sample))
         };
-        let links = Links::start(
+        let mut links = Links::start(
             &config,
-            &peers,
+            peers,
             security.clone(),
             peer_listener,
             runtimes,
@@ -205,6 +203,8 @@ impl Server {
             metrics.clone(),
             on_sample,
         );
+        let founders = mendlog_base::ReplicaSet::all(config.cluster.replicas);
+        links.follow(founders.iter().collect(), &Default::default());
         monitor_runtime.spawn(monitor.clone().sample_forever(links.broadcast_status()));
         let send_to_peers = links.broadcast_last_status();
         let send_last_sample =
@@ -295,8 +295,8 @@ impl Server {
 }
 
 /// Where another machine can reach this replica, which listens for clients on `listen`.
-fn own_addresses(config: &Config, peers: &[String], listen: SocketAddr) -> Addresses {
-    let peer = peers[config.me.index()].clone();
+fn own_addresses(config: &Config, peers: &AddressBook, listen: SocketAddr) -> Addresses {
+    let peer = peers.get(config.me).expect("the settings have it");
     let client = match peer.rsplit_once(':') {
         Some((host, _)) if listen.ip().is_unspecified() => format!("{host}:{}", listen.port()),
         _ => listen.to_string(),

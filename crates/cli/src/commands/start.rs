@@ -1,5 +1,8 @@
 //! `mendlog start`: runs one replica until it receives a signal to stop.
 
+mod address_file;
+pub mod peers;
+
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -19,6 +22,7 @@ use crate::founding_file::FoundingFile;
 use crate::logging::Logging;
 use crate::signals;
 use crate::tuning::TuningFlags;
+use peers::{PeerFlags, address};
 
 /// Run one replica in the foreground, until SIGTERM or SIGINT
 ///
@@ -35,17 +39,9 @@ Examples:
 pub struct Args {
     #[command(flatten)]
     member: Member,
-    /// Where each replica listens for its peers, in order, this one included
-    #[arg(
-        long,
-        value_name = "HOST:PORT,...",
-        env = "MENDLOG_PEERS",
-        value_delimiter = ',',
-        required = true
-    )]
-    #[arg(value_parser = address)]
-    peers: Vec<String>,
-    /// Where to listen for peers [default: this replica's item of --peers]
+    #[command(flatten)]
+    peers: PeerFlags,
+    /// Where to listen for peers [default: this replica's item of --peers, or --peer-address]
     #[arg(long, value_name = "HOST:PORT", env = "MENDLOG_PEER_LISTEN", value_parser = address)]
     peer_listen: Option<String>,
     /// Where to listen for clients
@@ -127,6 +123,11 @@ pub async fn run(args: Args) -> Result {
     args.require_archive()?;
     let founding_file = args.founding_file()?;
     options.config.expected_founding = founding_file.as_ref().and_then(FoundingFile::expected);
+    let address_file = founding_file.as_ref().map(|it| it.sibling("peers"));
+    let book = options.peers.clone();
+    if let Some(path) = &address_file {
+        book.learn(&address_file::read(path));
+    }
 
     let cluster = options.config.cluster.clone();
     let buckets = options.config.archive.buckets.clone();
@@ -148,6 +149,9 @@ pub async fn run(args: Args) -> Result {
     tokio::spawn(archive.remember(args.member.data.clone(), server.handle()));
     if let Some(file) = founding_file {
         tokio::spawn(file.keep(server.handle()));
+    }
+    if let Some(path) = address_file {
+        tokio::spawn(address_file::keep(path, book));
     }
     tokio::select! {
         () = stop => {}
@@ -228,18 +232,16 @@ impl Args {
     fn environment(&self) -> u64 {
         let files = (self.security.tls_ca.as_ref()).zip(self.security.tls_cert.as_ref());
         let ca = files.map(|(ca, cert)| TlsFiles::issuer(ca, cert));
-        let peers = self.peers.join(",").into_bytes();
+        let peers = self.peers.list().into_bytes();
         mendlog_base::Hash::of(&[peers, ca.unwrap_or_default()].concat()).short()
     }
 
     fn options(&self) -> Result<Options> {
-        let cluster = self.member.cluster(self.peers.len(), "--peers")?;
+        let cluster = self.member.cluster_of(self.peers.seats(), "--peers")?;
         let me = self.member.id();
-        let peer_listen = self
-            .peer_listen
-            .as_ref()
-            .unwrap_or(&self.peers[me.index()])
-            .clone();
+        let peers = self.peers.book(me)?;
+        let peer_listen = self.peer_listen.clone().or(peers.get(me));
+        let peer_listen = peer_listen.expect("the book has this member");
         if peer_listen == self.listen && !peer_listen.ends_with(":0") {
             return Err(Error::new(format!(
                 "{peer_listen} is given both for peers and for clients"
@@ -268,7 +270,7 @@ impl Args {
             },
             data: self.member.data.clone(),
             receipt_key,
-            peers: self.peers.clone(),
+            peers,
             peer_listen,
             listen: self.listen.clone(),
             http: self.http.clone(),
@@ -315,13 +317,6 @@ fn level(text: &str) -> Result<Level, String> {
     level
         .filter(|it| (Level::FIRST..=Level::NEWEST).contains(it))
         .ok_or_else(|| format!("this mendlog has the levels from 1 to {}", Level::NEWEST))
-}
-
-fn address(text: &str) -> Result<String, &'static str> {
-    match text.rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.into()),
-        _ => Err("an address is HOST:PORT, such as 127.0.0.1:7400"),
-    }
 }
 
 fn explain(args: &Args, cluster: &Cluster, error: StartError) -> Error {

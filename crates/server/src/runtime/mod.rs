@@ -17,7 +17,7 @@ mod timer;
 use std::io;
 use std::sync::Arc;
 
-use mendlog_base::ReplicaSet;
+use mendlog_base::MemberSet;
 use mendlog_replica::{Effect, Now, Replica};
 use tokio::runtime;
 use tokio::sync::oneshot;
@@ -158,9 +158,11 @@ impl Driver {
         for effect in effects.drain(..) {
             match effect {
                 Effect::Send(peer, message) => {
-                    self.links.push(ReplicaSet::NONE.with(peer), message)
+                    self.links.push(MemberSet::from_iter([peer]), message)
                 }
-                Effect::Broadcast(peers, message) => self.links.push(peers, message),
+                Effect::Broadcast(peers, message) => {
+                    self.links.push(peers.iter().collect(), message)
+                }
                 Effect::Reply(token, reply) => self.replies.push(token, reply),
                 Effect::Run(job) => {
                     if let Some(job) = self.inline_jobs.offer(now.instant, job) {

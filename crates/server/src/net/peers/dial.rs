@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use super::hello::{self, HelloError};
 use super::outbox::Outbox;
 use super::socket::{Bbr, enable_keepalive};
-use super::{Class, DENY_LIST, PeerLinks, frame};
+use super::{Class, DENY_LIST, Peer, PeerLinks, Target, frame};
 use crate::config::{
     PEER_CONNECT_TIMEOUT, PEER_FIRST_BACKOFF, PEER_MAX_BACKOFF, PEER_TIMEOUT, PEER_WARN_AFTER,
     PEER_WRITE_BUFFER,
@@ -27,7 +27,6 @@ use crate::net::security::{ConnectionGrant, Transport};
 
 /// The state of the outgoing link of one class to one peer.
 pub struct Link {
-    address: String,
     /// The frames that are waiting to be sent.
     pub outbox: Outbox,
     /// Signaled when the peer connects to this replica. The peer is then known to be up, so the
@@ -38,10 +37,9 @@ pub struct Link {
 }
 
 impl Link {
-    /// A link to `address` whose outbox reports to `meter`.
-    pub fn new(address: &str, meter: Arc<QueueMeter>) -> Self {
+    /// A link whose outbox reports to `meter`.
+    pub fn new(meter: Arc<QueueMeter>) -> Self {
         Self {
-            address: address.into(),
             outbox: Outbox::new(meter),
             seen: Notify::new(),
             wire: watch::Sender::new(None),
@@ -49,23 +47,52 @@ impl Link {
     }
 }
 
-/// Keeps the link of `class` to `peer` connected, and sends its frames. Never returns.
-pub async fn maintain(peer_links: Arc<PeerLinks>, peer: ReplicaId, class: Class) {
-    let link = &peer_links.links[&(peer, class)];
+/// Runs the link of `class` to `peer`, whenever it is wanted and wherever it is. Never returns.
+pub async fn follow_target(peer_links: Arc<PeerLinks>, peer: Arc<Peer>, class: Class) {
+    let mut targets = peer.target.subscribe();
+    loop {
+        let target = targets.borrow_and_update().clone();
+        let run = async {
+            match &target {
+                Target::At(address) => maintain(&peer_links, &peer, address, class).await,
+                Target::Unknown if class == Class::Live => {
+                    tokio::time::sleep(PEER_WARN_AFTER).await;
+                    let peer = peer.member;
+                    tracing::warn!(event = "PeerUnreachable", %peer, "cannot reach a peer: its address is unknown; give --peers the members that now have seats");
+                }
+                Target::Unknown | Target::Unwanted => {}
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            () = run => {}
+            _ = targets.changed() => {}
+        }
+        peer.link(class).wire.send_replace(None);
+        if matches!(target, Target::At(_)) {
+            peer.link(class).outbox.clear();
+        }
+    }
+}
+
+/// Keeps a link connected, and sends its frames. Never returns.
+async fn maintain(peer_links: &PeerLinks, to: &Peer, address: &str, class: Class) {
+    let (peer, link) = (to.member, to.link(class));
     let mut backoff = PEER_FIRST_BACKOFF;
     let mut down_since = Instant::now();
     let mut logged_as_outage = None;
     loop {
         if class == Class::Control {
-            let mut live = peer_links.links[&(peer, Class::Live)].wire.subscribe();
+            let mut live = to.link(Class::Live).wire.subscribe();
             let has_control_link = live.wait_for(|&wire| wire >= Some(WireVersion::FINALITY));
             has_control_link.await.ok();
         }
-        match dial(&peer_links, link, peer, class).await {
+        match dial(peer_links, link, address, peer, class).await {
             Ok((transport, grant, wire, bbr)) => {
                 link.wire.send_replace(Some(wire));
                 if logged_as_outage.take().is_some() {
-                    tracing::info!(event = "PeerReached", %peer, address = link.address, "reached a peer again");
+                    tracing::info!(event = "PeerReached", %peer, address, "reached a peer again");
                 }
                 let error = tokio::select! {
                     biased;
@@ -87,7 +114,7 @@ pub async fn maintain(peer_links: Arc<PeerLinks>, peer: ReplicaId, class: Class)
                 // would repeat the same warning.
                 if class == Class::Live && !is_brief && logged_as_outage != Some(is_outage) {
                     logged_as_outage = Some(is_outage);
-                    tracing::warn!(event = "PeerUnreachable", %peer, address = link.address, "cannot reach a peer: {error}");
+                    tracing::warn!(event = "PeerUnreachable", %peer, address, "cannot reach a peer: {error}");
                 }
             }
         }
@@ -99,10 +126,11 @@ pub async fn maintain(peer_links: Arc<PeerLinks>, peer: ReplicaId, class: Class)
 async fn dial(
     peer_links: &PeerLinks,
     link: &Link,
+    address: &str,
     peer: ReplicaId,
     class: Class,
 ) -> Result<(impl Transport, ConnectionGrant, WireVersion, Option<Bbr>), HelloError> {
-    let socket = connect_again_when_seen(|| connect(&link.address), &link.seen).await?;
+    let socket = connect_again_when_seen(|| connect(address), &link.seen).await?;
     socket.set_nodelay(true)?;
     enable_keepalive(&socket)?;
     let bbr = Bbr::enable(&socket);

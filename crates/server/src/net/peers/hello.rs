@@ -64,8 +64,8 @@ pub enum HelloError {
         "replica {reached} is at the address given for replica {wanted}; check the order of --peers"
     )]
     Address { wanted: u8, reached: u8 },
-    /// The other end claimed a replica number that does not match its certificate, or that is too
-    /// high for the cluster's size.
+    /// The other end claimed a replica number that does not match its certificate, or that no
+    /// peer can have.
     #[error("it claims to be replica {0}, which it cannot be")]
     Impostor(u8),
     /// The connection or its TLS handshake failed.

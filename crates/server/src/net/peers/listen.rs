@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
-use mendlog_base::ReplicaId;
+use mendlog_base::{ReplicaId, Roster};
 use mendlog_replica::Message;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
@@ -105,8 +105,11 @@ impl Listener {
         enable_keepalive(&socket)?;
         let (mut transport, proved, grant) = self.peer_links.security.accept_peer(socket).await?;
         let (peer, class) = hello::answer(&mut transport, self.peer_links.speaker).await?;
+        // Any member is heard, since this replica's roster may be out of date. The core decides whose
+        // messages count.
         if proved.is_some_and(|proved| proved != peer)
-            || !self.peer_links.links.contains_key(&(peer, class))
+            || peer == self.peer_links.speaker.me
+            || peer.0 >= Roster::MEMBER_LIMIT
         {
             return Err(HelloError::Impostor(peer.0));
         }
@@ -122,7 +125,9 @@ impl Listener {
         class: Class,
     ) {
         let displaced = self.open.lock().entry((peer, class)).or_default().add();
-        self.peer_links.links[&(peer, class)].seen.notify_one();
+        if let Some(peer) = self.peer_links.peer(peer) {
+            peer.link(class).seen.notify_one();
+        }
         tokio::select! {
             biased;
             _ = displaced => return,

@@ -1,6 +1,6 @@
 //! The TCP links between replicas, which carry the replication protocol's messages.
 //!
-//! Each replica dials every other, and sends only on the connections that it dialed. An address is
+//! Each replica dials the members that its core names, and sends only on the connections that it dialed. An address is
 //! only a way to reach a peer: the [`hello`] establishes identity. There is one connection to
 //! each peer for each [`Class`], so that an ack never waits behind a batch, nor a batch behind a
 //! state transfer. A peer of wire version 11 has no control link, and gets those messages on the live one.
@@ -10,6 +10,7 @@
 //! length, a one-byte kind, and then a protocol message, a status sample for the web console, or
 //! the sender's deny list, for a peer of wire version 11.
 
+mod address_book;
 mod dial;
 mod hello;
 mod listen;
@@ -19,20 +20,21 @@ mod socket;
 use std::collections::BTreeMap;
 use std::io;
 use std::mem::take;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_base::{Addresses, MemberId, MemberSet, Roster};
 use mendlog_replica::{Config, LinkClass as Class, Message, WireVersion};
 use tokio::net::TcpListener;
 use tokio::runtime;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use crate::Security;
 use crate::config::PEER_ENCODE_QUEUE;
 use crate::inbox::Handle;
 use crate::metrics::{Metrics, QueueName};
 use crate::threads::{OverflowThread, ThreadPriority, spawn_runtime_that_blocks};
+pub use address_book::AddressBook;
 use dial::Link;
 use hello::Speaker;
 pub(super) use hello::answers_hello;
@@ -47,7 +49,7 @@ const DENY_LIST: u8 = 2;
 const LATE_MESSAGE: u8 = 3;
 
 /// Receives the console samples that peers send.
-pub type SampleHandler = Box<dyn Fn(ReplicaId, &[u8]) + Send + Sync>;
+pub type SampleHandler = Box<dyn Fn(MemberId, &[u8]) + Send + Sync>;
 
 /// What all of one replica's links share.
 struct PeerLinks {
@@ -55,21 +57,52 @@ struct PeerLinks {
     security: Security,
     metrics: Arc<Metrics>,
     on_sample: SampleHandler,
-    links: BTreeMap<(ReplicaId, Class), Link>,
+    /// The links to each member that has ever been a contact, by number.
+    peers: [OnceLock<Arc<Peer>>; Roster::MEMBER_LIMIT as usize],
 }
 
 impl PeerLinks {
-    /// The link that carries messages of `class` to `peer`.
-    fn carrying(&self, peer: ReplicaId, class: Class) -> Option<&Link> {
-        let link = self.links.get(&(peer, class))?;
-        if class == Class::Control && link.wire.borrow().is_none() {
-            return self.links.get(&(peer, Class::Live));
+    fn peer(&self, member: MemberId) -> Option<&Arc<Peer>> {
+        self.peers.get(member.index())?.get()
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Arc<Peer>> {
+        self.peers.iter().filter_map(OnceLock::get)
+    }
+}
+
+/// The outgoing links to one member.
+struct Peer {
+    member: MemberId,
+    target: watch::Sender<Target>,
+    links: [Link; Class::ALL.len()],
+}
+
+/// Whether a member is dialed, and where.
+#[derive(Clone, PartialEq, Eq)]
+enum Target {
+    Unwanted,
+    Unknown,
+    At(String),
+}
+
+impl Peer {
+    fn link(&self, class: Class) -> &Link {
+        &self.links[class as usize]
+    }
+
+    /// Queues a frame on the link that carries messages of `class`.
+    fn push(&self, class: Class, frame: Bytes, since: WireVersion) {
+        let has_no_link = class == Class::Control && self.link(class).wire.borrow().is_none();
+        if matches!(*self.target.borrow(), Target::At(_)) {
+            let link = self.link(if has_no_link { Class::Live } else { class });
+            link.outbox.push(frame, since);
         }
-        Some(link)
     }
 }
 
 /// The single-threaded runtimes on which peers' connections run.
+#[derive(Clone)]
 pub struct Runtimes {
     /// Runs the control links, and the live links while their traffic is light. The driver shares this
     /// thread.
@@ -113,25 +146,29 @@ impl Runtimes {
 }
 
 /// The messages from one poll of the replica, each with its recipients.
-type Batch = Vec<(ReplicaSet, Message)>;
+type Batch = Vec<(MemberSet, Message)>;
 
 /// The driver's handle for sending to peers. It collects the messages from one poll of the replica,
 /// and hands them to each link's thread in one step.
 pub struct Links {
     peer_links: Arc<PeerLinks>,
     batches: BTreeMap<Class, (Batch, mpsc::Sender<Batch>)>,
+    runtimes: Runtimes,
+    addresses: AddressBook,
+    /// The contacts, and the revision of the log's addresses, that the links last followed.
+    followed: Option<(MemberSet, u64)>,
 }
 
 impl Links {
-    /// Starts dialing every peer, and accepting on `listener`, which must belong to the handshake
-    /// runtime.
+    /// Starts accepting on `listener`, which must belong to the handshake runtime. Nobody is dialed
+    /// until [`Self::follow`].
     #[allow(
         clippy::too_many_arguments,
         reason = "it is called once, to wire the server together"
     )]
     pub fn start(
         config: &Config,
-        addresses: &[String],
+        addresses: AddressBook,
         security: Security,
         listener: TcpListener,
         runtimes: Runtimes,
@@ -139,15 +176,6 @@ impl Links {
         metrics: Arc<Metrics>,
         on_sample: SampleHandler,
     ) -> Self {
-        let link = |peer: ReplicaId, class: Class| {
-            let name = QueueName::Outbox(peer, class.label());
-            Link::new(&addresses[peer.index()], metrics.queues.meter(name))
-        };
-        let links = ReplicaSet::all(config.cluster.replicas)
-            .without(config.me)
-            .iter()
-            .flat_map(|peer| Class::ALL.map(|class| ((peer, class), link(peer, class))))
-            .collect();
         let peer_links = Arc::new(PeerLinks {
             speaker: Speaker {
                 cluster: config.cluster.id(),
@@ -157,15 +185,8 @@ impl Links {
             security,
             metrics,
             on_sample,
-            links,
+            peers: std::array::from_fn(|_| OnceLock::new()),
         });
-        for &(peer, class) in peer_links.links.keys() {
-            runtimes.spawn(
-                class,
-                &runtimes.sending,
-                dial::maintain(peer_links.clone(), peer, class),
-            );
-        }
         let batches = BTreeMap::from(Class::ALL.map(|class| {
             let (sender, batches) = mpsc::channel(PEER_ENCODE_QUEUE);
             let meter = (class == Class::Live).then(|| runtimes.sending.clone());
@@ -179,13 +200,56 @@ impl Links {
         runtimes.handshakes.clone().spawn(listen::accept(
             peer_links.clone(),
             listener,
-            runtimes,
+            runtimes.clone(),
             inbox,
         ));
         Self {
             peer_links,
             batches,
+            runtimes,
+            addresses,
+            followed: None,
         }
+    }
+
+    /// Keeps links to `contacts`, and to nobody else. It is cheap if nothing has changed.
+    pub fn follow(&mut self, contacts: MemberSet, logged: &Addresses) {
+        let wanted = (contacts, logged.revision);
+        if self.followed.replace(wanted) == Some(wanted) {
+            return;
+        }
+        self.addresses.learn(&logged.by_member);
+        let me = self.peer_links.speaker.me;
+        for member in contacts.iter().filter(|&it| it != me) {
+            self.peer_links.peers[member.index()].get_or_init(|| self.start_peer(member));
+        }
+        for peer in self.peer_links.all() {
+            let target = match self.addresses.get(peer.member) {
+                _ if !contacts.contains(peer.member) => Target::Unwanted,
+                None => Target::Unknown,
+                Some(address) => Target::At(address),
+            };
+            if *peer.target.borrow() != target {
+                peer.target.send_replace(target);
+            }
+        }
+    }
+
+    fn start_peer(&self, member: MemberId) -> Arc<Peer> {
+        let link = |class: Class| {
+            let name = QueueName::Outbox(member, class.label());
+            Link::new(self.peer_links.metrics.queues.meter(name))
+        };
+        let peer = Arc::new(Peer {
+            member,
+            target: watch::Sender::new(Target::Unwanted),
+            links: Class::ALL.map(link),
+        });
+        for class in Class::ALL {
+            let task = dial::follow_target(self.peer_links.clone(), peer.clone(), class);
+            self.runtimes.spawn(class, &self.runtimes.sending, task);
+        }
+        peer
     }
 
     /// Returns a function that sends this replica's console sample to all its peers.
@@ -205,18 +269,14 @@ impl Links {
             let frame = frame(&mut Vec::new(), CONSOLE_SAMPLE, |buffer| {
                 buffer.extend(console_sample)
             });
-            for (_, link) in peer_links
-                .links
-                .iter()
-                .filter(|((_, class), _)| *class == wanted)
-            {
-                link.outbox.push(frame.clone(), WireVersion::OLDEST);
+            for peer in peer_links.all() {
+                peer.push(wanted, frame.clone(), WireVersion::OLDEST);
             }
         }
     }
 
     /// Queues a message for the replicas in `to`. Nothing is sent until [`Self::flush`].
-    pub fn push(&mut self, to: ReplicaSet, message: Message) {
+    pub fn push(&mut self, to: MemberSet, message: Message) {
         let (batch, _) = self
             .batches
             .get_mut(&message.link())
@@ -253,11 +313,8 @@ async fn encode(
             if let Some(meter) = &meter {
                 meter.count(frame.len() * to.len());
             }
-            for link in to
-                .iter()
-                .filter_map(|peer| peer_links.carrying(peer, message.link()))
-            {
-                link.outbox.push(frame.clone(), message.since());
+            for peer in to.iter().filter_map(|it| peer_links.peer(it)) {
+                peer.push(message.link(), frame.clone(), message.since());
             }
         }
     }

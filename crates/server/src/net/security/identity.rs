@@ -8,7 +8,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
-use mendlog_base::ReplicaId;
+use mendlog_base::{ReplicaId, Roster};
 use mendlog_ledger::{CertificateSerial, Holder};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
@@ -56,7 +56,7 @@ impl FromStr for Identity {
         let Some(number) = text.strip_prefix("replica-") else {
             return text.parse().map(Self::Client);
         };
-        let number = number.parse().ok().filter(|&at| at < ReplicaId::LIMIT);
+        let number = number.parse().ok().filter(|&at| at < Roster::MEMBER_LIMIT);
         number
             .map(|at| Self::Replica(ReplicaId(at)))
             .filter(|identity| identity.to_string() == text)
