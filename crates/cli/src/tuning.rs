@@ -45,6 +45,11 @@ pub struct TuningFlags {
     #[arg(long, value_name = "SIZE", env = "MENDLOG_CACHE")]
     #[arg(default_value_t = ByteSize((Tuning::default().cache_blocks * BLOCK_SIZE) as u64))]
     cache: ByteSize,
+    /// Use up to this much disk for a copy of the newest history that is sorted by account, at about
+    /// 170 bytes a transfer. It makes statements that are in no cache much faster
+    #[arg(long, value_name = "SIZE", env = "MENDLOG_STATEMENT_INDEX")]
+    #[arg(default_value_t = ByteSize(Tuning::default().statement_index_bytes))]
+    statement_index: ByteSize,
     /// The most entries that the replicas have memory for in the ID window, at up to 2.5 bytes each. Banks'
     /// writes are refused as it fills, a flooding bank's first [default: what the memory of this
     /// machine or container has room for, and at least 10000000000]
@@ -94,6 +99,7 @@ impl TuningFlags {
             throttles_background_work: !self.no_budget,
             reserve_bytes: self.reserve.0,
             cache_blocks: self.cache.0 as usize / BLOCK_SIZE,
+            statement_index_bytes: self.statement_index.0,
             max_window_entries: self.max_window_entries.map(NonZero::get),
             memory_bytes: memory_bytes(|path| std::fs::read_to_string(path).ok()).unwrap_or(0),
             ..Tuning::default().with_timeout(self.timeout)

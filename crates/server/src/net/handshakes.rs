@@ -36,6 +36,9 @@ use crate::config::{
 use crate::log_rate_limiter::{LogPermit, LogRateLimiter};
 use crate::metrics::CallerMetrics;
 
+/// While a queue is crowded, handshakes get a turn to run for each this many connections accepted.
+const ACCEPTS_PER_TURN: usize = 8;
+
 /// Resolves `address`, and listens on the first result that can be bound.
 pub async fn listen(address: &str) -> io::Result<TcpListener> {
     let bind = |address: SocketAddr| {
@@ -185,6 +188,13 @@ impl HandshakeQueue {
             // counted as silent, which protects them from eviction, and those that were evicted can
             // close their sockets.
             tokio::task::yield_now().await;
+            // A step of a handshake takes two turns of this thread. With only one turn for each
+            // batch, a flood would leave almost all the thread's time to accepting and evicting, and
+            // hardly any connection would get far enough to say whose it is.
+            let is_crowded = self.shared.pending.lock().count >= self.capacity / 2;
+            for _ in (0..batch_size(self.capacity) / ACCEPTS_PER_TURN).filter(|_| is_crowded) {
+                tokio::task::yield_now().await;
+            }
         }
         {
             let mut pending = self.shared.pending.lock();
@@ -570,10 +580,22 @@ mod tests {
     /// Many banks behind one proxy look like this when they all reconnect.
     #[tokio::test]
     async fn handshakes_finish_while_their_own_source_keeps_the_queue_full() {
-        const CAPACITY: usize = 16;
-        let mut queue = queue(CAPACITY).await;
+        let late = finished_in_a_flood(16).await;
+        assert!(late >= 50, "only {late} handshakes finished");
+    }
+
+    #[tokio::test]
+    async fn a_large_queue_finishes_a_fair_share_of_a_flood() {
+        let late = finished_in_a_flood(512).await;
+        assert!(late >= 50 * 512 / 20, "only {late} handshakes finished");
+    }
+
+    /// Floods a queue with a hundred times its capacity, and returns how many handshakes of the second
+    /// half finish.
+    async fn finished_in_a_flood(capacity: usize) -> usize {
+        let mut queue = queue(capacity).await;
         let finished = Arc::new(Mutex::new(Vec::new()));
-        for number in 0..100 * CAPACITY {
+        for number in 0..100 * capacity {
             let mut permit = queue.permit(FLOOD.into()).await;
             let (evicted, finished) = (permit.evicted.clone(), finished.clone());
             tokio::spawn(async move {
@@ -587,7 +609,6 @@ mod tests {
 
         assert!(!queue.shared.metrics.refusals().is_empty());
         let finished = finished.lock();
-        let late = finished.iter().filter(|&&it| it >= 50 * CAPACITY).count();
-        assert!(late >= 50, "only {late} handshakes finished");
+        finished.iter().filter(|&&it| it >= 50 * capacity).count()
     }
 }

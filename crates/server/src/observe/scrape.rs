@@ -409,6 +409,16 @@ fn disk(page: &mut Page, monitor: &Monitor, status: &Status) {
         "Bytes kept on the disk",
         status.stored_bytes,
     );
+    page.level(
+        "statement_index_bytes",
+        "Bytes that the statement index takes on the disk",
+        status.statement_index_bytes,
+    );
+    page.level(
+        "statement_index_entries",
+        "Entries that the statement index covers",
+        status.statement_index_entries,
+    );
     page.level("free_bytes", "Bytes free on the disk", status.free_bytes);
     page.level(
         "reserve_bytes",

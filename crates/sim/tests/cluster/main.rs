@@ -60,6 +60,7 @@ mod slow_writes;
 mod splicing;
 mod startup;
 mod state_transfer;
+mod statement_index;
 mod status_timings;
 mod stores;
 mod superblock;
