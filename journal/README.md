@@ -65,6 +65,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [what-a-bank-sees.md](what-a-bank-sees.md) | Hiding another bank's refusals in feeds and receipts |
 | [retries.md](retries.md) | Giving a late retry its first answer, with no sessions |
 | [statements.md](statements.md) | A page of an account's history, for the cost of that page |
+| [statement-index.md](statement-index.md) | A local copy of history, sorted by account, for cold statements |
 | [enquiries.md](enquiries.md) | What became of a hold, running balances and lists, for under a byte a transfer |
 | [feeds.md](feeds.md) | 900 banks following their feeds, and catching up on them |
 | [checkpoints.md](checkpoints.md) | Identical checkpoints from replicas that work at their own pace |

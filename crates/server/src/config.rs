@@ -388,7 +388,7 @@ pub const OFFLOAD_LONGEST_POLL: Duration = Duration::from_millis(30);
 pub const OFFLOAD_BYTES: usize = 16 << 10;
 
 /// If a read may return more items than this, its response is encoded on the offload thread.
-pub const OFFLOAD_ITEMS: usize = 256;
+pub const OFFLOAD_ITEMS: usize = 64;
 
 /// A `StreamTransfers` call yields to its thread's other connections after taking this many bytes
 /// of requests.

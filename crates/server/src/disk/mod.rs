@@ -344,7 +344,7 @@ impl Disk for FileDisk {
                 .observe(self.write_file(name, first_block, blocks))
         };
         match name {
-            FileName::Table(_) => write(),
+            FileName::Table(_) | FileName::Statements { .. } => write(),
             _ => self
                 .ballast
                 .write_or_release(&self.directory, blocks.len() * BLOCK_SIZE, write),
