@@ -78,6 +78,67 @@ cases:
             - transfer: {kind: post, hold_id: $id-a, amount: 80, reference: Invoice 1}
             - transfer: {kind: hold, id: $id-c, timeout_seconds: 600, created_at: null}
 
+  - name: a payment of any kind carries its message, and so does a note
+    steps:
+      - as: bank-1
+        submit:
+          - &held {id: $id-a, debit: 1, credit: 2, amount: 100, hold_seconds: 600, attachment: $longest}
+          - &unwanted {id: $id-b, debit: 1, credit: 2, amount: 20, hold_seconds: 600}
+      - {as: bank-2, pay: {id: $id-post, post: *held, amount: 100, attachment: cG9zdA==}, save: posted}
+      - as: bank-2
+        submit:
+          - {void: *unwanted, attachment: dm9pZA==}
+          - {return: $posted.position, amount: 5, attachment: cmV0dXJu}
+      - as: bank-1
+        pay: &note {id: $id-note, note: true, debit: 1, credit: 2, attachment: $longest, reference: &wide 💷💷💷💷💷💷💷💷💷💷💷💷💷💷💷💷💷💷💷💷💷💷💷💷💷💷💷💷💷💷💷💷💷💷💷}
+        save: noted
+      - {as: bank-1, submit: [*note], expect: [{outcome: accepted, earlier: true, position: $noted.position}]}
+      - {as: bank-1, pay: {<<: *note, attachment: b3RoZXI=}, expect: {error: id_conflict}}
+      - {as: bank-1, pay: {debit: 1, credit: 2, amount: 1, attachment: $too-long}, expect: {error: invalid}}
+      - as: bank-3
+        submit: [{id: $id-refused, debit: 3, credit: 2, amount: 1, attachment: c2VjcmV0}]
+        expect: [insufficient_funds]
+      - {as: bank-3, transfers: {ids: [$id-refused]}, expect: {entries: [{transfer: {attachment: c2VjcmV0}}]}}
+      - as: bank-2
+        feed: {after: $opened.4.position}
+        expect:
+          entries:
+            - transfer: {kind: hold, attachment: $longest}
+            - transfer: {kind: hold, attachment: null}
+            - &answer {transfer: {kind: post, attachment: cG9zdA==}}
+            - transfer: {kind: void, attachment: dm9pZA==}
+            - transfer: {kind: return, attachment: cmV0dXJu}
+            - &delivered {outcome: accepted, transfer: {kind: note, amount: 0, attachment: $longest, reference: *wide}}
+            - &repeated {outcome: duplicate_id, transfer: {kind: note, attachment: null, reference: *wide}}
+            - *repeated
+            - {outcome: counterparty_unavailable, transfer: {attachment: null}}
+      - as: bank-2
+        statement: {account: 2, limit: 1}
+        expect: {account: {balance: 95}, entries: [{transfer: {kind: return, attachment: cmV0dXJu}}]}
+      - save_keys: keys
+      - {as: bank-2, signed_receipt: {id: $id-note, sender: 1}, save: receipt}
+      - {verify: {keys: $keys, receipt: $receipt}, expect: {entry: *delivered}}
+      - {verify: {keys: $keys, receipt: $receipt, payment: true}, expect: {error: not_verified}}
+      - {as: bank-2, signed_receipt: {id: $id-post}, save: receipt}
+      - {verify: {keys: $keys, receipt: $receipt, payment: true}, expect: {entry: *answer}}
+
+  - name: more attachments than one request or one answer holds are sent, found and sent again
+    steps:
+      - as: bank-1
+        pay_concurrently: &messages {repeat: 400, item: {id: $id-$nth, debit: 1, credit: 2, amount: 1, attachment: $longest}}
+        expect: {repeat: 400, item: {error: null}}
+      - {as: bank-1, submit: *messages, expect: {error: invalid, message: {matching: "1,?600,?000 bytes"}}}
+      - as: bank-2
+        transfers: {ids: {repeat: 400, item: $id-$nth}}
+        expect: {entries: {repeat: 400, item: {omitted_attachment: null, transfer: {id: $id-$nth, attachment: $longest}}}}
+      - as: bank-1
+        submit: {<<: *messages, repeat: 379}
+        expect: {repeat: 379, item: {outcome: accepted, earlier: true}}
+      - as: bank-1
+        submit: {repeat: 400, item: {id: $id-$nth, debit: 1, credit: 2, amount: 1}}
+        expect: {repeat: 400, item: duplicate_id}
+      - {accounts: [2], expect: [{balance: 400}]}
+
   - name: each refusal has its own outcome
     steps:
       - as: bank-2
@@ -116,7 +177,7 @@ cases:
           - {debit: 1, credit: 2, amount: 1}
           - {debit: 1, credit: 1, amount: 1}
           - {debit: 1, credit: 2, amount: 0}
-          - {debit: 1, credit: 2, amount: 1, reference: éééééééééééééééééé}
+          - {debit: 1, credit: 2, amount: 1, reference: éééééééééééééééééééééééééééééééééééé}
           - {debit: 1, credit: 2, amount: 1, hold_seconds: 2592001}
           - {debit: 1, credit: 2, amount: 1, linked: true}
           - {debit: 1, credit: 2, amount: 2}

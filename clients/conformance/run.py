@@ -7,6 +7,7 @@ that it is sent, so it cannot skip a case or judge one more leniently than anoth
 """
 
 import argparse
+import base64
 import json
 import os
 import re
@@ -151,6 +152,8 @@ class Scenario:
         self._cleanup = cleanup
         self._saved: dict[str, Any] = {"now": int(time.time()) * 10**9}
         self._saved["soon"] = self._saved["now"] + 1800 * 10**9
+        for name, size in ("longest", 4096), ("too-long", 4097):
+            self._saved[name] = base64.b64encode(bytes(nth % 256 for nth in range(size))).decode()
         self._use(Cluster(tls=True, replicas=case.get("replicas", 1), short_window="short_window" in case))
 
     def _use(self, cluster: Cluster) -> None:

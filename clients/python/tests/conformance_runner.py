@@ -1,5 +1,6 @@
 """The Python client's runner for the shared list of cases. See clients/conformance/README.md."""
 
+import base64
 import itertools
 import json
 import re
@@ -17,9 +18,9 @@ from mendlog.v1 import ledger_pb2 as api
 Json = Any
 
 # How the cases' fields differ from the API's.
-RENAMED = {"debit_account": "debit", "credit_account": "credit"}
+RENAMED = {"note": "transfer", "debit_account": "debit", "credit_account": "credit"}
 FLATTENED = {("AccountState", "account"), ("BankPosition", "totals")}
-NULL_IF_ZERO = {"sender_bank", "created_at"}
+NULL_IF_ZERO = {"omitted_attachment", "sender_bank", "created_at"}
 DECIMAL_STRINGS = {"sent", "received", "net", "held"}
 
 
@@ -42,6 +43,8 @@ def to_json(value: Any) -> Json:
         return {"kind": kind, **to_json(getattr(value, kind))}
     if isinstance(value, api.BankLimits):
         return fields(value) | {"limits": {one["limit"]: one for one in to_json(value.limits)}}
+    if isinstance(value, bytes):
+        return base64.b64encode(value).decode() or None
     if isinstance(value, Message):
         return fields(value)
     return value if isinstance(value, int | str | dict | None) else [to_json(item) for item in value]
@@ -70,6 +73,10 @@ def describe(error: mendlog.Error) -> Json:
 
 def transfer(client: Client, given: Json) -> api.Transfer:
     options = dict(given)
+    if "attachment" in options:
+        options["attachment"] = base64.b64decode(options["attachment"])
+    if options.pop("note", False):
+        return mendlog.note(**options)
     if "post" in options:
         return mendlog.post(transfer(client, options.pop("post")), **options)
     if "void" in options:

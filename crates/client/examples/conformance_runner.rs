@@ -206,6 +206,8 @@ fn local_transfer(with: &Value) -> Transfer {
         local_transfer(hold).post(number(&with["amount"]))
     } else if let Some(hold) = with.get("void") {
         local_transfer(hold).void()
+    } else if with["note"] == true {
+        Transfer::note(account_id(&with["debit"]), account_id(&with["credit"]), [])
     } else {
         let debit = account_id(&with["debit"]);
         let credit = account_id(&with["credit"]);
@@ -229,6 +231,10 @@ fn with_options(mut made: Transfer, with: &Value) -> Transfer {
     }
     if let Some(reason) = with["reason"].as_str() {
         made = made.with_reason(reason);
+    }
+    if let Some(attachment) = with.get("attachment") {
+        made.attachment =
+            buffa::json_helpers::bytes::deserialize(attachment).expect("it is Base64");
     }
     if with["linked"] == true {
         made = made.linked();

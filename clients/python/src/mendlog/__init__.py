@@ -31,7 +31,7 @@ from mendlog._errors import (
 from mendlog._idempotency import Receipt
 from mendlog._receipts import Checkpoint, ReceiptKeys, VerifiedReceipt
 from mendlog._tls import Tls
-from mendlog._transfers import hold, new_transfer_id, pay_back, payment_in, post, transfer, void
+from mendlog._transfers import hold, new_transfer_id, note, pay_back, payment_in, post, transfer, void
 from mendlog.v1.ledger_pb2 import (
     Account,
     AccountState,
@@ -85,6 +85,7 @@ __all__ = [
     "hold",
     "open_ledger",
     "new_transfer_id",
+    "note",
     "pay_back",
     "payment_in",
     "post",

@@ -19,10 +19,11 @@ from mendlog._errors import (
 )
 from mendlog._feed import read_log
 from mendlog._idempotency import Receipt, duplicate_ids, with_first_outcomes
+from mendlog._look_up import get_transfers
 from mendlog._receipts import Note
 from mendlog._route import ITEMS_PER_ENTRY, Attempts, Route
 from mendlog._tls import Tls
-from mendlog._transfers import EARLIEST_DATE, Id, Time, nanoseconds
+from mendlog._transfers import EARLIEST_DATE, Id, Time, nanoseconds, transfer_or_note
 from mendlog.v1 import ledger_pb2 as api
 
 # How far a transfer's date may be ahead of the ledger's clock, in nanoseconds.
@@ -208,8 +209,7 @@ class Client:
             since=_bound(since),
             until=_bound(until),
         )
-        attempts = Attempts(self._route, ITEMS_PER_ENTRY * len(request.ids))
-        return attempts.call("GetTransfers", request, api.GetTransfersResponse)
+        return get_transfers(self._route, request)
 
     def statement(
         self,
@@ -223,6 +223,7 @@ class Client:
         """The account and its accepted transfers, newest first. For more, pass the last one's position.
 
         The answer's `balances` has the balance just after each. `since` and `until` are both included.
+        A page has 256 attachments at most, and then gives only each one's size, as `omitted_attachment`.
         """
         request = api.GetStatementRequest(
             account=account, before_position=before, limit=limit, since=_bound(since), until=_bound(until)
@@ -344,7 +345,9 @@ class Client:
         elif isinstance(request, api.ApplyControlsRequest):
             method, attempts = "ApplyControls", Attempts(self._route, len(request.controls))
         else:
-            method, attempts = "CreateTransfers", Attempts(self._route, len(request.transfers))
+            # An attachment takes about as long as the transfers that have as many bytes.
+            items = max(len(request.transfers), request.ByteSize() // 256)
+            method, attempts = "CreateTransfers", Attempts(self._route, items)
         try:
             answer = attempts.call(method, request, api.WriteResponse)
         except Invalid:
@@ -382,17 +385,15 @@ class Client:
         earliest = min(transfer.created_at for transfer in write.transfers if transfer.id.lower() in missing)
         owners: dict[str, api.Entry] = {}
         for since in (None, max(0, earliest - MAX_DATE_LEAD), 0):
-            attempts = Attempts(self._route, ITEMS_PER_ENTRY * len(missing))
-            attempts.due = due
             request = api.GetTransfersRequest(
                 ids=sorted(missing), own_only=True, since=since, include_kept=since is None
             )
-            found = attempts.call("GetTransfers", request, api.GetTransfersResponse)
+            found = get_transfers(self._route, request, due)
             for entry in found.entries:
                 # Of several owners in turn, one that moved money must not be hidden by a later refusal.
-                known = owners.get(entry.transfer.id)
+                known = owners.get(transfer_or_note(entry).id)
                 if entry.position <= receipts[-1].position and not (known and known.outcome == api.OUTCOME_ACCEPTED):
-                    owners[entry.transfer.id] = entry
+                    owners[transfer_or_note(entry).id] = entry
             missing -= owners.keys()
             if not missing:
                 return owners

@@ -8,6 +8,7 @@ up the ID's owner, which is the first transfer that used it, and this module com
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from mendlog._transfers import transfer_or_note
 from mendlog.v1 import ledger_pb2 as api
 
 
@@ -47,7 +48,7 @@ def with_first_outcomes(
         first = receipt
         if receipt.outcome == api.OUTCOME_DUPLICATE_ID:
             owner = owners[transfer.id.lower()]
-            if _is_repeat(transfer, owner.transfer):
+            if _is_repeat(transfer, transfer_or_note(owner)):
                 first = Receipt(owner.position, owner.outcome, earlier=True)
         chain.append((receipt, first))
         if not transfer.linked:

@@ -1,4 +1,4 @@
-"""Constructors of the five kinds of transfer, and the test of whether a logged transfer moved money.
+"""Constructors of the kinds of transfer, and the test of whether a logged transfer moved money.
 
 Each transfer gets a version 7 ID and today's date, unless it is given an ID. If a payment must survive a crash of your
 own process, give it an ID that you have stored: sent again with the same ID and contents, it runs once and gets its
@@ -43,8 +43,12 @@ def transfer(
     created_at: Time | None = None,
     reference: str = "",
     linked: bool = False,
+    attachment: bytes = b"",
 ) -> api.Transfer:
-    """Moves `amount`, in minor units, at once. `linked` chains it to the next transfer of the same call."""
+    """Moves `amount`, in minor units, at once. `linked` chains it to the next transfer of the same call.
+
+    `attachment` is a message of up to 4,096 bytes, which reaches the other bank if the transfer is accepted.
+    """
     if created_at is None:
         # Date a transfer only if its ID is new, since a stored ID may be older. Whole seconds take the least
         # log space.
@@ -59,6 +63,7 @@ def transfer(
         amount=amount,
         reference=reference,
         linked=linked,
+        attachment=attachment,
         created_at=nanoseconds(created_at),
     )
 
@@ -73,9 +78,12 @@ def hold(
     created_at: Time | None = None,
     reference: str = "",
     linked: bool = False,
+    attachment: bytes = b"",
 ) -> api.Transfer:
     """Reserves `amount` until it is posted, voided or expires."""
-    made = transfer(debit, credit, amount, id=id, created_at=created_at, reference=reference, linked=linked)
+    made = transfer(
+        debit, credit, amount, id=id, created_at=created_at, reference=reference, linked=linked, attachment=attachment
+    )
     made.kind, made.timeout_seconds = api.TRANSFER_KIND_HOLD, timeout_seconds
     return made
 
@@ -88,12 +96,15 @@ def post(
     created_at: Time | None = None,
     reference: str | None = None,
     linked: bool = False,
+    attachment: bytes = b"",
 ) -> api.Transfer:
     """Settles `amount` of a hold, or all of it, and releases the rest. By default it has the hold's reference."""
     reference = hold.reference if reference is None else reference
     amount = hold.amount if amount is None else amount
     debit, credit = hold.debit_account, hold.credit_account
-    made = transfer(debit, credit, amount, id=id, created_at=created_at, reference=reference, linked=linked)
+    made = transfer(
+        debit, credit, amount, id=id, created_at=created_at, reference=reference, linked=linked, attachment=attachment
+    )
     made.kind, made.hold_id = api.TRANSFER_KIND_POST, hold.id
     return made
 
@@ -106,12 +117,13 @@ def void(
     reference: str | None = None,
     reason: str = "",
     linked: bool = False,
+    attachment: bytes = b"",
 ) -> api.Transfer:
     """Releases a hold, and moves nothing. By default it has the hold's reference.
 
     `reason` is up to four capital letters or digits, such as ISO 20022's AC04.
     """
-    made = post(hold, id=id, created_at=created_at, reference=reference, linked=linked)
+    made = post(hold, id=id, created_at=created_at, reference=reference, linked=linked, attachment=attachment)
     made.kind = api.TRANSFER_KIND_VOID
     made.reason = reason
     return made
@@ -126,6 +138,7 @@ def pay_back(
     reference: str = "",
     reason: str = "",
     linked: bool = False,
+    attachment: bytes = b"",
 ) -> api.Transfer:
     """Returns `amount` of a payment that `Client.returnable` found, or all that remains. `reason` is as for `void`.
 
@@ -133,11 +146,39 @@ def pay_back(
     """
     amount = payment.remaining if amount is None else amount
     debit, credit = payment.debit_account, payment.credit_account
-    made = transfer(debit, credit, amount, id=id, created_at=created_at, reference=reference, linked=linked)
+    made = transfer(
+        debit, credit, amount, id=id, created_at=created_at, reference=reference, linked=linked, attachment=attachment
+    )
     made.kind = api.TRANSFER_KIND_RETURN
     made.original.CopyFrom(payment.original)
     made.reason = reason
     return made
+
+
+def note(
+    debit: int,
+    credit: int,
+    attachment: bytes = b"",
+    *,
+    id: Id | None = None,
+    created_at: Time | None = None,
+    reference: str = "",
+    linked: bool = False,
+) -> api.Transfer:
+    """A message from the bank of account `debit` to the bank of account `credit`, which moves no money.
+
+    It is in both banks' feeds as an entry's `note`, and on no statement.
+    """
+    made = transfer(
+        debit, credit, 0, id=id, created_at=created_at, reference=reference, linked=linked, attachment=attachment
+    )
+    made.kind = api.TRANSFER_KIND_NOTE
+    return made
+
+
+def transfer_or_note(entry: api.Entry) -> api.Transfer:
+    """What the sender of an entry sent as a transfer."""
+    return entry.note if entry.HasField("note") else entry.transfer
 
 
 def payment_in(entry: api.Entry) -> api.Transfer | None:

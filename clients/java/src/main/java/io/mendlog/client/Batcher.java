@@ -60,6 +60,7 @@ final class Batcher {
     final CompletableFuture<List<Receipt>> receipts = new CompletableFuture<>();
     private final List<? extends Message> items;
     private final int count;
+    private final long size;
     private final long deadline;
     private final long due;
 
@@ -88,6 +89,7 @@ final class Batcher {
     private Write(List<? extends Message> items, int count, long deadline) {
       this.items = items;
       this.count = count;
+      size = Request.size(items);
       this.deadline = deadline;
       due = System.nanoTime() + deadline;
     }
@@ -127,6 +129,13 @@ final class Batcher {
   }
 
   void submit(Write write) {
+    if (write.size > Request.MAX_SIZE) {
+      write.receipts.completeExceptionally(
+          new MendlogException.Invalid(
+              "one call's transfers may have 1,600,000 bytes, at 125 each plus references and"
+                  + " attachments"));
+      return;
+    }
     if (drained != null) {
       write.receipts.completeExceptionally(Retries.closed());
       return;
@@ -210,7 +219,7 @@ final class Batcher {
 
   private void retire(Batch batch) {
     inFlight.remove(batch.request);
-    itemsInFlight -= batch.request.items();
+    itemsInFlight -= batch.request.load();
     if (batch.call.answer.cancel(false)) {
       lastCause = batch.call.cause();
     }
@@ -301,16 +310,19 @@ final class Batcher {
   private Batch nextBatch() {
     List<Message> items = new ArrayList<>();
     List<Write> writes = new ArrayList<>();
+    long size = 0;
     Write write;
     do {
       write = queue.remove();
       write.offset = items.size();
       items.addAll(write.items);
+      size += write.size;
       writes.add(write);
     } while (write.mayMerge
         && hasSendable()
         && queue.peek().mayMerge
-        && items.size() + queue.peek().count <= Config.MAX_ITEMS);
+        && items.size() + queue.peek().count <= Config.MAX_ITEMS
+        && size + queue.peek().size <= Request.MAX_SIZE);
 
     lastNumber++;
     var batch = new Batch(Request.of(clientId, lastNumber, items));
@@ -322,7 +334,7 @@ final class Batcher {
 
   private void send(Batch batch, Link link) {
     inFlight.put(batch.request, batch);
-    itemsInFlight += batch.request.items();
+    itemsInFlight += batch.request.load();
     Call<?, WriteResponse> call =
         batch.request.newCall(route).asWrite(() -> window = Math.max(1, window / 2));
     batch.call = call;
@@ -397,14 +409,15 @@ final class Batcher {
     Set<String> ids = Idempotency.duplicateIds(batch.request.transfers(), receipts);
     ids.removeAll(owners.keySet());
     var request = times.addAllIds(ids).setOwnOnly(true).setIncludeKept(!times.hasSince()).build();
-    var call =
-        new Call<>(
+    var answer =
+        LookUp.run(
             route,
-            LedgerServiceGrpc.getGetTransfersMethod(),
             request,
-            Config.ITEMS_PER_ENTRY * ids.size());
-    batch.call = call;
-    call.answer.whenComplete(
+            call -> {
+              batch.call = call;
+              call.start(route.link());
+            });
+    answer.whenComplete(
         (found, error) -> {
           if (error != null) {
             failUnknown(
@@ -423,7 +436,6 @@ final class Batcher {
           long since = request.hasSince() ? 0 : Idempotency.searchFrom(batch.request.transfers(), ids);
           lookUpOwners(batch, receipts, owners, GetTransfersRequest.newBuilder().setSince(since));
         });
-    call.start(route.link());
   }
 
   /**

@@ -227,8 +227,10 @@ public final class Client implements AutoCloseable {
 
   /** Looks up transfers by ID. */
   public CompletableFuture<Search.Found> transfers(Search search) {
-    int items = Config.ITEMS_PER_ENTRY * search.request.getIdsCount();
-    return read(LedgerServiceGrpc.getGetTransfersMethod(), search.request, items, Wire::decode);
+    long due = System.nanoTime() + deadline;
+    return deliver(
+        () -> LookUp.run(route, search.request, call -> start(call, due - System.nanoTime())),
+        Wire::decode);
   }
 
   /**
@@ -374,18 +376,23 @@ public final class Client implements AutoCloseable {
   }
 
   private <A, T> CompletableFuture<T> read(Call<?, A> call, Function<A, T> decode) {
+    start(call, deadline);
+    return deliver(() -> call.answer, decode);
+  }
+
+  /** Starts a read, which fails unless it is answered within some nanoseconds. */
+  private void start(Call<?, ?> call, long timeLeft) {
     route.loop.execute(
         () -> {
           ScheduledFuture<?> timer =
               route.after(
-                  deadline,
+                  timeLeft,
                   () ->
                       call.answer.completeExceptionally(
                           new MendlogException.Unavailable(call.cause())));
           call.answer.whenComplete((ignored, error) -> timer.cancel(false));
           call.start(route.link());
         });
-    return deliver(() -> call.answer, decode);
   }
 
   /**

@@ -20,10 +20,12 @@ import java.util.UUID;
  * @param requestNumber that client's number for the request, or 0
  * @param outcome the ledger's decision
  * @param account the account that it opens
- * @param transfer the transfer that it makes
+ * @param transfer the transfer that it makes, or its note
  * @param control the control that it applies; only the operator is shown these
  * @param certificateSerial on a control that was sent over TLS, the serial number of the
  *     certificate, in hex
+ * @param omittedAttachment the size of the transfer's attachment, if that is left out; a page of a
+ *     statement, or a list of holds, has only its first 256 attachments
  */
 public record Entry(
     long position,
@@ -35,7 +37,8 @@ public record Entry(
     Optional<Account> account,
     Optional<Transfer> transfer,
     Optional<Control> control,
-    Optional<String> certificateSerial) {
+    Optional<String> certificateSerial,
+    OptionalInt omittedAttachment) {
   /** Whether the entry took effect. */
   public boolean accepted() {
     return outcome.equals(Optional.of(Outcome.ACCEPTED));
@@ -55,7 +58,7 @@ public record Entry(
   private static boolean movesMoney(Transfer.Kind kind) {
     return switch (kind) {
       case IMMEDIATE, POST, RETURN -> true;
-      case HOLD, VOID, EXPIRE -> false;
+      case HOLD, VOID, EXPIRE, NOTE -> false;
       case UNRECOGNIZED ->
           throw new IllegalStateException("the transfer's kind is newer than this client");
     };

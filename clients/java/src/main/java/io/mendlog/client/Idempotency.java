@@ -39,7 +39,7 @@ final class Idempotency {
     for (var entry : entries) {
       if (entry.getPosition() <= last) {
         owners.merge(
-            entry.getTransfer().getId(),
+            Wire.transferOrNote(entry).getId(),
             entry,
             (known, next) -> Wire.decode(known.getOutcome()) == Outcome.ACCEPTED ? known : next);
       }
@@ -90,7 +90,7 @@ final class Idempotency {
   private static Receipt firstReceipt(
       io.mendlog.v1.Transfer transfer, Receipt receipt, io.mendlog.v1.Entry owner) {
     if (receipt.outcome() == Outcome.DUPLICATE_ID
-        && Wire.decode(transfer).isRepeatOf(Wire.decode(owner.getTransfer()))) {
+        && Wire.decode(transfer).isRepeatOf(Wire.decode(Wire.transferOrNote(owner)))) {
       return new Receipt(owner.getPosition(), Wire.decode(owner.getOutcome()), true);
     }
     return receipt;

@@ -18,6 +18,8 @@ public enum Limit {
   RETURNED_PAYMENTS,
   /** How many undated transfer IDs a bank may use. They are kept for good. */
   UNDATED_IDS,
+  /** Bytes of attachments and notes that a bank may send in a second. */
+  ATTACHMENT_BYTES_PER_SECOND,
   /** A limit that is newer than this client. */
   UNRECOGNIZED
 }

@@ -17,6 +17,29 @@ import java.util.List;
  * @param items how many items it has
  */
 record Request(Message message, int items) {
+  /** The most that the {@link #size} of a request's items may be. */
+  static final long MAX_SIZE = 1_600_000;
+
+  /** The bytes that the API counts for some items. */
+  static long size(List<? extends Message> items) {
+    long size = 0;
+    for (Message item : items) {
+      if (item instanceof io.mendlog.v1.Transfer transfer) {
+        size += 125 + transfer.getReferenceBytes().size() + transfer.getAttachment().size();
+      }
+    }
+    return size;
+  }
+
+  /** How many plain items would be as much work. An item is like 128 bytes of attachment. */
+  int load() {
+    int load = items;
+    for (var transfer : transfers()) {
+      load += transfer.getAttachment().size() / 128;
+    }
+    return load;
+  }
+
   /** Makes a request of items that are all transfers, all accounts or all controls. */
   static Request of(String clientId, long number, List<? extends Message> items) {
     Message message;
@@ -41,7 +64,7 @@ record Request(Message message, int items) {
 
   Call<?, WriteResponse> newCall(Route route) {
     if (message instanceof CreateTransfersRequest transfers) {
-      return new Call<>(route, LedgerServiceGrpc.getCreateTransfersMethod(), transfers, items);
+      return new Call<>(route, LedgerServiceGrpc.getCreateTransfersMethod(), transfers, load());
     }
     if (message instanceof CreateAccountsRequest accounts) {
       return new Call<>(route, LedgerServiceGrpc.getCreateAccountsMethod(), accounts, items);

@@ -1,5 +1,6 @@
 package io.mendlog.client;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -20,14 +21,15 @@ import java.util.UUID;
  * @param kind what it does
  * @param debitAccount the account that pays
  * @param creditAccount the account that is paid
- * @param amount the amount in minor units, at least 1
+ * @param amount the amount in minor units: 0 for a note, and otherwise at least 1
  * @param holdId the hold that a post, a void or an expiry closes
  * @param timeout how long a hold stays open, from one second to 30 days
  * @param original the payment that a return pays back
  * @param linked whether it is chained to the next transfer of the same call
- * @param reference the sender's own text, at most 35 bytes of UTF-8
+ * @param reference the sender's own text, at most 35 characters
  * @param reason why a hold is voided or a payment returned, or empty
  * @param createdAt when the sender first made it
+ * @param attachment the sender's opaque message, at most 4,096 bytes
  */
 public record Transfer(
     UUID id,
@@ -41,7 +43,8 @@ public record Transfer(
     boolean linked,
     String reference,
     String reason,
-    Optional<Instant> createdAt) {
+    Optional<Instant> createdAt,
+    ByteString attachment) {
 
   /** What a transfer does. */
   public enum Kind {
@@ -57,6 +60,8 @@ public record Transfer(
     EXPIRE,
     /** Pays back some or all of an earlier payment. */
     RETURN,
+    /** Moves nothing, and only delivers its reference and attachment. */
+    NOTE,
     /** A kind that is newer than this client. */
     UNRECOGNIZED
   }
@@ -84,6 +89,15 @@ public record Transfer(
       long debitAccount, long creditAccount, long amount, Duration timeout) {
     Duration whole = Duration.ofSeconds(timeout.plusNanos(999_999_999).getSeconds());
     return create(Kind.HOLD, debitAccount, creditAccount, amount, null, whole, null);
+  }
+
+  /**
+   * A message from the bank of one account to the bank of another, which moves no money. It is in
+   * both banks' feeds, and on no statement.
+   */
+  public static Transfer note(long fromAccount, long toAccount, byte[] attachment) {
+    return create(Kind.NOTE, fromAccount, toAccount, 0, null, null, null)
+        .withAttachment(attachment);
   }
 
   /** The transfer that settles all of this hold. It has the hold's reference. */
@@ -126,6 +140,13 @@ public record Transfer(
   /** Sets the text that appears in statements. */
   public Transfer withReference(String reference) {
     return copy(id, createdAt, linked, reference, reason);
+  }
+
+  /**
+   * Sets the attachment: up to 4,096 bytes, which reach the other bank if the transfer is accepted.
+   */
+  public Transfer withAttachment(byte[] attachment) {
+    return copy(id, createdAt, linked, reference, reason, ByteString.copyFrom(attachment));
   }
 
   /**
@@ -175,11 +196,22 @@ public record Transfer(
         false,
         "",
         "",
-        Optional.of(Instant.now().truncatedTo(ChronoUnit.SECONDS)));
+        Optional.of(Instant.now().truncatedTo(ChronoUnit.SECONDS)),
+        ByteString.EMPTY);
   }
 
   private Transfer copy(
       UUID id, Optional<Instant> createdAt, boolean linked, String reference, String reason) {
+    return copy(id, createdAt, linked, reference, reason, attachment);
+  }
+
+  private Transfer copy(
+      UUID id,
+      Optional<Instant> createdAt,
+      boolean linked,
+      String reference,
+      String reason,
+      ByteString attachment) {
     return new Transfer(
         Objects.requireNonNull(id, "id"),
         kind,
@@ -192,6 +224,7 @@ public record Transfer(
         linked,
         Objects.requireNonNull(reference, "reference"),
         Objects.requireNonNull(reason, "reason"),
-        createdAt);
+        createdAt,
+        attachment);
   }
 }

@@ -13,7 +13,8 @@ import java.util.regex.Pattern;
  */
 final class Validation {
   private static final Duration MAX_HOLD = Duration.ofDays(30);
-  private static final int MAX_REFERENCE_BYTES = 35;
+  private static final int MAX_REFERENCE_CHARACTERS = 35;
+  private static final int MAX_ATTACHMENT = 4096;
   private static final Pattern REASON = Pattern.compile("[A-Z0-9]{1,4}");
 
   private Validation() {}
@@ -63,10 +64,20 @@ final class Validation {
     require(
         transfer.debitAccount() != transfer.creditAccount(),
         "the debit and credit accounts must differ");
-    require(transfer.amount() >= 1, "the amount must be at least 1");
+    if (kind == Transfer.Kind.NOTE) {
+      require(transfer.amount() == 0, "a note's amount must be 0");
+    } else {
+      require(transfer.amount() >= 1, "the amount must be at least 1");
+    }
+    require(
+        transfer.attachment().size() <= MAX_ATTACHMENT,
+        "the attachment must be at most 4096 bytes");
 
     byte[] reference = transfer.reference().getBytes(StandardCharsets.UTF_8);
-    require(reference.length <= MAX_REFERENCE_BYTES, "the reference must be at most 35 bytes");
+    require(
+        transfer.reference().codePointCount(0, transfer.reference().length())
+            <= MAX_REFERENCE_CHARACTERS,
+        "the reference must be at most 35 characters");
     // Half of a surrogate pair would be sent as "?", and a resend would then look like a different
     // transfer.
     require(

@@ -137,6 +137,7 @@ final class Wire {
             .setCreditAccount(transfer.creditAccount())
             .setAmount(transfer.amount())
             .setLinked(transfer.linked())
+            .setAttachment(transfer.attachment())
             .setReference(transfer.reference())
             .setReason(transfer.reason());
     transfer.holdId().ifPresent(id -> wire.setHoldId(id.toString()));
@@ -232,7 +233,8 @@ final class Wire {
         wire.getLinked(),
         wire.getReference(),
         wire.getReason(),
-        optionalTime(wire.getCreatedAt()));
+        optionalTime(wire.getCreatedAt()),
+        wire.getAttachment());
   }
 
   static Returnable.Original decode(io.mendlog.v1.Original wire) {
@@ -287,6 +289,11 @@ final class Wire {
     };
   }
 
+  /** What the sender of an entry sent as a transfer. */
+  static io.mendlog.v1.Transfer transferOrNote(io.mendlog.v1.Entry wire) {
+    return wire.hasNote() ? wire.getNote() : wire.getTransfer();
+  }
+
   static Entry decode(io.mendlog.v1.Entry wire) {
     return new Entry(
         wire.getPosition(),
@@ -296,9 +303,10 @@ final class Wire {
         wire.getRequestNumber(),
         when(wire.getOutcomeValue() != 0, () -> decode(wire.getOutcome())),
         when(wire.hasAccount(), () -> decode(wire.getAccount())),
-        when(wire.hasTransfer(), () -> decode(wire.getTransfer())),
+        when(wire.hasTransfer() || wire.hasNote(), () -> decode(transferOrNote(wire))),
         when(wire.hasControl(), () -> decode(wire.getControl())),
-        when(!wire.getCertificateSerial().isEmpty(), wire::getCertificateSerial));
+        when(!wire.getCertificateSerial().isEmpty(), wire::getCertificateSerial),
+        optional(wire.getOmittedAttachment() != 0, wire.getOmittedAttachment()));
   }
 
   static Search.Found decode(GetTransfersResponse wire) {

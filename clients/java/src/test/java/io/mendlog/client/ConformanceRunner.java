@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -266,12 +267,20 @@ public final class ConformanceRunner {
                     .orElse(it.withUndatedId(id.id())));
     made = with.apply(made, "reference", (it, reference) -> it.withReference(reference.text()));
     made = with.apply(made, "reason", (it, reason) -> it.withReason(reason.text()));
+    made =
+        with.apply(
+            made,
+            "attachment",
+            (it, bytes) -> it.withAttachment(Base64.getDecoder().decode(bytes.text())));
     return with.flag("linked") ? made.linkedToNext() : made;
   }
 
   private static Transfer bareTransfer(Client client, Given with) {
     if (with.find("void").isPresent()) {
       return transfer(client, with.get("void")).voidHold();
+    }
+    if (with.flag("note")) {
+      return Transfer.note(with.get("debit").number(), with.get("credit").number(), new byte[0]);
     }
     long amount = with.get("amount").number();
     if (with.find("post").isPresent()) {
@@ -399,6 +408,8 @@ public final class ConformanceRunner {
       return optional.isPresent() ? optional.getAsInt() : null;
     } else if (value instanceof OptionalLong optional) {
       return optional.isPresent() ? optional.getAsLong() : null;
+    } else if (value instanceof com.google.protobuf.ByteString bytes) {
+      return bytes.isEmpty() ? null : Base64.getEncoder().encodeToString(bytes.toByteArray());
     } else if (value instanceof Instant time) {
       return ChronoUnit.NANOS.between(Instant.EPOCH, time);
     } else if (value instanceof Enum<?> || value instanceof UUID) {

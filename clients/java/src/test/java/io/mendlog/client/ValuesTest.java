@@ -70,7 +70,8 @@ class ValuesTest {
         Optional.empty(),
         Optional.of(transfer),
         Optional.empty(),
-        Optional.empty());
+        Optional.empty(),
+        OptionalInt.empty());
   }
 
   @Test

@@ -1,0 +1,36 @@
+"""Looks transfers up, with all their attachments. One answer has only the first 256."""
+
+from mendlog._errors import Unavailable
+from mendlog._route import ITEMS_PER_ENTRY, Attempts, Route
+from mendlog._transfers import transfer_or_note
+from mendlog.v1 import ledger_pb2 as api
+
+
+def get_transfers(route: Route, request: api.GetTransfersRequest, due: float | None = None) -> api.GetTransfersResponse:
+    """Calls `GetTransfers`, and asks again for what its answer left out. All of that must end by `due`, if given."""
+    first = Attempts(route, ITEMS_PER_ENTRY * len(request.ids))
+    if due is not None:
+        first.due = due
+    answer = first.call("GetTransfers", request, api.GetTransfersResponse)
+
+    # The later rounds are for IDs that several senders have used.
+    for at_once in (256, 16, 1):
+        partial = [entry for entry in answer.entries if entry.omitted_attachment]
+        if not partial:
+            return answer
+        ids = list(dict.fromkeys(transfer_or_note(entry).id for entry in partial))
+        whole: dict[int, api.Entry] = {}
+        again = api.GetTransfersRequest()
+        again.CopyFrom(request)
+        for start in range(0, len(ids), at_once):
+            again.ids[:] = ids[start : start + at_once]
+            attempts = Attempts(route, ITEMS_PER_ENTRY * len(again.ids))
+            attempts.due = first.due
+            found = attempts.call("GetTransfers", again, api.GetTransfersResponse)
+            whole.update((entry.position, entry) for entry in found.entries if not entry.omitted_attachment)
+        for entry in partial:
+            if entry.position in whole:
+                entry.CopyFrom(whole[entry.position])
+    if any(entry.omitted_attachment for entry in answer.entries):
+        raise Unavailable("some attachments could not be read; name the sender, and try again")
+    return answer
