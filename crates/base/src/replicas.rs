@@ -54,6 +54,11 @@ impl ReplicaSet {
         Self(self.0 & !others.0)
     }
 
+    /// Returns the replicas that are in either set.
+    pub fn union(self, others: Self) -> Self {
+        Self(self.0 | others.0)
+    }
+
     /// Adds `replica` to the set.
     pub fn insert(&mut self, replica: ReplicaId) {
         *self = self.with(replica);

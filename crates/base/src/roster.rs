@@ -328,6 +328,21 @@ impl Roster {
     }
 }
 
+impl fmt::Display for Roster {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let those = |has_seat| -> MemberSet {
+            let members = self.members().filter(|it| self.is_seat(it.0) == has_seat);
+            members.map(|it| it.1).collect()
+        };
+        write!(
+            f,
+            "voters {:?} and standbys {:?}",
+            those(true),
+            those(false)
+        )
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -51,6 +51,31 @@ pub enum Control {
         /// Other logs' entries from before this time, in nanoseconds since 1970, are given up.
         before: u64,
     },
+    /// Lists the cluster's members after a change. Only the cluster logs this.
+    Members {
+        /// How many changes there have been.
+        serial: u32,
+        /// Each member's number, with the number of the replica that it acts as.
+        places: Vec<(u32, u32)>,
+    },
+    /// Says where a member listens for its peers.
+    MemberAddress {
+        /// The member's number.
+        member: u32,
+        /// Its `HOST:PORT`, or nothing to forget it.
+        address: String,
+    },
+    /// Records the receipt key of a member that has taken over a seat.
+    MemberKey {
+        /// The member's number.
+        member: u32,
+        /// The seat, after which the key is named.
+        replica: u32,
+        /// The incarnation in which the member has that seat.
+        incarnation: u64,
+        /// The 32 bytes of an Ed25519 public key.
+        key: Vec<u8>,
+    },
     /// Asks the cluster to read its other stores back, and to drop this one if they are whole.
     DropStore {
         /// The store's name, as in the status.
@@ -327,6 +352,38 @@ impl Control {
                 ..Default::default()
             }
             .into(),
+            Self::Members { serial, places } => {
+                let place = |(member, replica)| api::Place {
+                    member,
+                    replica,
+                    ..Default::default()
+                };
+                api::Members {
+                    serial,
+                    places: places.into_iter().map(place).collect(),
+                    ..Default::default()
+                }
+                .into()
+            }
+            Self::MemberAddress { member, address } => api::MemberAddress {
+                member,
+                address,
+                ..Default::default()
+            }
+            .into(),
+            Self::MemberKey {
+                member,
+                replica,
+                incarnation,
+                key,
+            } => api::MemberKey {
+                member,
+                replica,
+                incarnation,
+                key,
+                ..Default::default()
+            }
+            .into(),
             Self::DropStore { ref name, cancel } => api::DropStore {
                 name: name.clone(),
                 cancel,
@@ -469,6 +526,20 @@ impl Control {
                 record: change.record.as_option().map(StoreRecord::from_wire),
             },
             api::control::KindView::AcceptDisks(it) => Self::AcceptDisks { before: it.before },
+            api::control::KindView::Members(it) => Self::Members {
+                serial: it.serial,
+                places: it.places.iter().map(|it| (it.member, it.replica)).collect(),
+            },
+            api::control::KindView::MemberAddress(it) => Self::MemberAddress {
+                member: it.member,
+                address: it.address.to_owned(),
+            },
+            api::control::KindView::MemberKey(it) => Self::MemberKey {
+                member: it.member,
+                replica: it.replica,
+                incarnation: it.incarnation,
+                key: it.key.to_vec(),
+            },
             api::control::KindView::DropStore(it) => Self::DropStore {
                 name: it.name.to_owned(),
                 cancel: it.cancel,

@@ -63,6 +63,7 @@ impl Control {
             "only the cluster can log that its disks are accepted",
         )?;
         match self {
+            Self::Members { .. } => require(false, "only the cluster can log its members"),
             Self::Unknown => require(false, "a control of an unknown kind cannot be sent"),
             Self::SetLimit { bank: Some(0), .. }
             | Self::SetBankStatus { bank: 0, .. }

@@ -40,7 +40,7 @@ pub struct LineageNote {
     pub lineage: Lineage,
 }
 
-/// Whose note it is: the replica and its ledger.
+/// Whose note it is: the member and its ledger.
 pub type Owner = (ReplicaId, LedgerId);
 
 /// What precedes the contents in each copy.
@@ -80,16 +80,18 @@ pub fn read<T: BorshDeserialize>(
 
 /// Reads the `environment` note, and corrects it if it is older than the superblock's
 /// `last_move`. A missing note stays missing, since an operator may have deleted it.
+/// `place` is the replica that the owner acts as.
 pub fn read_environments(
     disk: &dyn Disk,
     owner: Owner,
+    place: ReplicaId,
     last_move: Option<Move>,
 ) -> (Found, KnownEnvironments) {
     let (mut found, mut known) = read::<KnownEnvironments>(disk, owner, NoteKind::Environment);
     if let Some(last_move) = last_move.filter(|it| it.sequence > found.sequence) {
         found.sequence = last_move.sequence;
         if let Some(known) = &mut known {
-            known[owner.0.index()] = Some(last_move.to);
+            known[place.index()] = Some(last_move.to);
             found.needs_writing = true;
         }
     }

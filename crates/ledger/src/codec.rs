@@ -57,6 +57,9 @@ const ALLOW_DATES: u8 = 18;
 const RECORD_STORE: u8 = 30;
 const DROP_STORE: u8 = 31;
 const ACCEPT_DISKS: u8 = 35;
+const MEMBERS: u8 = 36;
+const MEMBER_ADDRESS: u8 = 37;
+const MEMBER_KEY: u8 = 38;
 const SET_ACCESS: u8 = 40;
 
 /// A step in the life of a hold whose result depends on its entry's time.
@@ -115,6 +118,20 @@ impl Operation {
             Self::Control(Control::RecordStore(change)) => {
                 out.extend_from_slice(&[CONTROL, RECORD_STORE]);
                 change.serialize(out).expect("a Vec takes any write");
+            }
+            Self::Control(Control::Members(roster)) => {
+                out.extend_from_slice(&[CONTROL, MEMBERS]);
+                roster.serialize(out).expect("a Vec takes any write");
+            }
+            Self::Control(Control::MemberAddress { member, address }) => {
+                out.extend_from_slice(&[CONTROL, MEMBER_ADDRESS]);
+                (member, address)
+                    .serialize(out)
+                    .expect("a Vec takes any write");
+            }
+            Self::Control(Control::MemberKey(key)) => {
+                out.extend_from_slice(&[CONTROL, MEMBER_KEY]);
+                key.serialize(out).expect("a Vec takes any write");
             }
             Self::Control(Control::AcceptDisks { before }) => {
                 out.extend_from_slice(&[CONTROL, ACCEPT_DISKS]);
@@ -247,6 +264,7 @@ impl Operation {
             [CONTROL, FREEZE_ACCOUNT..=CLOSE_CYCLE, ..] => false,
             [CONTROL, SET_ACCOUNT_RANGE | ALLOW_DATES, ..] => false,
             [CONTROL, RECORD_STORE | DROP_STORE | ACCEPT_DISKS, ..] => false,
+            [CONTROL, MEMBERS..=MEMBER_KEY, ..] => false,
             [CONTROL, GAVE_UP, ..] => false,
             [CONTROL, SET_ACCESS, ..] => false,
             [CONTROL, RAISE_LEVEL, level] => Level(level) > Level::NEWEST,
@@ -262,6 +280,13 @@ impl Control {
             RECORD_STORE => BorshDeserialize::deserialize(bytes)
                 .ok()
                 .map(Self::RecordStore),
+            MEMBERS => BorshDeserialize::deserialize(bytes).ok().map(Self::Members),
+            MEMBER_ADDRESS => BorshDeserialize::deserialize(bytes)
+                .ok()
+                .map(|(member, address)| Self::MemberAddress { member, address }),
+            MEMBER_KEY => BorshDeserialize::deserialize(bytes)
+                .ok()
+                .map(Self::MemberKey),
             DROP_STORE => Some(Self::DropStore {
                 cancel: take_flag(bytes)?,
                 name: BorshDeserialize::deserialize(bytes).ok()?,

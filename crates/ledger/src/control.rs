@@ -7,11 +7,11 @@
 //! (`docs/design/upgrades.md`). A replica that does not know the code stops instead of skipping the
 //! entry.
 
-use mendlog_base::{Hash, Level, Position, Timestamp};
+use mendlog_base::{Hash, Level, MemberId, Position, Roster, Timestamp};
 
 use crate::{
-    AccountId, BankId, Currency, Horizon, IdWindow, Limit, RecordStore, SetLimit, StoreName,
-    StoreSet, Subject,
+    AccountId, BankId, Currency, Horizon, IdWindow, Limit, MemberAddress, MemberKey, RecordStore,
+    SetLimit, StoreName, StoreSet, Subject,
 };
 
 /// An instruction to the ledger from the operator, or from the cluster itself.
@@ -61,6 +61,18 @@ pub enum Control {
         /// Whether to keep the store after all, instead.
         cancel: bool,
     },
+    /// Puts the next roster of the cluster's members in force. It is refused if it is out of date.
+    /// The primary logs this control; clients cannot submit it.
+    Members(Roster),
+    /// Says where a member listens for its peers.
+    MemberAddress {
+        /// The member, which need not have been added yet.
+        member: MemberId,
+        /// Its address, or an empty one to forget it.
+        address: MemberAddress,
+    },
+    /// Records a successor's receipt key. This entry's receipt lets a bank add the key to its list.
+    MemberKey(MemberKey),
     /// Sets the size of the ID window, within which duplicate transfer IDs are detected. After the
     /// log's first entry, the window can only be widened. The primary logs this control; clients
     /// cannot submit it.
@@ -141,6 +153,7 @@ impl Control {
     pub fn level(&self) -> Level {
         match self {
             Self::SetAccountRange { .. } | Self::AllowDates { .. } => Level::SAFEGUARDS,
+            Self::Members(_) | Self::MemberAddress { .. } | Self::MemberKey(_) => Level::FINALITY,
             Self::GaveUp(_) => Level::FINALITY,
             Self::Restored(it) if it.cursors != CursorLimits::NONE => Level::SAFEGUARDS,
             Self::RecordStore(_) | Self::DropStore { .. } => Level::FINALITY,
@@ -168,6 +181,7 @@ impl Control {
             self,
             Self::Archived { .. }
                 | Self::RecordStore(_)
+                | Self::Members(_)
                 | Self::AcceptDisks { .. }
                 | Self::SetIdWindow(_)
                 | Self::MoveHorizon(_)

@@ -32,6 +32,7 @@ mod ids;
 mod incarnation;
 mod ledger;
 mod limits;
+mod members;
 mod operation;
 mod posting;
 mod prepared;
@@ -61,6 +62,7 @@ pub use ledger::{
     account_table_page, parts,
 };
 pub use limits::{Limit, Limits, SetLimit};
+pub use members::{MemberAddress, MemberKey, Members};
 pub use operation::{
     Account, AccountState, AccountStatus, Operation, Original, Outcome, Reason, Reference,
     Transfer, TransferKind,

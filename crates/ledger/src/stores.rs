@@ -30,7 +30,7 @@ impl StoreName {
         })
     }
 
-    fn exact(text: &str) -> Option<Self> {
+    pub(crate) fn exact(text: &str) -> Option<Self> {
         let mut bytes = [0; Self::MAX_LENGTH];
         bytes
             .get_mut(..text.len())?

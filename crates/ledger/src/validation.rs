@@ -3,6 +3,8 @@
 //! Both new requests and the log's decoder use these checks. So anything that was accepted can be
 //! read back, and `rules.rs` never sees a payment of 0 or a transfer from an account to itself.
 
+use mendlog_base::Roster;
+
 use crate::{
     Account, BankId, Control, Currency, Holder, Limit, Operation, Reference, SetLimit, Subject,
     Transfer, TransferId, TransferKind,
@@ -49,6 +51,17 @@ impl Operation {
                 Subject::Holder(Holder::Bank(_)) => Some("set_access.holder must not be a bank"),
                 _ => None,
             },
+            Self::Control(Control::Members(roster)) => {
+                (!roster.is_sane()).then_some("members must be consistent")
+            }
+            Self::Control(Control::MemberAddress { member, .. })
+                if member.0 >= Roster::MEMBER_LIMIT =>
+            {
+                Some("member_address.member must be below 128")
+            }
+            Self::Control(Control::MemberAddress { address, .. }) => (!address.is_well_formed())
+                .then_some("member_address.address must be HOST:PORT, or empty"),
+            Self::Control(Control::MemberKey(_)) => None,
             Self::Control(Control::AcceptDisks { .. }) => None,
             Self::Control(Control::RaiseLevel(level)) => {
                 (level.0 == 0).then_some("raise_level.level must not be 0")

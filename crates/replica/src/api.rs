@@ -64,6 +64,8 @@ pub enum Call {
     EndWait(crate::Decision),
     /// Has the primary hand over to this backup, or else to the best placed one.
     HandOver(Option<ReplicaId>),
+    /// Has the primary log a change of the members.
+    ChangeMembers(crate::MemberChange),
 }
 
 /// The successful result of a [`Call`].
@@ -82,6 +84,8 @@ pub enum Reply {
     Scrubbed(ScrubReport),
     /// The answer to [`Call::HandOver`]: the successor, or `None` if nothing has changed.
     HandedOver(Option<ReplicaId>),
+    /// The answer to [`Call::ChangeMembers`]: the roster that will be logged, unless the view ends first.
+    MembersProposed(Result<mendlog_base::Roster, crate::MemberRefusal>),
     /// The answer to [`Call::EndWait`].
     WaitEnded {
         /// False if this replica had no such wait, so that nothing has changed.
@@ -332,6 +336,9 @@ impl Rejection {
 /// Something that has happened, for the operator's log and for tests.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Event {
+    /// The replica has learnt of a change in the cluster's members.
+    #[error("the members are now {0}")]
+    RosterChanged(mendlog_base::Roster),
     /// This replica has become the primary.
     #[error("became the primary of view {view}, from position {}", start.position)]
     Leading {
@@ -607,6 +614,9 @@ pub enum Event {
 /// writes nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StopReason {
+    /// The operator has removed this member.
+    #[error("this member has been removed from the cluster")]
+    Removed,
     /// A majority of the replicas belong to another founding (another ledger, or another
     /// incarnation of this one) than this disk does.
     #[error(
@@ -682,6 +692,9 @@ impl StopReason {
             Self::Unexpected { .. } => {
                 "check that the right disk is mounted. Only if this replica is meant to leave its ledger for the one \
                  on this disk, delete the file that --founding-file names, which by default lies beside --tls-key"
+            }
+            Self::Removed => {
+                "its machine and its disk are no longer needed, and its number cannot be used again"
             }
             Self::Superseded(_) => {
                 "send clients to the restored cluster. Keep this directory: it may hold payments that the restore \

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use mendlog_base::{Instant, Level, ReplicaId, ReplicaSet};
+use mendlog_base::{Instant, Level, MemberId, MemberSet, ReplicaId, ReplicaSet, Roster};
 use mendlog_ledger::KeySeed;
 use mendlog_state::WindowUse;
 use mendlog_store::{DurableWrite, Store};
@@ -13,8 +13,7 @@ use mendlog_vsr::{BootId, Membership, Quorums};
 
 use crate::job::{Finished, Purpose};
 use crate::levels::Levels;
-use crate::message::Body;
-use crate::message::Division;
+use crate::message::{Body, Division, Stamp};
 use crate::{Counters, Effect, Event, Founding, HashSeed, Job, Lane, Message, Tuning, Write};
 
 /// The room that is kept for each bank while the ID window is nearly full. `WindowRoom` decides it.
@@ -30,7 +29,13 @@ pub(crate) struct WindowReservations {
 
 /// The state that all modules of a replica share.
 pub(crate) struct Context {
+    /// The place that this process has, by which all its owners and peers know it.
     pub me: ReplicaId,
+    /// The identity of its machine and its disk.
+    pub member: MemberId,
+    /// The roster that is in effect, which gives the member in each place.
+    pub roster: Roster,
+    pub stamp: Stamp,
     pub boot: BootId,
     /// The founding (ledger ID and incarnation) that this replica belongs to, according to its
     /// superblock.
@@ -64,7 +69,26 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    /// Every replica but this one.
+    /// Whether this replica has a seat. If not, it is a standby.
+    pub fn is_voter(&self) -> bool {
+        self.members.voters().contains(self.me)
+    }
+
+    /// The standbys that this replica deals with. One standby has no dealings with another.
+    pub fn standbys(&self) -> ReplicaSet {
+        if self.is_voter() {
+            self.members.standbys()
+        } else {
+            ReplicaSet::NONE
+        }
+    }
+
+    /// The peers and the standbys.
+    pub fn audience(&self) -> ReplicaSet {
+        self.peers().union(self.standbys())
+    }
+
+    /// Every voter but this replica.
     pub fn peers(&self) -> ReplicaSet {
         self.members.voters().without(self.me)
     }
@@ -97,16 +121,33 @@ impl Context {
             return;
         }
         assert!(!to.contains(self.me));
-        let message = Message {
+        let members: MemberSet = others
+            .iter()
+            .filter_map(|it| self.roster.holder(it))
+            .filter(|&it| it != self.member)
+            .collect();
+        match members.iter().next() {
+            None => {}
+            Some(only) if members.len() == 1 => self.send_to_member(only, body),
+            Some(_) => self
+                .effects
+                .push(Effect::Broadcast(members, self.message(body))),
+        }
+    }
+
+    /// Sends a message to another member, whatever its place.
+    pub fn send_to_member(&mut self, to: MemberId, body: Body) {
+        self.effects.push(Effect::Send(to, self.message(body)));
+    }
+
+    fn message(&self, body: Body) -> Message {
+        Message {
             body,
             founding: self.founding,
             boot: self.boot,
             levels: self.levels.claim(),
-        };
-        self.effects.push(match others.iter().next() {
-            Some(only) if others.len() == 1 => Effect::Send(only, message),
-            _ => Effect::Broadcast(others, message),
-        });
+            stamp: Some(self.stamp).filter(|it| it.serial > 0 || it.place != self.member),
+        }
     }
 
     /// Starts a job, which gets a handle to the block store.
@@ -123,7 +164,11 @@ impl Context {
 
     /// Asks the host to write `data` and flush it.
     pub fn write(&mut self, data: DurableWrite, purpose: Purpose) {
-        self.effects.push(Effect::Write(Write { data, purpose }));
+        self.effects.push(Effect::Write(Write {
+            data,
+            purpose,
+            ticket: Default::default(),
+        }));
     }
 
     /// Queues an event for the host to log.

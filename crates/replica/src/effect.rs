@@ -1,6 +1,6 @@
 //! What a replica asks its host to do. The host is the server or the simulator.
 
-use mendlog_base::ReplicaId;
+use mendlog_base::{MemberId, MemberSet};
 
 use crate::{CallToken, Event, Job, Message, Rejection, Reply};
 
@@ -8,9 +8,9 @@ use crate::{CallToken, Event, Job, Message, Rejection, Reply};
 #[derive(Debug)]
 pub enum Effect {
     /// Send a message to a peer. It may be lost, delayed, duplicated or reordered.
-    Send(ReplicaId, Message),
+    Send(MemberId, Message),
     /// Send the same message to several peers, so that it need be encoded only once.
-    Broadcast(mendlog_base::ReplicaSet, Message),
+    Broadcast(MemberSet, Message),
     /// Answer a call.
     Reply(CallToken, Result<Reply, Rejection>),
     /// Run a job, on any thread and in any order with other jobs, and pass its result to

@@ -136,6 +136,7 @@ impl Samples {
         for body in bodies {
             let message = Message {
                 body,
+                stamp: None,
                 founding: Some(FOUNDING),
                 boot: BootId(0xb2),
                 levels: LevelClaim {
@@ -549,6 +550,22 @@ fn operations() -> Vec<(&'static str, Operation)> {
                 is_allowed: true,
             },
         ),
+        (
+            "member-address",
+            Control::MemberAddress {
+                member: ReplicaId(6),
+                address: mendlog_ledger::MemberAddress::new("g:7500").unwrap(),
+            },
+        ),
+        (
+            "member-key",
+            Control::MemberKey(mendlog_ledger::MemberKey {
+                member: ReplicaId(6),
+                replica: ReplicaId(2),
+                incarnation: 3,
+                key: [4; 32],
+            }),
+        ),
         ("close-cycle", Control::CloseCycle { cycle: 1 }),
         ("raise-level", Control::RaiseLevel(Level(2))),
         (
@@ -860,6 +877,23 @@ fn bodies() -> Vec<Body> {
                 next: head(4).hash,
             },
         }),
+        Body::Roster(Box::new(crate::message::RosterClaim {
+            echo: Some(BootId(0xb3)),
+            standing: crate::message::Standing {
+                roster: mendlog_base::Roster::founders(6, 0xc1)
+                    .with_standby()
+                    .unwrap(),
+                stored: 1,
+                is_caught_up: true,
+                is_whole: false,
+                feeder: Some(ReplicaId(3)),
+            },
+            addresses: mendlog_base::Addresses {
+                revision: 2,
+                by_member: [(ReplicaId(6), "g:7".into())].into(),
+            },
+            lineage: None,
+        })),
         Body::Place(crate::message::Place {
             distance_micros: 0xd2,
             is_preferred: true,
@@ -985,6 +1019,7 @@ fn lineage_bodies() -> [Body; 2] {
 /// A superblock in which every optional field is present.
 pub(crate) fn superblock() -> Superblock {
     let critical = Critical {
+        roster: None,
         levels: RecordedLevels {
             required: Level(0xe1),
             in_force: Level(0xe2),

@@ -44,6 +44,7 @@ pub enum Lane {
 
 /// A piece of blocking work for the host to run.
 pub struct Job {
+    pub(crate) ticket: Ticket,
     lane: Lane,
     name: &'static str,
     work: Box<dyn FnOnce() -> Finished + Send>,
@@ -62,6 +63,7 @@ impl Job {
             name,
             work: Box::new(work),
             inline: None,
+            ticket: Ticket::default(),
         }
     }
 
@@ -91,7 +93,7 @@ impl Job {
         self.inline
             .take()
             .and_then(|attempt| attempt())
-            .map(Done)
+            .map(|finished| Done(finished, self.ticket))
             .ok_or(self)
     }
 
@@ -107,7 +109,7 @@ impl Job {
 
     /// Does the work, blocking as long as the disk does.
     pub fn run(self) -> Done {
-        Done((self.work)())
+        Done((self.work)(), self.ticket)
     }
 }
 
@@ -126,6 +128,7 @@ impl fmt::Debug for Job {
 pub struct Write {
     pub(crate) data: DurableWrite,
     pub(crate) purpose: Purpose,
+    pub(crate) ticket: Ticket,
 }
 
 /// What a [`Write`] is for, which decides where its result goes.
@@ -148,7 +151,7 @@ impl Write {
     /// would now survive a power cut. Even after an error, call this only once no part of the write
     /// is still in flight.
     pub fn finish(self, result: io::Result<()>) -> Done {
-        Done(match self.purpose {
+        let finished = match self.purpose {
             Purpose::Append(hashes) => Finished::Appended(result.map(|()| hashes)),
             Purpose::Superblock(mut writer) => {
                 if result.is_ok() {
@@ -156,7 +159,8 @@ impl Write {
                 }
                 Finished::SuperblockWritten(writer, result)
             }
-        })
+        };
+        Done(finished, self.ticket)
     }
 
     /// Wraps the write in a job that calls `perform`, for a host without asynchronous I/O.
@@ -168,15 +172,26 @@ impl Write {
             Purpose::Append(_) => (Lane::Log, "append"),
             Purpose::Superblock(_) => (Lane::Superblock, "write superblock"),
         };
-        Job::new(lane, name, move || {
+        let ticket = self.ticket;
+        let job = Job::new(lane, name, move || {
             let result = perform(&self.data);
             self.finish(result).0
-        })
+        });
+        Job { ticket, ..job }
     }
 }
 
 /// The result of a job or a write, to be passed to [`Replica::finish`](crate::Replica::finish).
-pub struct Done(pub(crate) Finished);
+pub struct Done(pub(crate) Finished, pub(crate) Ticket);
+
+/// What a job or a write is given as it leaves the replica, and brings back with its result.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Ticket {
+    /// The boot ID under which it was started.
+    pub boot: u64,
+    /// Whether it must end before the disk is opened again.
+    pub is_awaited: bool,
+}
 
 /// Counts how often the state machine has been closed and reopened. Each state machine job carries
 /// the generation that it was started in, and its result is dropped if the generation has changed

@@ -239,7 +239,7 @@ impl Notary {
     }
 
     fn send(&mut self, cx: &mut Context, own: TreeRoot) {
-        cx.broadcast(cx.peers(), Body::TreeRoot(Box::new(own)));
+        cx.broadcast(cx.audience(), Body::TreeRoot(Box::new(own)));
         self.resend_at = cx.now + ROOT_RESEND_PERIOD;
         cx.wake_by(Some(self.resend_at));
     }
@@ -276,7 +276,7 @@ impl Notary {
 
     /// Signs `checkpoint` and sends the signature, unless the present key has signed it already.
     fn sign(&mut self, cx: &mut Context, checkpoint: &Checkpoint) {
-        let Some(signer) = &self.signer else {
+        let Some(signer) = self.signer.as_ref().filter(|_| cx.is_voter()) else {
             return;
         };
         let key = signer.public_key().bytes;

@@ -4,7 +4,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::Instant;
-use mendlog_datadir::note::{self, Found, KnownEnvironments, Move, Owner};
+use mendlog_datadir::note::{self, Found, Owner};
 use mendlog_store::{Disk, NoteKind};
 
 use crate::Lane;
@@ -50,16 +50,6 @@ impl Note {
         (Self::resume(kind, found), contents)
     }
 
-    /// Reads the `environment` note, as [`note::read_environments`] does.
-    pub fn read_environments(
-        disk: &dyn Disk,
-        owner: Owner,
-        last_move: Option<Move>,
-    ) -> (Self, KnownEnvironments) {
-        let (found, known) = note::read_environments(disk, owner, last_move);
-        (Self::resume(NoteKind::Environment, found), known)
-    }
-
     /// The sequence number of the last write that was started, or else of the note that was read.
     pub fn sequence(&self) -> u64 {
         self.sequence
@@ -96,7 +86,7 @@ impl Note {
         self.sequence = self.sequence.saturating_add(1);
         let contents = borsh::to_vec(contents).expect("a note can be encoded");
         let Self { kind, sequence, .. } = *self;
-        let owner = (cx.me, cx.store.ledger());
+        let owner = (cx.member, cx.store.ledger());
         cx.run(lane, "write note", move |store| {
             Finished::NoteWritten(
                 kind,

@@ -22,6 +22,7 @@ macro_rules! replica_events {
 
 replica_events! {
     Leading => "BecamePrimary", "This replica is now the primary";
+    RosterChanged => "MembersChanged", "A member has been added, retired, seated or removed";
     Following => "BecameBackup", "This replica has joined a view as a backup";
     Resigned => "Resigned", "This replica is no longer the primary; `reason` says why";
     Withdrew => "ViewChangeAbandoned", "This replica gave up becoming the primary; `reason` says why";

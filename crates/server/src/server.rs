@@ -193,7 +193,7 @@ impl Server {
             let monitor = monitor.clone();
             Box::new(move |peer, sample: &[u8]| monitor.on_peer_sample(peer, sample))
         };
-        let mut links = Links::start(
+        let links = Links::start(
             &config,
             peers,
             security.clone(),
@@ -203,8 +203,6 @@ impl Server {
             metrics.clone(),
             on_sample,
         );
-        let founders = mendlog_base::ReplicaSet::all(config.cluster.replicas);
-        links.follow(founders.iter().collect(), &Default::default());
         monitor_runtime.spawn(monitor.clone().sample_forever(links.broadcast_status()));
         let send_to_peers = links.broadcast_last_status();
         let send_last_sample =

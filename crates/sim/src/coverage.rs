@@ -230,6 +230,8 @@ pub enum Mark {
     PrunedForkMounted,
     /// A cold start with wrong disks waited until the operator accepted a log.
     LogAccepted,
+    /// A standby was given the seat of a retired member.
+    StandbySeated,
     /// A replica took a checkpoint.
     CheckpointMade,
     /// A job ran on the replica's own thread.

@@ -33,7 +33,7 @@ use std::time::Duration;
 
 pub use check::{GroundTruth, Guarantee, History, Loss, Response, public_keys};
 pub use clock::Clock;
-pub use cluster::{Cluster, Corruption, Paid, SubscriberSpec, assert_no_last_resort};
+pub use cluster::{Cluster, Corruption, Paid, SubscriberSpec, assert_no_last_resort, replacement};
 pub use coverage::{Coverage, Fault, Mark};
 pub use disk::{
     ArmedFault, BlockLocation, Drive, Files, Medium, Outage, SECTOR_SIZE, SimulatedDisk,
@@ -43,8 +43,8 @@ use mendlog_base::{ReplicaId, ReplicaSet};
 pub use operations::{account, hold, transfer};
 pub use random::{
     Cover, Run, check_write_to_full_disks, scrub_despite_bucket_faults, simulate,
-    simulate_disaster, simulate_fork, simulate_sites, simulate_slips, simulate_with,
-    simulate_wrong_disks, start_after_disaster,
+    simulate_disaster, simulate_fork, simulate_members, simulate_sites, simulate_slips,
+    simulate_with, simulate_wrong_disks, start_after_disaster,
 };
 pub use rng::Rng;
 pub use setup::{Setup, with_commit_records};

@@ -23,6 +23,8 @@ pub struct Setup {
     pub seed: u64,
     /// The number of replicas.
     pub replicas: u8,
+    /// How many more machines there are, with blank disks, which may be added as standbys.
+    pub spares: u8,
     /// The sizes of log files, segments and tables.
     pub geometry: Geometry,
     /// The ID window that the replicas are formatted with. `None` for the default.
@@ -75,6 +77,7 @@ impl Setup {
             seed: 0,
             id_window: None,
             replicas,
+            spares: 0,
             geometry: Geometry::default(),
             tuning: Tuning {
                 cache_blocks: 0,
@@ -170,6 +173,7 @@ impl Setup {
         let mut setup = Self {
             seed,
             replicas,
+            spares: 0,
             geometry,
             id_window: None,
             tuning,
@@ -249,7 +253,7 @@ impl Setup {
 
     /// The number of a replica's site.
     pub(crate) fn site(&self, replica: ReplicaId) -> u32 {
-        u32::from(replica.0) * SITES / u32::from(self.replicas)
+        u32::from(replica.0 % self.replicas) * SITES / u32::from(self.replicas)
     }
 
     /// The mean time that a message takes between the two replicas that are furthest apart.
@@ -266,9 +270,9 @@ impl Setup {
         }
     }
 
-    /// The set of all replicas.
+    /// The set of all machines.
     pub fn everyone(&self) -> ReplicaSet {
-        ReplicaSet::all(self.replicas)
+        ReplicaSet::all(self.replicas + self.spares)
     }
 
     /// How many replicas must hold a write durably before it is acknowledged. This is a majority,
@@ -279,7 +283,7 @@ impl Setup {
 
     /// How many replicas must be up to form a view after some of them have restarted.
     pub fn cold_start_quorum(&self) -> usize {
-        let replicas = self.everyone().len();
+        let replicas = usize::from(self.replicas);
         (replicas - self.quorum() + 2).min(replicas)
     }
 }

@@ -297,6 +297,26 @@ impl Message<'_> {
                     });
                 }
             }),
+            Control::Members(roster) => self.nested(36, |m| {
+                m.number(1, roster.serial);
+                for (replica, member) in roster.members() {
+                    m.nested(2, |m| {
+                        m.number(1, member.0);
+                        m.number(2, replica.0);
+                        m.number(3, roster.is_retired(member));
+                    });
+                }
+            }),
+            Control::MemberAddress { member, address } => self.nested(37, |m| {
+                m.number(1, member.0);
+                m.text(2, address.as_str().as_bytes());
+            }),
+            Control::MemberKey(key) => self.nested(38, |m| {
+                m.number(1, key.member.0);
+                m.number(2, key.replica.0);
+                m.number(3, key.incarnation);
+                m.text(4, &key.key);
+            }),
             Control::AcceptDisks { before } => self.nested(35, |m| m.number(1, before.0)),
             Control::DropStore { name, cancel } => self.nested(31, |m| {
                 m.text(1, name.as_str().as_bytes());

@@ -165,6 +165,9 @@ impl Backup {
         {
             common.mark_caught_up(self.view, proof, log_state);
         }
+        if !common.is_voter() {
+            return;
+        }
         let progress = if common.caught_up {
             Progress::CaughtUp {
                 round: self.round,

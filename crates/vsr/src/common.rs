@@ -119,7 +119,12 @@ pub(crate) struct Common {
 }
 
 impl Common {
-    /// Every replica but this one.
+    /// Whether this replica has a seat. If not, it is a standby.
+    pub fn is_voter(&self) -> bool {
+        self.members.voters().contains(self.me)
+    }
+
+    /// Every voter but this replica.
     pub fn peers(&self) -> ReplicaSet {
         self.members.voters().without(self.me)
     }

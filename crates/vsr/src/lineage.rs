@@ -91,7 +91,7 @@ impl Lineage {
     }
 
     /// Whether the log is sure not to have been through a cold start.
-    pub(crate) fn lacks(&self, name: StartName) -> bool {
+    pub fn lacks(&self, name: StartName) -> bool {
         name.view >= self.complete_from && self.find(name).is_none_or(|start| start.is_dropped)
     }
 

@@ -9,6 +9,7 @@ use crate::Quorums;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Membership {
     voters: ReplicaSet,
+    standbys: ReplicaSet,
 }
 
 impl Membership {
@@ -17,7 +18,19 @@ impl Membership {
         assert!((1..=ReplicaId::LIMIT).contains(&replicas));
         Self {
             voters: ReplicaSet::all(replicas),
+            standbys: ReplicaSet::NONE,
         }
+    }
+
+    /// The same voters, with these standbys.
+    pub fn with_standbys(self, standbys: ReplicaSet) -> Self {
+        assert_eq!(standbys.minus(self.voters), standbys);
+        Self { standbys, ..self }
+    }
+
+    /// The replicas that follow the log, and count for nothing.
+    pub fn standbys(self) -> ReplicaSet {
+        self.standbys
     }
 
     /// The members whose acks and promises count.

@@ -377,6 +377,14 @@ impl Message {
         }
     }
 
+    /// Whether the message only asks what its receiver knows, and so cannot count in any quorum.
+    pub(crate) fn is_question(&self) -> bool {
+        matches!(
+            self,
+            Self::Recovery { .. } | Self::ReadIndex { .. } | Self::ReadRecords { .. }
+        )
+    }
+
     /// For a reply, the boot ID of the process that it is meant for.
     pub(crate) fn addressee(&self) -> Option<BootId> {
         match *self {

@@ -30,6 +30,7 @@ pub struct Node {
     reads: ReadIndexRequests,
     /// The caller's clock at the last tick.
     ticked_at: Instant,
+    /// Whether this process never campaigns.
     retired: bool,
     /// The value that `QuorumRtt::is_remote` had when this replica last resigned as primary:
     /// whether a majority had long been slow to answer its heartbeats. See
@@ -115,10 +116,16 @@ impl Node {
             election_timer,
             reads: ReadIndexRequests::default(),
             ticked_at: now,
-            retired: false,
+            retired: !members.voters().contains(me),
             was_remote: false,
             checked_state: hard_state,
         }
+    }
+
+    /// Changes the standbys. The voters are fixed.
+    pub fn set_members(&mut self, members: Membership) {
+        assert_eq!(members.voters(), self.common.members.voters());
+        self.common.members = members;
     }
 
     /// The hard state that the caller should flush to the superblock.
@@ -318,6 +325,10 @@ impl Node {
             .addressee()
             .is_some_and(|boot| boot != self.common.boot)
         {
+            return;
+        }
+        // A standby may only ask (rule 20).
+        if !self.common.members.voters().contains(from) && !message.is_question() {
             return;
         }
         if let Some(message) = self.receive_in_view_change(from, message, log_state) {

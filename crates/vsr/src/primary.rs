@@ -227,7 +227,7 @@ impl Primary {
             } = *self;
             let counted = self.counted.clone();
             common.broadcast(
-                common.peers(),
+                common.peers().union(common.members.standbys()),
                 Message::Heartbeat {
                     view,
                     start,

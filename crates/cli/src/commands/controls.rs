@@ -120,6 +120,19 @@ pub fn describe(control: &Control) -> String {
             };
             format!("the store {:?} as {state}", record.name)
         }
+        Control::Members { ref places, .. } => {
+            let places = places
+                .iter()
+                .map(|(member, replica)| format!("{member} as replica {replica}"));
+            format!("the members to {}", places.collect::<Vec<_>>().join(", "))
+        }
+        Control::MemberAddress {
+            member,
+            ref address,
+        } => format!("the address of member {member} to {address:?}"),
+        Control::MemberKey {
+            member, replica, ..
+        } => format!("the receipt key of member {member}, as replica {replica}"),
         Control::AcceptDisks { .. } => {
             "that the operator accepted the disks, and gave up the archive's other entries"
                 .to_owned()

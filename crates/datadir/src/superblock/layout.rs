@@ -5,7 +5,7 @@
 //! Below it they are *packed* into one sector, which is all that the releases of those levels read.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Head, Level, View};
+use mendlog_base::{Head, Level, Roster, View};
 use mendlog_store::superblock::{CONTENTS_SIZE, MAX_CONTENTS_SIZE};
 use mendlog_vsr::Vouched;
 
@@ -22,6 +22,7 @@ struct Extension {
     last_move: Option<Move>,
     continued_from: Option<u64>,
     lost_in_archive: Option<u64>,
+    roster: Option<Roster>,
 }
 
 impl Superblock {
@@ -37,6 +38,7 @@ impl Superblock {
             last_move: state.last_move,
             continued_from: state.continued_from,
             lost_in_archive: state.lost_in_archive,
+            roster: state.critical.roster,
         };
         borsh::to_vec(&(self, extension)).expect("a superblock can be encoded")
     }
@@ -57,6 +59,7 @@ impl Superblock {
         state.last_move = extension.last_move;
         state.continued_from = extension.continued_from;
         state.lost_in_archive = extension.lost_in_archive;
+        state.critical.roster = extension.roster;
         Some((superblock, extension.is_end_marked))
     }
 
@@ -293,6 +296,7 @@ mod tests {
             incarnation: 2,
         };
         let critical = Critical {
+            roster: None,
             hard_state: HardState {
                 max_acked_blocks: Some(3),
                 ..HardState::default()

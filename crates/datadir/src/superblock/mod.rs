@@ -28,7 +28,7 @@ mod superseded;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Head, Level, ReplicaId, View};
+use mendlog_base::{Head, Level, ReplicaId, Roster, View};
 use mendlog_ledger::IdWindow;
 use mendlog_state::{Checkpoint, SegmentIndex};
 use mendlog_store::superblock::{self, Change, Reading, Writer};
@@ -55,7 +55,7 @@ pub use superseded::{expect_not_superseded, mark_superseded};
 pub struct Superblock {
     /// The cluster that the disk belongs to.
     pub cluster: Cluster,
-    /// The replica that the disk belongs to.
+    /// The member that the disk belongs to.
     pub me: ReplicaId,
     /// All that changes.
     pub state: State,
@@ -120,6 +120,9 @@ pub struct Critical {
     /// The ID window that was given to `mendlog format`. The replica proposes it when it leads, but
     /// only the window recorded in the log takes effect.
     pub id_window: Option<IdWindow>,
+    /// The cluster's members, if they have changed since it was founded.
+    #[borsh(skip)]
+    pub roster: Option<Roster>,
 }
 
 /// What state transfer has yet to fetch, after the replica has moved its head to a peer's
@@ -328,8 +331,11 @@ impl Superblock {
         } = self.state;
         let mut checkpoints = critical.checkpoint.iter().chain(&critical.previous);
         self.cluster.geometry.is_sane()
-            && self.me.0 < self.cluster.replicas
-            && self.cluster.replicas <= ReplicaId::LIMIT
+            && self.me.0 < Roster::MEMBER_LIMIT
+            && critical
+                .roster
+                .is_none_or(|it| it.is_sane() && it.seats() == self.cluster.replicas)
+            && (1..=ReplicaId::LIMIT).contains(&self.cluster.replicas)
             && critical.levels.in_force <= critical.levels.required
             && critical.hard_state.log_view <= critical.hard_state.view
             && critical
@@ -375,7 +381,7 @@ mod tests {
             Superblock::decode(&superblock::read(&disk)).is_ok()
         };
         assert!(reads_back(|_| {}));
-        assert!(!reads_back(|superblock| superblock.me = ReplicaId(6)));
+        assert!(!reads_back(|superblock| superblock.me = ReplicaId(128)));
         assert!(!reads_back(|superblock| superblock.state.head = one_block()));
         assert!(!reads_back(
             |superblock| superblock.cluster.replicas = ReplicaId::LIMIT + 1

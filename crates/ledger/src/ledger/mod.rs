@@ -28,9 +28,9 @@ use crate::id_use::IdUse;
 use crate::returns::Returns;
 use crate::window_shares::WindowShares;
 use crate::{
-    AccountHead, AccountId, AccountIndex, BankId, Caller, Control, Denials, Limits, Operation,
-    Outcome, Posting, Prepared, PreparedBatch, PreparedTransfer, Reference, Restores, Transfer,
-    TransferId, TransferKind, WindowState,
+    AccountHead, AccountId, AccountIndex, BankId, Caller, Control, Denials, Limits, Members,
+    Operation, Outcome, Posting, Prepared, PreparedBatch, PreparedTransfer, Reference, Restores,
+    Transfer, TransferId, TransferKind, WindowState,
 };
 
 /// How many overdue holds are read together, so that their cache misses overlap.
@@ -62,6 +62,7 @@ pub struct Ledger {
     pub(crate) restores: Arc<Restores>,
     /// The denied banks and certificates. They are copied on write, so that the replica can share them.
     pub(crate) denials: Arc<Denials>,
+    pub(crate) members: Arc<Members>,
     pub(crate) window: WindowState,
     pub(crate) window_shares: WindowShares,
     pub(crate) id_use: IdUse,
@@ -88,6 +89,7 @@ impl Ledger {
             limits: Arc::default(),
             restores: Arc::default(),
             denials: Arc::default(),
+            members: Arc::default(),
             window: WindowState::default(),
             window_shares: WindowShares::default(),
             id_use: IdUse::default(),
@@ -335,6 +337,11 @@ impl Ledger {
     /// The banks and certificates that are denied access.
     pub fn denials(&self) -> &Arc<Denials> {
         &self.denials
+    }
+
+    /// What the log says about the cluster's members.
+    pub fn members(&self) -> &Arc<Members> {
+        &self.members
     }
 
     /// The restores that the log has been through.

@@ -63,7 +63,23 @@ impl Ledger {
                 is_allowed,
             } => Arc::make_mut(&mut self.denials).set_access(subject, is_allowed),
             Control::Restored(restored) => {
+                if !restored.cursors.is_recovery {
+                    Arc::make_mut(&mut self.members).clear();
+                }
                 Arc::make_mut(&mut self.restores).restore(context.position, restored)
+            }
+            Control::Members(roster) => {
+                if !Arc::make_mut(&mut self.members).set_roster(roster) {
+                    return Outcome::NotPermitted;
+                }
+            }
+            Control::MemberAddress { member, address } => {
+                Arc::make_mut(&mut self.members).set_address(member, address)
+            }
+            Control::MemberKey(key) => {
+                if !Arc::make_mut(&mut self.members).add_key(context.position, key) {
+                    return Outcome::NotPermitted;
+                }
             }
             Control::GaveUp(_) => {}
             Control::Archived { .. } if self.level >= Level::FINALITY => {

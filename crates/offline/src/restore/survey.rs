@@ -110,7 +110,7 @@ impl Survey {
         let superblock = Superblock::decode(&reading).ok();
         let last_move = superblock.and_then(|(it, _)| it.state.last_move);
         let (_, environments) =
-            note::read_environments(&*disk, (replica, current.ledger), last_move);
+            note::read_environments(&*disk, (replica, current.ledger), replica, last_move);
         let incarnation = metadata.founding().map(|it| it.incarnation);
         let level = metadata.state.critical.levels.in_force;
         let (_, lineage) = note::read_lineage(

@@ -9,7 +9,7 @@ pub(super) use crate::message::BucketNews;
 
 /// Tells the peers about the bucket with this ID.
 pub(super) fn tell(cx: &mut Context, id: BucketId, news: BucketNews) {
-    cx.broadcast(cx.peers(), Body::BucketNews(id, news));
+    cx.broadcast(cx.audience(), Body::BucketNews(id, news));
 }
 
 impl Archiver {

@@ -367,6 +367,7 @@ impl Target {
         self.review_wholeness(cx, replica);
         let may_write = replica.is_trusted && self.probes.outage().is_none();
         self.is_fit = may_write
+            && cx.is_voter()
             && replica.checkpoints.gap.is_none()
             && self.health == BucketHealth::Healthy
             && self.writes.count == 0

@@ -150,6 +150,13 @@ impl FailureDetector {
         }
     }
 
+    /// Records that a message has arrived from a standby. Its silences lengthen no timeout.
+    pub fn hear_standby(&mut self, cx: &Context, from: ReplicaId) {
+        let peer = &mut self.peers[from.index()];
+        peer.heard_at = Some(cx.now);
+        peer.connected = true;
+    }
+
     /// Records that a message of any kind has arrived from a peer.
     pub fn hear(&mut self, cx: &Context, from: ReplicaId) {
         let tuning = &cx.tuning;
@@ -178,6 +185,7 @@ impl FailureDetector {
         }
 
         let mut heard = self.peers.each_ref().map(Peer::heard_on_connection);
+        heard[cx.members.voters().len()..].fill(None);
         heard.sort_unstable();
         let majority_heard_at = heard[PEERS - (cx.quorums.majority() - 1)];
         if let Some(began) = std::mem::replace(&mut self.majority_heard_at, majority_heard_at)
@@ -272,6 +280,16 @@ impl FailureDetector {
     /// since.
     pub fn reachable(&self, cx: &Context) -> ReplicaSet {
         self.heard_within(cx, cx.tuning.peer_timeout())
+    }
+
+    /// Like [`Self::reachable`], for the standbys.
+    pub fn reachable_standbys(&self, cx: &Context) -> ReplicaSet {
+        let is_heard = |it: &ReplicaId| {
+            self.peers[it.index()]
+                .heard_on_connection()
+                .is_some_and(|at| is_recent(cx, at))
+        };
+        cx.standbys().iter().filter(is_heard).collect()
     }
 
     /// The peers that have been heard within the peer timeout, even if their connection has since

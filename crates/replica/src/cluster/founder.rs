@@ -457,10 +457,10 @@ impl Founder {
     /// so that nothing is written to a disk that was mounted by mistake. If no peer of another
     /// founding or of a higher level is heard, the wait ends after the joining timeout.
     fn may_run(&self, cx: &mut Context) -> bool {
-        let matched = self
-            .peers
+        let matched = cx
+            .peers()
             .iter()
-            .filter(|peer| peer.matched_at.is_some())
+            .filter(|peer| self.peers[peer.index()].matched_at.is_some())
             .count();
         matched + 1 >= cx.quorums.witnesses()
             || self.foreign_peers(cx).is_empty()

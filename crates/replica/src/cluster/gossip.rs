@@ -45,6 +45,9 @@ impl Peers {
     /// Records that a message of any kind has arrived from a peer that offers this level.
     pub fn hear(&mut self, cx: &Context, from: ReplicaId, offered: Level) {
         self.peers[from.index()].offered = offered;
+        if !cx.peers().contains(from) {
+            return self.detector.hear_standby(cx, from);
+        }
         if !self.detector.reachable(cx).contains(from) {
             // Send gossip now, because the peer was unreachable and may have missed the last
             // rounds. The peer cannot lead until it has clock samples from a majority, and those
@@ -71,7 +74,9 @@ impl Peers {
 
     /// Stores a peer's gossip.
     pub fn on_gossip(&mut self, cx: &Context, from: ReplicaId, gossip: Gossip) {
-        self.detector.on_gossip(cx, from, gossip.timeouts);
+        if cx.peers().contains(from) {
+            self.detector.on_gossip(cx, from, gossip.timeouts);
+        }
         let peer = &mut self.peers[from.index()];
         peer.gossip = Some(gossip);
         peer.gossiped_at = cx.now;
@@ -89,7 +94,7 @@ impl Peers {
         self.gossip_due_at = cx.now + cx.tuning.gossip_period();
         self.offered.rotate_right(1);
         self.offered[0] = gossip.checkpoints[0].map(|checkpoint| checkpoint.manifest.name.end);
-        cx.broadcast(cx.peers(), Body::Gossip(Box::new(gossip)));
+        cx.broadcast(cx.audience(), Body::Gossip(Box::new(gossip)));
     }
 
     /// This replica's own alarms, as last sent.
@@ -114,8 +119,12 @@ impl Peers {
 
     /// The checkpoints that peers may be fetching, each identified by its segment count.
     pub fn fetching(&self, cx: &Context) -> Vec<u32> {
+        let standbys = self.detector.reachable_standbys(cx).iter();
+        let standbys = standbys.filter_map(|it| self.peers[it.index()].gossip.as_ref());
         self.gossip(cx)
-            .map(|(_, gossip)| gossip.alarms.fetching)
+            .map(|it| it.1)
+            .chain(standbys)
+            .map(|gossip| gossip.alarms.fetching)
             .chain(self.offered)
             .flatten()
             .collect()
@@ -167,6 +176,6 @@ impl Peers {
                 full: alarms.full,
             })
         };
-        cx.peers().iter().filter_map(status).collect()
+        cx.audience().iter().filter_map(status).collect()
     }
 }

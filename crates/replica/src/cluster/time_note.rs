@@ -42,7 +42,7 @@ impl TimeNote {
     /// Reads the note. Also returns the bound that it gives.
     pub fn open(cx: &Context, uptime: Option<Uptime>) -> (Self, Recalled) {
         let (note, contents) = if cx.founding.is_some() {
-            let owner = (cx.me, cx.store.ledger());
+            let owner = (cx.member, cx.store.ledger());
             Note::read::<Contents>(cx.store.disk(), owner, NoteKind::Time)
         } else {
             (Note::absent(NoteKind::Time), None)

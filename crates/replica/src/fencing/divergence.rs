@@ -199,6 +199,14 @@ impl Divergence {
             .collect()
     }
 
+    /// Like [`Self::peers`], with the standbys.
+    pub fn forked(&self, cx: &Context) -> ReplicaSet {
+        cx.audience()
+            .iter()
+            .filter(|&it| self.has_diverged(it))
+            .collect()
+    }
+
     /// Whether a peer's committed log has been seen to fork from this replica's.
     pub fn has_diverged(&self, peer: ReplicaId) -> bool {
         self.peers[peer.index()].differs.is_some()

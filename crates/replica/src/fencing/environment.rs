@@ -13,7 +13,7 @@
 use std::io;
 
 use mendlog_base::{Instant, ReplicaId, ReplicaSet};
-use mendlog_datadir::note::{KnownEnvironments, Move};
+use mendlog_datadir::note::{KnownEnvironments, Move, read_environments};
 use mendlog_store::{LedgerId, NoteKind};
 use mendlog_vsr::BootId;
 
@@ -51,7 +51,9 @@ impl Environments {
     /// Reads the note, if the disk holds a `ledger`.
     pub fn open(cx: &Context, current: u64, ledger: LedgerId, last_move: Option<Move>) -> Self {
         let (note, known) = if Note::are_kept(cx) && ledger != LedgerId::NONE {
-            Note::read_environments(cx.store.disk(), (cx.me, ledger), last_move)
+            let (found, known) =
+                read_environments(cx.store.disk(), (cx.member, ledger), cx.me, last_move);
+            (Note::resume(NoteKind::Environment, found), known)
         } else {
             (Note::absent(NoteKind::Environment), Default::default())
         };
@@ -135,7 +137,7 @@ impl Environments {
         let is_due = |at| !is_steady || cx.now - at >= cx.tuning.note_period();
         if Note::are_kept(cx) && self.sent_at.is_none_or(is_due) {
             self.sent_at = Some(cx.now);
-            cx.broadcast(cx.peers(), Body::Environment(Box::new(self.claim())));
+            cx.broadcast(cx.audience(), Body::Environment(Box::new(self.claim())));
         }
     }
 

@@ -59,7 +59,7 @@ impl Lineages {
     pub fn open(cx: &Context, ledger: LedgerId, log_view: View) -> Self {
         let (found, own) = read_lineage(
             cx.store.disk(),
-            (cx.me, ledger),
+            (cx.member, ledger),
             cx.founding.map(|it| it.incarnation),
             log_view,
             cx.levels.in_force(),

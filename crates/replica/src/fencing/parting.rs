@@ -220,7 +220,7 @@ fn read<T: BorshDeserialize + Default>(
     if !is_enabled {
         return (Note::absent(kind), T::default());
     }
-    let owner = (cx.me, cx.store.ledger());
+    let owner = (cx.member, cx.store.ledger());
     let (mut note, contents) = Note::read::<(Founding, T)>(cx.store.disk(), owner, kind);
     let hard_state = found.critical.hard_state;
     let is_empty = hard_state.lost_state && hard_state.max_acked_blocks.is_none();

@@ -210,16 +210,18 @@ impl Start {
         changes: u64,
         said: Clearance,
     ) {
-        if said.revocations > self.revocations {
+        let is_voter = cx.peers().contains(from);
+        if is_voter && said.revocations > self.revocations {
             self.revoke(said.revocations);
         }
         if self.told.is_cleared && !said.is_cleared || said.revocations < self.told.revocations {
             cx.send(from, self.message());
         }
         let peer = &mut self.peers[from.index()];
-        if peer
-            .as_ref()
-            .is_none_or(|it| it.boot != boot || it.changes <= changes)
+        if is_voter
+            && peer
+                .as_ref()
+                .is_none_or(|it| it.boot != boot || it.changes <= changes)
         {
             *peer = Some(Peer {
                 boot,
@@ -334,7 +336,7 @@ impl Start {
             return;
         }
         self.repeat_at = cx.now + cx.tuning.gossip_period();
-        cx.broadcast(cx.peers(), self.message());
+        cx.broadcast(cx.audience(), self.message());
     }
 
     fn message(&self) -> Body {

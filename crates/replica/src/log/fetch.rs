@@ -102,7 +102,7 @@ impl Fetch {
                 Collected::Pending => return None,
                 Collected::Found(blocks) => self.gather(blocks),
                 Collected::Failed(denied) => {
-                    self.has_silent_peer = denied != cx.peers();
+                    self.has_silent_peer = !cx.peers().minus(denied).is_empty();
                     self.stage = Stage::Over(Vec::new());
                     return Some(FetchResult::Unobtainable);
                 }

@@ -166,7 +166,7 @@ impl LogPuller {
         // If this backup is far behind and its first pull from another backup has failed, ask the
         // primary next. If this backup went on making no progress, the primary might resign for
         // lack of acks.
-        let may_ask_backups = if far {
+        let may_ask_backups = if far || !cx.is_voter() {
             self.failures != 1
         } else {
             self.failures > 0

@@ -145,7 +145,7 @@ impl RelayPicker {
 /// On the relay: passes a batch on to the `onward` backups.
 pub(crate) fn pass_on(cx: &mut Context, view: View, batch: &Batch, onward: ReplicaSet) {
     let onward = cx
-        .peers()
+        .audience()
         .iter()
         .filter(|&peer| onward.contains(peer))
         .collect();

@@ -11,6 +11,7 @@ mod clearance;
 mod finding;
 mod gossip;
 mod link;
+mod members;
 mod place;
 mod version;
 
@@ -36,6 +37,7 @@ pub(crate) use gossip::{
     Alarms, ArchiveGossip, BucketGossip, BucketNews, ClockSample, Gossip, LogEnd, Ping,
     WantedTimeouts,
 };
+pub(crate) use members::{RosterClaim, Stamp, Standing};
 pub(crate) use place::Place;
 
 use crate::levels::LevelClaim;
@@ -56,6 +58,9 @@ pub struct Message {
     pub(crate) boot: BootId,
     /// The level that the sender offers, and the level that it knows the ledger to be at.
     pub(crate) levels: LevelClaim,
+    /// It is left out by a founder that knows of no change in the roster.
+    #[borsh(skip)]
+    pub(crate) stamp: Option<Stamp>,
 }
 
 /// The contents of a [`Message`]. Each variant's number is its tag on the wire.
@@ -209,6 +214,8 @@ pub(crate) enum Body {
     WithLineage(Box<(mendlog_vsr::Message, Lineage)>) = 60,
     /// The sender's account of its disk, for peers that it does not vote for too.
     Testimony(Box<Testimony>) = 61,
+    /// Who the sender takes the members to be.
+    Roster(Box<RosterClaim>) = 130,
 }
 
 impl Body {
@@ -223,6 +230,7 @@ impl Body {
                 | mendlog_vsr::Message::ReadRecordsOk { .. }
                 | mendlog_vsr::Message::RecordWithAck { .. },
             )
+            | Self::Roster(_)
             | Self::Place(_) => WireVersion::FINALITY,
             Self::ForwardChecked { .. } => WireVersion::FINALITY,
             Self::ClockWithBound { .. } | Self::AcceptedTime(_) => WireVersion::FINALITY,
@@ -256,6 +264,34 @@ impl Body {
             Self::BucketNews(..) => WireVersion::FINALITY,
             Self::WithLineage(_) | Self::Testimony(_) => WireVersion::FINALITY,
         }
+    }
+
+    /// Whether a voter acts on this message from a standby. Whatever it could count or obey is left
+    /// out. The protocol judges its own messages.
+    pub fn is_open_to_standbys(&self) -> bool {
+        matches!(
+            self,
+            Self::Protocol(_)
+                | Self::Announce(_)
+                | Self::Gossip(_)
+                | Self::CommitHash(_)
+                | Self::Testimony(_)
+                | Self::Environment(_)
+                | Self::Clearance { .. }
+                | Self::Forward { .. }
+                | Self::ForwardChecked { .. }
+                | Self::Pull { .. }
+                | Self::RequestBlocks(_)
+                | Self::Blocks(_)
+        )
+    }
+
+    /// Whether the message could count toward a view, a commit or a read.
+    pub fn is_counted(&self) -> bool {
+        matches!(
+            self,
+            Self::Protocol(_) | Self::WithLineage(_) | Self::CommitRecorded { .. }
+        )
     }
 
     /// The sender's commit point, if the message has it.
@@ -408,7 +444,8 @@ impl Message {
     /// The first wire version that has this message. The message must not be sent on a link that
     /// has negotiated an older version, because the peer could not decode it.
     pub fn since(&self) -> WireVersion {
-        self.body.since()
+        self.stamp
+            .map_or(self.body.since(), |_| WireVersion::FINALITY)
     }
 
     /// Appends the message's encoding to `out`. It ends with a checksum that is keyed by the
@@ -416,6 +453,9 @@ impl Message {
     pub fn encode(&self, cluster: ClusterId, out: &mut Vec<u8>) {
         let start = out.len();
         self.serialize(out).expect("a Vec takes any write");
+        if let Some(stamp) = self.stamp {
+            stamp.serialize(out).expect("a Vec takes any write");
+        }
         out.extend(xxh3_64_with_seed(&out[start..], cluster.0).to_le_bytes());
     }
 
@@ -426,7 +466,17 @@ impl Message {
         if u64::from_le_bytes(*checksum) != xxh3_64_with_seed(body, cluster.0) {
             return Err(Malformed);
         }
-        Self::try_from_slice(body).map_err(|_| Malformed)
+        let mut rest = body;
+        let mut message = Self::deserialize(&mut rest).map_err(|_| Malformed)?;
+        if !rest.is_empty() {
+            message.stamp = Some(Stamp::try_from_slice(rest).map_err(|_| Malformed)?);
+        }
+        Ok(message)
+    }
+
+    /// The replica that the message's `sender` says it acts as.
+    pub(crate) fn place_of(&self, sender: mendlog_base::MemberId) -> ReplicaId {
+        self.stamp.map_or(sender, |it| it.place)
     }
 
     /// The sender's founding, if it has joined one.
@@ -448,6 +498,7 @@ impl Message {
             Body::Protocol(message) => message.kind(),
             Body::WithLineage(pair) => pair.0.kind(),
             Body::Place(_) => "place",
+            Body::Roster(_) => "roster",
             Body::Testimony(_) => "testimony",
             Body::Gossip(_) => "gossip",
             Body::Forward { .. } | Body::ForwardChecked { .. } => "forward",

@@ -278,13 +278,16 @@ impl BlockRepair {
         self.first_lost = examined.first;
         let Address::Log(_) = examined.block.address else {
             // A table's block cannot be spliced, so do not ask peers for damaged copies.
-            self.tried = cx.peers();
+            self.tried = cx.audience();
             return Vec::new();
         };
         // Just after startup, a peer with an intact copy may not have connected yet. Wait briefly
         // for such a peer, since splicing needs a copy of the block from every peer.
         let settled = cx.started + cx.tuning.startup_splice_delay();
-        if self.cause == Cause::Damage && self.tried != cx.peers() && cx.now < settled {
+        if self.cause == Cause::Damage
+            && !cx.peers().minus(self.tried).is_empty()
+            && cx.now < settled
+        {
             self.stage = Stage::Paused(settled.min(cx.now + cx.tuning.heartbeat));
             return Vec::new();
         }
@@ -399,7 +402,9 @@ impl BlockRepair {
         let heard_all = unheard.is_empty() || cx.now - since >= timeout;
         // Wait for a second round before declaring a loss, unless every peer has answered. After a
         // restart the peers connect one by one, and the last to connect may have the block.
-        let lost = majority_lacks_it && heard_all && (self.rounds > 1 || self.denied == cx.peers());
+        let lost = majority_lacks_it
+            && heard_all
+            && (self.rounds > 1 || cx.peers().minus(self.denied).is_empty());
         if lost && self.lost_at.is_none() && self.cause.is_own() {
             self.lost_at = Some(cx.now);
             let is_in_doubt =

@@ -358,6 +358,8 @@ impl Repairer {
         } else {
             peers.detector.reachable(cx)
         };
+        // A standby is never punctual, and so is asked after the voters that are.
+        let reachable = reachable.union(peers.detector.reachable_standbys(cx));
         self.end_searches_for_peers(cx);
         self.requests
             .expire(cx, reachable, &mut self.wants, &mut peers.detector);

@@ -418,7 +418,7 @@ impl Apply {
         let state_machine = self.applier.checkpoints.state_machine();
         let epochs = state_machine.map_or(0, |it| it.stats().archive.archived_epochs);
         if epochs > 0 {
-            cx.broadcast(cx.peers(), Body::Archived { epochs });
+            cx.broadcast(cx.audience(), Body::Archived { epochs });
         }
     }
 

@@ -150,8 +150,10 @@ impl Cluster {
             Body::Gossip(gossip) => {
                 self.clocks.on_clock_sample(cx, from, gossip.clock_sample);
                 let viewless_since = self.active.is_none().then_some(self.active_since);
-                self.straggling
-                    .on_gossip(cx, from, &gossip, self.applied, viewless_since);
+                if cx.peers().contains(from) {
+                    self.straggling
+                        .on_gossip(cx, from, &gossip, self.applied, viewless_since);
+                }
                 self.peers.on_gossip(cx, from, *gossip);
             }
             Body::Place(place) => {
@@ -378,7 +380,7 @@ impl Cluster {
             .peers
             .gossip(cx)
             .any(|(_, gossip)| gossip.role == Role::Primary && !gossip.hears.contains(cx.me));
-        self.acks.observe_primary(cx, is_unheard);
+        self.acks.observe_primary(cx, is_unheard && cx.is_voter());
     }
 
     /// The lower bound on the time, once enough clocks have been read.

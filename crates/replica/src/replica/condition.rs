@@ -26,6 +26,9 @@ impl Replica {
             .iter()
             .rfind(|epoch| epoch.floor_after() <= checkpoints.floor);
         Status {
+            place: self.cx.me,
+            roster: self.roster(),
+            whole_standbys: self.support.members.whole_standbys(&self.cx),
             view: self.replication.node().hard_state().view,
             role: self.shown_role(),
             durable: self.replication.superblock_writer().durable().head.position,

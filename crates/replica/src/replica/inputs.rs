@@ -4,11 +4,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use mendlog_base::ReplicaId;
+use mendlog_base::{MemberId, ReplicaId};
 use mendlog_ledger::{Caller, Credentials, Denials};
 use mendlog_store::NoteKind;
 
 use super::Replica;
+use super::life_cycle::Stage;
 use crate::job::Finished;
 use crate::message::Body;
 use crate::request::CallSource;
@@ -59,6 +60,7 @@ impl Replica {
 
     /// Passes a call to the owner that answers it.
     pub(super) fn dispatch(&mut self, token: CallToken, call: Call, credentials: Credentials) {
+        self.reopener.on_call(token, &call);
         match call {
             Call::Write(_) | Call::Read(..) | Call::Tail(_) => {
                 let source = CallSource { token, credentials };
@@ -87,16 +89,30 @@ impl Replica {
                 let reply = Ok(Reply::HandedOver(successor));
                 self.cx.effects.push(Effect::Reply(token, reply));
             }
+            Call::ChangeMembers(change) => {
+                let reply = Ok(Reply::MembersProposed(self.change_members(&change)));
+                self.cx.effects.push(Effect::Reply(token, reply));
+            }
             Call::Scrub => self.support.upkeep.request_scrub(token),
         }
     }
 
     /// Handles a message from a peer. The host must have authenticated the connection as that of
     /// `from`.
-    pub fn receive(&mut self, now: Now, from: ReplicaId, message: Message) {
+    pub fn receive(&mut self, now: Now, from: MemberId, message: Message) {
         self.tick(now);
-        if self.cx.peers().contains(from) && self.accepts(from, &message) {
+        if let Stage::Opening(unreadable) = &mut self.stage {
+            return unreadable.observe(&self.cx, from, &message);
+        }
+        let Some(from) = self.support.members.hear(&self.cx, from, &message) else {
+            return;
+        };
+        let is_allowed = self.cx.peers().contains(from) || message.body.is_open_to_standbys();
+        if is_allowed && self.accepts(from, &message) {
             self.support.cluster.hear(&self.cx, from, &message);
+            if message.body.is_counted() && !self.support.members.may_count(&self.cx, &message) {
+                return;
+            }
             self.replication.hear(from, &message);
             let fencing = &mut self.support.fencing;
             fencing.hear(&mut self.cx, from, &message);
@@ -155,6 +171,7 @@ impl Replica {
             }
             // `Self::receive` has already handled these.
             Body::Announce(_)
+            | Body::Roster(_)
             | Body::CommitHash(_)
             | Body::Testimony(_)
             | Body::EarlierHash(_)
@@ -168,6 +185,9 @@ impl Replica {
     /// Handles the result of a job or a write.
     pub fn finish(&mut self, now: Now, done: Done) {
         self.tick(now);
+        if !self.reopener.on_done(self.cx.boot, done.1) || matches!(self.stage, Stage::Moving) {
+            return;
+        }
         let outlasts_stop = matches!(
             done.0,
             Finished::HashLookedUp(..) | Finished::MarkedSuperseded(_)
@@ -250,9 +270,11 @@ impl Replica {
 
     /// Reports that a peer's connection has closed. It is only a hint, which saves waiting for a
     /// timeout.
-    pub fn disconnected(&mut self, now: Now, peer: ReplicaId) {
+    pub fn disconnected(&mut self, now: Now, member: MemberId) {
         self.tick(now);
-        if self.cx.peers().contains(peer) {
+        if let Some(peer) = self.cx.roster.place_of(member)
+            && self.cx.audience().contains(peer)
+        {
             self.support.cluster.disconnect(peer);
             self.replication.disconnect(peer);
         }

@@ -24,7 +24,7 @@ use crate::{
     Unavailability,
 };
 
-/// Where a process is in its life. It only ever moves down this list.
+/// Where a process is in its life. It moves down this list, except from `Moving` to `Opening`.
 pub(super) enum Stage {
     /// The superblock cannot be read yet. The owners are those of a blank disk, and are not polled.
     Opening(Box<Unreadable>),
@@ -32,6 +32,8 @@ pub(super) enum Stage {
     Joining,
     /// The process takes part in the protocol.
     Running,
+    /// The member has another place, and waits for its jobs to end before it takes it.
+    Moving,
     /// The process has stopped for good.
     Stopped {
         reason: StopReason,
@@ -74,6 +76,7 @@ impl Stage {
         !matches!(
             self,
             Self::Opening(_)
+                | Self::Moving
                 | Self::Stopped {
                     has_opened: false,
                     ..
@@ -86,8 +89,12 @@ impl Replica {
     /// Moves to the next stage if it is time to. Returns whether the replica is running, so that the
     /// owners may be polled.
     pub(super) fn poll_life_cycle(&mut self) -> bool {
+        if let Stage::Joining | Stage::Running = self.stage {
+            self.poll_roster();
+        }
         match &mut self.stage {
             Stage::Opening(unreadable) => unreadable.poll(&mut self.cx),
+            Stage::Joining if self.cx.roster.holder(self.cx.me) != Some(self.cx.member) => {}
             Stage::Joining => self.poll_joining(),
             // Keep checking whether a majority holds another ledger. A replica on the wrong disk
             // can get this far if it starts while its peers are down.
@@ -96,7 +103,7 @@ impl Replica {
                     self.stop(reason);
                 }
             }
-            Stage::Stopped { .. } => {}
+            Stage::Moving | Stage::Stopped { .. } => {}
         }
         if self.stage.stopped().is_none()
             && let Some(reason) = self.reason_to_upgrade()
@@ -104,7 +111,7 @@ impl Replica {
             self.stop(reason);
         }
         self.poll_mark();
-        let stopped = self.stage.stopped().is_some();
+        let stopped = matches!(self.stage, Stage::Moving | Stage::Stopped { .. });
         if let Stage::Running = self.stage {
             while let Some((_, token, call)) = self.deferred.pop_front() {
                 self.dispatch(token, call, Credentials::OPERATOR);
@@ -125,6 +132,9 @@ impl Replica {
                 token,
                 Err(Rejection::Unavailable(Unavailability::Joining)),
             ));
+        }
+        if let Stage::Moving = self.stage {
+            self.poll_move();
         }
         false
     }
@@ -168,9 +178,6 @@ impl Replica {
     /// if its sender holds another ledger or incarnation, has not echoed this replica's boot ID, is
     /// at a level that this process does not offer, or has a forked log.
     pub(super) fn accepts(&mut self, from: ReplicaId, message: &Message) -> bool {
-        if let Stage::Opening(unreadable) = &mut self.stage {
-            unreadable.observe(self.cx.now, from, message);
-        }
         if !self.stage.has_opened() {
             return false;
         }
@@ -200,7 +207,9 @@ impl Replica {
             .support
             .fencing
             .compare_logs(&mut self.cx, from, &message.body, own);
-        self.replication.hear_witness(&self.cx, from, message);
+        if self.cx.peers().contains(from) {
+            self.replication.hear_witness(&self.cx, from, message);
+        }
         if !is_same_log {
             // The peer's log has forked. Mark the peer as unreachable, so that its earlier gossip
             // is no longer used either.
@@ -319,7 +328,7 @@ impl Replica {
     }
 
     /// Handles the result of an attempt to read the disk. If it succeeded, the owners are built
-    /// afresh. That is safe because they have not been polled, and so have no job running.
+    /// afresh. That is safe because none of their jobs can still write to the disk.
     pub(super) fn on_recovered(&mut self, now: Now, attempt: Attempt) {
         let Stage::Opening(unreadable) = &mut self.stage else {
             return;
@@ -332,7 +341,9 @@ impl Replica {
                     instant: self.cx.now,
                     ..now
                 };
-                let mut started = Self::boot(config, disk, found, self.cx.boot.0, now);
+                let members = Some(&self.support.members);
+                let mut started = Self::boot(config, disk, found, members, self.cx.boot.0, now);
+                std::mem::swap(&mut started.reopener, &mut self.reopener);
                 started.cx.effects.splice(..0, self.cx.effects.drain(..));
                 if self.support.cluster.is_retiring() {
                     started.retire(now);

@@ -1,4 +1,4 @@
-//! The [`Replica`]: a life cycle, six owners, and the order in which they are polled.
+//! The [`Replica`]: a life cycle, seven owners, and the order in which they are polled.
 //!
 //! | Owner | Decides |
 //! |---|---|
@@ -7,11 +7,12 @@
 //! | [`Upkeep`](upkeep::Upkeep) | What is repaired, scrubbed, archived and pruned |
 //! | [`Apply`](apply::Apply) | What the state machine applies and signs, and when it is reloaded |
 //! | [`Cluster`](cluster::Cluster) | Who is alive, who is fit to lead, and what time it is |
+//! | [`Members`](crate::members::Members) | Which member acts as which replica |
 //! | [`Fencing`](crate::fencing::Fencing) | Whether this disk and its peers hold the right ledger |
 //!
 //! An owner's fields are private, and it imports only the owners below it in this table. The other
 //! modules here are wiring: `open` builds the owners, `inputs` routes to them, `serving` gathers
-//! their facts for the permits, and `condition` and `trouble` report on them.
+//! their facts for the permits and `roster` for the members, and `condition` and `trouble` report on them.
 
 mod apply;
 mod cluster;
@@ -21,9 +22,11 @@ mod hash_seed_tests;
 mod inputs;
 mod invariants;
 mod life_cycle;
+mod moving;
 mod open;
 mod replication;
 mod requests;
+mod roster;
 mod serving;
 mod stalemate;
 mod support;
@@ -52,6 +55,7 @@ use support::Support;
 pub struct Replica {
     cx: Context,
     stage: Stage,
+    reopener: moving::Reopener,
     /// The calls for a scrub or a state hash that arrived while this replica was joining, each with
     /// its deadline.
     deferred: VecDeque<(Instant, CallToken, Call)>,
@@ -71,6 +75,7 @@ impl Replica {
             self.poll_owners();
             self.check_invariants();
         }
+        self.reopener.on_effects(self.cx.boot, &mut self.cx.effects);
         effects.append(&mut self.cx.effects);
         self.cx.wake
     }

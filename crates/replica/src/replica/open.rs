@@ -12,6 +12,7 @@ use super::Replica;
 use super::apply::Apply;
 use super::cluster::Cluster;
 use super::life_cycle::Stage;
+use super::moving::Reopener;
 use super::replication::Replication;
 use super::requests::Requests;
 use super::support::Support;
@@ -23,6 +24,8 @@ use crate::context::Context;
 use crate::fencing::{Environments, Fencing};
 use crate::levels::Levels;
 use crate::log::Log;
+use crate::members::{KnownRoster, Members};
+use crate::message::Stamp;
 use crate::permits::Permits;
 use crate::superblock_writer::SuperblockWriter;
 use crate::{Config, Counters, Event, Now, OpenError, PruneReason};
@@ -48,7 +51,7 @@ impl Replica {
                 obstacle: Some(cause),
                 ..
             }) => cause,
-            Ok(found) => return Ok(Self::boot(config, disk, found, seed, now)),
+            Ok(found) => return Ok(Self::boot(config, disk, found, None, seed, now)),
             Err(OpenError::Io(error)) => error.to_string(),
             Err(error) => return Err(error),
         };
@@ -56,6 +59,7 @@ impl Replica {
             config.clone(),
             disk.clone(),
             Recovered::unknown(),
+            None,
             seed,
             now,
         );
@@ -65,17 +69,20 @@ impl Replica {
         Ok(replica)
     }
 
-    /// Builds a replica from what was found on its disk.
+    /// Builds a replica from what was found on its disk, and from what the process had learnt of the
+    /// members `earlier`.
     pub(super) fn boot(
         config: Config,
         disk: Arc<dyn Disk>,
         mut found: Recovered,
+        earlier: Option<&Members>,
         seed: u64,
         now: Now,
     ) -> Self {
+        let reopener = Reopener::new(config.clone(), disk.clone());
         let Config {
             cluster,
-            me,
+            me: member,
             expected_founding,
             environment,
             uptime,
@@ -92,7 +99,7 @@ impl Replica {
         });
         let Recovered {
             has_superblock,
-            state,
+            mut state,
             reading,
             used,
             logged,
@@ -108,9 +115,30 @@ impl Replica {
             tuning.cache_blocks,
         );
         store.set_floor(state.critical.floor);
-        let members = Membership::of(cluster.replicas);
+        let stored = KnownRoster::on_disk(
+            cluster.replicas,
+            membership.founding(),
+            state.critical.roster,
+        );
+        let known = earlier
+            .map(Members::sure)
+            .filter(|it| it.roster.serial > stored.roster.serial)
+            .unwrap_or(stored);
+        let me = known.place_of(member);
+        let was_empty = state.critical.hard_state.lost_state;
+        if known.roster.is_seat(me) && me != stored.place_of(member) {
+            // This disk knows nothing of what the seat's last holder promised or acked (rule 20).
+            state.critical.hard_state.lost_state = true;
+            state.critical.hard_state.max_acked_blocks = None;
+            state.critical.hard_state.vouched = None;
+        }
+        let addresses = earlier.map(|it| it.addresses().clone()).unwrap_or_default();
+        let members = Membership::of(cluster.replicas).with_standbys(known.roster.standbys());
         let mut cx = Context {
             me,
+            member,
+            roster: known.roster,
+            stamp: Stamp::new(&stored.roster, me),
             boot: BootId(seed),
             founding: membership.founding(),
             offered,
@@ -132,12 +160,19 @@ impl Replica {
             loopback: Default::default(),
         };
         let writer = Writer::resume(&reading, DirectoryId(seed));
-        let mut superblock_writer =
-            SuperblockWriter::new(Superblock { cluster, me, state }, writer, now.instant);
+        let mut superblock_writer = SuperblockWriter::new(
+            Superblock {
+                cluster,
+                me: member,
+                state,
+            },
+            writer,
+            now.instant,
+        );
         if has_superblock {
             superblock_writer.note_damage(&mut cx, &reading);
         }
-        if state.critical.hard_state.lost_state {
+        if was_empty {
             cx.event(Event::Empty);
         } else if reading.doubt == Doubt::Growth {
             cx.event(Event::SuperblockRebuilt);
@@ -168,6 +203,7 @@ impl Replica {
         let apply = Apply::new(&cx, &superblock_writer.state().critical, &log, receipt_key);
         Self {
             stage: Stage::Joining,
+            reopener,
             deferred: VecDeque::new(),
             replication: Replication::open(&cx, superblock_writer, log, ledger, remnants),
             requests,
@@ -175,6 +211,7 @@ impl Replica {
                 cluster,
                 apply,
                 upkeep,
+                members: Members::new(known, stored.roster, addresses),
                 fencing,
                 permits: Permits::NONE,
             },

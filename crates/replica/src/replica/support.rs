@@ -11,6 +11,7 @@ pub(super) struct Support {
     pub cluster: Cluster,
     pub apply: Apply,
     pub upkeep: Upkeep,
+    pub members: crate::members::Members,
     pub fencing: Fencing,
     pub permits: Permits,
 }

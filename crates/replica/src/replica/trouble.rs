@@ -43,6 +43,9 @@ impl Replica {
         if let Stage::Opening(unreadable) = &self.stage {
             return Some(unreadable.trouble());
         }
+        if let Some(why) = self.roster_trouble() {
+            return Some(why);
+        }
         let loaders = self.support.cluster.awaited_loaders(&self.cx);
         let awaited = self.support.upkeep.repairer().summary().awaiting_archive;
         let why = match self.why_halted() {

@@ -21,7 +21,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use mendlog_base::{Instant, ReplicaId, View};
+use mendlog_base::{Instant, MemberId, ReplicaId, View};
 use mendlog_datadir::superblock::{Recovered, recover};
 use mendlog_store::{Disk, superblock};
 use mendlog_vsr::{HardState, TrustLevel};
@@ -75,16 +75,24 @@ impl Unreadable {
     /// Starts waiting, after a first attempt has failed for this `cause`.
     pub fn new(cx: &mut Context, config: Config, disk: Arc<dyn Disk>, cause: String) -> Self {
         cx.event(Event::Unreadable(cause.clone()));
-        let retry_at = Some(cx.now + UNREADABLE_RETRY_PERIOD);
+        Self {
+            cause,
+            retry_at: Some(cx.now + UNREADABLE_RETRY_PERIOD),
+            ..Self::at_once(cx, config, disk)
+        }
+    }
+
+    /// Starts with a first attempt.
+    pub fn at_once(cx: &Context, config: Config, disk: Arc<dyn Disk>) -> Self {
         Self {
             config,
             disk,
-            cause,
+            cause: "it is taking another place in the cluster".into(),
             bad_for: Duration::ZERO,
             longest_attempt: Duration::ZERO,
             was_safe: false,
             attempted_at: cx.now,
-            retry_at,
+            retry_at: Some(cx.now),
             peers: Default::default(),
         }
     }
@@ -118,18 +126,21 @@ impl Unreadable {
         if self.peers.iter().filter(is_sound).count() >= cx.quorums.majority() {
             return 0;
         }
-        let earlier = self.peers[..cx.me.index()].iter();
+        let earlier = self.peers[..cx.me.index().min(cx.members.voters().len())].iter();
         earlier.filter(|peer| !is_sound(peer)).count() as u32
     }
 
     /// Records the trust level and the log's rank from a peer's gossip. All other messages are
-    /// ignored.
-    pub fn observe(&mut self, now: Instant, from: ReplicaId, message: &Message) {
-        if let Body::Gossip(gossip) = &message.body {
+    /// ignored. The roster is on the disk, so each peer is believed about its own place.
+    pub fn observe(&mut self, cx: &Context, member: MemberId, message: &Message) {
+        let from = message.place_of(member);
+        if let Body::Gossip(gossip) = &message.body
+            && cx.members.voters().contains(from)
+        {
             self.peers[from.index()] = Some(Peer {
                 trust_level: gossip.trust_level,
                 rank: gossip.rank,
-                heard_at: now,
+                heard_at: cx.now,
             });
         }
     }

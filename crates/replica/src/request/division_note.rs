@@ -43,7 +43,7 @@ impl DivisionNote {
     /// Reads the note.
     pub fn open(cx: &Context) -> Self {
         let (note, recalled) = if cx.founding.is_some() {
-            let owner = (cx.me, cx.store.ledger());
+            let owner = (cx.member, cx.store.ledger());
             Note::read::<Contents>(cx.store.disk(), owner, NoteKind::Division)
         } else {
             (Note::absent(NoteKind::Division), None)

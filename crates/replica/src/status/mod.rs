@@ -31,6 +31,12 @@ pub enum Role {
 /// A snapshot of a replica's condition.
 #[derive(Clone, Debug)]
 pub struct Status {
+    /// The replica that this member acts as.
+    pub place: ReplicaId,
+    /// The cluster's members, as far as this one knows.
+    pub roster: mendlog_base::Roster,
+    /// The standbys that are in touch, hold the whole ledger and keep up with it.
+    pub whole_standbys: mendlog_base::MemberSet,
     /// The highest view that the replica has promised or followed.
     pub view: View,
     /// The replica's role.

@@ -2,12 +2,31 @@
 //! between the ledger's types and the API's messages. The calls that use them are in `ledger.rs`.
 
 use mendlog_api as api;
-use mendlog_base::Level;
+use mendlog_base::{Level, ReplicaId, Roster};
 use mendlog_ledger::{
     AccountId, AccountRange, BankId, BankStatus, Control, Currency, Holder, Horizon, IdWindow,
-    Limit, Operation, SetLimit, StoreName, StoreRecord, Subject,
+    Limit, MemberAddress, MemberKey, Operation, SetLimit, StoreName, StoreRecord, Subject,
 };
 use mendlog_state::BankLimits;
+
+/// Decodes a member's or a replica's number. One that is too high becomes one that nobody has.
+pub fn decode_member(number: u32) -> ReplicaId {
+    ReplicaId(number.try_into().unwrap_or(u8::MAX))
+}
+
+fn encode_roster(roster: Roster) -> api::Members {
+    let places = roster.members().map(|(replica, member)| api::Place {
+        member: member.0.into(),
+        replica: replica.0.into(),
+        retired: roster.is_retired(member),
+        ..Default::default()
+    });
+    api::Members {
+        serial: roster.serial,
+        places: places.collect(),
+        ..Default::default()
+    }
+}
 
 /// Decodes one control. An error message is the end of a field path plus the problem, as in
 /// `.kind must not be ...`. The caller prepends the start of the path, such as `controls[3]`.
@@ -33,6 +52,20 @@ pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
         api::control::KindView::AcceptArchiveLoss(loss) => Control::AcceptArchiveLoss {
             epochs: loss.epochs,
         },
+        api::control::KindView::MemberAddress(it) => Control::MemberAddress {
+            member: decode_member(it.member),
+            address: MemberAddress::new(it.address)
+                .ok_or(".member_address.address must be at most 100 bytes")?,
+        },
+        api::control::KindView::MemberKey(it) => Control::MemberKey(MemberKey {
+            member: decode_member(it.member),
+            replica: decode_member(it.replica),
+            incarnation: it.incarnation,
+            key: it
+                .key
+                .try_into()
+                .or(Err(".member_key.key must be 32 bytes"))?,
+        }),
         api::control::KindView::DropStore(it) => Control::DropStore {
             name: StoreName::of(it.name),
             cancel: it.cancel,
@@ -52,6 +85,7 @@ pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
         },
         api::control::KindView::SetIdWindow(_)
         | api::control::KindView::RecordStore(_)
+        | api::control::KindView::Members(_)
         | api::control::KindView::AcceptDisks(_)
         | api::control::KindView::MoveHorizon(_)
         | api::control::KindView::AllowDates(_) => {
@@ -155,6 +189,21 @@ pub fn encode(control: Control) -> api::Control {
             revision: change.revision,
             index: change.index.into(),
             record: change.record.as_ref().map(encode_store).into(),
+            ..Default::default()
+        }
+        .into(),
+        Control::Members(roster) => encode_roster(roster).into(),
+        Control::MemberAddress { member, address } => api::MemberAddress {
+            member: member.0.into(),
+            address: address.as_str().to_owned(),
+            ..Default::default()
+        }
+        .into(),
+        Control::MemberKey(it) => api::MemberKey {
+            member: it.member.0.into(),
+            replica: it.replica.0.into(),
+            incarnation: it.incarnation,
+            key: it.key.to_vec(),
             ..Default::default()
         }
         .into(),

@@ -341,8 +341,10 @@ fn kind_and_size(call: &Call) -> (CallKind, usize) {
             (CallKind::Read, PROOF_SIZE)
         }
         Call::Tail(_) | Call::Read(_, Query::Restores) => (CallKind::Feed, 0),
-        Call::StateHash | Call::Scrub | Call::EndWait(_) | Call::HandOver(_) => {
-            (CallKind::Admin, 0)
-        }
+        Call::StateHash
+        | Call::Scrub
+        | Call::EndWait(_)
+        | Call::HandOver(_)
+        | Call::ChangeMembers(_) => (CallKind::Admin, 0),
     }
 }

@@ -100,6 +100,8 @@ impl Driver {
             calls.shrink_to(BUFFERED_CALLS);
 
             let deadline = self.replica.poll(now, &mut effects);
+            self.links
+                .follow(self.replica.contacts(), self.replica.addresses());
             let denials = self.replica.denials();
             if denials.revision() != denials_revision {
                 denials_revision = denials.revision();

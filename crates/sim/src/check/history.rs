@@ -169,6 +169,7 @@ impl History {
                 );
             }
             (Call::Tail(_), Ok(Reply::Tail(_))) | (Call::Scrub, Ok(Reply::Scrubbed(_))) => {}
+            (Call::ChangeMembers(_), Ok(Reply::MembersProposed(_))) => {}
             (Call::HandOver(_), Ok(Reply::HandedOver(_))) => {}
             (Call::EndWait(_), Ok(Reply::WaitEnded { .. })) => {}
             (_, &Err(refusal @ (Rejection::TransferRateLimit | Rejection::NewClientLimit))) => {

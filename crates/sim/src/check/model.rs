@@ -616,6 +616,7 @@ impl Money {
             ),
             Control::Open { incarnation } if incarnation == self.incarnation => self.closed = false,
             Control::SetAccess { .. }
+            | Control::MemberAddress { .. }
             | Control::AcceptArchiveLoss { .. }
             | Control::CloseCycle { .. } => {}
             Control::RaiseLevel(level) => self.level = self.level.max(level),
@@ -656,6 +657,8 @@ impl Money {
             Control::DropStore { name, cancel } => return self.drop_store(name, cancel),
             Control::Archived { .. }
             | Control::RecordStore(_)
+            | Control::Members(_)
+            | Control::MemberKey(_)
             | Control::AcceptDisks { .. }
             | Control::SetIdWindow(_)
             | Control::MoveHorizon(_)

@@ -46,7 +46,7 @@ pub(crate) struct RealTimeChecker {
 impl RealTimeChecker {
     /// Whether few enough clocks have been wrong for the guarantee on expiry to apply.
     pub(crate) fn is_running(&self, setup: &Setup) -> bool {
-        setup.everyone().len() - self.most_wrong >= setup.quorum()
+        usize::from(setup.replicas) >= setup.quorum() + self.most_wrong
     }
 
     /// A clock that has been corrected still counts as wrong for this long, since its peers use their

@@ -73,8 +73,8 @@ impl GroundTruth {
             geometry: setup.geometry,
             quorum: setup.quorum(),
             blocks: BTreeMap::new(),
-            flushed_while_suspect: vec![Vec::new(); usize::from(setup.replicas)],
-            flushed_superblocks: vec![None; usize::from(setup.replicas)],
+            flushed_while_suspect: vec![Vec::new(); setup.everyone().len()],
+            flushed_superblocks: vec![None; setup.everyone().len()],
             recorded: BTreeMap::new(),
             records: vec![Head::GENESIS; usize::from(setup.replicas)],
             committed: Vec::new(),
@@ -161,10 +161,10 @@ impl GroundTruth {
         self.flushed_superblocks[replica.index()] = RecordedLog::decode(block);
     }
 
-    /// Counts a replica's flushed blocks and superblock toward quorums, now that the replica has
-    /// caught up.
-    pub(crate) fn observe_caught_up(&mut self, replica: ReplicaId) {
-        for hash in self.flushed_while_suspect[replica.index()].drain(..) {
+    /// Counts a member's flushed blocks and superblock toward quorums, now that it has caught up in
+    /// the seat of `replica`.
+    pub(crate) fn observe_caught_up(&mut self, member: ReplicaId, replica: ReplicaId) {
+        for hash in self.flushed_while_suspect[member.index()].drain(..) {
             self.blocks
                 .entry(hash)
                 .and_modify(|(_, holders)| holders.insert(replica));
@@ -172,7 +172,7 @@ impl GroundTruth {
         // Count the superblock's head as an ack only if its view and log view are equal. Otherwise
         // the replica had promised a view that it had not installed, and could not have acked
         // anything. A log that the replica has vouched for counts in place of its own.
-        let mut flushed = self.flushed_superblocks[replica.index()].take();
+        let mut flushed = self.flushed_superblocks[member.index()].take();
         if let Some(superblock) = &mut flushed
             && let Some(vouched) = superblock.vouched
         {

@@ -202,7 +202,8 @@ impl Clients {
                 | ClientTask::RareRefusal(call)
                 | ClientTask::Feed(call, _) => call.clone(),
             };
-            let replica = frontend.unwrap_or(ReplicaId(self.rng.below(world.machines.len()) as u8));
+            let members: Vec<ReplicaId> = world.roster().members().map(|it| it.1).collect();
+            let replica = frontend.unwrap_or(members[self.rng.below(members.len())]);
             let token = world.call(replica, call);
             match world.responses.remove(&token) {
                 Some(refused) => self.on_response(world, task, refused),

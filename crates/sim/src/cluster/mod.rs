@@ -21,6 +21,7 @@ mod assertions;
 mod calls;
 mod faults;
 mod feed_subscribers;
+mod members;
 mod operator;
 mod recovery;
 mod restore;
@@ -33,6 +34,7 @@ pub use calls::Paid;
 pub use faults::Corruption;
 use feed_subscribers::FeedSubscribers;
 pub use feed_subscribers::SubscriberSpec;
+pub use members::replacement;
 use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_ledger::Operation;
 use mendlog_replica::{Event, Role, Status};
@@ -76,7 +78,7 @@ impl Cluster {
     }
 
     fn open_accounts(&mut self) -> &mut Self {
-        self.start(self.all())
+        self.start(0..self.world.setup.replicas)
             .commit_all((1..=4).map(|id| Operation::Account(account(id))));
         self.assert_converges()
     }

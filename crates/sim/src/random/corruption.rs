@@ -289,7 +289,7 @@ impl Nemesis {
         };
         // At an odd size, a rollback that meets the loss of an entry's other copies leaves nothing to
         // show that the entry was committed. Durable needs one copy to survive. See bug A31.
-        let could_hide_loss = self.may_lose_entries && world.machines.len() % 2 == 1;
+        let could_hide_loss = self.may_lose_entries && world.setup.replicas % 2 == 1;
         if !world.may_put_in_condition(victim, condition) || condition.old && could_hide_loss {
             return;
         }
@@ -351,14 +351,20 @@ impl World {
     /// Whether the victim's disk may be rolled back or emptied, as `condition` says, without
     /// exceeding the number of such disks that the guarantees tolerate.
     pub(super) fn may_put_in_condition(&self, victim: ReplicaId, condition: DiskCondition) -> bool {
-        let replicas = self.machines.len();
+        let replicas = usize::from(self.setup.replicas);
+        let standbys = self.setup.everyone().minus(self.possible_voters());
         let quorum = self.setup.quorum();
         let old = self.those(|machine| machine.condition.old).with(victim);
-        let empty = self.those(|machine| machine.condition.empty).with(victim);
+        let empty = self
+            .those(|machine| machine.condition.empty)
+            .minus(standbys)
+            .with(victim);
         // Wary allows one old disk at a time. Durable also needs one copy of each entry to survive,
         // so the old disk and the empty ones together must not make up a quorum. And "empty disks
         // do not count" toward the four that keep serving, so a quorum is never empty.
-        let faulty = self.those(|machine| machine.condition != DiskCondition::default());
+        let faulty = self
+            .those(|machine| machine.condition != DiskCondition::default())
+            .minus(standbys);
         let has_old = condition.old
             || faulty
                 .iter()

@@ -12,6 +12,8 @@ mod corruption;
 mod disaster;
 mod forks;
 mod foundings;
+mod member_changes;
+mod members;
 mod nemesis;
 mod quorum_stress;
 mod restore;
@@ -29,6 +31,7 @@ pub use archive::scrub_despite_bucket_faults;
 use archive::{BucketFaults, assert_archive_recovers, heal_buckets};
 pub use disaster::{simulate_disaster, start_after_disaster};
 pub use forks::simulate_fork;
+pub use members::simulate_members;
 use mendlog_base::{Position, ReplicaId, ReplicaSet};
 use mendlog_ledger::{BankId, Caller};
 use mendlog_store::BLOCK_SIZE;
@@ -194,6 +197,9 @@ pub fn simulate_with(seed: u64, replicas: u8, trace: Trace, change: fn(Setup) ->
     if seed % 4 == 2 && replicas > 2 {
         coverage.add(&simulate_wrong_disks(seed, replicas, setup.trace));
     }
+    if seed % 8 == 3 && replicas >= mendlog_base::Roster::MIN_SEATS {
+        coverage.add(&simulate_members(seed, replicas, setup.trace));
+    }
     let entries = world.truth.commit_position().0;
     let shipped_timeouts = setup.has_shipped_timeouts();
     Run {
@@ -253,9 +259,13 @@ impl Nemesis {
             } else {
                 0
             };
-        let core = self
-            .rng
-            .several(size, world.those(|machine| !machine.condition.empty).iter());
+        let core = self.rng.several(
+            size,
+            world
+                .staying_voters()
+                .minus(world.those(|machine| machine.condition.empty))
+                .iter(),
+        );
         let core = self.prepare_core(cluster, core.into_iter().collect());
         let began = cluster.world.now();
         cluster.assert_served_by(numbers(core));
@@ -278,7 +288,7 @@ impl Nemesis {
             if world.holders(block, core).is_empty() {
                 let holder = self
                     .rng
-                    .pick(world.holders(block, world.setup.everyone()).iter());
+                    .pick(world.holders(block, world.possible_voters()).iter());
                 core.insert(holder.unwrap_or_else(|| {
                     Guarantee::Durable.broken(format_args!(
                         "every replica has overwritten {:?}",
@@ -305,7 +315,7 @@ impl Nemesis {
         let empty = world.those(|machine| machine.condition.empty);
         let needed = world.setup.cold_start_quorum();
         while needed > world.setup.quorum() && core.minus(empty).len() < needed {
-            let others = world.setup.everyone().minus(core);
+            let others = world.possible_voters().minus(core);
             let Some(other) = self.rng.pick(others.iter()) else {
                 break;
             };
@@ -365,15 +375,20 @@ impl Nemesis {
             cluster.describe()
         );
         cluster.assert_subscribers_catch_up();
+        if self.member_changes.is_some() {
+            // Let the last change finish, and then stop the machines that are not members.
+            let roster = cluster.run_for(seconds(3)).world.roster();
+            cluster.crash(cluster.all_but(roster.members().map(|it| it.1.0)));
+        }
         // Wait for maintenance to finish before the final scrub. A scrub cannot check a table that
         // is still being written, and a pending disk fault may just have damaged one.
         cluster.run_for(millis(500)).assert_converges().run_until(
             "no table is being written",
             |cluster| {
                 cluster
-                    .all()
-                    .into_iter()
-                    .all(|replica| cluster.status(replica).maintenance == 0)
+                    .running()
+                    .iter()
+                    .all(|replica| cluster.status(replica.0).maintenance == 0)
             },
         );
         let repaired = cluster.world.truth.commit_position();
@@ -388,6 +403,7 @@ impl Nemesis {
             .map(|machine| machine.clock.wall(now));
         let overdue = walls.min().expect("there is a replica");
         cluster.run_for(seconds(1)).check_history(overdue);
+        let absent = cluster.world.those(|machine| !machine.is_up());
         cluster.stop(cluster.all());
         self.check_tools(cluster, repaired);
 
@@ -396,6 +412,7 @@ impl Nemesis {
         for replica in cluster
             .world
             .those(|machine| !machine.disk.drive().medium.tampered)
+            .minus(absent)
             .iter()
         {
             cluster
@@ -410,7 +427,8 @@ impl Nemesis {
     /// notices one flipped bit in that entry. The entry is at or before position `repaired`, up to
     /// which every disk is known to be intact.
     fn check_tools(&mut self, cluster: &mut Cluster, repaired: Position) {
-        let replica = ReplicaId(self.rng.below(cluster.all().len()) as u8);
+        let voters = numbers(cluster.world.possible_voters());
+        let replica = ReplicaId(voters[self.rng.below(voters.len())]);
         let kept = cluster.world.truth.pruned().0 + 1..=repaired.0;
         if kept.is_empty() {
             return;

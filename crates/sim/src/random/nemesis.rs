@@ -60,6 +60,8 @@ pub(super) struct Nemesis {
     /// The simulated operator who installs releases and raises the cluster's compatibility level,
     /// in the runs that have one.
     pub(super) upgrades: Option<Upgrades>,
+    /// The operator who changes the members, in the runs that have one.
+    pub(super) member_changes: Option<super::member_changes::MemberChanges>,
     pub(super) rng: Rng,
     /// The faults that this seed enables, each repeated in proportion to its probability.
     enabled_faults: Vec<Fault>,
@@ -124,6 +126,7 @@ impl Nemesis {
         Self {
             bucket_faults: None,
             upgrades: None,
+            member_changes: None,
             enabled_faults,
             fault_rates,
             gap: rng.span(millis(30), millis(600)),
@@ -149,7 +152,24 @@ impl Nemesis {
         cluster.world.network.fault_rates = self.fault_rates;
         while cluster.world.now() < end {
             let upgrade_due = self.upgrades.as_ref().map_or(end, Upgrades::next_due);
-            cluster.step(self.next_action_due().min(next).min(end).min(upgrade_due));
+            let change_due = self.member_changes.as_ref().map_or(end, |it| it.due);
+            cluster.step(
+                self.next_action_due()
+                    .min(next)
+                    .min(end)
+                    .min(upgrade_due)
+                    .min(change_due),
+            );
+            if self
+                .member_changes
+                .as_mut()
+                .is_some_and(|it| it.act(cluster))
+                && self.rng.one_in(2)
+            {
+                next = next.min(
+                    cluster.world.now() + self.rng.about(Self::round_trip(&cluster.world) * 2),
+                );
+            }
             if let Some(upgrades) = &mut self.upgrades {
                 upgrades.act(&mut cluster.world);
             }
@@ -336,7 +356,10 @@ impl Nemesis {
             | Event::Empty
             | Event::SuperblockRebuilt
             | Event::Resigned { .. } => 4,
-            Event::Following { .. } | Event::Rejoined(_) | Event::Damaged(_) => 16,
+            Event::Following { .. }
+            | Event::RosterChanged(_)
+            | Event::Rejoined(_)
+            | Event::Damaged(_) => 16,
             Event::Checkpointed(_) => 60,
             _ => return,
         };

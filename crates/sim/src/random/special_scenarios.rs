@@ -243,7 +243,7 @@ impl Nemesis {
     /// operator acts. This does what their status then asks: it corrects the clocks, and restarts
     /// those replicas that doubt the correction, and no others.
     pub(super) fn correct_too_many_wrong_clocks(&mut self, cluster: &mut Cluster) {
-        let everyone = cluster.world.setup.everyone();
+        let voters = cluster.world.staying_voters();
         let off_by = |error: Duration| {
             let is_off = |skew: i64| Duration::from_nanos(skew.unsigned_abs()) > error;
             cluster.world.those(|machine| is_off(machine.clock.skew))
@@ -251,7 +251,7 @@ impl Nemesis {
         let wrong = off_by(millis(250));
         // Smaller errors make no replica doubt a clock, so the cluster must serve in spite of them.
         let is_any_far_off = !off_by(seconds(10)).is_empty();
-        if everyone.minus(wrong).len() >= cluster.world.setup.quorum() || !is_any_far_off {
+        if voters.minus(wrong).len() >= cluster.world.setup.quorum() || !is_any_far_off {
             return;
         }
         for replica in wrong.iter() {

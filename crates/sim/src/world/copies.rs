@@ -176,7 +176,11 @@ impl World {
     /// than the victims'. A copy counts even if it has since been damaged, because the simulator
     /// can undo damage.
     pub fn can_spare(&self, victims: ReplicaSet) -> bool {
-        let others = self.setup.everyone().minus(victims);
+        // A successor whose disk counts as empty may be unable to take its seat, and so to supply a block.
+        let newcomers = self
+            .those(|it| it.condition.empty)
+            .minus(ReplicaSet::all(self.setup.replicas));
+        let others = self.staying_voters().minus(newcomers).minus(victims);
         self.truth.unpruned().iter().all(|block| {
             let location = self.truth.location(block);
             let holds = |bytes: Option<&Bytes>| bytes.is_some_and(|bytes| is_copy(bytes, block));

@@ -153,7 +153,7 @@ impl World {
     }
 
     fn has_everyone_offered(&self, level: Level) -> bool {
-        let machines = &self.levels.machines[..self.machines.len()];
+        let machines = &self.levels.machines[..usize::from(self.setup.replicas)];
         machines.iter().all(|seen| seen.offered >= level)
     }
 

@@ -14,6 +14,7 @@ use mendlog_replica::{
 };
 use parking_lot::MutexGuard;
 
+use super::members::KeyOfPlace;
 use super::{Input, World, WorldEvent};
 use crate::{Clock, Drive, Fault, KEY_SEED, Mark, Medium, Outage, Rng, SimulatedDisk, millis};
 
@@ -90,6 +91,9 @@ pub struct Image {
 /// A running replica, and the state that the server would keep around it.
 pub(super) struct Process {
     pub(super) replica: Replica,
+    /// The replica's boot ID when it was last polled.
+    pub(super) boot: u64,
+    pub(super) key: Arc<KeyOfPlace>,
     pub(super) offered: Level,
     pub(super) started: Duration,
     /// What the replica's monotonic clock read when the process started.
@@ -117,6 +121,10 @@ pub(super) struct Pause {
 }
 
 impl Process {
+    pub(super) fn votes(&self) -> bool {
+        self.caught_up && self.replica.roster().is_seat(self.replica.place())
+    }
+
     pub(super) fn now(&self, clock: Clock, now: Duration) -> Now {
         let ticks = (now - self.started).as_nanos() as u64 * clock.rate / 1024;
         Now {
@@ -171,6 +179,11 @@ impl Machine {
             .is_some_and(|process| process.caught_up)
     }
 
+    /// Whether it has caught up in a seat, as far as it knows.
+    pub fn votes(&self) -> bool {
+        self.process.as_ref().is_some_and(Process::votes)
+    }
+
     /// The status of this machine's replica, or `None` if the replica is down.
     pub fn status(&self) -> Option<Status> {
         Some(self.process.as_ref()?.replica.status())
@@ -216,7 +229,11 @@ impl Machine {
         let drive = self.disk.drive();
         let at_rest = !process.busy.contains(&Lane::Superblock) && drive.armed_faults.is_empty();
         if process.caught_up && at_rest && drive.medium.superblock_is_whole() {
-            self.condition = DiskCondition::default();
+            // A standby will take any seat as an empty replica.
+            self.condition = DiskCondition {
+                old: false,
+                empty: !process.votes(),
+            };
         }
     }
 }
@@ -310,6 +327,7 @@ impl World {
             started: self.now,
         });
         let ticks = (self.now - kernel.started).as_nanos() as u64 * machine.clock.rate / 1024;
+        let key = Arc::<KeyOfPlace>::default();
         let config = Config {
             uptime: Some(Uptime {
                 clock: kernel.id,
@@ -324,7 +342,7 @@ impl World {
             key_seed: KEY_SEED,
             hash_seed: mendlog_replica::HashSeed(!seed),
             offered,
-            receipt_key: Arc::new(crate::check::key_of(me)),
+            receipt_key: key.clone(),
         };
         let machine = &mut self.machines[me.index()];
         let now = Now {
@@ -350,6 +368,8 @@ impl World {
         machine.boots += 1;
         machine.process = Some(Process {
             replica,
+            boot: seed,
+            key,
             offered,
             started: self.now,
             origin,

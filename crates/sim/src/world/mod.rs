@@ -11,6 +11,7 @@ mod bucket;
 mod copies;
 mod levels;
 mod machine;
+mod members;
 mod network;
 mod pruning_checker;
 
@@ -111,6 +112,7 @@ pub struct World {
     archive_checker: ArchiveChecker,
     pruning_checker: PruningChecker,
     pub(crate) levels: LevelChecker,
+    pub(crate) rosters: members::Rosters,
     /// Every event that any replica has reported, in order.
     pub replica_events: Vec<(ReplicaId, Event)>,
     /// The responses to calls, kept until a test or a simulated client removes them.
@@ -138,10 +140,14 @@ impl World {
     pub fn new(setup: Setup) -> Self {
         let mut rng = Rng::new(setup.seed).fork();
         let cluster = setup.cluster();
-        let machines: Vec<Machine> = (0..setup.replicas)
+        let mut machines: Vec<Machine> = (setup.everyone().iter())
             .map(|_| Machine::new(rng.fork()))
             .collect();
-        for (machine, me) in machines.iter().zip(setup.everyone().iter()) {
+        for (machine, me) in machines.iter_mut().zip(setup.everyone().iter()) {
+            if me.0 >= setup.replicas {
+                machine.condition.empty = true;
+                continue;
+            }
             let directory = setup.seed.rotate_left(8) ^ u64::from(me.0);
             mendlog_offline::format(&*machine.disk, &cluster, me, setup.id_window, directory)
                 .expect("a blank disk can be formatted");
@@ -163,6 +169,7 @@ impl World {
             archive_checker: ArchiveChecker::default(),
             pruning_checker: PruningChecker::default(),
             levels: LevelChecker::default(),
+            rosters: Default::default(),
             replica_events: Vec::new(),
             responses: BTreeMap::new(),
             cluster: cluster.id(),
@@ -365,6 +372,7 @@ impl World {
     }
 
     fn poll(&mut self, me: ReplicaId) {
+        self.observe_place(me);
         let machine = &mut self.machines[me.index()];
         let mut effects = std::mem::take(&mut self.effects);
         let Some(process) = &mut machine.process else {
@@ -393,8 +401,9 @@ impl World {
         process.caught_up |= effects
             .iter()
             .any(|effect| matches!(effect, Effect::Event(Event::Rejoined(_))));
-        if process.caught_up {
-            self.truth.observe_caught_up(me);
+        let place = process.replica.place();
+        if process.votes() {
+            self.truth.observe_caught_up(me, place);
         }
         let committed = if machine.foreign {
             Head::GENESIS
@@ -405,7 +414,7 @@ impl World {
             && !process.caught_up
             && process.replica.status().counters.views == 0
         {
-            self.truth.observe_found_record(me, committed);
+            self.truth.observe_found_record(place, committed);
         }
         let mut is_counted_by_backup = false;
         self.truth.observe_commit(me, committed, || {
@@ -432,7 +441,9 @@ impl World {
     fn carry_out(&mut self, me: ReplicaId, effect: Effect) {
         match effect {
             Effect::Send(to, message) => self.send(me, ReplicaSet::NONE.with(to), message),
-            Effect::Broadcast(receivers, message) => self.send(me, receivers, message),
+            Effect::Broadcast(receivers, message) => {
+                self.send(me, receivers.iter().collect(), message)
+            }
             Effect::Reply(token, response) => {
                 let call = self
                     .machine(me)
@@ -540,6 +551,13 @@ impl World {
         if let Event::Pruned { epochs, .. } = event {
             self.check_floor(me, epochs);
         }
+        if let Event::RosterChanged(roster) = event
+            && !self.machines[me.index()].foreign
+        {
+            self.observe_roster(me, roster);
+        }
+        let is_rightly_removed =
+            event == Event::Stopped(StopReason::Removed) && self.roster().is_removed(me);
         let is_rightly_superseded = matches!(event, Event::Stopped(StopReason::Superseded(by)) if self.may_be_superseded(me, by));
         let machine = &mut self.machines[me.index()];
         match event {
@@ -559,6 +577,7 @@ impl World {
                 self.buckets.iter().for_each(|bucket| bucket.on_needed());
             }
             Event::Stopped(StopReason::Superseded(_)) if is_rightly_superseded => {}
+            Event::Stopped(_) if is_rightly_removed => {}
             Event::Stopped(StopReason::LevelNotOffered { level, .. }) => {
                 self.observe_outdated(me, level)
             }

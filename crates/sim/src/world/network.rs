@@ -177,7 +177,7 @@ impl World {
             .zip(std::iter::repeat_n(message, receivers.len()))
         {
             assert!(
-                to != from && to.0 < self.setup.replicas,
+                to != from && to.index() < self.machines.len(),
                 "replica {from} sent {message:?} to {to}"
             );
             self.route(Packet { from, to, message });

@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use mendlog_base::{Level, Position, Timestamp};
-use mendlog_ledger::{Denials, Ledger, Limits, StoreSet, WindowState};
+use mendlog_base::{Addresses, Level, Position, Roster, Timestamp};
+use mendlog_ledger::{Denials, Ledger, Limits, Members, StoreSet, WindowState};
 
 use super::State;
 use crate::{ArchiveMarks, StateMachine, WindowUse};
@@ -17,6 +17,7 @@ pub struct Published {
     stats: Stats,
     limits: Arc<Limits>,
     denials: Arc<Denials>,
+    members: Arc<Members>,
     stores: Arc<StoreSet>,
     pub(super) window_use: Arc<WindowUse>,
 }
@@ -28,6 +29,7 @@ impl Published {
             stats: Stats::at(&state.ledger, state.archive, state.level),
             limits: state.ledger.limits().clone(),
             denials: state.ledger.denials().clone(),
+            members: state.ledger.members().clone(),
             stores: state.stores.clone(),
             window_use,
         }
@@ -53,6 +55,21 @@ impl StateMachine {
     /// Returns the archive's stores in this handle's summary.
     pub fn stores(&self) -> Arc<StoreSet> {
         self.published.stores.clone()
+    }
+
+    /// Returns all that this handle's summary says about the cluster's members.
+    pub fn members(&self) -> &Arc<Members> {
+        &self.published.members
+    }
+
+    /// Returns the last roster that was logged, if any was.
+    pub fn roster(&self) -> Option<Roster> {
+        self.members().roster
+    }
+
+    /// Returns the members' addresses that the log has.
+    pub fn addresses(&self) -> Arc<Addresses> {
+        self.members().addresses.clone()
     }
 
     /// Returns the denials in this handle's summary.

@@ -43,7 +43,7 @@ impl CommitTracker {
 
     /// The highest head that a replica has acked since it last started.
     pub fn ack_of(&self, replica: ReplicaId) -> Option<Head> {
-        self.replicas[replica.index()].ack
+        self.replicas.get(replica.index())?.ack
     }
 
     /// Notes an ack. An older one that arrives late changes nothing.

@@ -36,6 +36,8 @@ const HAS_KEY: u8 = 1;
 /// The header's flag which says that banks' shares of the ID window follow. They are not counted
 /// before level 3, so earlier snapshots never have the flag.
 const HAS_SHARES: u8 = 2;
+/// The header's flag which says that the cluster's members follow, from level 4.
+const HAS_MEMBERS: u8 = 64;
 /// The header's flag which says that the denials follow. There are none before level 4.
 const HAS_DENIALS: u8 = 8;
 /// The header's flag which says that the senders' use of transfer IDs follows, from level 4.
@@ -70,7 +72,12 @@ impl SchemeScan {
         let has_denials = if denials.revision > 0 { HAS_DENIALS } else { 0 };
         let has_key = ledger.returns.key.map_or(0, |_| HAS_KEY);
         let has_id_use = ledger.id_use != IdUse::default();
-        let flags = has_key | has_denials | if has_id_use { HAS_ID_USE } else { 0 };
+        let has_members = if ledger.members == Arc::default() {
+            0
+        } else {
+            HAS_MEMBERS
+        };
+        let flags = has_key | has_members | has_denials | if has_id_use { HAS_ID_USE } else { 0 };
         header.push(flags | if shares > 0 { HAS_SHARES } else { 0 });
         header.extend(ledger.returns.key.iter().flat_map(|key| key.0));
         if has_denials != 0 {
@@ -111,6 +118,9 @@ impl SchemeScan {
         }
         for subject in &denials.subjects {
             subject.encode(&mut header);
+        }
+        if has_members != 0 {
+            ledger.members.encode(&mut header);
         }
         Self {
             header,
@@ -154,6 +164,8 @@ struct Left {
     standings: u32,
     positions: u32,
     denials: u32,
+    /// It is `None` until the members' own header has been read.
+    members: Option<u8>,
     amendments: u32,
     returns: u32,
 }
@@ -185,6 +197,7 @@ impl SchemeReader {
                     standings: 0,
                     positions: 0,
                     denials: 0,
+                    members: Some(0),
                     amendments: 0,
                     returns: 0
                 })
@@ -228,6 +241,20 @@ impl SchemeReader {
                 self.read_denial(ledger, bytes)
             }
             Some(Left {
+                members: left @ None,
+                ..
+            }) => {
+                *left = Arc::make_mut(&mut ledger.members).take_header(bytes);
+                left.map(drop)
+            }
+            Some(Left {
+                members: Some(left @ 1..),
+                ..
+            }) => {
+                *left -= 1;
+                Arc::make_mut(&mut ledger.members).take_record(bytes)
+            }
+            Some(Left {
                 amendments: left @ 1..,
                 ..
             }) => {
@@ -257,8 +284,9 @@ impl SchemeReader {
 
     fn read_header(&mut self, ledger: &mut Ledger, bytes: &mut &[u8]) -> Option<()> {
         ledger.banks.cycle = CycleStart::take(bytes)?;
-        let [flags] = take_array(bytes)
-            .filter(|&[flags]| flags & !(HAS_KEY | HAS_SHARES | HAS_ID_USE | HAS_DENIALS) == 0)?;
+        let [flags] = take_array(bytes).filter(|&[flags]| {
+            flags & !(HAS_KEY | HAS_MEMBERS | HAS_SHARES | HAS_ID_USE | HAS_DENIALS) == 0
+        })?;
         self.id_use = (flags & HAS_ID_USE != 0).then(IdUseReader::default);
         if flags & HAS_KEY != 0 {
             ledger.returns.key = Some(MacKey(take_array(bytes)?));
@@ -270,6 +298,7 @@ impl SchemeReader {
         }
         self.left = Some(Left {
             denials,
+            members: (flags & HAS_MEMBERS == 0).then_some(0),
             standings: take_u32(bytes)?,
             positions: take_u32(bytes)?,
             amendments: take_u32(bytes)?,

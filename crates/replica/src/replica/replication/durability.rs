@@ -59,6 +59,7 @@ impl Replication {
                 .loss
                 .map(|(loss, _)| loss),
             membership: support.fencing.founder().membership(),
+            roster: support.members.to_store(),
             id_window: support.apply.formatted_id_window(),
         };
         State {

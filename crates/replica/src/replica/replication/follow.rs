@@ -46,7 +46,12 @@ impl Replication {
             }
             Some(_) => {}
             None => {
-                let (peers, due) = (support.cluster.peers(), self.node.due_blocks());
+                let (peers, mut due) = (support.cluster.peers(), self.node.due_blocks());
+                if !cx.is_voter() {
+                    // Later batches are still on their way from this standby's feeder.
+                    let commits = peers.gossip(cx).map(|it| it.1.commit.blocks);
+                    due = due.min(commits.max().unwrap_or(0));
+                }
                 self.puller.poll(cx, &mut self.log, peers, view, due);
             }
         }

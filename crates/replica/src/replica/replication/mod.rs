@@ -304,6 +304,7 @@ impl Replication {
                 onward,
             } if from == cx.members.primary_of(view) => {
                 if self.node.on_prepare(view, batch.head(), commit) {
+                    let onward = onward.minus(cx.standbys()).union(support.members.fed());
                     pass_on(cx, view, &batch, onward);
                     self.puller.offer(cx, batch);
                     self.run_protocol_effects(cx, support);
@@ -322,11 +323,12 @@ impl Replication {
                 }
             }
             Body::Passed { view, batch } if followed == Some(view) => {
+                pass_on(cx, view, &batch, support.members.fed());
                 self.puller.expected.on_passed(cx, batch.start(), from);
                 self.puller.offer(cx, batch);
             }
             Body::Pull { view, from: start } => {
-                if self.leadership.is_some() {
+                if self.leadership.is_some() && cx.peers().contains(from) {
                     support.cluster.on_pull(from);
                 }
                 support

@@ -13,6 +13,7 @@ use crate::config::FETCH_STALL_STEPS;
 use crate::context::Context;
 use crate::fencing::{Fencing, OwnLog};
 use crate::log::{Audience, Fetch};
+use crate::members::Members;
 use crate::note::Note;
 use crate::repair::Cause;
 use crate::replica::support::Support;
@@ -165,7 +166,8 @@ impl Replication {
                 cx,
                 self.node.hard_state().lost_state,
                 support.cluster.health().must_not_grow(cx),
-            ) && !self.awaits_environments(cx, support),
+            ) && !self.awaits_environments(cx, support)
+                && Members::is_stored(cx, recorded.critical.roster.as_ref()),
             unfit_to_lead: support.cluster.fitness().should_delay_campaign(
                 cx,
                 support.cluster.peers(),

@@ -295,6 +295,11 @@ impl Requests {
             .poll(cx, None, apply.applier().generation());
     }
 
+    /// Drops the calls for the log's tail, which the caller must then answer.
+    pub fn forget_tail_calls(&mut self) {
+        self.tail_reader = TailReader::default();
+    }
+
     /// Delivers the messages that the frontend and the sequencer of one replica send each other.
     fn deliver_loopback(&mut self, cx: &mut Context, replication: &Replication, support: &Support) {
         while let Some(body) = cx.loopback.pop_front() {

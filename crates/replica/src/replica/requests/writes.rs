@@ -170,7 +170,17 @@ impl Requests {
                     first_burst: support.cluster.fitness().first_burst(),
                     time,
                     disk: DiskActivity::of(replication.log(), replication.superblock_writer()),
-                    control,
+                    control: control.or_else(|| {
+                        let head = replication.log().head();
+                        let members = support.members.control(
+                            cx,
+                            view,
+                            state_machine.roster(),
+                            support.fencing.lineage(cx),
+                            head,
+                        );
+                        members.filter(|_| support.permits.controls.is_ok())
+                    }),
                     controls_only,
                     id_window: support.apply.formatted_id_window(),
                     peers: support.cluster.peers(),

@@ -14,6 +14,7 @@ mod first_commits;
 mod founding;
 mod levels;
 mod log_choice;
+mod members;
 mod rejoining;
 mod view_change;
 

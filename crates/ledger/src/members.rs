@@ -1,0 +1,148 @@
+//! The cluster's members, as the log records them from level 4.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::{Addresses, MemberId, MemberSet, Position, ReplicaId, Roster};
+
+use crate::StoreName;
+
+/// The host and port at which a member listens for its peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MemberAddress(StoreName);
+
+impl MemberAddress {
+    /// Returns `None` if the text is too long for a log entry.
+    pub fn new(text: &str) -> Option<Self> {
+        StoreName::exact(text).map(Self)
+    }
+
+    /// The address as text. It is empty in a control that forgets an address.
+    pub fn as_str(&self) -> &str {
+        self.0.as_str()
+    }
+
+    pub(crate) fn is_well_formed(&self) -> bool {
+        let is_host = |it: char| it.is_ascii_alphanumeric() || "-_.:[]%".contains(it);
+        match self.as_str().rsplit_once(':') {
+            Some((host, port)) => {
+                !host.is_empty()
+                    && host.chars().all(is_host)
+                    && port.parse().is_ok_and(|it: u16| it > 0)
+            }
+            None => self.as_str().is_empty(),
+        }
+    }
+}
+
+/// The public key with which a member that has taken a seat signs receipts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MemberKey {
+    /// The member.
+    pub member: MemberId,
+    /// Its seat, after which the key is named.
+    pub replica: ReplicaId,
+    /// The incarnation in which it has that seat.
+    pub incarnation: u64,
+    /// The Ed25519 key.
+    pub key: [u8; 32],
+}
+
+/// All that the log says about the members.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Members {
+    /// The last roster that was logged.
+    pub roster: Option<Roster>,
+    /// Where the members listen.
+    pub addresses: Arc<Addresses>,
+    /// The entry that has each member's [`MemberKey`].
+    pub key_entries: BTreeMap<MemberId, Position>,
+}
+
+/// One member's part of a snapshot.
+type Record = (MemberId, Option<String>, Option<Position>);
+
+impl Members {
+    /// Returns false if the roster is out of date.
+    pub(crate) fn set_roster(&mut self, roster: Roster) -> bool {
+        let is_stale =
+            |it: Roster| it.incarnation == roster.incarnation && it.serial >= roster.serial;
+        let is_new = !self.roster.is_some_and(is_stale);
+        if is_new {
+            self.roster = Some(roster);
+        }
+        is_new
+    }
+
+    pub(crate) fn set_address(&mut self, member: MemberId, address: MemberAddress) {
+        let addresses = Arc::make_mut(&mut self.addresses);
+        addresses.revision += 1;
+        match address.as_str() {
+            "" => addresses.by_member.remove(&member),
+            address => addresses.by_member.insert(member, address.to_owned()),
+        };
+    }
+
+    /// Returns false unless the member has been given that seat, and has no key in the log yet. So
+    /// the operator's certificate alone cannot make banks trust a majority of new keys.
+    pub(crate) fn add_key(&mut self, position: Position, key: MemberKey) -> bool {
+        let is_successor = |it: Roster| {
+            it.incarnation == key.incarnation
+                && it.is_seat(key.replica)
+                && it.holder(key.replica) == Some(key.member)
+                && key.member != key.replica
+        };
+        let is_new =
+            self.roster.is_some_and(is_successor) && !self.key_entries.contains_key(&key.member);
+        if is_new {
+            self.key_entries.insert(key.member, position);
+        }
+        is_new
+    }
+
+    /// Forgets the members of a cluster that a restore has replaced.
+    pub(crate) fn clear(&mut self) {
+        if *self != Self::default() {
+            let revision = self.addresses.revision + 1;
+            *self = Self::default();
+            Arc::make_mut(&mut self.addresses).revision = revision;
+        }
+    }
+
+    /// Appends a header, and then one record for each member that has an address or a key.
+    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
+        let addresses = &self.addresses.by_member;
+        let members: MemberSet = addresses
+            .keys()
+            .chain(self.key_entries.keys())
+            .copied()
+            .collect();
+        let header = (self.roster, self.addresses.revision, members.len() as u8);
+        header.serialize(out).expect("a Vec takes any write");
+        for member in members.iter() {
+            let record = (
+                member,
+                addresses.get(&member),
+                self.key_entries.get(&member),
+            );
+            record.serialize(out).expect("a Vec takes any write");
+        }
+    }
+
+    /// Reads the header, and returns how many records follow.
+    pub(crate) fn take_header(&mut self, bytes: &mut &[u8]) -> Option<u8> {
+        let records;
+        let revision = &mut Arc::make_mut(&mut self.addresses).revision;
+        (self.roster, *revision, records) = BorshDeserialize::deserialize(bytes).ok()?;
+        self.roster.is_none_or(|it| it.is_sane()).then_some(records)
+    }
+
+    pub(crate) fn take_record(&mut self, bytes: &mut &[u8]) -> Option<()> {
+        let (member, address, key_entry) = Record::deserialize(bytes).ok()?;
+        let addresses = &mut Arc::make_mut(&mut self.addresses).by_member;
+        addresses.extend(address.map(|it| (member, it)));
+        self.key_entries.extend(key_entry.map(|it| (member, it)));
+        (member.0 < Roster::MEMBER_LIMIT).then_some(())
+    }
+}

@@ -1,0 +1,108 @@
+//! The primary's part in changing the roster: which changes it accepts, and when it logs each step.
+
+use mendlog_base::{Head, ReplicaSet, Roster, View};
+use mendlog_ledger::Control;
+use mendlog_vsr::Lineage;
+
+use super::Members;
+use super::claims::is_later;
+use crate::context::Context;
+use crate::{MemberChange, MemberRefusal};
+
+impl Members {
+    /// On the primary of `view`, accepts a change, and returns the roster that will be logged for it.
+    /// `serving` are the voters that are caught up and in touch.
+    pub fn propose(
+        &mut self,
+        cx: &Context,
+        view: View,
+        serving: ReplicaSet,
+        change: &MemberChange,
+    ) -> Result<Roster, MemberRefusal> {
+        if self.proposed(view).is_some() {
+            return Err(MemberRefusal::Busy);
+        }
+        let next = match *change {
+            MemberChange::Add(member) if member != self.sure.next_member() => {
+                return Err(MemberRefusal::NotNext(self.sure.next_member()));
+            }
+            MemberChange::Add(_) => self.sure.with_standby()?,
+            MemberChange::Remove(member) => self.sure.without(member)?,
+            MemberChange::Replace {
+                ref pairs,
+                is_forced,
+            } => {
+                let next = self.sure.vacated(pairs)?;
+                self.check_replacement(cx, &next, serving, is_forced)?;
+                next
+            }
+        };
+        self.proposal = Some((view, next));
+        Ok(next)
+    }
+
+    fn check_replacement(
+        &self,
+        cx: &Context,
+        vacated: &Roster,
+        serving: ReplicaSet,
+        is_forced: bool,
+    ) -> Result<(), MemberRefusal> {
+        let mut staying = serving;
+        for (seat, successor) in vacated.successors() {
+            if seat == cx.me {
+                return Err(MemberRefusal::Leading(cx.member));
+            }
+            if !self.whole_standbys(cx).contains(successor) {
+                return Err(MemberRefusal::NotCaughtUp(successor));
+            }
+            staying = staying.without(seat);
+        }
+        // Until a successor has caught up, a cold start would need this many of the others.
+        if staying.len() < cx.quorums.cold_start() {
+            return Err(MemberRefusal::NoMajority(staying));
+        }
+        if staying != serving && staying.len() == cx.quorums.majority() && !is_forced {
+            return Err(MemberRefusal::NoSpare(staying));
+        }
+        Ok(())
+    }
+
+    /// The control that the primary of `view` should log after `head`, if any. The applied log has
+    /// the roster `logged`, and the view has this `lineage`.
+    pub fn control(
+        &self,
+        cx: &Context,
+        view: View,
+        logged: Option<Roster>,
+        lineage: Option<&Lineage>,
+        head: Head,
+    ) -> Option<Control> {
+        let mut next = self.proposed(view).or_else(|| self.seating(cx))?;
+        next.since = head.position + 1;
+        next.start = lineage
+            .and_then(|it| it.names().last())
+            .map(|it| (it.view, it.candidate.0));
+        let is_stale = logged.is_some_and(|it| is_later(&it, &self.sure));
+        (!is_stale).then_some(Control::Members(next))
+    }
+
+    fn proposed(&self, view: View) -> Option<Roster> {
+        let (proposed_in, roster) = self.proposal.as_ref()?;
+        (*proposed_in == view && is_later(roster, &self.sure)).then_some(*roster)
+    }
+
+    /// The roster that fills the vacant seats, once a majority of superblocks say that they are vacant.
+    /// Every quorum then includes a replica that shuts the leavers out.
+    fn seating(&self, cx: &Context) -> Option<Roster> {
+        let seated = self.sure.seated()?;
+        let claims = self
+            .claims
+            .of(cx, cx.founding)
+            .map(|(member, it)| (member, it.standing));
+        let all = claims.chain(self.told.map(|it| (cx.member, it)));
+        let fenced = all.filter(|it| it.1.stored == self.sure.serial && it.1.roster == self.sure);
+        let places = fenced.filter_map(|it| self.sure.place_of(it.0)).collect();
+        cx.members.is_majority(places).then_some(seated)
+    }
+}

@@ -1,0 +1,256 @@
+//! [`Members`], the owner of what this process takes the roster to be (rule 20). See
+//! `docs/design/members.md`.
+//!
+//! | A roster is | If it is from | And is then |
+//! |---|---|---|
+//! | *sure* | The applied log, or a peer that is caught up | Kept, and stored once our commit point reaches it |
+//! | *provisional* | Any other peer, unless it may be a copy's | Used while that peer is heard |
+//!
+//! A cluster whose roster has never changed sends no message about it.
+
+mod change;
+mod claims;
+
+use std::sync::Arc;
+
+use mendlog_base::{
+    Addresses, Instant, MemberId, MemberSet, Position, ReplicaId, ReplicaSet, Roster, View,
+};
+use mendlog_vsr::Lineage;
+
+use crate::context::Context;
+use crate::message::{Body, RosterClaim, Stamp, Standing};
+use crate::{Founding, Message};
+use claims::Claims;
+
+/// The place of a member that is in no roster which it knows. It only asks for one.
+const UNLISTED: ReplicaId = ReplicaId(ReplicaId::LIMIT - 1);
+
+/// Owns the roster, and the members' claims about it.
+pub(crate) struct Members {
+    sure: Roster,
+    /// The founding that `sure` belongs to, once one is known.
+    founding: Option<Founding>,
+    to_store: Option<Roster>,
+    addresses: Arc<Addresses>,
+    claims: Claims,
+    /// A member whose later roster may be a copy's, and may be real.
+    doubted: Option<MemberId>,
+    /// The standbys that have asked this replica for its batches.
+    fed: ReplicaSet,
+    told: Option<Standing>,
+    tell_at: Instant,
+    /// The change that this replica is to log, as the primary of this view.
+    proposal: Option<(View, Roster)>,
+}
+
+/// What the other owners know that bears on the roster.
+pub(crate) struct Facts<'a> {
+    /// The roster in the flushed superblock.
+    pub stored: Option<Roster>,
+    /// The last entry that is flushed and committed, if a roster can be stored.
+    pub held: Option<Position>,
+    pub is_caught_up: bool,
+    pub is_whole: bool,
+    pub feeder: Option<ReplicaId>,
+    /// This disk's cold starts, unless it is empty.
+    pub lineage: Option<&'a Lineage>,
+    /// The peers whose logs have forked from this one.
+    pub forked: ReplicaSet,
+}
+
+/// The roster that a process starts with, and the founding that it belongs to.
+#[derive(Clone, Copy)]
+pub(crate) struct KnownRoster {
+    pub roster: Roster,
+    pub founding: Option<Founding>,
+}
+
+impl KnownRoster {
+    /// What a superblock says. A roster of an earlier incarnation means nothing.
+    pub fn on_disk(seats: u8, founding: Option<Founding>, stored: Option<Roster>) -> Self {
+        let incarnation = founding.map_or(0, |it| it.incarnation);
+        let stored = stored.filter(|it| it.incarnation == incarnation);
+        let roster = stored.unwrap_or(Roster::founders(seats, incarnation));
+        Self { roster, founding }
+    }
+
+    /// The replica that a member acts as.
+    pub fn place_of(&self, member: MemberId) -> ReplicaId {
+        self.roster.place_of(member).unwrap_or(UNLISTED)
+    }
+}
+
+impl Members {
+    /// Starts from the `known` roster. The superblock has `stored`.
+    pub fn new(known: KnownRoster, stored: Roster, addresses: Arc<Addresses>) -> Self {
+        Self {
+            sure: known.roster,
+            founding: known.founding,
+            to_store: Some(stored).filter(|it| it.serial > 0),
+            addresses,
+            claims: Claims::default(),
+            doubted: None,
+            fed: ReplicaSet::NONE,
+            told: None,
+            tell_at: Instant(0),
+            proposal: None,
+        }
+    }
+
+    /// The latest roster that is known to be the cluster's.
+    pub fn sure(&self) -> KnownRoster {
+        KnownRoster {
+            roster: self.sure,
+            founding: self.founding,
+        }
+    }
+
+    /// The latest addresses that the log is known to have given.
+    pub fn addresses(&self) -> &Arc<Addresses> {
+        &self.addresses
+    }
+
+    /// The roster for the superblock to record.
+    pub fn to_store(&self) -> Option<Roster> {
+        self.to_store
+    }
+
+    /// Whether a superblock with this roster is recent enough for the replica to count.
+    pub fn is_stored(cx: &Context, stored: Option<&Roster>) -> bool {
+        cx.roster.serial == 0 || stored == Some(&cx.roster)
+    }
+
+    /// The standbys to which this replica passes each new batch.
+    pub fn fed(&self) -> ReplicaSet {
+        self.fed
+    }
+
+    /// The standbys that are in touch, hold the whole ledger and keep up with it.
+    pub fn whole_standbys(&self, cx: &Context) -> MemberSet {
+        let claims = self
+            .claims
+            .of(cx, cx.founding)
+            .map(|(member, it)| (member, it.standing));
+        let all = claims.chain(self.told.map(|it| (cx.member, it)));
+        all.filter(|it| it.1.is_whole).map(|it| it.0).collect()
+    }
+
+    /// The member whose claim keeps this one out of view changes, if any.
+    pub fn doubted(&self) -> Option<MemberId> {
+        self.doubted
+    }
+
+    /// Whether the roster is known to have changed, or any member has spoken of it.
+    pub fn is_active(&self, cx: &Context) -> bool {
+        self.sure.serial > 0 || !self.claims.is_empty() || cx.member != cx.me || !cx.is_voter()
+    }
+
+    /// The members that this one may send to. They include any that it has heard lately, which may
+    /// not know that they have been removed.
+    pub fn contacts(&self, cx: &Context) -> MemberSet {
+        if !self.is_active(cx) {
+            return cx.peers().iter().collect();
+        }
+        let listed = self
+            .sure
+            .members()
+            .chain(cx.roster.members())
+            .map(|it| it.1);
+        let all = listed.chain(self.claims.heard_lately(cx));
+        all.filter(|&it| it != cx.member).collect()
+    }
+
+    /// Notes a message, and returns the replica that it counts as coming from, if any.
+    pub fn hear(&mut self, cx: &Context, from: MemberId, message: &Message) -> Option<ReplicaId> {
+        let place = message.place_of(from);
+        if let Body::Roster(claim) = &message.body {
+            if self.claims.on_claim(cx, from, message, claim) {
+                self.told = None;
+            }
+        } else if cx.roster.holder(place) == Some(from) {
+            return Some(place).filter(|&it| cx.audience().contains(it));
+        } else if self.is_active(cx) {
+            self.claims.on_misplaced(cx, from);
+        }
+        None
+    }
+
+    /// Whether a message that could count toward a quorum may. It may not if its sender has a later
+    /// or a rival roster, which could have retired others in that quorum.
+    pub fn may_count(&self, cx: &Context, message: &Message) -> bool {
+        message
+            .stamp
+            .is_none_or(|it| it.serial < cx.roster.serial || it == Stamp::new(&cx.roster, it.place))
+            && self.doubted.is_none()
+            && cx.roster.holder(cx.me) == Some(cx.member)
+    }
+
+    /// Takes what the applied log says.
+    pub fn on_applied(&mut self, roster: Option<Roster>, addresses: &Arc<Addresses>) {
+        if let Some(roster) = roster.filter(|it| claims::is_later(it, &self.sure)) {
+            self.sure = roster;
+        }
+        if addresses.revision > self.addresses.revision {
+            self.addresses = addresses.clone();
+        }
+    }
+
+    /// Weighs the peers' claims, sets the roster that is in effect, and sends this member's claim if
+    /// it is due.
+    pub fn poll(&mut self, cx: &mut Context, facts: &Facts) {
+        if cx.founding.is_some() && self.founding != cx.founding {
+            self.founding = cx.founding;
+            self.sure = KnownRoster::on_disk(self.sure.seats(), cx.founding, None).roster;
+        }
+        self.founding = self.founding.or_else(|| self.claims.running_founding(cx));
+        let verdict = self.claims.weigh(cx, self.sure(), facts);
+        self.sure = verdict.sure;
+        self.doubted = verdict.doubted;
+        self.fed = verdict.fed;
+        cx.roster = verdict.effective;
+        if let Some(addresses) = verdict
+            .addresses
+            .filter(|it| it.revision > self.addresses.revision)
+        {
+            self.addresses = Arc::new(addresses.clone());
+        }
+        // A roster that moves this member is stored only after the move, with the mark of rule 2.
+        if facts.held >= Some(self.sure.since) && self.sure.holder(cx.me) == Some(cx.member) {
+            self.to_store = Some(self.sure).filter(|it| it.serial > 0);
+        }
+        self.tell(cx, facts);
+    }
+
+    fn tell(&mut self, cx: &mut Context, facts: &Facts) {
+        let on_disk = |stored| KnownRoster::on_disk(self.sure.seats(), cx.founding, stored).roster;
+        // Only this disk's own roster can be judged by this disk's lineage.
+        let roster = if facts.is_caught_up {
+            self.sure
+        } else {
+            on_disk(self.to_store)
+        };
+        cx.stamp = Stamp::new(&roster, cx.me);
+        let standing = Standing {
+            roster,
+            stored: on_disk(facts.stored).serial,
+            is_caught_up: facts.is_caught_up,
+            is_whole: facts.is_whole,
+            feeder: facts.feeder,
+        };
+        if self.told.replace(standing) == Some(standing) && !cx.due(self.tell_at) {
+            return;
+        }
+        self.tell_at = cx.now + cx.tuning.gossip_period();
+        cx.wake_by(Some(self.tell_at));
+        for member in self.contacts(cx).iter() {
+            let claim = RosterClaim {
+                echo: self.claims.boot_of(member),
+                standing,
+                addresses: (*self.addresses).clone(),
+                lineage: facts.lineage.cloned(),
+            };
+            cx.send_to_member(member, Body::Roster(Box::new(claim)));
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! Gathers the facts that [`Members`](crate::members::Members) needs, and tells the other owners of
+//! each change in the roster.
+
+use std::sync::Arc;
+
+use mendlog_base::{Addresses, Level, MemberSet, Position, ReplicaId, Roster};
+use mendlog_vsr::{RoleInfo, TrustLevel};
+
+use super::Replica;
+use crate::members::Facts;
+use crate::{Event, MemberChange, MemberRefusal, Role, StopReason};
+
+impl Replica {
+    /// The replica that this member acts as.
+    pub fn place(&self) -> ReplicaId {
+        self.cx.me
+    }
+
+    /// The latest roster that this process knows to be the cluster's.
+    pub fn roster(&self) -> Roster {
+        self.support.members.sure().roster
+    }
+
+    /// The latest addresses that the log is known to have given members.
+    pub fn addresses(&self) -> &Arc<Addresses> {
+        self.support.members.addresses()
+    }
+
+    /// The members to which the host should keep links.
+    pub fn contacts(&self) -> MemberSet {
+        self.support.members.contacts(&self.cx)
+    }
+
+    /// Brings the roster up to date. If it gives this member another place or none, the process
+    /// leaves its present stage.
+    pub(super) fn poll_roster(&mut self) {
+        let earlier = (self.cx.roster, self.roster());
+        if let Some(state_machine) = self.support.apply.state_machine() {
+            self.support
+                .members
+                .on_applied(state_machine.roster(), &state_machine.addresses());
+        }
+        if !self.support.members.is_active(&self.cx)
+            && self.support.members.sure().founding == self.cx.founding
+        {
+            return;
+        }
+        let (node, log) = (self.replication.node(), self.replication.log());
+        let held = log.commit().min(log.flushed());
+        // Below this level, a superblock has no room for a roster.
+        let has_room = self.required_level() >= Level::FINALITY;
+        let facts = Facts {
+            stored: self
+                .replication
+                .superblock_writer()
+                .critical()
+                .and_then(|it| it.roster),
+            held: has_room.then_some(held.position),
+            is_caught_up: node.is_caught_up(),
+            is_whole: !self.cx.is_voter() && self.is_whole(),
+            feeder: self.feeder(),
+            lineage: self
+                .support
+                .fencing
+                .lineage(&self.cx)
+                .filter(|_| node.trust_level() != TrustLevel::Empty),
+            forked: self.support.fencing.divergence().forked(&self.cx),
+        };
+        self.support.members.poll(&mut self.cx, &facts);
+        if self.cx.roster != earlier.0 {
+            self.follow_roster(&earlier.0);
+        }
+        let sure = self.support.members.sure();
+        if sure.roster.serial > earlier.1.serial {
+            self.cx.event(Event::RosterChanged(sure.roster));
+        }
+        if sure.roster.is_removed(self.cx.member) {
+            self.stop(StopReason::Removed);
+        } else if sure.place_of(self.cx.member) != self.cx.me {
+            self.begin_move();
+        }
+    }
+
+    /// Has the owners treat each place that has lost its holder as a replica that has gone down.
+    fn follow_roster(&mut self, earlier: &Roster) {
+        self.cx.members = self.cx.members.with_standbys(self.cx.roster.standbys());
+        self.replication.node_mut().set_members(self.cx.members);
+        for (place, member) in earlier.members() {
+            if place != self.cx.me && self.cx.roster.holder(place) != Some(member) {
+                self.support.cluster.disconnect(place);
+                self.replication.disconnect(place);
+            }
+        }
+    }
+
+    /// Whether this replica holds the whole ledger, and keeps up with it.
+    fn is_whole(&self) -> bool {
+        let applied = self.support.apply.applied().map_or(0, |it| it.blocks);
+        self.role() == Role::Backup
+            && self.support.fencing.is_cleared()
+            && self.support.apply.checkpoints().gap.is_none()
+            && self.damaged_blocks() == 0
+            && !self.support.cluster.alarms().full
+            && self.is_near(applied)
+    }
+
+    fn is_near(&self, blocks: u64) -> bool {
+        self.replication.log().heard_commit().blocks <= blocks + self.cx.tuning.max_lag_blocks()
+    }
+
+    /// On a standby that could use new batches, the backup to get them from. One in its own site is
+    /// best, and standbys spread themselves over the backups.
+    fn feeder(&self) -> Option<ReplicaId> {
+        if self.cx.is_voter() || !self.is_near(self.replication.log().head().blocks) {
+            return None;
+        }
+        let peers = self.support.cluster.peers();
+        let neighbours = peers.sites.neighbours(&self.cx);
+        let first = ReplicaId(self.cx.me.0 % self.cx.roster.seats());
+        let backups = peers
+            .gossip(&self.cx)
+            .filter(|it| it.1.role == Role::Backup);
+        let rank = |&peer: &ReplicaId| {
+            (
+                !neighbours.contains(peer),
+                self.cx.members.turn(first, peer),
+            )
+        };
+        backups.map(|it| it.0).min_by_key(rank)
+    }
+
+    /// On the primary, takes the operator's request to change the members.
+    pub(super) fn change_members(
+        &mut self,
+        change: &MemberChange,
+    ) -> Result<Roster, MemberRefusal> {
+        let applied = self
+            .support
+            .apply
+            .applied()
+            .map_or(Position(0), |it| it.position);
+        let view = match self.replication.node().role_info() {
+            RoleInfo::Primary {
+                view,
+                start,
+                established: true,
+            } if applied >= start.position && self.support.permits.controls.is_ok() => view,
+            _ => return Err(MemberRefusal::NotLeading),
+        };
+        if self.level() < Level::FINALITY {
+            return Err(MemberRefusal::LevelTooLow);
+        }
+        let gossip = self.support.cluster.peers().gossip(&self.cx);
+        let backups = gossip.filter(|(_, it)| it.role == Role::Backup && !it.alarms.full);
+        let serving = backups.map(|it| it.0).chain([self.cx.me]).collect();
+        self.support
+            .members
+            .propose(&self.cx, view, serving, change)
+    }
+
+    /// The status text, if the roster is why this member does not serve.
+    pub(super) fn roster_trouble(&self) -> Option<String> {
+        if let Some(member) = self.support.members.doubted() {
+            return Some(format!(
+                "writes are refused: member {member} says that the cluster's members have changed, but its disk has \
+                 been through a start that others do not know; if that disk is from a copy of the cluster, stop \
+                 member {member}; if the change was real, stop the members that it retired, and start their successors"
+            ));
+        }
+        let member = self.cx.member;
+        self.roster().place_of(member).is_none().then(|| {
+            format!(
+                "no running replica has said that member {member} belongs to its cluster; run `mendlog member add`, \
+                 and check this member's connections to the others"
+            )
+        })
+    }
+}

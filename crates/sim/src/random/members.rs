@@ -1,0 +1,58 @@
+//! Random runs in which an operator adds, seats and removes standbys among all the other faults.
+
+use std::time::Duration;
+
+use mendlog_replica::WaitKind;
+
+use super::archive::BucketFaults;
+use super::member_changes::MemberChanges;
+use super::nemesis::Nemesis;
+use crate::clients::Clients;
+use crate::{Cluster, Coverage, Rng, Setup, Trace, millis, seconds};
+
+/// Runs a cluster whose members change.
+///
+/// # Panics
+///
+/// If a guarantee is violated, or a replica panics.
+pub fn simulate_members(seed: u64, replicas: u8, trace: Trace) -> Coverage {
+    let mut rng = Rng::new(seed.rotate_left(13) ^ u64::from(replicas));
+    let mut setup = Setup {
+        trace,
+        spares: rng.of(&[2, 3, 6]),
+        ..Setup::draw(seed, replicas, &mut rng)
+    };
+    let mut bucket_faults = BucketFaults::new(seed);
+    bucket_faults.configure(&mut setup);
+    let mut cluster = Cluster::formatted(setup);
+    bucket_faults.prepare(&mut cluster.world);
+    cluster.clients = Some(Clients::draw(rng.fork()));
+    for kind in [WaitKind::Log, WaitKind::Store, WaitKind::Time] {
+        cluster.always_end_waits(kind);
+    }
+    cluster.start(cluster.all()).run_for(seconds(1));
+    super::draw_subscribers(&mut cluster, rng.fork());
+    let mut changes = MemberChanges {
+        rng: rng.fork(),
+        due: Duration::ZERO,
+    };
+    for _ in 0..rng.below(8) {
+        changes.act(&mut cluster);
+        cluster.run_for(millis(300));
+    }
+
+    let mut nemesis = Nemesis::draw(rng.fork(), cluster.all().len() as u8);
+    nemesis.bucket_faults = Some(bucket_faults);
+    nemesis.member_changes = Some(changes);
+    for _ in 0..rng.within(2..=4) {
+        nemesis.random_faults(&mut cluster, rng.about(seconds(2)));
+        nemesis.check_liveness(&mut cluster);
+        if rng.one_in(2) {
+            let everyone = cluster.world.setup.everyone();
+            nemesis.prepare_core(&mut cluster, everyone);
+            cluster.run_for(seconds(1));
+        }
+    }
+    nemesis.finish(&mut cluster);
+    cluster.world.coverage.clone()
+}
