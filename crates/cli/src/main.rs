@@ -23,6 +23,7 @@ mod payment;
 mod reference;
 mod settings;
 mod signals;
+mod spreadsheet;
 mod times;
 mod tuning;
 

@@ -143,6 +143,17 @@ impl Client {
         after: Option<AccountId>,
         limit: u32,
     ) -> Result<Vec<AccountState>> {
+        Ok(self.list_accounts_at(bank, after, limit).await?.1)
+    }
+
+    /// Like [`list_accounts`](Self::list_accounts), but also returns the log position as of which the
+    /// page was read.
+    pub async fn list_accounts_at(
+        &self,
+        bank: Option<u32>,
+        after: Option<AccountId>,
+        limit: u32,
+    ) -> Result<(u64, Vec<AccountState>)> {
         self.read(limit as usize, |services| async move {
             let request = api::ListAccountsRequest {
                 bank,
@@ -152,7 +163,8 @@ impl Client {
             };
             let answer = services.ledger.list_accounts(request).await?;
             let accounts = answer.view().accounts.iter();
-            Ok(accounts.map(AccountState::from_wire).collect())
+            let accounts = accounts.map(AccountState::from_wire).collect();
+            Ok((answer.view().position, accounts))
         })
         .await
     }

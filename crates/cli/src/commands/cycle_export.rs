@@ -14,7 +14,7 @@ use serde::Serialize;
 use super::account::parse_bank;
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
-use crate::output;
+use crate::{output, spreadsheet};
 
 const HEADER: &str = "cycle,position,time,id,kind,direction,account,counterparty,currency,amount,\
                       reference,hold_id,original_id,reason";
@@ -186,7 +186,7 @@ impl<'a> Row<'a> {
             counterparty: counterparty.0,
             currency: &account.currency,
             amount: transfer.amount,
-            reference: as_text(output::reference(transfer)),
+            reference: spreadsheet::no_formula(&transfer.reference),
             hold_id: transfer.kind.hold_id().map(|id| id.to_string()),
             original_id: match transfer.kind {
                 TransferKind::Return { original } => Some(original.id.to_string()),
@@ -195,30 +195,6 @@ impl<'a> Row<'a> {
             reason: &transfer.reason,
         })
     }
-}
-
-/// The characters with which a spreadsheet's formula can start.
-const FORMULA_STARTS: [char; 4] = ['=', '+', '-', '@'];
-
-/// Escapes a reference that a spreadsheet would run as a formula, since another bank may have
-/// written the reference.
-///
-/// A reference that starts like a formula is prefixed with an apostrophe. So is one that starts
-/// with an apostrophe, so that the prefix can be removed again. In many locales a spreadsheet also
-/// starts a new cell at each semicolon, so a semicolon that comes before a formula is escaped.
-fn as_text(reference: String) -> String {
-    let start = reference.trim_start();
-    let needs_prefix = start.starts_with(FORMULA_STARTS) || start.starts_with('\'');
-    let mut text = String::from(if needs_prefix { "'" } else { "" });
-    let mut cells = reference.split(';');
-    text.extend(cells.next());
-    for cell in cells {
-        let start = cell.trim_start_matches(|c: char| c.is_whitespace() || c == '"');
-        let is_formula = start.starts_with(FORMULA_STARTS);
-        text.push_str(if is_formula { r"\u{3b}" } else { ";" });
-        text.push_str(cell);
-    }
-    text
 }
 
 fn reconcile(sums: &Sums, totals: &[Totals]) -> Result {
@@ -252,7 +228,7 @@ mod tests {
     fn another_banks_reference_cannot_start_a_formula_or_reorder_a_line() {
         let exported = |reference: &str| {
             let transfer = Transfer::new(AccountId(1), AccountId(2), 1).with_reference(reference);
-            as_text(output::reference(&transfer))
+            spreadsheet::no_formula(&transfer.reference)
         };
         assert_eq!(exported("a;=1+1"), r"a\u{3b}=1+1");
         assert_eq!(exported("=a;b; \"@c"), r#"'=a;b\u{3b} "@c"#);

@@ -13,6 +13,7 @@ mod cycle_export;
 mod demo;
 mod dev;
 mod end_wait;
+mod export;
 mod format;
 mod hand_over;
 mod hold;
@@ -64,6 +65,7 @@ pub enum Command {
     Import(import::Args),
     Bank(bank::Args),
     Cycle(cycle::Args),
+    Export(export::Args),
     Limits(limits::Args),
     Certs(certs::Args),
     Access(access::Args),
@@ -111,6 +113,7 @@ impl Command {
             Self::Import(args) => block_on(import::run(args)),
             Self::Bank(args) => block_on(bank::run(args)),
             Self::Cycle(args) => block_on(cycle::run(args)),
+            Self::Export(args) => export::run(args),
             Self::Limits(args) => block_on(limits::run(args)),
             Self::Access(args) => block_on(access::run(args)),
             Self::Certs(args) => certs::run(args),

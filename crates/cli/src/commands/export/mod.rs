@@ -1,0 +1,80 @@
+//! `mendlog export`: writes the log, and the balances at the end of a cycle, as flat tables.
+//!
+//! It is an ordinary client that only reads. `cycle` and `follow` are its two modes. `source` reads
+//! the cluster, `entries` and `totals` make rows, and `table` writes them.
+
+mod cycle;
+mod entries;
+mod follow;
+mod source;
+mod table;
+mod totals;
+
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use crate::connect::Cluster;
+use crate::error::{Context, Result};
+use crate::output::Format;
+use source::Source;
+use table::FileFormat;
+
+/// Write a closed cycle's entries, closing balances and totals as Parquet or CSV
+///
+/// The files are all as of the entry that closed the cycle, however busy the ledger is. They appear
+/// together, in DIR/cycle-N, and only if the entries add up to the cycle's totals and every currency's
+/// balances sum to zero. It needs an auditor's or an operator's certificate. docs/export.md has the columns.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  mendlog export --to books                  # the last cycle that was closed
+  mendlog export --to books --cycle 12 --format csv
+  mendlog export --to stream --follow        # run it again, and it goes on where it stopped")]
+pub struct Args {
+    /// The directory to write in. If it does not exist, it is made for you alone
+    #[arg(long, value_name = "DIR")]
+    to: PathBuf,
+    /// The cycle to export [default: the last one that was closed]. With --follow, the cycle at which a
+    /// new directory begins [default: 1]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    cycle: Option<u64>,
+    /// The kind of file
+    #[arg(long, value_name = "FORMAT", default_value = "parquet")]
+    format: FileFormat,
+    /// Write every entry once, to a series of files in DIR/log, and wait for more. DIR keeps the cursor
+    #[arg(long)]
+    follow: bool,
+    /// With --follow, the longest that an entry waits for its file
+    #[arg(long, value_name = "TIME", default_value = "10s", value_parser = humantime::parse_duration)]
+    every: Duration,
+    #[command(flatten)]
+    output: Format,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+/// Runs `mendlog export`.
+pub fn run(args: Args) -> Result {
+    // The workers read and decode, while this thread writes the files.
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(source::READERS)
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(async {
+        let source = Source::connect(&args.cluster).await?;
+        let made = DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(&args.to);
+        made.context(format!("cannot make {}", args.to.display()))?;
+        match args.follow {
+            true => follow::run(&args, &source).await,
+            false => cycle::run(&args, &source).await,
+        }
+    });
+    // Do not wait for a look-up of a name that hangs.
+    runtime.shutdown_background();
+    result
+}

@@ -1,0 +1,131 @@
+//! Reads the whole log and all the accounts, from the backups where it can.
+
+use std::ops::RangeInclusive;
+use std::time::{Duration, UNIX_EPOCH};
+
+use futures::future::join_all;
+use futures::{Stream, StreamExt, stream};
+use mendlog_client::{AccountState, Client, Entry, MAX_LIST_ITEMS, Period, api};
+
+use crate::connect::Cluster;
+use crate::error::{Error, Result};
+
+/// How many parts of the log are read at once.
+pub const READERS: usize = 3;
+/// The entries in one part, which becomes one row group.
+pub const PART_ENTRIES: usize = 65_536;
+/// How long a replica has to say that it is a backup.
+const STATUS_WAIT: Duration = Duration::from_millis(500);
+
+/// The cluster that is exported.
+pub struct Source {
+    /// Each prefers another backup, and can fall back on any replica.
+    clients: Vec<Client>,
+}
+
+impl Source {
+    /// Finds the backups. Fails if the caller is shown only one bank's part of the ledger.
+    pub async fn connect(cluster: &Cluster) -> Result<Self> {
+        let replicas = cluster.replicas()?;
+        let ask = |it| tokio::time::timeout(STATUS_WAIT, mendlog_client::Replica::status(it));
+        let statuses = join_all(replicas.iter().map(ask)).await;
+        let mut clients = Vec::new();
+        for (nth, status) in statuses.iter().enumerate() {
+            if matches!(status, Ok(Ok(it)) if it.role == api::Role::ROLE_BACKUP) {
+                let mut addresses = cluster.addresses.clone();
+                addresses.rotate_left(nth);
+                let mut options = cluster.options()?;
+                options.in_order = true;
+                clients.push(Client::new(&addresses, options)?);
+            }
+        }
+        if clients.is_empty() {
+            clients.push(cluster.client()?);
+        }
+        // A bank is never shown the default limits.
+        let limits = clients[0].limits(None).await?;
+        if limits.iter().all(|it| it.bank.is_some()) {
+            return Err(
+                Error::new("an export needs an auditor's or an operator's certificate")
+                    .help("a bank can write its own payments with `mendlog cycle export`"),
+            );
+        }
+        Ok(Self { clients })
+    }
+
+    /// A client for small reads.
+    pub fn client(&self) -> &Client {
+        &self.clients[0]
+    }
+
+    /// The log's present incarnation. Some entry must have been logged at or after `time`.
+    pub async fn incarnation(&self, time: u64) -> Result<u64> {
+        let period = Period {
+            since: Some(UNIX_EPOCH + Duration::from_nanos(time)),
+            until: None,
+        };
+        let mut feed = self.client().read_log(0).during(period).limit(1);
+        feed.next().await?.ok_or_else(restored)?;
+        Ok(feed.incarnation())
+    }
+
+    /// Calls `visit` with every account, in the order of opening, and the position at which it was read.
+    /// Returns the position as of which the list is whole.
+    pub async fn each_account(&self, mut visit: impl FnMut(u64, AccountState)) -> Result<u64> {
+        let mut after = None;
+        loop {
+            let (position, accounts) = self
+                .client()
+                .list_accounts_at(None, after, MAX_LIST_ITEMS)
+                .await?;
+            let is_last = accounts.len() < MAX_LIST_ITEMS as usize;
+            for state in accounts {
+                after = Some(state.account.id);
+                visit(position, state);
+            }
+            if is_last {
+                return Ok(position);
+            }
+        }
+    }
+
+    /// The entries at some positions, in order, a part at a time.
+    pub fn entries(
+        &self,
+        incarnation: u64,
+        positions: RangeInclusive<u64>,
+    ) -> impl Stream<Item = Result<Vec<Entry>>> {
+        let last = *positions.end();
+        let firsts = positions.step_by(PART_ENTRIES);
+        let parts = firsts
+            .zip(self.clients.iter().cycle())
+            .map(move |(first, client)| {
+                let part = first..=last.min(first + PART_ENTRIES as u64 - 1);
+                tokio::spawn(read_part(client.clone(), incarnation, part))
+            });
+        stream::iter(parts).buffered(READERS).map(|joined| joined?)
+    }
+}
+
+async fn read_part(
+    client: Client,
+    incarnation: u64,
+    positions: RangeInclusive<u64>,
+) -> Result<Vec<Entry>> {
+    let feed = client.read_log(positions.start() - 1);
+    let mut feed = feed.in_incarnation(incarnation).through(*positions.end());
+    let mut entries = Vec::with_capacity(positions.clone().count());
+    while let Some(page) = feed.next().await? {
+        entries.extend(page);
+    }
+    let is_whole = entries.iter().map(|it| it.position).eq(positions);
+    match is_whole && feed.incarnation() == incarnation {
+        true => Ok(entries),
+        false => Err(restored()),
+    }
+}
+
+/// The error for a log that is no longer the one that was being read.
+pub fn restored() -> Error {
+    Error::new("the ledger was restored during the export").help("run it again")
+}
