@@ -86,17 +86,22 @@ impl Replica {
         if !self.cx.effects.is_empty() {
             self.cx.wake = self.cx.now;
         } else if self.reopener.busy == 0 {
-            self.requests.forget_tail_calls();
-            let refusal = Err(Rejection::Unavailable(Unavailability::Joining));
-            let calls = self.reopener.calls.drain(..);
-            self.cx
-                .effects
-                .extend(calls.map(|token| Effect::Reply(token, refusal.clone())));
+            self.refuse_open_calls();
             self.cx.boot = BootId(Hash::of(&self.cx.boot.0.to_le_bytes()).short());
             let Reopener { config, disk, .. } = &self.reopener;
             let reading = Unreadable::at_once(&self.cx, config.clone(), disk.clone());
             self.stage = Stage::Opening(Box::new(reading));
             self.cx.wake = self.cx.now;
         }
+    }
+
+    /// Ends the calls that no deadline will. Their owners must not be polled again.
+    pub(super) fn refuse_open_calls(&mut self) {
+        self.requests.forget_tail_calls();
+        let refusal = Err(Rejection::Unavailable(Unavailability::Joining));
+        let calls = self.reopener.calls.drain(..);
+        self.cx
+            .effects
+            .extend(calls.map(|token| Effect::Reply(token, refusal.clone())));
     }
 }

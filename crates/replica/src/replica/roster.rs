@@ -75,6 +75,7 @@ impl Replica {
             self.cx.event(Event::RosterChanged(sure.roster));
         }
         if sure.roster.is_removed(self.cx.member) {
+            self.refuse_open_calls();
             self.stop(StopReason::Removed);
         } else if sure.place_of(self.cx.member) != self.cx.me {
             self.begin_move();
