@@ -90,10 +90,9 @@ pub struct Roster {
 /// Why a roster cannot be changed in some way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RosterError {
-    /// The cluster has fewer than [`Roster::MIN_SEATS`] seats.
+    /// The cluster is too small for the change.
     #[error(
-        "only a cluster of {} or more replicas can change its members",
-        Roster::MIN_SEATS
+        "it takes a cluster of three replicas to have standbys, and of four to replace a member"
     )]
     TooFewSeats,
     /// A seat is vacant.
@@ -129,8 +128,8 @@ pub enum RosterError {
 }
 
 impl Roster {
-    /// The fewest seats with which a cold start can do without a vacant one.
-    pub const MIN_SEATS: u8 = 4;
+    /// The fewest seats in a cluster that has standbys.
+    pub const MIN_SEATS: u8 = 3;
     /// The most standbys that a cluster can have.
     pub const MAX_STANDBYS: usize = 8;
     /// Every member's number is below this.
@@ -254,6 +253,9 @@ impl Roster {
         let mut next = self.begin_change()?;
         // Those who stay must be enough for a cold start, which takes a witness set and one more.
         let most = Self::MAX_REPLACED.min(usize::from(self.seats / 2 - 1));
+        if most == 0 {
+            return Err(RosterError::TooFewSeats);
+        }
         if !(1..=most).contains(&pairs.len()) {
             return Err(RosterError::Count(most));
         }
@@ -389,6 +391,7 @@ mod tests {
             (6, &[][..], Count(2)),
             (6, &[(0, 6), (1, 7), (2, 8)], Count(2)),
             (5, &[(0, 5), (1, 6)], Count(1)),
+            (3, &[(0, 3)], TooFewSeats),
             (6, &[(6, 7)], NotSeated(ReplicaId(6))),
             (6, &[(0, 1)], Seated(ReplicaId(1))),
             (6, &[(200, 6)], Unknown(ReplicaId(200))),
@@ -398,7 +401,7 @@ mod tests {
         for (seats, pairs, error) in cases {
             assert_eq!(vacate(&with_standbys(seats, 3), pairs), Err(error));
         }
-        assert_eq!(with_standbys(3, 0).with_standby(), Err(TooFewSeats));
+        assert_eq!(with_standbys(2, 0).with_standby(), Err(TooFewSeats));
         assert_eq!(with_standbys(6, 8).with_standby(), Err(TooManyStandbys));
     }
 

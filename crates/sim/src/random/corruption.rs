@@ -369,10 +369,16 @@ impl World {
             || faulty
                 .iter()
                 .any(|it| self.machines[it.index()].condition.old);
+        // A bare majority can start only if every seat answers, which a vacant one does not.
+        let needed = if self.setup.spares > 0 {
+            self.setup.cold_start_quorum()
+        } else {
+            quorum
+        };
         let is_empty_or_old = condition != DiskCondition::default();
         (!condition.old || old.len() == 1)
             && !(is_empty_or_old && has_old && faulty.with(victim).len() >= quorum)
-            && (!condition.empty || replicas - empty.len() >= quorum)
+            && (!condition.empty || replicas >= empty.len() + needed)
             && self.can_spare(ReplicaSet::NONE.with(victim))
     }
 }
