@@ -177,6 +177,16 @@ pub enum Control {
         /// The bank's new status.
         status: BankStatus,
     },
+    /// Sets what a bank takes from other banks. It is the one control that a bank may send, for
+    /// itself. A choice that is `None` stays as it is. It needs level 4.
+    SetReceiving {
+        /// The bank's number. A bank may leave it out.
+        bank: Option<u32>,
+        /// Whether it takes only firm holds and returns.
+        firm_only: Option<bool>,
+        /// Whether it takes only returns, so that payers are refused at once.
+        signed_off: Option<bool>,
+    },
     /// Sets or removes a bank's net debit cap in one currency.
     SetNetDebitCap {
         /// The bank's number.
@@ -247,11 +257,14 @@ pub enum Limit {
     /// How many accounts a bank may open for itself.
     OwnAccounts,
     /// How many different payments a bank may pay back with returns, in part or in full. Only
-    /// payments made in the last 30 days count toward the limit.
+    /// payments within [`Limit::ReturnDays`] count toward the limit.
     ReturnedPayments,
     /// How many undated transfer IDs a bank may use, on a ledger with an archive. They are kept for
     /// good. The default applies to the operator too.
     UndatedIds,
+    /// For how many days a payment can be returned. It is set for the whole cluster, and not per
+    /// bank. A payment that has been too old stays so.
+    ReturnDays,
     /// How many bytes of attachments and notes a bank may send in a second.
     AttachmentBytesPerSecond,
 }
@@ -437,6 +450,17 @@ impl Control {
                 ..Default::default()
             }
             .into(),
+            Self::SetReceiving {
+                bank,
+                firm_only,
+                signed_off,
+            } => api::SetReceiving {
+                bank: bank.unwrap_or(0),
+                firm_only,
+                signed_off,
+                ..Default::default()
+            }
+            .into(),
             Self::SetBankStatus { bank, status } => api::SetBankStatus {
                 bank,
                 status: status.to_wire().into(),
@@ -573,6 +597,11 @@ impl Control {
                 bank: change.bank,
                 status: BankStatus::from_wire(change.status.as_known()?)?,
             },
+            api::control::KindView::SetReceiving(change) => Self::SetReceiving {
+                bank: Some(change.bank),
+                firm_only: change.firm_only,
+                signed_off: change.signed_off,
+            },
             api::control::KindView::SetNetDebitCap(change) => Self::SetNetDebitCap {
                 bank: change.bank,
                 currency: change.currency.to_owned(),
@@ -654,7 +683,7 @@ impl StoreRecord {
 
 impl Limit {
     /// Every kind of limit.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::OpenHolds,
         Self::ReservedHolds,
         Self::TotalOpenHolds,
@@ -663,6 +692,7 @@ impl Limit {
         Self::OwnAccounts,
         Self::ReturnedPayments,
         Self::UndatedIds,
+        Self::ReturnDays,
         Self::AttachmentBytesPerSecond,
     ];
 
@@ -676,6 +706,7 @@ impl Limit {
             Self::OwnAccounts => api::Limit::OwnAccounts,
             Self::ReturnedPayments => api::Limit::ReturnedPayments,
             Self::UndatedIds => api::Limit::UndatedIds,
+            Self::ReturnDays => api::Limit::ReturnDays,
             Self::AttachmentBytesPerSecond => api::Limit::AttachmentBytesPerSecond,
         }
     }
@@ -696,6 +727,7 @@ impl fmt::Display for Limit {
             Self::OwnAccounts => "own accounts",
             Self::ReturnedPayments => "returned payments",
             Self::UndatedIds => "undated IDs",
+            Self::ReturnDays => "days for returns",
             Self::AttachmentBytesPerSecond => "attachment bytes a second",
         })
     }

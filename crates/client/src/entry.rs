@@ -52,6 +52,8 @@ pub enum Outcome {
     /// The transfer has no date, and the sender has reached its limit of undated IDs. This is not
     /// final: the ID is still unused, so send the transfer again with the same ID and a date.
     TooManyUndatedIds,
+    DeadlinePassed,
+    PayeeSignedOff,
     /// A refusal that is newer than this client. Only an [`Entry`] has this outcome.
     Unknown,
 }
@@ -78,7 +80,7 @@ impl fmt::Display for Outcome {
             Self::AccountFrozen => "the account is frozen",
             Self::BankSuspended => "the bank is suspended",
             Self::CounterpartyUnavailable => "the other bank's account cannot take part",
-            Self::ReturnTooLate => "the payment is over 30 days old",
+            Self::ReturnTooLate => "the payment is too old to return",
             Self::OriginalNotFound => "there is no such payment to return",
             Self::ReturnExceedsOriginal => "the returns would come to more than the payment",
             Self::NetDebitCapExceeded => "the bank would pass its net debit cap",
@@ -89,6 +91,8 @@ impl fmt::Display for Outcome {
             Self::TooManyUndatedIds => {
                 "the sender has reached its limit of undated IDs, so the transfer needs a date"
             }
+            Self::DeadlinePassed => "the firm hold's deadline has passed",
+            Self::PayeeSignedOff => "the payee's bank has signed off",
             Self::Unknown => "a reason that is newer than this client",
         })
     }
@@ -124,6 +128,8 @@ impl Outcome {
             api::Outcome::AccountNotEmpty => Self::AccountNotEmpty,
             api::Outcome::ReleaseInProgress => Self::ReleaseInProgress,
             api::Outcome::TooManyUndatedIds => Self::TooManyUndatedIds,
+            api::Outcome::DeadlinePassed => Self::DeadlinePassed,
+            api::Outcome::PayeeSignedOff => Self::PayeeSignedOff,
         })
     }
 }

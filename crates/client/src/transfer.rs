@@ -125,6 +125,9 @@ pub struct Transfer {
     /// Whether the transfer is chained to the next transfer in the same call, so that both are
     /// accepted or neither is.
     pub linked: bool,
+    /// Whether a hold is firm. See [`Transfer::firm_hold`].
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub firm: bool,
     /// The sender's own text, at most 35 characters.
     pub reference: String,
     /// The sender's opaque message, of at most 4,096 bytes. As JSON it is in Base64.
@@ -157,6 +160,7 @@ impl Transfer {
             credit,
             amount,
             linked: false,
+            firm: false,
             reference: String::new(),
             attachment: Vec::new(),
             reason: String::new(),
@@ -186,6 +190,17 @@ impl Transfer {
         }
     }
 
+    /// A hold that the payee's bank decides, by a hard deadline: its [date](Self::created_at), which
+    /// is now, plus `timeout`. Only that bank can close it, by posting the whole amount or by
+    /// voiding it [with a reason](Self::with_reason). It needs level 4.
+    pub fn firm_hold(debit: AccountId, credit: AccountId, amount: u64, timeout: Duration) -> Self {
+        Self {
+            firm: true,
+            created_at: Some(nanos_since_1970(SystemTime::now())),
+            ..Self::hold(debit, credit, amount, timeout)
+        }
+    }
+
     /// The transfer that settles `amount` of this hold, and releases the rest. It has the hold's
     /// reference.
     pub fn post(&self, amount: u64) -> Self {
@@ -206,11 +221,12 @@ impl Transfer {
 
     /// Sets an ID of your own, such as the payment's UETR (its ISO 20022 end-to-end reference).
     /// This also clears [`created_at`](Self::created_at); use
-    /// [`with_id_and_date`](Self::with_id_and_date) to keep a date.
+    /// [`with_id_and_date`](Self::with_id_and_date) to keep a date. A firm hold needs one, and takes
+    /// it from a version 7 ID.
     pub fn with_id(self, id: Uuid) -> Self {
         Self {
             id,
-            created_at: None,
+            created_at: date_in(id).filter(|_| self.firm),
             ..self
         }
     }
@@ -297,6 +313,7 @@ impl Transfer {
             hold_id: self.kind.hold_id().map(id_to_wire).unwrap_or_default(),
             timeout_seconds,
             linked: self.linked,
+            firm: self.firm,
             reference: self.reference.clone(),
             original,
             reason: self.reason.clone(),
@@ -328,6 +345,7 @@ impl Transfer {
             credit: AccountId(wire.credit_account),
             amount: wire.amount,
             linked: wire.linked,
+            firm: wire.firm,
             reference: wire.reference.to_owned(),
             reason: wire.reason.to_owned(),
             attachment: wire.attachment.to_vec(),

@@ -66,9 +66,26 @@ impl Control {
             Self::Members { .. } => require(false, "only the cluster can log its members"),
             Self::Unknown => require(false, "a control of an unknown kind cannot be sent"),
             Self::SetLimit { bank: Some(0), .. }
+            | Self::SetReceiving { bank: Some(0), .. }
             | Self::SetBankStatus { bank: 0, .. }
             | Self::SetAccountRange { bank: 0, .. }
             | Self::SetNetDebitCap { bank: 0, .. } => require(false, "a bank's number cannot be 0"),
+            Self::SetReceiving {
+                firm_only,
+                signed_off,
+                ..
+            } => require(
+                firm_only.is_some() || signed_off.is_some(),
+                "give firm_only or signed_off",
+            ),
+            Self::SetLimit {
+                bank,
+                limit: Limit::ReturnDays,
+                ..
+            } => require(
+                bank.is_none(),
+                "the period for returns cannot be set for one bank",
+            ),
             Self::SetLimit { bank, limit, .. } => require(
                 bank.is_none() || *limit != Limit::TotalOpenHolds,
                 "the limit on all banks' holds together cannot be set for one bank",
@@ -113,6 +130,14 @@ impl Transfer {
         require(
             self.created_at != Some(0),
             "a transfer's date must be after 1970",
+        )?;
+        require(
+            !self.firm || matches!(self.kind, TransferKind::Hold { .. }),
+            "only a hold can be firm",
+        )?;
+        require(
+            !self.firm || self.created_at.is_some(),
+            "a firm hold needs a date, from which its deadline runs",
         )?;
         let is_code = |c: u8| c.is_ascii_uppercase() || c.is_ascii_digit();
         require(

@@ -132,6 +132,15 @@ impl BankPosition {
     }
 }
 
+/// What a bank has chosen to take from other banks. Returns are always taken.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Receiving {
+    /// Whether it refuses immediate transfers, and holds that are not firm.
+    pub firm_only: bool,
+    /// Whether it refuses all immediate transfers and holds.
+    pub signed_off: bool,
+}
+
 /// A bank's status, and its settlement position in each currency.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BankState {
@@ -144,6 +153,8 @@ pub struct BankState {
     pub own_accounts: u64,
     /// The numbers with which the bank may open accounts itself, from level 3.
     pub account_range: Option<AccountRange>,
+    /// What the bank takes from other banks.
+    pub receiving: Receiving,
     /// One settlement position for each currency in which the bank has an account or a net debit
     /// cap, sorted by currency.
     pub positions: Vec<BankPosition>,
@@ -229,6 +240,7 @@ pub(crate) struct Standing {
     pub status: BankStatus,
     pub own_accounts: u64,
     pub account_range: Option<AccountRange>,
+    pub receiving: Receiving,
 }
 
 /// A bank's settlement position in one currency, with the other facts about the bank that a payment
@@ -239,6 +251,8 @@ pub(crate) struct Row {
     /// Whether the bank is suspended. This is copied from the bank's [`Standing`], so that a
     /// payment need not look up the standings of its two banks.
     pub is_suspended: bool,
+    /// Likewise copied.
+    pub receiving: Receiving,
     pub has_account: bool,
 }
 
@@ -309,6 +323,7 @@ impl Banks {
                 cap: None,
             },
             is_suspended: self.standing(bank).status != BankStatus::Active,
+            receiving: self.standing(bank).receiving,
             has_account: false,
         });
         self.index.insert(tag, slot);
@@ -339,7 +354,7 @@ impl Banks {
         self.standings.get(&bank).copied().unwrap_or_default()
     }
 
-    /// Sets a bank's [`Standing`], and updates `is_suspended` in each of the bank's rows.
+    /// Sets a bank's [`Standing`], and updates the copies in each of the bank's rows.
     pub fn set_standing(&mut self, bank: BankId, standing: Standing) {
         if standing == Standing::default() {
             self.standings.remove(&bank);
@@ -348,6 +363,7 @@ impl Banks {
         }
         for (_, &slot) in self.ordered.range(keys_of(bank)) {
             self.rows[slot as usize].is_suspended = standing.status != BankStatus::Active;
+            self.rows[slot as usize].receiving = standing.receiving;
         }
     }
 
@@ -364,6 +380,7 @@ impl Banks {
             status: standing.status,
             own_accounts: standing.own_accounts,
             account_range: standing.account_range,
+            receiving: standing.receiving,
             positions: positions.collect(),
         }
     }
@@ -380,6 +397,7 @@ impl Banks {
             .filter(|state| {
                 !state.positions.is_empty()
                     || state.account_range.is_some()
+                    || state.receiving != Receiving::default()
                     || state.status != BankStatus::Active
             })
             .collect()

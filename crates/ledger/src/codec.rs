@@ -23,6 +23,7 @@ const ACCOUNT: u8 = 5;
 /// The first byte of a control. The second byte gives the kind of control.
 const CONTROL: u8 = 6;
 const RETURN: u8 = 7;
+const FIRM_HOLD: u8 = 129;
 const NOTE: u8 = 132;
 const LINKED: u8 = 8;
 /// Two flags, either of which says that the transfer has a `created_at` date after its amount. The
@@ -54,6 +55,7 @@ const CLOSE_CYCLE: u8 = 15;
 const RAISE_LEVEL: u8 = 16;
 const SET_ACCOUNT_RANGE: u8 = 17;
 const ALLOW_DATES: u8 = 18;
+const SET_RECEIVING: u8 = 19;
 const RECORD_STORE: u8 = 30;
 const DROP_STORE: u8 = 31;
 const ACCEPT_DISKS: u8 = 35;
@@ -65,7 +67,7 @@ const SET_ACCESS: u8 = 40;
 /// A step in the life of a hold whose result depends on its entry's time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum HoldStep {
-    /// Placing it, which sets its deadline.
+    /// Placing it, which sets its deadline. A firm hold brings its own, so it has no such step.
     Place,
     /// Posting it, which must come before that deadline.
     Post,
@@ -214,6 +216,17 @@ impl Operation {
                 out.extend_from_slice(&currency.0);
                 put_optional(out, *cap);
             }
+            Self::Control(Control::SetReceiving {
+                bank,
+                firm_only,
+                signed_off,
+            }) => {
+                out.extend_from_slice(&[CONTROL, SET_RECEIVING]);
+                varint::put(out, bank.0.into());
+                (firm_only, signed_off)
+                    .serialize(out)
+                    .expect("a Vec takes any write");
+            }
             Self::Control(Control::CloseCycle { cycle }) => {
                 out.extend_from_slice(&[CONTROL, CLOSE_CYCLE]);
                 varint::put(out, *cycle);
@@ -262,14 +275,17 @@ impl Operation {
             [CONTROL, SET_ID_WINDOW | MOVE_HORIZON, ..] => false,
             [CONTROL, SET_BANK_STATUS, status, ..] => BankStatus::from_number(status).is_none(),
             [CONTROL, FREEZE_ACCOUNT..=CLOSE_CYCLE, ..] => false,
-            [CONTROL, SET_ACCOUNT_RANGE | ALLOW_DATES, ..] => false,
+            [CONTROL, SET_ACCOUNT_RANGE | ALLOW_DATES | SET_RECEIVING, ..] => false,
             [CONTROL, RECORD_STORE | DROP_STORE | ACCEPT_DISKS, ..] => false,
             [CONTROL, MEMBERS..=MEMBER_KEY, ..] => false,
             [CONTROL, GAVE_UP, ..] => false,
             [CONTROL, SET_ACCESS, ..] => false,
             [CONTROL, RAISE_LEVEL, level] => Level(level) > Level::NEWEST,
             [CONTROL, RAISE_LEVEL, ..] => false,
-            [flags, ..] => !matches!(flags & !TRANSFER_FLAGS, IMMEDIATE..=EXPIRE | RETURN | NOTE),
+            [flags, ..] => !matches!(
+                flags & !TRANSFER_FLAGS,
+                IMMEDIATE..=EXPIRE | RETURN | FIRM_HOLD | NOTE
+            ),
         }
     }
 }
@@ -342,6 +358,11 @@ impl Control {
                 bank: BankId(take_u32(bytes)?),
                 currency: Currency(take_array(bytes)?),
                 cap: take_optional(bytes)?,
+            }),
+            SET_RECEIVING => Some(Self::SetReceiving {
+                bank: BankId(take_u32(bytes)?),
+                firm_only: BorshDeserialize::deserialize(bytes).ok()?,
+                signed_off: BorshDeserialize::deserialize(bytes).ok()?,
             }),
             CLOSE_CYCLE => Some(Self::CloseCycle {
                 cycle: varint::take(bytes)?,
@@ -490,6 +511,7 @@ impl Transfer {
         let kind = match self.kind {
             TransferKind::Immediate => IMMEDIATE,
             TransferKind::Hold { .. } => HOLD,
+            TransferKind::FirmHold { .. } => FIRM_HOLD,
             TransferKind::Post { .. } => POST,
             TransferKind::Void { .. } => VOID,
             TransferKind::Expire { .. } => EXPIRE,
@@ -520,7 +542,7 @@ impl Transfer {
                 None => out.extend_from_slice(&date.0.to_le_bytes()),
             }
         }
-        if let TransferKind::Hold { timeout_seconds } = self.kind {
+        if let Some(timeout_seconds) = self.kind.timeout_seconds() {
             varint::put(out, timeout_seconds.into());
         }
         if let Some(hold) = self.kind.closes() {
@@ -560,6 +582,9 @@ impl Transfer {
                 IMMEDIATE => TransferKind::Immediate,
                 NOTE => TransferKind::Note,
                 HOLD => TransferKind::Hold {
+                    timeout_seconds: take_u32(bytes)?,
+                },
+                FIRM_HOLD => TransferKind::FirmHold {
                     timeout_seconds: take_u32(bytes)?,
                 },
                 POST => TransferKind::Post {

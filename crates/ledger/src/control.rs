@@ -10,8 +10,8 @@
 use mendlog_base::{Hash, Level, MemberId, Position, Roster, Timestamp};
 
 use crate::{
-    AccountId, BankId, Currency, Horizon, IdWindow, Limit, MemberAddress, MemberKey, RecordStore,
-    SetLimit, StoreName, StoreSet, Subject,
+    AccountId, BankId, Caller, Currency, Horizon, IdWindow, Limit, MemberAddress, MemberKey,
+    RecordStore, SetLimit, StoreName, StoreSet, Subject,
 };
 
 /// An instruction to the ledger from the operator, or from the cluster itself.
@@ -113,6 +113,16 @@ pub enum Control {
         /// The bank's new status.
         status: BankStatus,
     },
+    /// Changes a bank's [`Receiving`](crate::Receiving). It is the one control that a bank may send,
+    /// for itself. A choice that is `None` stays as it is.
+    SetReceiving {
+        /// The bank.
+        bank: BankId,
+        /// Whether it takes only firm holds and returns.
+        firm_only: Option<bool>,
+        /// Whether it takes only returns.
+        signed_off: Option<bool>,
+    },
     /// Sets or removes a bank's net debit cap in one currency.
     SetNetDebitCap {
         /// The bank.
@@ -158,10 +168,16 @@ impl Control {
             Self::Restored(it) if it.cursors != CursorLimits::NONE => Level::SAFEGUARDS,
             Self::RecordStore(_) | Self::DropStore { .. } => Level::FINALITY,
             Self::SetLimit(it) if it.limit >= Limit::UndatedIds => Level::FINALITY,
-            Self::SetAccess { .. } => Level::FINALITY,
+            Self::SetAccess { .. } | Self::SetReceiving { .. } => Level::FINALITY,
             Self::AcceptDisks { .. } => Level::FINALITY,
             _ => Level::FIRST,
         }
+    }
+
+    /// Whether `caller` may send this control.
+    pub fn is_permitted_to(&self, caller: Caller) -> bool {
+        caller == Caller::Operator
+            || matches!(*self, Self::SetReceiving { bank, .. } if caller == Caller::Bank(bank))
     }
 
     /// The account that this control changes, if any.

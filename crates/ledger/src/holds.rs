@@ -9,22 +9,37 @@ use mendlog_base::hash_table::{Hasher, Index, Pages, Slab, Slot, Tag};
 use mendlog_base::memory::{Burst, prefetch};
 
 use crate::expiry::{ExpiryCursor, ExpiryKey, ExpiryQueues, QueueId};
+use crate::incoming_holds::{IncomingHolds, Key};
 use crate::{BankId, Caller, TransferId};
 
 /// A free slot is prefetched this many openings before its turn.
 const PREFETCH_VACANT: Slot = 8;
+/// One turn of a search for a bank's incoming holds reads this many slots, or fewer if it finds
+/// some. That takes about 50 µs.
+const SLOTS_PER_TURN: Slot = 8192;
+/// Indexing a hold that the search has found takes as long as reading this many slots.
+const SLOTS_PER_FIND: Slot = 32;
 
 /// An open hold: funds reserved on the debit account until the hold is posted, voided or expired.
 #[derive(Clone, Copy)]
 pub(crate) struct Hold {
-    /// Who placed the hold: the operator, or the debit account's bank. `id` is in this sender's
-    /// namespace.
-    pub sender: Caller,
+    /// The bank that owns the credit account.
+    pub payee: BankId,
+    pub is_firm: bool,
+    /// The ID, in the namespace of the hold's sender.
     pub id: TransferId,
     pub debit: Slot,
     pub credit: Slot,
     pub amount: u64,
     pub expiry_key: ExpiryKey,
+}
+
+impl Hold {
+    /// Who placed the hold: the operator, or the debit account's bank.
+    #[inline]
+    pub fn sender(&self) -> Caller {
+        self.expiry_key.queue.sender()
+    }
 }
 
 /// A hold in a cache line of its own.
@@ -41,6 +56,7 @@ pub(crate) struct Holds {
     index: Index,
     hasher: Hasher<3>,
     queues: ExpiryQueues,
+    incoming: IncomingHolds,
 }
 
 impl Holds {
@@ -53,6 +69,7 @@ impl Holds {
             index: Index::new(Pages::Huge),
             hasher,
             queues: ExpiryQueues::new(),
+            incoming: IncomingHolds::default(),
         }
     }
 
@@ -87,15 +104,21 @@ impl Holds {
             }
             None => self.records.push(Record(hold)),
         };
-        self.index.insert(self.tag(hold.sender, hold.id), slot);
+        self.index.insert(self.tag(hold.sender(), hold.id), slot);
         self.queues.insert(hold.expiry_key, slot);
+        if !self.incoming.is_empty() {
+            self.incoming.open(hold.payee, hold.expiry_key.key(), slot);
+        }
     }
 
     /// Removes the open hold in `slot`.
     #[inline]
     pub fn close(&mut self, slot: Slot) {
         let hold = &self.records[slot].0;
-        self.index.remove(self.tag(hold.sender, hold.id), slot);
+        self.index.remove(self.tag(hold.sender(), hold.id), slot);
+        if !self.incoming.is_empty() {
+            self.incoming.close(hold.payee, hold.expiry_key.key());
+        }
         match self.vacant_count() {
             top if top < self.vacant.len() => self.vacant[top] = slot,
             _ => _ = self.vacant.push(slot),
@@ -125,6 +148,35 @@ impl Holds {
         self.queues
             .after(expiry_key)
             .map(|slot| &self.records[slot].0)
+    }
+
+    /// Takes one turn of the search that [`Self::incoming_after`] needs, if it needs one.
+    pub fn search_incoming(&mut self, bank: BankId) {
+        let slots = self.records.len();
+        let mut slot = self.incoming.renew(bank, slots).searched;
+        let end = slot.saturating_add(SLOTS_PER_TURN);
+        let mut found = Vec::new();
+        while slot < slots && slot + found.len() as Slot * SLOTS_PER_FIND < end {
+            // A vacant slot still has the record of its last hold.
+            let hold = self.in_slot(slot);
+            if hold.payee == bank && self.find(hold.sender(), hold.id) == Some(slot) {
+                found.push((hold.expiry_key.key(), slot));
+            }
+            slot += 1;
+        }
+        let index = self.incoming.renew(bank, slots);
+        index.holds.extend(found);
+        index.searched = if slot < slots { slot } else { Slot::MAX };
+    }
+
+    /// Iterates in order over the holds in a bank's favour that are above `key`, unless the search
+    /// for them is unfinished.
+    pub fn incoming_after(&self, bank: BankId, key: Key) -> Option<impl Iterator<Item = &Hold>> {
+        Some(
+            self.incoming
+                .after(bank, key)?
+                .map(|slot| self.in_slot(slot)),
+        )
     }
 
     /// Returns up to `limit` holds that are due at `now`. See [`ExpiryQueues::due`].
@@ -183,7 +235,7 @@ impl Holds {
         if !self.may_have_any_from(sender) {
             return None;
         }
-        let is_wanted = |hold: &Hold| hold.id == id && hold.sender == sender;
+        let is_wanted = |hold: &Hold| hold.id == id && hold.sender() == sender;
         self.index.find(self.tag(sender, id), |slot| {
             is_wanted(&self.records[slot].0)
         })

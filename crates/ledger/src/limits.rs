@@ -3,9 +3,11 @@
 //! The operator changes limits with [`SetLimit`] entries, so the limits are part of the replicated
 //! state, of snapshots and of the state hash. The ledger enforces most limits as it applies entries
 //! (`rules.rs`, `scheme.rs`). The rate limits are only stored here: the primary enforces them
-//! before a request is logged. Only [`Limit::UndatedIds`] applies to the operator.
+//! before a request is logged. Only [`Limit::UndatedIds`] and [`Limit::ReturnDays`] apply to the
+//! operator.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use crate::BankId;
 
@@ -45,13 +47,16 @@ pub enum Limit {
     /// How many undated transfer IDs a bank may own, which are kept for good. The default applies
     /// to the operator too.
     UndatedIds = 8,
+    /// For how many days a payment can be returned. This limit is cluster-wide, and cannot be set
+    /// for one bank.
+    ReturnDays = 9,
     /// How many bytes of attachments and notes a bank may send in a second.
     AttachmentBytesPerSecond = 10,
 }
 
 impl Limit {
     /// Every kind, in order of number.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::OpenHolds,
         Self::ReservedHolds,
         Self::TotalOpenHolds,
@@ -60,6 +65,7 @@ impl Limit {
         Self::OwnAccounts,
         Self::ReturnedPayments,
         Self::UndatedIds,
+        Self::ReturnDays,
         Self::AttachmentBytesPerSecond,
     ];
 
@@ -97,6 +103,7 @@ impl Limit {
             // If 900 banks all reach this limit, their IDs take about 1.6 GB of memory, and 22 GB
             // of the disk.
             Self::UndatedIds => 1_000_000,
+            Self::ReturnDays => 30,
             // Enough for 10,000 messages of a kilobyte a second.
             Self::AttachmentBytesPerSecond => 10_000_000,
         }
@@ -121,6 +128,12 @@ impl Limits {
     #[inline]
     pub fn setting(&self, bank: Option<BankId>, limit: Limit) -> Option<u64> {
         self.0.get(&(bank, limit)).copied()
+    }
+
+    /// How long after a payment it can be returned.
+    pub(crate) fn return_period(&self) -> Duration {
+        let days = self.get(None, Limit::ReturnDays);
+        Duration::from_secs(days.saturating_mul(24 * 3600))
     }
 
     /// Iterates over the settings, each as the [`SetLimit`] that would recreate it. The defaults

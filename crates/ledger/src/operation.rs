@@ -1,5 +1,7 @@
 //! The operations that a log entry can hold, their outcomes, and the types of their fields.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Level, Position, Timestamp};
 
@@ -114,6 +116,12 @@ pub enum TransferKind {
         /// How long after the entry's time the hold expires.
         timeout_seconds: u32,
     },
+    /// Like `Hold`, but only the credit account's bank may close it: for the whole amount, or with
+    /// a reason.
+    FirmHold {
+        /// How long after the transfer's `created_at` the hold expires.
+        timeout_seconds: u32,
+    },
     /// Closes a hold, moves up to its amount, and releases the rest.
     Post {
         /// The ID of the hold.
@@ -148,9 +156,30 @@ impl TransferKind {
     #[inline]
     pub fn closes(self) -> Option<TransferId> {
         match self {
-            Self::Immediate | Self::Hold { .. } | Self::Return { .. } | Self::Note => None,
+            Self::Immediate
+            | Self::Hold { .. }
+            | Self::FirmHold { .. }
+            | Self::Return { .. }
+            | Self::Note => None,
             Self::Post { hold } | Self::Void { hold, .. } | Self::Expire { hold } => Some(hold),
         }
+    }
+
+    /// The timeout in seconds, if a transfer of this kind places a hold, firm or not.
+    #[inline]
+    pub fn timeout_seconds(self) -> Option<u32> {
+        match self {
+            Self::Hold { timeout_seconds } | Self::FirmHold { timeout_seconds } => {
+                Some(timeout_seconds)
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether a transfer of this kind places a firm hold.
+    #[inline]
+    pub fn is_firm(self) -> bool {
+        matches!(self, Self::FirmHold { .. })
     }
 
     /// Whether a transfer of this kind changes balances.
@@ -248,6 +277,17 @@ pub struct Transfer {
     pub created_at: Option<Timestamp>,
 }
 
+impl Transfer {
+    /// The deadline of the hold that the transfer places if it is logged at `time`.
+    pub fn deadline(&self, time: Timestamp) -> Option<Timestamp> {
+        let start = self
+            .created_at
+            .filter(|_| self.kind.is_firm())
+            .unwrap_or(time);
+        Some(start + Duration::from_secs(self.kind.timeout_seconds()?.into()))
+    }
+}
+
 /// What one log entry asks the ledger to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Operation {
@@ -281,8 +321,8 @@ impl Operation {
 /// Whether an operation was accepted, or why it was refused. The values are numbered as in the API.
 ///
 /// Where several refusals apply, the one with the lowest number is reported, with two exceptions:
-/// `TooOld` is checked directly after `DuplicateId`, and the refusals numbered 16 to 22 are checked
-/// before `InsufficientFunds`.
+/// `TooOld` is checked directly after `DuplicateId`, and the refusals numbered 16 to 22, 29 and 30
+/// are checked before `InsufficientFunds`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
@@ -300,7 +340,7 @@ pub enum Outcome {
     CurrencyMismatch = 5,
     /// The named hold does not exist, or is already closed.
     HoldNotOpen = 6,
-    /// The accounts or the amount do not match the named hold.
+    /// The accounts or the amount do not match the named hold, or a firm hold's void has no reason.
     HoldMismatch = 7,
     /// The debit account would exceed its overdraft limit.
     InsufficientFunds = 8,
@@ -324,8 +364,8 @@ pub enum Outcome {
     /// One of the caller's own accounts in the transfer belongs to a suspended bank, or a suspended
     /// bank has tried to open an account.
     BankSuspended = 18,
-    /// Another bank's account in the transfer is closed or frozen, or that bank is suspended. The
-    /// caller is not told which.
+    /// Another bank's account in the transfer is closed or frozen, or that bank is suspended or
+    /// does not take this kind of transfer. The caller is not told which.
     CounterpartyUnavailable = 19,
     /// The payment is too old to return.
     ReturnTooLate = 20,
@@ -348,6 +388,10 @@ pub enum Outcome {
     /// The transfer has no date, and its sender has reached its limit of undated IDs. Unlike other
     /// refusals, this leaves the ID unused, so that the transfer can be sent again with a date.
     TooManyUndatedIds = 28,
+    /// A firm hold was logged at or after its deadline.
+    DeadlinePassed = 29,
+    /// A firm hold is for a bank that has signed off.
+    PayeeSignedOff = 30,
 }
 
 impl Outcome {
@@ -420,6 +464,8 @@ impl Outcome {
             26 => Self::AccountNotEmpty,
             27 => Self::ReleaseInProgress,
             28 => Self::TooManyUndatedIds,
+            29 => Self::DeadlinePassed,
+            30 => Self::PayeeSignedOff,
             _ => return None,
         })
     }

@@ -34,7 +34,7 @@ pub enum Prepared {
 
 const _: () = assert!(size_of::<Prepared>() == 80);
 
-/// A [`Transfer`] without its text and its reason.
+/// A [`Transfer`] without its text.
 #[derive(Clone, Copy, Debug)]
 pub struct PreparedTransfer {
     /// See [`Transfer::id`].
@@ -50,7 +50,8 @@ pub struct PreparedTransfer {
     /// Where the debit and credit accounts probably are. The ledger searches again if a slot has
     /// another account, so a hint affects only speed, however old or wrong it is.
     pub(crate) hints: [Slot; 2],
-    /// A hold's timeout in seconds, or the index of a return's [`Original`] in its batch.
+    /// A hold's timeout in seconds, the index of a return's [`Original`] in its batch, or a void's
+    /// reason, which is 0 for none.
     pub(crate) detail: u32,
     pub(crate) kind: Kind,
     pub(crate) linked: bool,
@@ -61,6 +62,7 @@ pub struct PreparedTransfer {
 pub(crate) enum Kind {
     Immediate,
     Hold,
+    FirmHold,
     Return,
     Post,
     Void,
@@ -152,8 +154,9 @@ impl PreparedBatch {
         let (kind, detail) = match &transfer.kind {
             TransferKind::Immediate => (Kind::Immediate, 0),
             &TransferKind::Hold { timeout_seconds } => (Kind::Hold, timeout_seconds),
+            &TransferKind::FirmHold { timeout_seconds } => (Kind::FirmHold, timeout_seconds),
             TransferKind::Post { .. } => (Kind::Post, 0),
-            TransferKind::Void { .. } => (Kind::Void, 0),
+            TransferKind::Void { reason, .. } => (Kind::Void, u32::from_le_bytes(reason.0)),
             TransferKind::Expire { .. } => (Kind::Expire, 0),
             TransferKind::Note => (Kind::Note, 0),
             TransferKind::Return { original, .. } => {

@@ -16,22 +16,13 @@ use std::time::Duration;
 use mendlog_base::{Position, Timestamp};
 
 use crate::chunked_map::{ChunkedKey, ChunkedMap};
-use crate::{AccountId, BankId, Caller, Original, RequestId};
-
-/// How long after a payment it can still be returned. Changing this value would make an existing
-/// log replay differently.
-pub const RETURN_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
+use crate::{AccountId, BankId, Caller, Limits, Original, RequestId};
 
 /// The totals of returned payments are grouped by the payment's time into copy-on-write chunks of
 /// 2^`CHUNK_BITS` nanoseconds, which is about a minute.
 const CHUNK_BITS: u32 = 36;
 
 impl Original {
-    /// Whether it is too late, at `now`, to return the payment.
-    pub fn is_too_old(&self, now: Timestamp) -> bool {
-        now - self.time > RETURN_PERIOD
-    }
-
     fn key(&self) -> PaymentKey {
         (self.time, self.position)
     }
@@ -131,6 +122,17 @@ impl Refund {
     }
 }
 
+/// An accepted return. A payment's returns are found in turn by `payment` and `earlier`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AcceptedReturn {
+    /// The return's position.
+    pub position: Position,
+    /// The position of the payment that it pays back.
+    pub payment: Position,
+    /// The sum of that payment's earlier returns.
+    pub earlier: u64,
+}
+
 /// The amount returned so far of each payment. Only payments that have had a return, and are recent
 /// enough to be returned again, are included.
 #[derive(Default)]
@@ -140,9 +142,30 @@ pub(crate) struct Returns {
     pub key: Option<MacKey>,
     pub totals: ChunkedMap<PaymentKey, Returned>,
     counts: BTreeMap<Caller, u64>,
+    /// Payments from before this time were too old under an earlier period for returns. Their
+    /// totals are forgotten, so a longer period must not let them be returned again.
+    pub closed_before: Timestamp,
+    /// The returns that the state machine has not yet collected for its index.
+    pub accepted: Vec<AcceptedReturn>,
 }
 
 impl Returns {
+    /// The time from which a payment that was made at `paid_at` is too old to return.
+    pub fn deadline(&self, paid_at: Timestamp, limits: &Limits) -> Timestamp {
+        let period = limits.return_period();
+        if paid_at < self.closed_before || period.is_zero() {
+            return paid_at;
+        }
+        paid_at + period + Duration::from_nanos(1)
+    }
+
+    /// Makes final which payments are too old at `now`. Call this before the period changes.
+    pub fn close_old(&mut self, now: Timestamp, limits: &Limits) {
+        let period = limits.return_period().as_nanos().try_into();
+        let oldest = Timestamp(now.0.saturating_sub(period.unwrap_or(u64::MAX)));
+        self.closed_before = self.closed_before.max(oldest);
+    }
+
     /// How much of a payment has been returned.
     pub fn returned(&self, original: &Original) -> u64 {
         self.totals.get(original.key()).map_or(0, |it| it.amount)
@@ -155,8 +178,14 @@ impl Returns {
     }
 
     /// Adds an accepted return to its payment's total.
-    pub fn add(&mut self, refund: Refund) {
-        match self.totals.get(refund.payment) {
+    pub fn add(&mut self, refund: Refund, position: Position) {
+        let earlier = self.totals.get(refund.payment);
+        self.accepted.push(AcceptedReturn {
+            position,
+            payment: refund.payment.1,
+            earlier: earlier.map_or(0, |it| it.amount),
+        });
+        match earlier {
             Some(mut total) => {
                 total.amount += refund.returned.amount;
                 self.totals.insert(refund.payment, total);
@@ -167,6 +196,7 @@ impl Returns {
 
     /// Reverses [`Self::add`].
     pub fn undo(&mut self, refund: Refund) {
+        self.accepted.pop();
         let mut total = self.totals.get(refund.payment).expect("it was added");
         total.amount -= refund.returned.amount;
         if total.amount == 0 {
@@ -184,9 +214,9 @@ impl Returns {
 
     /// Forgets the payments that are too old, at `now`, to be returned.
     #[inline]
-    pub fn forget_old(&mut self, now: Timestamp) {
+    pub fn forget_old(&mut self, now: Timestamp, limits: &Limits) {
         while let Some(payment) = self.totals.first_key()
-            && now - payment.0 > RETURN_PERIOD
+            && (payment.0 < self.closed_before || now - payment.0 > limits.return_period())
         {
             self.remove(payment);
         }

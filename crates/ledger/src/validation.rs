@@ -74,6 +74,14 @@ impl Operation {
                 .then_some("set_account_range.first must be from 1 to last, unless both are 0"),
             Self::Control(Control::SetOverdraftLimit { limit, .. }) => (*limit > MAX_AMOUNT)
                 .then_some("set_overdraft_limit.overdraft_limit must be at most 2^63 - 1"),
+            Self::Control(Control::SetReceiving {
+                firm_only: None,
+                signed_off: None,
+                ..
+            }) => Some("set_receiving must have firm_only or signed_off"),
+            Self::Control(Control::SetReceiving { bank, .. }) => {
+                (bank.0 == 0).then_some("set_receiving.bank must be set by the operator")
+            }
             Self::Control(Control::SetBankStatus { bank, .. }) => {
                 (bank.0 == 0).then_some("set_bank_status.bank must not be 0")
             }
@@ -119,6 +127,9 @@ impl SetLimit {
     pub(crate) fn flaw(&self) -> Option<Flaw> {
         Some(match self.bank {
             Some(BankId(0)) => "set_limit.bank must not be 0",
+            Some(_) if self.limit == Limit::ReturnDays => {
+                "set_limit.bank must not be set for the period for returns, which all banks share"
+            }
             Some(_) if self.limit == Limit::TotalOpenHolds => {
                 "set_limit.bank must not be set for the limit on all banks' holds together"
             }
@@ -133,7 +144,10 @@ impl Transfer {
             TransferKind::Expire { .. } if !self.has_no_client_fields() => {
                 "kind is an expiry, which has no ID, link or text"
             }
-            TransferKind::Hold { timeout_seconds }
+            TransferKind::FirmHold { .. } if self.created_at.is_none() => {
+                "created_at must be set on a firm hold, whose deadline runs from it"
+            }
+            TransferKind::Hold { timeout_seconds } | TransferKind::FirmHold { timeout_seconds }
                 if !(1..=MAX_TIMEOUT_SECONDS).contains(&timeout_seconds) =>
             {
                 "timeout_seconds of a hold must be from 1 to 2592000, which is 30 days"

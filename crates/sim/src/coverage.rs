@@ -445,7 +445,7 @@ impl Mark {
 pub struct Coverage {
     faults: [u64; Fault::COUNT],
     marks: [u64; Mark::COUNT],
-    outcomes: [u64; Outcome::TooManyUndatedIds as usize],
+    outcomes: [u64; Outcome::PayeeSignedOff as usize],
 }
 
 impl Default for Coverage {

@@ -224,7 +224,7 @@ impl Message<'_> {
     fn transfer(&mut self, transfer: &Transfer, entry: &Entry) {
         let kind: u8 = match transfer.kind {
             TransferKind::Immediate => 0,
-            TransferKind::Hold { .. } => 1,
+            TransferKind::Hold { .. } | TransferKind::FirmHold { .. } => 1,
             TransferKind::Post { .. } => 2,
             TransferKind::Void { .. } => 3,
             TransferKind::Expire { .. } => 4,
@@ -239,7 +239,7 @@ impl Message<'_> {
         if let Some(hold) = transfer.kind.closes() {
             self.id(6, hold);
         }
-        if let TransferKind::Hold { timeout_seconds } = transfer.kind {
+        if let Some(timeout_seconds) = transfer.kind.timeout_seconds() {
             self.number(7, timeout_seconds);
         }
         self.number(8, transfer.linked);
@@ -259,6 +259,7 @@ impl Message<'_> {
         {
             self.text(12, reason.as_str().as_bytes());
         }
+        self.number(14, transfer.kind.is_firm());
         // The payee may have this leaf, and a refused transfer delivers no attachment.
         if matches!(entry.result, Some((_, Outcome::Accepted))) {
             self.text(15, entry.attachment());
@@ -280,6 +281,15 @@ impl Message<'_> {
                 m.number(1, horizon.position.0);
                 m.number(2, horizon.time.0);
                 m.number(3, horizon.epochs);
+            }),
+            Control::SetReceiving {
+                bank,
+                firm_only,
+                signed_off,
+            } => self.nested(19, |m| {
+                m.number(1, bank.0);
+                m.optional(2, firm_only.map(u64::from));
+                m.optional(3, signed_off.map(u64::from));
             }),
             Control::AllowDates { until } => self.nested(18, |m| m.number(1, until.0)),
             Control::Archived { epochs } => self.nested(6, |m| m.number(1, epochs)),

@@ -82,6 +82,15 @@ pub enum Query {
         /// The most holds to return.
         limit: usize,
     },
+    /// Like `OpenHolds`, for the holds in a bank's favour.
+    IncomingHolds {
+        /// The bank whose accounts the holds credit.
+        bank: BankId,
+        /// The page starts after the hold with this deadline and log position.
+        after: (Timestamp, Position),
+        /// The most holds to return.
+        limit: usize,
+    },
     /// One page of accounts, in the order of opening.
     AccountList {
         /// The bank whose accounts are listed. With `None`, a bank gets its own accounts, and the
@@ -124,8 +133,18 @@ pub enum Query {
         /// every bank's.
         bank: Option<BankId>,
     },
-    /// The details that a bank needs in order to return the payment at this log position.
+    /// The details that a bank needs in order to return the payment at this log position. That may
+    /// be the position of a hold that has been posted.
     Returnable(Position),
+    /// Like `Returnable`, with one page of the payment's accepted returns, oldest first.
+    Returns {
+        /// The position of the payment, or of its hold.
+        payment: Position,
+        /// The sum of the returns on earlier pages.
+        after: u64,
+        /// The most returns to list.
+        limit: usize,
+    },
     /// The history of restores from the archive. It is used to check that a feed's cursor is still
     /// valid.
     Restores,
@@ -196,6 +215,8 @@ impl Query {
             | Self::StatementDuring { limit, .. } => SEEK_ITEMS.max(*limit),
             Self::Statement { limit, .. }
             | Self::OpenHolds { limit, .. }
+            | Self::IncomingHolds { limit, .. }
+            | Self::Returns { limit, .. }
             | Self::AccountList { limit, .. }
             | Self::Log { limit, .. } => *limit,
             Self::PositionAt(_) | Self::FeedStart { .. } => SEEK_ITEMS,
@@ -246,7 +267,7 @@ pub enum Found {
     NoAccount,
     /// The requested holds that the caller may see.
     Holds(Vec<HoldStatus>),
-    /// The answer to [`Query::OpenHolds`].
+    /// The answer to [`Query::OpenHolds`] or [`Query::IncomingHolds`].
     OpenHolds(Vec<PlacedHold>),
     /// The answer to [`Query::PositionAt`]. It is 0 if nothing had been logged by the requested
     /// time.
@@ -270,6 +291,8 @@ pub enum Found {
     /// The answer to [`Query::Returnable`]. `None` unless the entry is a payment that the caller
     /// may see.
     Returnable(Option<Returnable>),
+    /// The answer to [`Query::Returns`].
+    Returns(Option<Returnable>, Vec<Entry>),
     /// The answer to [`Query::Restores`].
     Restores(Arc<Restores>),
     /// The answer to [`Query::Receipt`]: the entry as the caller may see it, and its receipt.

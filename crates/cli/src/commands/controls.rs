@@ -174,6 +174,22 @@ pub fn describe(control: &Control) -> String {
         } => {
             format!("account {account}'s overdraft limit to {overdraft_limit}")
         }
+        Control::SetReceiving {
+            bank,
+            firm_only,
+            signed_off,
+        } => {
+            let bank = bank.map_or("this bank".to_owned(), |bank| format!("bank {bank}"));
+            let takes = firm_only.map(|it| match it {
+                true => "to take only firm holds and returns",
+                false => "to take every kind of transfer",
+            });
+            let presence = signed_off.map(|it| if it { "signed off" } else { "signed on" });
+            format!(
+                "{bank} {}",
+                Vec::from_iter(presence.into_iter().chain(takes)).join(", and ")
+            )
+        }
         Control::SetBankStatus { bank, status } => format!("bank {bank} {status}"),
         Control::SetNetDebitCap {
             bank,

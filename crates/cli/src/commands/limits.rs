@@ -95,13 +95,16 @@ struct Values {
     /// How many accounts a bank may open for itself
     #[arg(long, value_name = "N", value_parser = parse_value)]
     own_accounts: Option<Value>,
-    /// How many of the last 30 days' payments a bank may have returned
+    /// How many payments within --return-days a bank may have returned
     #[arg(long, value_name = "N", value_parser = parse_value)]
     returned_payments: Option<Value>,
     /// How many undated transfer IDs a bank may use, which are kept for good. The default applies
     /// to the operator too
     #[arg(long, value_name = "N", value_parser = parse_value)]
     undated_ids: Option<Value>,
+    /// For how many days a payment can be returned; only with --default
+    #[arg(long, value_name = "N", value_parser = parse_value, conflicts_with = "bank")]
+    return_days: Option<Value>,
     /// How many bytes of attachments and notes a bank may send in a second
     #[arg(long, value_name = "N", value_parser = parse_value)]
     attachment_bytes_per_second: Option<Value>,
@@ -156,6 +159,7 @@ async fn set(
         (Limit::OwnAccounts, values.own_accounts),
         (Limit::ReturnedPayments, values.returned_payments),
         (Limit::UndatedIds, values.undated_ids),
+        (Limit::ReturnDays, values.return_days),
         (
             Limit::AttachmentBytesPerSecond,
             values.attachment_bytes_per_second,
@@ -226,7 +230,7 @@ fn table(banks: &[BankLimits]) -> String {
     if banks
         .iter()
         .flat_map(|bank| &bank.limits)
-        .any(|it| it.is_set && it.limit != Limit::TotalOpenHolds)
+        .any(|it| it.is_set && !matches!(it.limit, Limit::TotalOpenHolds | Limit::ReturnDays))
     {
         text += "\n* set by the operator";
     }
@@ -237,6 +241,9 @@ fn table(banks: &[BankLimits]) -> String {
             "\nall banks together have {} holds open, of at most {total}",
             defaults.open_holds
         );
+    }
+    if let Some(days) = banks.first().and_then(|it| it.get(Limit::ReturnDays)) {
+        text += &format!("\ndays for which a payment can be returned: {days}");
     }
     text
 }

@@ -45,6 +45,16 @@ impl QueueId {
         )
     }
 
+    /// Who opened the holds in this queue.
+    #[inline]
+    pub(crate) fn sender(self) -> Caller {
+        if self.is_operators() {
+            Caller::Operator
+        } else {
+            Caller::Bank(self.bank())
+        }
+    }
+
     #[inline]
     fn is_operators(self) -> bool {
         self.0 & Self::OPERATORS != 0
@@ -67,8 +77,9 @@ pub(crate) struct ExpiryKey {
 }
 
 impl ExpiryKey {
+    /// The key within the queue.
     #[inline]
-    fn key(self) -> Key {
+    pub fn key(self) -> Key {
         (self.deadline, self.position)
     }
 }

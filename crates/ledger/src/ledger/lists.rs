@@ -1,5 +1,5 @@
 //! Paginated listings of a bank's accounts and of its open holds. A page takes time in proportion
-//! to its length, however large the ledger is.
+//! to its length, however large the ledger is. Incoming holds must first be searched for.
 
 use mendlog_base::{Position, Timestamp};
 
@@ -24,6 +24,8 @@ pub struct PlacedHold {
     pub amount: u64,
     /// When the hold times out.
     pub deadline: Timestamp,
+    /// Whether only the credit account's bank may close it.
+    pub is_firm: bool,
 }
 
 impl Ledger {
@@ -82,15 +84,30 @@ impl Ledger {
         holds.into_iter().map(|hold| self.placed(hold)).collect()
     }
 
+    /// Like [`Self::list_open_holds`], for the holds that credit a bank's accounts. If they must be
+    /// searched for first, this takes one short turn of that search, and may return `None`. Call it
+    /// again, with any entries applied in between.
+    pub fn list_incoming_holds(
+        &mut self,
+        bank: BankId,
+        after: (Timestamp, Position),
+        limit: usize,
+    ) -> Option<Vec<PlacedHold>> {
+        self.holds.search_incoming(bank);
+        let holds = self.holds.incoming_after(bank, after)?.take(limit);
+        Some(holds.map(|hold| self.placed(hold)).collect())
+    }
+
     fn placed(&self, hold: &Hold) -> PlacedHold {
         PlacedHold {
             position: hold.expiry_key.position,
-            sender: hold.sender,
+            sender: hold.sender(),
             id: hold.id,
             debit: self.accounts.records[hold.debit].account.id,
             credit: self.accounts.records[hold.credit].account.id,
             amount: hold.amount,
             deadline: hold.expiry_key.deadline,
+            is_firm: hold.is_firm,
         }
     }
 }

@@ -107,7 +107,7 @@ impl<'a> Lookahead<'a> {
         prefetch_all(ledger.banks.row(payer.row));
         prefetch_all(ledger.banks.row(records[credit].row));
         let closes = transfer.kind.closes_hold();
-        if !closes && transfer.kind != Kind::Hold {
+        if !closes && !matches!(transfer.kind, Kind::Hold | Kind::FirmHold) {
             return;
         }
         for sender in [Caller::Bank(payer.account.bank), Caller::Operator] {

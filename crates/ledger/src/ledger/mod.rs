@@ -1,5 +1,6 @@
 //! The [`Ledger`]: applies committed operations in log order, and returns a [`Posting`] for each.
 
+mod firm;
 mod lists;
 mod lookahead;
 mod rules;
@@ -163,7 +164,7 @@ impl Ledger {
         );
         let operations = &batch.prepared.operations[start..][..taken.len()];
         let originals = &batch.prepared.originals;
-        self.returns.forget_old(first.time);
+        self.returns.forget_old(first.time, &self.limits);
         let mut ids = NewIds::default();
         // The postings of a chain that has run, and whose results have yet to be emitted.
         let mut chain = Vec::new().into_iter();

@@ -5,7 +5,6 @@
 //! carries out without further checks and `undo` can reverse exactly.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use mendlog_base::hash_table::Slot;
 use mendlog_base::{Level, Position, Timestamp};
@@ -50,14 +49,24 @@ struct Before {
 }
 
 impl Ledger {
-    /// Applies a control. A control from a bank, or of a higher level, is refused as
+    /// Applies a control. One that its caller may not send, or of a higher level, is refused as
     /// `NotPermitted`.
     pub(crate) fn run_control(&mut self, context: EntryContext, control: Control) -> Outcome {
-        if context.caller != Caller::Operator || control.level() > self.level {
+        if !control.is_permitted_to(context.caller) || control.level() > self.level {
             return Outcome::NotPermitted;
         }
         match control {
-            Control::SetLimit(change) => Arc::make_mut(&mut self.limits).set(change),
+            Control::SetLimit(change) => {
+                if change.limit == Limit::ReturnDays {
+                    self.returns.close_old(context.time, &self.limits);
+                }
+                Arc::make_mut(&mut self.limits).set(change)
+            }
+            Control::SetReceiving {
+                bank,
+                firm_only,
+                signed_off,
+            } => self.set_receiving(bank, firm_only, signed_off),
             Control::SetAccess {
                 subject,
                 is_allowed,
@@ -329,6 +338,9 @@ impl Ledger {
             .then(|| self.hold_to_close(context, kind, transfer.hold, debit, credit))
             .transpose()?;
         if let Some(hold) = closed.map(|slot| self.holds.in_slot(slot)) {
+            if hold.is_firm {
+                hold.check_answer(context.caller, transfer)?;
+            }
             let fits = if moves {
                 amount <= hold.amount
             } else {
@@ -338,6 +350,14 @@ impl Ledger {
         }
         if moves || closed.is_none() {
             self.check_unblocked(context.caller, payer, payee)?;
+        }
+        if kind == Kind::FirmHold {
+            let is_late = context.time >= transfer.deadline(context.time);
+            refuse_if(self.level < Level::FINALITY, Outcome::NotPermitted)?;
+            refuse_if(is_late, Outcome::DeadlinePassed)?;
+        }
+        if payer.row != payee.row {
+            self.banks.row(payee.row).receiving.check(kind)?;
         }
         let original = (kind == Kind::Return).then(|| &originals[transfer.detail as usize]);
         if let Some(original) = original {
@@ -362,7 +382,7 @@ impl Ledger {
         )?;
 
         let opened = match kind {
-            Kind::Hold => {
+            Kind::Hold | Kind::FirmHold => {
                 if let Caller::Bank(bank) = context.caller {
                     refuse_if(!self.has_room_for_hold(bank), Outcome::TooManyHolds)?;
                 }
@@ -370,7 +390,7 @@ impl Ledger {
                     self.hold_between(id, debit, credit).is_some(),
                     Outcome::HoldIdInUse,
                 )?;
-                let deadline = context.time + Duration::from_secs(transfer.detail.into());
+                let deadline = transfer.deadline(context.time);
                 let queue = QueueId::of(context.caller, payer.account.bank);
                 let expiry_key = ExpiryKey {
                     queue,
@@ -378,7 +398,8 @@ impl Ledger {
                     position: context.position,
                 };
                 Some(Hold {
-                    sender: context.caller,
+                    payee: payee.account.bank,
+                    is_firm: kind == Kind::FirmHold,
                     id,
                     debit,
                     credit,
@@ -519,7 +540,7 @@ impl Ledger {
             self.banks.add(flow);
         }
         if let Some(refund) = change.refund {
-            self.returns.add(refund);
+            self.returns.add(refund, position);
         }
         let Record {
             account,
@@ -578,7 +599,7 @@ impl Ledger {
             self.accounts.records[slot].balances = before;
         }
         if let Some(hold) = change.opened {
-            let slot = self.holds.find(hold.sender, hold.id);
+            let slot = self.holds.find(hold.sender(), hold.id);
             self.holds.close(slot.expect("the change opened it"));
         }
         if let Some(hold) = before.closed {
@@ -604,7 +625,9 @@ fn exceeds_bank_range(transfer: &PreparedTransfer, payer: &Record, chain_total: 
 #[inline]
 fn moved_or_held(transfer: &PreparedTransfer) -> u64 {
     match transfer.kind {
-        Kind::Immediate | Kind::Hold | Kind::Post | Kind::Return => transfer.amount,
+        Kind::Immediate | Kind::Hold | Kind::FirmHold | Kind::Post | Kind::Return => {
+            transfer.amount
+        }
         Kind::Void | Kind::Expire | Kind::Note => 0,
     }
 }

@@ -9,8 +9,9 @@ use super::rules::{EntryContext, refuse_if};
 use crate::accounts::{Amendment, Balances, Record};
 use crate::banks::Standing;
 use crate::{
-    Account, AccountId, AccountRange, BankId, BankState, BankStatus, Caller, Cycle, CycleStart,
-    KeySeed, Ledger, Limit, MacKey, Original, Outcome, PreparedTransfer, RequestId, Transfer,
+    AcceptedReturn, Account, AccountId, AccountRange, BankId, BankState, BankStatus, Caller, Cycle,
+    CycleStart, KeySeed, Ledger, Limit, MacKey, Original, Outcome, PreparedTransfer, RequestId,
+    Transfer,
 };
 
 impl Ledger {
@@ -65,9 +66,19 @@ impl Ledger {
     }
 
     /// Returns how much of a payment has been returned. The total is forgotten, and reads as 0,
-    /// once the payment [is too old](Original::is_too_old) to return.
+    /// once the payment [is too old](Self::return_deadline) to return.
     pub fn returned(&self, original: &Original) -> u64 {
         self.returns.returned(original)
+    }
+
+    /// The time from which a payment is too old to return, unless the period for returns changes.
+    pub fn return_deadline(&self, original: &Original) -> Timestamp {
+        self.returns.deadline(original.time, &self.limits)
+    }
+
+    /// Removes and returns the returns that have been accepted since the last call.
+    pub fn take_accepted_returns(&mut self) -> Vec<AcceptedReturn> {
+        std::mem::take(&mut self.returns.accepted)
     }
 
     /// Computes the message authentication code that proves that the ledger accepted the payment
@@ -249,7 +260,10 @@ impl Ledger {
         transfer: &PreparedTransfer,
         original: &Original,
     ) -> Result<(), Outcome> {
-        refuse_if(original.is_too_old(time), Outcome::ReturnTooLate)?;
+        refuse_if(
+            time >= self.return_deadline(original),
+            Outcome::ReturnTooLate,
+        )?;
         let is_genuine = original.mac == self.mac(original, transfer.credit, transfer.debit);
         refuse_if(!is_genuine, Outcome::OriginalNotFound)?;
         let remaining = original.amount.saturating_sub(self.returned(original));

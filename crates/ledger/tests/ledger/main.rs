@@ -4,6 +4,7 @@ mod against_model;
 mod clients;
 mod encoding;
 mod expiry;
+mod firm;
 mod id_window;
 mod limits;
 mod model;

@@ -245,7 +245,7 @@ fn a_total_is_forgotten_only_when_its_payment_is_too_old_to_return() {
     world.set_limit(2, Limit::ReturnedPayments, 1);
     let (first, original) = paid(&mut world, 1, 2, 5);
     world.as_bank(2).accept(return_of(first, original, 5));
-    world.wait(RETURN_PERIOD.as_secs());
+    world.wait(30 * 24 * 3600);
     let (second, later) = paid(world.as_bank(1), 1, 2, 5);
     let both = || [return_of(first, original, 1), return_of(second, later, 1)];
     assert_eq!(

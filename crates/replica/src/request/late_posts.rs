@@ -1,7 +1,7 @@
-//! Decides which posts must wait while the clocks disagree. See `docs/design/time.md`.
+//! Decides which posts and firm holds must wait while the clocks disagree. See `docs/design/time.md`.
 //!
 //! The ledger refuses a post by its entry's time. While the time is in doubt, entries are stamped
-//! with the lower bound, so a post that is really late could be accepted.
+//! with the lower bound, so a post that is really late could be accepted. So could a firm hold.
 
 use mendlog_base::{Level, Timestamp};
 use mendlog_ledger::Request;
@@ -13,15 +13,32 @@ pub(super) struct DoubtedTime {
     pub stamp: Timestamp,
     /// The upper bound on the time, if one is known.
     pub possible: Option<Timestamp>,
-    /// Whether the log may have holds that the state machine has yet to apply.
+    /// Whether the log may have a hold that the state machine has yet to apply, and whose deadline
+    /// may be in doubt.
     pub has_unapplied_holds: bool,
 }
 
 impl DoubtedTime {
+    /// Whether a request has a firm hold whose deadline may or may not have passed.
+    pub fn covers_a_firm_hold(&self, request: &Request) -> bool {
+        request
+            .operations()
+            .filter_map(|it| {
+                it.as_transfer()
+                    .filter(|it| it.kind.is_firm())?
+                    .deadline(self.stamp)
+            })
+            .any(|deadline| self.covers(deadline))
+    }
+
+    fn covers(&self, deadline: Timestamp) -> bool {
+        self.stamp < deadline && self.possible.is_none_or(|possible| deadline <= possible)
+    }
+
     /// Whether some post in a request might be accepted although its deadline has passed.
     pub fn covers_a_deadline(&self, request: &Request, state_machine: &StateMachine) -> bool {
         let is_in_doubt = |deadline: Option<Timestamp>| match deadline {
-            Some(it) => self.stamp < it && self.possible.is_none_or(|possible| it <= possible),
+            Some(it) => self.covers(it),
             None => self.has_unapplied_holds,
         };
         let deadlines = state_machine.deadlines_of_posts(request);

@@ -79,6 +79,8 @@ impl Kind {
             Query::Statement { .. }
             | Query::StatementDuring { .. }
             | Query::PositionAt(_)
+            | Query::IncomingHolds { .. }
+            | Query::Returns { .. }
             | Query::FeedStart { .. }
             | Query::Receipt { .. }
             | Query::Consistency { .. } => Self::Scan,

@@ -4,8 +4,9 @@
 use mendlog_api as api;
 use mendlog_base::{Level, ReplicaId, Roster};
 use mendlog_ledger::{
-    AccountId, AccountRange, BankId, BankStatus, Control, Currency, Holder, Horizon, IdWindow,
-    Limit, MemberAddress, MemberKey, Operation, SetLimit, StoreName, StoreRecord, Subject,
+    AccountId, AccountRange, BankId, BankStatus, Caller, Control, Currency, Holder, Horizon,
+    IdWindow, Limit, MemberAddress, MemberKey, Operation, SetLimit, StoreName, StoreRecord,
+    Subject,
 };
 use mendlog_state::BankLimits;
 
@@ -30,7 +31,7 @@ fn encode_roster(roster: Roster) -> api::Members {
 
 /// Decodes one control. An error message is the end of a field path plus the problem, as in
 /// `.kind must not be ...`. The caller prepends the start of the path, such as `controls[3]`.
-pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
+pub fn decode(caller: Caller, control: &api::ControlView) -> Result<Operation, &'static str> {
     let control = match control
         .kind
         .as_ref()
@@ -113,6 +114,14 @@ pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
                     .ok_or(".set_bank_status.status must be one that this version knows")?,
             }
         }
+        api::control::KindView::SetReceiving(change) => Control::SetReceiving {
+            bank: match (caller, change.bank) {
+                (Caller::Bank(own), 0) => own,
+                (_, bank) => BankId(bank),
+            },
+            firm_only: change.firm_only,
+            signed_off: change.signed_off,
+        },
         api::control::KindView::SetNetDebitCap(change) => {
             let Ok(currency) = change.currency.as_bytes().try_into() else {
                 return Err(
@@ -137,6 +146,17 @@ pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
         }
     };
     Ok(Operation::Control(control))
+}
+
+/// Whether these are controls that a bank may send: changes to what it receives itself.
+pub fn are_banks_own(caller: Caller, controls: &[api::ControlView]) -> bool {
+    let is_own = |control: &api::ControlView| match &control.kind {
+        Some(api::control::KindView::SetReceiving(it)) => {
+            it.bank == 0 || caller == Caller::Bank(BankId(it.bank))
+        }
+        _ => false,
+    };
+    !controls.is_empty() && controls.iter().all(is_own)
 }
 
 fn decode_subject(access: &api::SetAccessView) -> Result<Subject, &'static str> {
@@ -294,6 +314,17 @@ pub fn encode(control: Control) -> api::Control {
         Control::SetOverdraftLimit { account, limit } => api::SetOverdraftLimit {
             account: account.0,
             overdraft_limit: limit,
+            ..Default::default()
+        }
+        .into(),
+        Control::SetReceiving {
+            bank,
+            firm_only,
+            signed_off,
+        } => api::SetReceiving {
+            bank: bank.0,
+            firm_only,
+            signed_off,
             ..Default::default()
         }
         .into(),

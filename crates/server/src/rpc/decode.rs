@@ -47,7 +47,9 @@ pub fn controls(caller: Caller, request: &api::ApplyControlsRequestView) -> Resu
     let id = request_id(caller, request.client_id, request.request_number)?;
     write(
         id,
-        &list("controls", &request.controls, super::controls::decode)?,
+        &list("controls", &request.controls, |it| {
+            super::controls::decode(caller, it)
+        })?,
     )
 }
 
@@ -223,6 +225,9 @@ fn kind(transfer: &api::TransferView) -> std::result::Result<TransferKind, Flaw>
         .ok_or(".kind is not one that this version knows")?
     {
         TRANSFER_KIND_IMMEDIATE => TransferKind::Immediate,
+        TRANSFER_KIND_HOLD if transfer.firm => TransferKind::FirmHold {
+            timeout_seconds: transfer.timeout_seconds,
+        },
         TRANSFER_KIND_HOLD => TransferKind::Hold {
             timeout_seconds: transfer.timeout_seconds,
         },
@@ -243,7 +248,9 @@ fn kind(transfer: &api::TransferView) -> std::result::Result<TransferKind, Flaw>
     };
     if kind.closes().is_none() && !transfer.hold_id.is_empty() {
         Err(".hold_id must be set only on a post or a void")
-    } else if !matches!(kind, TransferKind::Hold { .. }) && transfer.timeout_seconds != 0 {
+    } else if transfer.firm && !kind.is_firm() {
+        Err(".firm must be set only on a hold")
+    } else if kind.timeout_seconds().is_none() && transfer.timeout_seconds != 0 {
         Err(".timeout_seconds must be set only on a hold")
     } else if !matches!(kind, TransferKind::Return { .. }) && transfer.original.is_set() {
         Err(".original must be set only on a return")

@@ -323,7 +323,7 @@ fn kind_and_size(call: &Call) -> (CallKind, usize) {
         Call::Read(_, Query::Holds(positions)) => {
             (CallKind::Read, positions.len() * size_of::<HoldStatus>())
         }
-        Call::Read(_, Query::OpenHolds { limit, .. }) => {
+        Call::Read(_, Query::OpenHolds { limit, .. } | Query::IncomingHolds { limit, .. }) => {
             (CallKind::Read, limit * size_of::<PlacedHold>())
         }
         Call::Read(_, Query::AccountList { limit, .. }) => {
@@ -333,6 +333,7 @@ fn kind_and_size(call: &Call) -> (CallKind, usize) {
             (CallKind::Read, size_of::<Answer>())
         }
         Call::Read(_, Query::Log { limit, .. }) => (CallKind::Feed, entries(*limit)),
+        Call::Read(_, Query::Returns { limit, .. }) => (CallKind::Read, entries(1 + limit)),
         Call::Read(_, Query::Limits(_)) => (CallKind::Read, size_of::<BankLimits>()),
         Call::Read(_, Query::Positions(_) | Query::Cycle { .. } | Query::Returnable(_)) => {
             (CallKind::Read, entries(1))

@@ -169,7 +169,9 @@ fn transfer(transfer: Transfer, entry: &Entry) -> api::Transfer {
     use api::TransferKind::*;
     let (kind, timeout_seconds) = match transfer.kind {
         TransferKind::Immediate => (TRANSFER_KIND_IMMEDIATE, 0),
-        TransferKind::Hold { timeout_seconds } => (TRANSFER_KIND_HOLD, timeout_seconds),
+        TransferKind::Hold { timeout_seconds } | TransferKind::FirmHold { timeout_seconds } => {
+            (TRANSFER_KIND_HOLD, timeout_seconds)
+        }
         TransferKind::Post { .. } => (TRANSFER_KIND_POST, 0),
         TransferKind::Void { .. } => (TRANSFER_KIND_VOID, 0),
         TransferKind::Expire { .. } => (TRANSFER_KIND_EXPIRE, 0),
@@ -196,6 +198,7 @@ fn transfer(transfer: Transfer, entry: &Entry) -> api::Transfer {
         hold_id: transfer.kind.closes().map(spell).unwrap_or_default(),
         timeout_seconds,
         linked: transfer.linked,
+        firm: transfer.kind.is_firm(),
         created_at: transfer.created_at.map_or(0, |date| date.0),
         original,
         reason: transfer.kind.reason().as_str().to_owned(),

@@ -28,13 +28,14 @@ pub fn decode_holds(request: &api::GetHoldsRequestView) -> Result<Query> {
 pub fn decode_open_holds(caller: Caller, request: &api::ListOpenHoldsRequestView) -> Result<Query> {
     let bank = listed_bank(caller, request.bank)?
         .ok_or_else(|| ConnectError::invalid_argument("bank must be set by the operator"))?;
-    Ok(Query::OpenHolds {
-        bank,
-        after: (
-            Timestamp(request.after_deadline),
-            Position(request.after_position),
-        ),
-        limit: page_size(request.limit)?,
+    let after = (
+        Timestamp(request.after_deadline),
+        Position(request.after_position),
+    );
+    let limit = page_size(request.limit)?;
+    Ok(match request.incoming {
+        true => Query::IncomingHolds { bank, after, limit },
+        false => Query::OpenHolds { bank, after, limit },
     })
 }
 
@@ -86,6 +87,7 @@ pub fn encode_open_hold(hold: PlacedHold) -> api::Hold {
         credit_account: hold.credit.0,
         amount: hold.amount,
         deadline: hold.deadline.0,
+        firm: hold.is_firm,
         state: api::HoldState::HOLD_STATE_OPEN.into(),
         ..Default::default()
     }

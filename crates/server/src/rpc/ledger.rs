@@ -14,7 +14,7 @@ use connectrpc::{
 };
 use futures::StreamExt;
 use mendlog_api as api;
-use mendlog_base::{Position, Timestamp};
+use mendlog_base::Timestamp;
 use mendlog_ledger::{ClientId, Operation, Request, RequestId};
 use mendlog_replica::{Call, Reply};
 use mendlog_state::{Answer, Found, Query};
@@ -173,6 +173,13 @@ impl api::LedgerService for Ledger {
     ) -> ServiceResult<api::WriteResponse> {
         let caller_context = CallerContext::of(&context)?;
         let message = request.view();
+        if !super::rights::Right::Operate.is_held_by(caller_context.holder)
+            && !controls::are_banks_own(caller_context.caller, &message.controls)
+        {
+            return Err(ConnectError::permission_denied(
+                "only the operator may apply controls, apart from a bank's own set_receiving",
+            ));
+        }
         let request = decode::controls(caller_context.caller, message)?;
         for control in message.controls.iter() {
             if let Some(api::control::KindView::Open(open)) = &control.kind {
@@ -235,7 +242,7 @@ impl api::LedgerService for Ledger {
     ) -> ServiceResult<api::GetReturnableResponse> {
         let asked = request.view().payment_position;
         let answer = self
-            .read(&context, Query::Returnable(Position(asked)))
+            .read(&context, settlement::decode_returnable(request.view())?)
             .await?;
         Response::ok(settlement::returnable(asked, answer)?)
     }

@@ -3,10 +3,14 @@
 
 use connectrpc::ConnectError;
 use mendlog_api as api;
+use mendlog_base::Position;
 use mendlog_ledger::{AccountRange, BankId, BankState, Caller, Totals};
-use mendlog_state::{Answer, Found};
+use mendlog_state::{Answer, Found, Query};
 
 use super::encode;
+
+/// The most returns in one page. Each is found only after the one before it has been read.
+const MAX_RETURNS: usize = 100;
 
 /// Decodes the bank that a read asks about. A bank may ask only about itself.
 pub fn asked_bank(caller: Caller, bank: Option<u32>) -> Result<Option<BankId>, ConnectError> {
@@ -56,22 +60,41 @@ pub fn cycle(asked: u64, answer: Answer) -> Result<api::GetCycleResponse, Connec
     }
 }
 
+/// Decodes a `GetReturnable` request.
+pub fn decode_returnable(request: &api::GetReturnableRequestView) -> Result<Query, ConnectError> {
+    let payment = Position(request.payment_position);
+    match request.list_returns as usize {
+        0 => Ok(Query::Returnable(payment)),
+        limit @ ..=MAX_RETURNS => Ok(Query::Returns {
+            payment,
+            after: request.after_returned,
+            limit,
+        }),
+        _ => Err(ConnectError::invalid_argument(format!(
+            "list_returns must be at most {MAX_RETURNS}"
+        ))),
+    }
+}
+
 /// The response to `GetReturnable` for the position `asked`.
 pub fn returnable(asked: u64, answer: Answer) -> Result<api::GetReturnableResponse, ConnectError> {
-    match answer.found {
-        Found::Returnable(Some(returnable)) => Ok(api::GetReturnableResponse {
-            position: answer.position.0,
-            original: encode::original(returnable.original).into(),
-            debit_account: returnable.debit.0,
-            credit_account: returnable.credit.0,
-            remaining: returnable.remaining,
-            ..Default::default()
-        }),
-        Found::Returnable(None) => Err(ConnectError::not_found(format!(
-            "there is no payment to return at position {asked}"
-        ))),
-        _ => Err(encode::mismatch()),
-    }
+    let (returnable, returns) = match answer.found {
+        Found::Returnable(returnable) => (returnable, Vec::new()),
+        Found::Returns(returnable, returns) => (returnable, returns),
+        _ => return Err(encode::mismatch()),
+    };
+    let returnable = returnable.ok_or_else(|| {
+        ConnectError::not_found(format!("there is no payment to return at position {asked}"))
+    })?;
+    Ok(api::GetReturnableResponse {
+        position: answer.position.0,
+        original: encode::original(returnable.original).into(),
+        debit_account: returnable.debit.0,
+        credit_account: returnable.credit.0,
+        remaining: returnable.remaining,
+        returns: encode::entries(returns),
+        ..Default::default()
+    })
 }
 
 fn bank_state(state: BankState) -> api::BankState {
@@ -91,6 +114,8 @@ fn bank_state(state: BankState) -> api::BankState {
         own_accounts: state.own_accounts,
         first_account,
         last_account,
+        firm_only: state.receiving.firm_only,
+        signed_off: state.receiving.signed_off,
         positions: positions.collect(),
         ..Default::default()
     }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mendlog_base::Level;
-use mendlog_ledger::{BankId, Control, Currency, Operation, Outcome, TransferKind};
+use mendlog_ledger::{BankId, Control, Currency, Operation, Outcome};
 use mendlog_state::Entry;
 
 use super::model::{HoldName, hold_name, moves_money};
@@ -67,8 +67,7 @@ pub(super) fn check(mut level: Level, log: &[Entry]) {
                 let payer = debtors.entry(owners[&transfer.debit]).or_default();
                 payer.net_debit += moved;
                 let name = hold_name(transfer);
-                if matches!(transfer.kind, TransferKind::Hold { .. }) && level >= Level::SAFEGUARDS
-                {
+                if transfer.kind.timeout_seconds().is_some() && level >= Level::SAFEGUARDS {
                     payer.covered.insert(name);
                 }
                 let is_covered = transfer.kind.closes().is_none() || payer.covered.remove(&name);

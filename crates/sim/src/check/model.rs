@@ -17,7 +17,7 @@ use mendlog_ledger::{
 use mendlog_state::{BankLimits, Entry, LimitValue, Returnable};
 
 use super::id_window::WindowModel;
-use super::scheme::{SchemeModel, is_too_late};
+use super::scheme::SchemeModel;
 use crate::{KEY_SEED, seconds};
 
 /// The ledger's expected state after some prefix of the log.
@@ -38,6 +38,10 @@ pub(crate) struct Model {
     /// Each accepted immediate transfer and post, by position, with the time and the log
     /// incarnation in which it was logged.
     payments: BTreeMap<Position, (Transfer, Timestamp, u64)>,
+    /// The position of the latest accepted hold of each name.
+    placed: BTreeMap<HoldName, Position>,
+    /// The position of each posted hold's post, by the hold's.
+    posts: BTreeMap<Position, Position>,
     /// For each restore or recovery, the kept positions that it could not vouch for, and its
     /// incarnation. From level 3, the MACs of the payments there are of that incarnation.
     doubted: Vec<(Range<Position>, u64)>,
@@ -58,6 +62,17 @@ pub(crate) fn hold_name(transfer: Transfer) -> HoldName {
         transfer.debit,
         transfer.credit,
     )
+}
+
+/// The deadline of the hold that `transfer` places at `time`, if it places one.
+pub(crate) fn deadline_of(transfer: Transfer, time: Timestamp) -> Option<Timestamp> {
+    match transfer.kind {
+        TransferKind::Hold { timeout_seconds } => Some(time + seconds(timeout_seconds.into())),
+        TransferKind::FirmHold { timeout_seconds } => {
+            Some(transfer.created_at? + seconds(timeout_seconds.into()))
+        }
+        _ => None,
+    }
 }
 
 /// The most that a bank may move or hold in one chain of linked transfers, or overdraw an account
@@ -208,6 +223,7 @@ impl Model {
                 status: scheme.status(bank),
                 own_accounts: scheme.own_accounts.get(&bank).copied().unwrap_or(0),
                 account_range: scheme.ranges.get(&bank).copied(),
+                receiving: scheme.receiving(bank),
                 positions: currencies
                     .into_iter()
                     .map(|it| self.money.position(bank, it))
@@ -221,6 +237,11 @@ impl Model {
                 let mut banks: BTreeSet<_> = accounts.values().map(|it| it.account.bank).collect();
                 banks.extend(scheme.caps.keys().map(|it| it.0));
                 banks.extend(scheme.ranges.keys());
+                let choosers = scheme
+                    .receiving
+                    .iter()
+                    .filter(|it| it.1.firm_only || it.1.signed_off);
+                banks.extend(choosers.map(|it| it.0));
                 banks.extend(
                     scheme
                         .statuses
@@ -258,12 +279,28 @@ impl Model {
         position: Position,
         now: Timestamp,
     ) -> Option<Returnable> {
+        let post = self.posts.get(&position).copied();
+        self.describe_payment(caller, post.unwrap_or(position), post.is_some(), now)
+    }
+
+    /// The details of the payment at `position`, under its own ID or, if `by_hold`, its hold's.
+    fn describe_payment(
+        &self,
+        caller: Caller,
+        position: Position,
+        by_hold: bool,
+        now: Timestamp,
+    ) -> Option<Returnable> {
         let &(payment, time, logged_in) = self.payments.get(&position)?;
         let doubt = self.doubted.iter().rfind(|it| it.0.contains(&position));
         let doubt = doubt.filter(|_| self.money.level >= Level::SAFEGUARDS);
         let incarnation = doubt.map_or(logged_in, |it| it.1);
         let mut original = Original {
-            id: payment.id,
+            id: if by_hold {
+                payment.kind.closes()?
+            } else {
+                payment.id
+            },
             position,
             time,
             amount: payment.amount,
@@ -278,7 +315,7 @@ impl Model {
             original,
             debit: payment.credit,
             credit: payment.debit,
-            remaining: if is_too_late(original, now) {
+            remaining: if self.money.scheme.is_too_late(original, now) {
                 0
             } else {
                 remaining
@@ -292,8 +329,12 @@ impl Model {
         let TransferKind::Return { original, .. } = transfer.kind else {
             return false;
         };
-        self.returnable(Caller::Operator, original.position, now)
-            .is_some_and(|real| {
+        [false, true]
+            .into_iter()
+            .filter_map(|by_hold| {
+                self.describe_payment(Caller::Operator, original.position, by_hold, now)
+            })
+            .any(|real| {
                 (real.original, real.debit, real.credit)
                     == (original, transfer.debit, transfer.credit)
             })
@@ -431,14 +472,19 @@ impl Model {
             {
                 self.payments
                     .insert(first + nth as u64, (payment, time, self.money.incarnation));
+                if payment.kind.closes().is_some() {
+                    self.posts
+                        .insert(self.placed[&hold_name(payment)], first + nth as u64);
+                }
             }
             if let (&Operation::Transfer(hold), Outcome::Accepted) = (operation, outcome)
-                && let TransferKind::Hold { timeout_seconds } = hold.kind
+                && let Some(deadline) = deadline_of(hold, time)
             {
+                self.placed.insert(hold_name(hold), first + nth as u64);
                 self.timeouts
                     .entry(hold_name(hold))
                     .or_default()
-                    .push(time + seconds(timeout_seconds.into()));
+                    .push(deadline);
             }
         }
         outcomes
@@ -600,11 +646,33 @@ impl Money {
     }
 
     fn control(&mut self, caller: Caller, time: Timestamp, control: Control) -> Outcome {
-        if caller != Caller::Operator {
+        let is_own =
+            matches!(control, Control::SetReceiving { bank, .. } if caller == Caller::Bank(bank));
+        if caller != Caller::Operator && !is_own {
             return Outcome::NotPermitted;
         }
         match control {
-            Control::SetLimit(change) => self.limit_changes.push(change),
+            Control::SetLimit(change) => {
+                self.limit_changes.push(change);
+                if change.limit == Limit::ReturnDays {
+                    self.scheme
+                        .return_days
+                        .push((time, change.value.unwrap_or(30)));
+                }
+            }
+            Control::SetReceiving {
+                bank,
+                firm_only,
+                signed_off,
+            } => {
+                assert!(
+                    self.level >= Level::FINALITY,
+                    "{control:?} was logged too soon"
+                );
+                let choices = self.scheme.receiving.entry(bank).or_default();
+                choices.firm_only = firm_only.unwrap_or(choices.firm_only);
+                choices.signed_off = signed_off.unwrap_or(choices.signed_off);
+            }
             Control::Restored(restored) => {
                 self.incarnation = restored.incarnation;
                 self.closed = true;
@@ -745,16 +813,13 @@ impl Money {
         {
             debit.held -= hold.amount;
         }
-        if let TransferKind::Hold { timeout_seconds } = transfer.kind {
+        if let Some(deadline) = deadline_of(transfer, time) {
             debit.held += transfer.amount;
             self.post_before
                 .retain(|name, _| self.open_holds.contains_key(name));
-            self.post_before
-                .insert(hold_name(transfer), time + seconds(timeout_seconds.into()));
-            self.open_holds.insert(
-                hold_name(transfer),
-                (caller, transfer, time + seconds(timeout_seconds.into())),
-            );
+            self.post_before.insert(hold_name(transfer), deadline);
+            self.open_holds
+                .insert(hold_name(transfer), (caller, transfer, deadline));
         }
         if moves_money(transfer) {
             debit.balance -= transfer.amount as i64;
@@ -797,6 +862,7 @@ impl Money {
         let hold = match transfer.kind {
             TransferKind::Immediate
             | TransferKind::Hold { .. }
+            | TransferKind::FirmHold { .. }
             | TransferKind::Return { .. }
             | TransferKind::Note => None,
             TransferKind::Post { .. } if self.level >= Level::FINALITY => named
@@ -806,8 +872,19 @@ impl Money {
             TransferKind::Expire { .. } => named.filter(|&&(.., deadline)| deadline <= time),
         };
         let hold = hold.map(|&(_, hold, _)| hold);
+        let closes_firm = hold.is_some() && named.is_some_and(|it| it.1.kind.is_firm());
+        let lacks_reason = matches!(transfer.kind, TransferKind::Void { reason, .. } if reason.as_str().is_empty());
+        let is_firm = transfer.kind.is_firm();
+        assert!(
+            !is_firm || self.level >= Level::FINALITY,
+            "{transfer:?} was logged too soon"
+        );
+        let receiving_refusal = self
+            .scheme
+            .receiving_refusal(credit.account.bank, transfer)
+            .filter(|_| debit.account.bank != credit.account.bank);
         let fits = |hold: Transfer| {
-            let in_part = moves_money(transfer) && transfer.amount < hold.amount;
+            let in_part = moves_money(transfer) && transfer.amount < hold.amount && !closes_firm;
             (hold.debit, hold.credit) == (transfer.debit, transfer.credit)
                 && (in_part || transfer.amount == hold.amount)
         };
@@ -832,7 +909,7 @@ impl Money {
             }
             _ => false,
         };
-        let is_hold = matches!(transfer.kind, TransferKind::Hold { .. });
+        let is_hold = deadline_of(transfer, time).is_some();
         let refusals = [
             (
                 Outcome::NotPermitted,
@@ -843,14 +920,24 @@ impl Money {
                 debit.account.currency != credit.account.currency,
             ),
             (Outcome::HoldNotOpen, closes.is_some() && hold.is_none()),
+            (Outcome::NotPermitted, closes_firm && !owns(caller, credit)),
+            (Outcome::HoldMismatch, closes_firm && lacks_reason),
             (Outcome::HoldMismatch, hold.is_some_and(|hold| !fits(hold))),
             (
                 status_refusal.unwrap_or(Outcome::Accepted),
                 status_refusal.is_some(),
             ),
             (
+                Outcome::DeadlinePassed,
+                is_firm && deadline_of(transfer, time) <= Some(time),
+            ),
+            (
+                receiving_refusal.unwrap_or(Outcome::Accepted),
+                receiving_refusal.is_some(),
+            ),
+            (
                 Outcome::ReturnTooLate,
-                original.is_some_and(|it| is_too_late(it, time)),
+                original.is_some_and(|it| self.scheme.is_too_late(it, time)),
             ),
             (Outcome::OriginalNotFound, original.is_some() && !is_genuine),
             (
@@ -869,12 +956,9 @@ impl Money {
             ),
             (
                 Outcome::TooManyHolds,
-                matches!(transfer.kind, TransferKind::Hold { .. }) && self.is_at_hold_limit(caller),
+                is_hold && self.is_at_hold_limit(caller),
             ),
-            (
-                Outcome::HoldIdInUse,
-                matches!(transfer.kind, TransferKind::Hold { .. }) && named.is_some(),
-            ),
+            (Outcome::HoldIdInUse, is_hold && named.is_some()),
             (
                 Outcome::NetDebitCapExceeded,
                 closes.is_none() && self.passes_cap(debit.account, credit.account, amount, is_hold),

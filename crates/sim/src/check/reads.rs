@@ -10,8 +10,7 @@ use mendlog_ledger::{
 };
 use mendlog_state::{Entry, Found, HoldStatus, NoProof, Query, ReceiptOf};
 
-use super::model::{Model, moves_money};
-use crate::seconds;
+use super::model::{Model, deadline_of, moves_money};
 
 /// Whether `found` is a correct answer to `query`. `log` must end at the answer's position.
 pub(crate) fn is_right(
@@ -82,11 +81,19 @@ pub(crate) fn is_right(
                 .map(status)
                 .eq(found.iter().cloned())
         }
-        (&Query::OpenHolds { bank, after, limit }, Found::OpenHolds(found)) => {
+        (
+            &(Query::OpenHolds { bank, after, limit }
+            | Query::IncomingHolds { bank, after, limit }),
+            Found::OpenHolds(found),
+        ) => {
             let mut open: Vec<PlacedHold> = log.iter().filter_map(placed_hold).collect();
             open.retain(|hold| {
-                model.may_see(Caller::Bank(bank), hold.debit)
-                    && model.may_see(caller, hold.debit)
+                let account = match query {
+                    Query::OpenHolds { .. } => hold.debit,
+                    _ => hold.credit,
+                };
+                model.may_see(Caller::Bank(bank), account)
+                    && model.may_see(caller, account)
                     && (hold.deadline, hold.position) > after
                     && model.open_hold(hold.sender, hold.id) == Some(hold.position)
             });
@@ -121,6 +128,42 @@ pub(crate) fn is_right(
         (&Query::Returnable(payment), Found::Returnable(found)) => {
             let now = log.last().map_or(Timestamp(0), |entry| entry.time);
             model.returnable(caller, payment, now) == *found
+        }
+        (
+            &Query::Returns {
+                payment,
+                after,
+                limit,
+            },
+            Found::Returns(found, returns),
+        ) => {
+            let now = log.last().map_or(Timestamp(0), |entry| entry.time);
+            let paid_at = found.map(|it| it.original.position);
+            let mut sum = 0;
+            let all = log
+                .iter()
+                .filter_map(|entry| match accepted_transfer(entry)? {
+                    Transfer {
+                        kind: TransferKind::Return { original, .. },
+                        amount,
+                        ..
+                    } if Some(original.position) == paid_at => {
+                        sum += amount;
+                        Some((sum - amount, shown_to(caller, entry)))
+                    }
+                    _ => None,
+                });
+            let is_indexed = |it: &Entry| {
+                model
+                    .masked_from(log)
+                    .is_some_and(|first| first <= it.position)
+            };
+            let page = all
+                .skip_while(|it| it.0 != after)
+                .map(|it| it.1)
+                .take_while(is_indexed)
+                .take(limit);
+            model.returnable(caller, payment, now) == *found && page.eq(returns.iter().cloned())
         }
         (&Query::Receipt { of, .. }, _) => {
             let due = entry_for_receipt(model, log, caller, of);
@@ -238,9 +281,6 @@ fn account_list(
 
 fn placed_hold(entry: &Entry) -> Option<PlacedHold> {
     let transfer = accepted_transfer(entry)?;
-    let TransferKind::Hold { timeout_seconds } = transfer.kind else {
-        return None;
-    };
     Some(PlacedHold {
         position: entry.position,
         sender: entry.sender()?,
@@ -248,7 +288,8 @@ fn placed_hold(entry: &Entry) -> Option<PlacedHold> {
         debit: transfer.debit,
         credit: transfer.credit,
         amount: transfer.amount,
-        deadline: entry.time + seconds(timeout_seconds.into()),
+        deadline: deadline_of(transfer, entry.time)?,
+        is_firm: transfer.kind.is_firm(),
     })
 }
 

@@ -5,14 +5,14 @@
 //! guarantee requires a quorum of replicas whose clocks are right (four of six), so the checker
 //! stops once too many clocks have been wrong at one time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use mendlog_base::{Position, ReplicaId, ReplicaSet};
 use mendlog_ledger::{BankStatus, Control, Operation, Outcome, RequestId, TransferKind};
 use mendlog_state::Entry;
 
-use super::model::{HoldName, hold_name};
+use super::model::{HoldName, deadline_of, hold_name};
 use super::{Guarantee, ensure};
 use crate::{Clock, Coverage, Mark, Setup, millis, seconds};
 
@@ -90,12 +90,14 @@ impl RealTimeChecker {
         self.committed.split_off(&lost);
     }
 
-    /// Checks that no entry's time is too far ahead of real time, and that no hold expired early
-    /// unless the operator released it. Entries that were committed after too many clocks had been
+    /// Checks that no entry's time is too far ahead of real time, that no hold expired early unless
+    /// the operator released it, and that no firm hold's post was sent late.
+    /// Entries that were committed after too many clocks had been
     /// wrong are not checked.
     pub(crate) fn check(&self, log: &[Entry], coverage: &mut Coverage) {
         let mut deadlines = BTreeMap::<HoldName, Duration>::new();
         let mut banks = BTreeMap::new();
+        let mut firm = BTreeSet::new();
         for entry in log {
             let Some((_, &committed)) = self.committed.range(entry.position..).next() else {
                 return;
@@ -130,9 +132,28 @@ impl RealTimeChecker {
             };
             match (transfer.kind, entry.request) {
                 (TransferKind::Hold { timeout_seconds }, Some(request)) => {
+                    firm.remove(&hold_name(transfer));
                     deadlines.insert(
                         hold_name(transfer),
                         self.first_sent[&request] + seconds(timeout_seconds.into()),
+                    );
+                }
+                (TransferKind::FirmHold { .. }, _) => {
+                    let deadline = deadline_of(transfer, entry.time).expect("it has a date")
+                        - Clock::TRUE.wall(Duration::ZERO);
+                    deadlines.insert(hold_name(transfer), deadline);
+                    firm.insert(hold_name(transfer));
+                }
+                (TransferKind::Post { .. }, Some(request))
+                    if firm.contains(&hold_name(transfer)) =>
+                {
+                    let late =
+                        self.first_sent[&request].saturating_sub(deadlines[&hold_name(transfer)]);
+                    ensure!(
+                        late <= TOLERANCE + self.error * 2,
+                        Guarantee::Ledger,
+                        "entry {} posted a firm hold, although it was sent {late:?} after the deadline",
+                        entry.position
                     );
                 }
                 (TransferKind::Expire { .. }, _) => {

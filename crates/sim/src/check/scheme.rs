@@ -6,13 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use mendlog_base::Timestamp;
 use mendlog_ledger::{
-    AccountRange, AccountState, BankId, BankStatus, Caller, Currency, Original, Outcome, Totals,
+    AccountRange, AccountState, BankId, BankStatus, Caller, Currency, Original, Outcome, Receiving,
+    Totals, Transfer, TransferKind,
 };
 
 use crate::seconds;
-
-/// How long after a payment it can still be returned, in seconds.
-const RETURN_SECONDS: u64 = 30 * 24 * 3600;
 
 #[derive(Clone, Default)]
 pub(super) struct SchemeModel {
@@ -25,6 +23,9 @@ pub(super) struct SchemeModel {
     /// Every accepted return: the payment that it returns, the return's sender, and the amount
     /// returned.
     pub returns: Vec<(Original, Caller, u64)>,
+    /// Each change of the period for returns: its time, and the new number of days.
+    pub return_days: Vec<(Timestamp, u64)>,
+    pub receiving: BTreeMap<BankId, Receiving>,
 }
 
 impl SchemeModel {
@@ -121,12 +122,42 @@ impl SchemeModel {
         let mut seen = BTreeSet::new();
         let firsts = self.returns.iter().filter(|it| seen.insert(it.0.position));
         firsts
-            .filter(|it| it.1 == caller && !is_too_late(it.0, now))
+            .filter(|it| it.1 == caller && !self.has_aged_out(it.0, now))
             .count() as u64
     }
-}
 
-/// Whether a payment is too old to return at `now`.
-pub(super) fn is_too_late(original: Original, now: Timestamp) -> bool {
-    original.time + seconds(RETURN_SECONDS) < now
+    /// Whether a payment is too old to return at `now`.
+    pub fn is_too_late(&self, original: Original, now: Timestamp) -> bool {
+        self.return_days.last().is_some_and(|it| it.1 == 0) || self.has_aged_out(original, now)
+    }
+
+    /// Whether a payment has ever been older than the period that was then in force.
+    fn has_aged_out(&self, original: Original, now: Timestamp) -> bool {
+        let periods = [30]
+            .into_iter()
+            .chain(self.return_days.iter().map(|it| it.1));
+        let ends = self.return_days.iter().map(|it| it.0).chain([now]);
+        periods
+            .zip(ends)
+            .any(|(days, end)| original.time + seconds(days.saturating_mul(24 * 3600)) < end)
+    }
+
+    pub fn receiving(&self, bank: BankId) -> Receiving {
+        self.receiving.get(&bank).copied().unwrap_or_default()
+    }
+
+    /// The refusal that a transfer from another bank gets because of what `payee` has chosen.
+    pub fn receiving_refusal(&self, payee: BankId, transfer: Transfer) -> Option<Outcome> {
+        let Receiving {
+            firm_only,
+            signed_off,
+        } = self.receiving(payee);
+        match transfer.kind {
+            TransferKind::FirmHold { .. } if signed_off => Some(Outcome::PayeeSignedOff),
+            TransferKind::Immediate | TransferKind::Hold { .. } if firm_only || signed_off => {
+                Some(Outcome::CounterpartyUnavailable)
+            }
+            _ => None,
+        }
+    }
 }

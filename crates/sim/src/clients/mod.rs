@@ -2,6 +2,7 @@
 //! and retry long after they were answered. [`Workload`] supplies the contents of their calls.
 
 mod enquiries;
+mod firm;
 mod late_traffic;
 mod limits;
 mod rare_refusals;
@@ -17,6 +18,7 @@ use mendlog_replica::{Call, CallToken, Rejection, Reply};
 use mendlog_state::{Found, Query};
 
 use crate::{Clock, Fault, Response, Rng, World, micros, millis, seconds};
+use firm::FirmTraffic;
 pub(crate) use late_traffic::LateTraffic;
 use limits::LimitChanges;
 use rare_refusals::RareRefusals;
@@ -49,6 +51,8 @@ pub(crate) struct Clients {
     /// A simulated bank whose fixed series of calls provokes refusals that random calls seldom
     /// cause. It is present in the same runs as `scheme`.
     rare_refusals: Option<RareRefusals>,
+    /// Two banks that pay each other with firm holds, in the runs that have them.
+    firm: Option<FirmTraffic>,
 }
 
 /// A call, and what to do once it is answered.
@@ -63,6 +67,8 @@ enum ClientTask {
     Scheme(Call),
     /// A call made by [`RareRefusals`]. It is retried until it is answered.
     RareRefusal(Call),
+    /// A call drawn by [`FirmTraffic`]. If it is a write, it is retried until it is answered.
+    Firm(Call),
     /// A call that is made once, and not retried.
     Once(Call),
     /// A call by a client that follows the log, and has read it up to the given position. The call
@@ -83,6 +89,7 @@ impl Clients {
             limits: None,
             scheme: None,
             rare_refusals: None,
+            firm: None,
             rng,
         };
         if clients.rng.one_in(2) {
@@ -108,6 +115,12 @@ impl Clients {
     pub(crate) fn provoke_rare_refusals(&mut self, rng: Rng) {
         self.rare_refusals = Some(RareRefusals::new(rng));
         self.plan_next_rare_refusal(Duration::ZERO);
+    }
+
+    /// Adds two banks that pay each other with firm holds, sign off, and return payments.
+    pub(crate) fn make_firm_payments(&mut self, rng: Rng) {
+        self.firm = Some(FirmTraffic::new(rng));
+        self.plan_next_of_firm(Duration::ZERO);
     }
 
     /// Adds the traffic that tests the ID window.
@@ -200,6 +213,7 @@ impl Clients {
                 ClientTask::Once(call)
                 | ClientTask::Scheme(call)
                 | ClientTask::RareRefusal(call)
+                | ClientTask::Firm(call)
                 | ClientTask::Feed(call, _) => call.clone(),
             };
             let members: Vec<ReplicaId> = world.roster().members().map(|it| it.1).collect();
@@ -280,6 +294,13 @@ impl Clients {
         }
     }
 
+    fn plan_next_of_firm(&mut self, now: Duration) {
+        if let Some(firm) = self.firm.as_mut().filter(|_| self.next.is_some()) {
+            let task = ClientTask::Firm(firm.next_call(Clock::TRUE.wall(now)));
+            self.plan(now + self.gap, task);
+        }
+    }
+
     fn plan_next_rare_refusal(&mut self, now: Duration) {
         let bank = self.rare_refusals.as_mut().filter(|_| self.next.is_some());
         if let Some(call) = bank.and_then(RareRefusals::next_call) {
@@ -337,6 +358,17 @@ impl Clients {
                     scheme.observe(reply);
                 }
                 self.plan_next_of_scheme(now);
+            }
+            (task @ ClientTask::Firm(Call::Write(_)), Err(rejection))
+                if !matches!(rejection, Rejection::NumberUsed | Rejection::LevelTooLow(_)) =>
+            {
+                self.plan(later, task)
+            }
+            (ClientTask::Firm(_), response) => {
+                if let (Some(firm), Ok(reply)) = (&mut self.firm, &response) {
+                    firm.observe(reply);
+                }
+                self.plan_next_of_firm(now);
             }
             (ClientTask::RareRefusal(_), Ok(reply)) => {
                 if let Some(bank) = &mut self.rare_refusals {

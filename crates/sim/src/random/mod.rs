@@ -131,6 +131,9 @@ pub fn simulate_with(seed: u64, replicas: u8, trace: Trace, change: fn(Setup) ->
         clients.run_scheme(Rng::new(seed.rotate_left(16) ^ (u64::from(replicas) << 8)));
         clients.provoke_rare_refusals(Rng::new(seed.rotate_left(23)));
     }
+    if seed % 13 >= 10 {
+        clients.make_firm_payments(Rng::new(seed.rotate_left(41)));
+    }
     if let Some(window) = setup.id_window {
         cluster.world.trace(format_args!("{window:?}"));
         clients.send_late_traffic(Rng::new(seed.rotate_left(17)));

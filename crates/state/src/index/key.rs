@@ -100,8 +100,8 @@ impl Key {
         }
     }
 
-    /// The kind of key: 0 for the operator's transfer ID, 1 for a request ID, 2 for a skip key or
-    /// the closing of a hold, and 3 for a bank's transfer ID.
+    /// The kind of key: 0 for the operator's transfer ID, 1 for a request ID or a return, 2 for a
+    /// skip key or the closing of a hold, and 3 for a bank's transfer ID.
     #[inline]
     pub(super) fn kind(self) -> u8 {
         (self.kind_and_stamp >> 62) as u8
@@ -118,6 +118,14 @@ impl Key {
         let mut hasher = blake3::Hasher::new();
         borsh::to_writer(&mut hasher, &id).expect("a hasher takes any write");
         let bits = u128::from_be_bytes(Hash::from(hasher.finalize()).0);
+        Self::scrambled(1, (bits >> 64) as u64, bits as u64)
+    }
+
+    /// Returns the key of the return that paid back more of the payment at position `payment`, after
+    /// `earlier` had been returned. It is of the same kind as a request's, with a shorter input.
+    pub fn payment_return(payment: Position, earlier: u64) -> Self {
+        let input = u128::from(payment.0) << 64 | u128::from(earlier);
+        let bits = u128::from_be_bytes(Hash::from(blake3::hash(&input.to_be_bytes())).0);
         Self::scrambled(1, (bits >> 64) as u64, bits as u64)
     }
 

@@ -336,6 +336,13 @@ impl Writer {
                 results.answer(group);
             }
         }
+        let returns = ledger.take_accepted_returns();
+        if *level >= Level::FINALITY {
+            let keys = returns
+                .iter()
+                .map(|it| (Key::payment_return(it.payment, it.earlier), it.position));
+            results.keys.extend(keys);
+        }
         results
     }
 

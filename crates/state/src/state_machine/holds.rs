@@ -7,11 +7,11 @@
 //! archived with the log, so a hold of any age can be queried.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use mendlog_base::Position;
-use mendlog_ledger::{Caller, Operation, Outcome, PlacedHold, TransferKind};
+use mendlog_base::{Position, Timestamp};
+use mendlog_ledger::{BankId, Caller, Operation, Outcome, PlacedHold};
 use mendlog_store::Damage;
+use parking_lot::RwLockWriteGuard;
 
 use super::balances::ITEMS_PER_TURN;
 use super::lookup::entries_at;
@@ -67,14 +67,28 @@ impl StateMachine {
         let statuses = asked.iter().filter_map(status_at).collect();
         Ok((position, Found::Holds(statuses)))
     }
+
+    /// Answers a query for the open holds in a bank's favour. The search for them releases the
+    /// ledger after each turn.
+    pub(crate) fn incoming_holds(
+        &self,
+        bank: BankId,
+        after: (Timestamp, Position),
+        limit: usize,
+    ) -> (Position, Found) {
+        let mut state = self.shared.state.write();
+        loop {
+            if let Some(holds) = state.ledger.list_incoming_holds(bank, after, limit) {
+                return (state.position, Found::OpenHolds(holds));
+            }
+            RwLockWriteGuard::bump(&mut state);
+        }
+    }
 }
 
 /// The hold that an entry placed, if it is an accepted hold.
 fn placed_hold(entry: &Entry) -> Option<PlacedHold> {
     let Some((Operation::Transfer(transfer), Outcome::Accepted)) = &entry.result else {
-        return None;
-    };
-    let TransferKind::Hold { timeout_seconds } = transfer.kind else {
         return None;
     };
     Some(PlacedHold {
@@ -84,7 +98,8 @@ fn placed_hold(entry: &Entry) -> Option<PlacedHold> {
         debit: transfer.debit,
         credit: transfer.credit,
         amount: transfer.amount,
-        deadline: entry.time + Duration::from_secs(timeout_seconds.into()),
+        deadline: transfer.deadline(entry.time)?,
+        is_firm: transfer.kind.is_firm(),
     })
 }
 
@@ -102,7 +117,12 @@ fn closing_entries(
             found = reader.closed_in_segment(hold.position)?;
         }
         if found.is_none() {
-            found = look_up_forgotten(reader, hold)?;
+            found = look_up_forgotten(
+                reader,
+                Key::closing(hold.position),
+                hold.position,
+                hold.deadline,
+            )?;
         }
         let found = found.filter(|&position| position <= reader.position);
         hold_closed_at.extend(found.map(|position| (position, hold.position)));
@@ -113,20 +133,24 @@ fn closing_entries(
     Ok(hold_closed_at.into_values().zip(entries).collect())
 }
 
-/// Searches the archived index runs for the entry that closed a hold. Most holds close either soon
-/// after they are placed or at their deadline, so the epochs of those two times are searched first.
-/// The others are then searched in groups, which share their round trips.
-fn look_up_forgotten(reader: &LogReader, hold: &PlacedHold) -> Result<Option<Position>, Damage> {
+/// Searches the archived index runs for the entry that closed a hold or returned a payment, which
+/// is after `first`. Most come either soon after it or near their deadline, so the epochs of those
+/// two are searched first. The others are then searched in groups, which share their round trips.
+pub(super) fn look_up_forgotten(
+    reader: &LogReader,
+    key: Key,
+    first: Position,
+    deadline: Timestamp,
+) -> Result<Option<Position>, Damage> {
     let epochs = &reader.catalog.epochs;
-    let placed = epochs.partition_point(|epoch| epoch.end.position < hold.position) as u32;
-    let due = epochs.partition_point(|epoch| epoch.end.time < hold.deadline) as u32;
+    let placed = epochs.partition_point(|epoch| epoch.end.position < first) as u32;
+    let due = epochs.partition_point(|epoch| epoch.end.time < deadline) as u32;
     let forgotten = placed..reader.catalog.horizon_epochs;
     let likely = [placed, due];
     let others = forgotten.clone().filter(|epoch| !likely.contains(epoch));
     let likely = likely.into_iter().filter(|epoch| forgotten.contains(epoch));
     let likely: Vec<u32> = likely.collect();
     let others: Vec<u32> = others.collect();
-    let key = Key::closing(hold.position);
     for epochs in likely.chunks(1).chain(others.chunks(PARALLEL_EPOCHS)) {
         reader.prefetch_look_ups(epochs.iter().map(|&epoch| (epoch, key)));
         for &epoch in epochs {

@@ -34,6 +34,7 @@ mod receipts;
 mod resolve;
 mod results;
 mod retry_lookup;
+mod returns;
 mod search;
 mod segment_end;
 mod settlement;

@@ -77,6 +77,10 @@ impl StateMachine {
                 let limit = if may_list(caller, bank) { limit } else { 0 };
                 Found::OpenHolds(ledger.list_open_holds(bank, after, limit))
             }),
+            Query::IncomingHolds { bank, after, limit } if may_list(caller, bank) => {
+                self.incoming_holds(bank, after, limit)
+            }
+            Query::IncomingHolds { .. } => (self.position(), Found::OpenHolds(Vec::new())),
             Query::AccountList { bank, after, limit } => self.with_ledger(|ledger| {
                 let bank = match caller {
                     Caller::Operator => bank,
@@ -119,6 +123,11 @@ impl StateMachine {
             Query::Positions(bank) => self.positions(caller, bank),
             Query::Cycle { number, bank } => self.cycle(caller, number, bank)?,
             Query::Returnable(payment) => self.returnable(caller, payment)?,
+            Query::Returns {
+                payment,
+                after,
+                limit,
+            } => self.returns(caller, payment, after, limit)?,
             Query::Receipt { of, with_request } => self.receipt(caller, of, with_request)?,
             Query::Consistency { old_size, through } => self.consistency(old_size, through)?,
             Query::Restores => {

@@ -227,6 +227,7 @@ impl Model {
             Query::TransfersOrKept { .. }
             | Query::Positions(_)
             | Query::Cycle { .. }
+            | Query::Returns { .. }
             | Query::Returnable(_) => {
                 unreachable!("the simulator's model checks {query:?}")
             }
@@ -341,7 +342,7 @@ impl Model {
                 let earlier = self.log.iter().filter(|entry| entry.time <= time);
                 Found::Position(Position(earlier.count() as u64))
             }
-            Query::OpenHolds { .. } | Query::AccountList { .. } => {
+            Query::OpenHolds { .. } | Query::IncomingHolds { .. } | Query::AccountList { .. } => {
                 unreachable!("the simulator has the model of lists")
             }
             Query::Limits(_) => unreachable!("the simulator has the model of limits"),
@@ -386,6 +387,7 @@ pub fn placed_hold(entry: &Entry) -> Option<PlacedHold> {
         return None;
     };
     Some(PlacedHold {
+        is_firm: false,
         position: entry.position,
         sender: entry.sender()?,
         id: transfer.id,

@@ -387,6 +387,7 @@ fn transfer(row: Row, ids: Option<&mut Ids>) -> Result<(Transfer, Option<Derived
         _ => Err("kind must be pay, hold with a timeout_seconds, or post or void with a hold_id")?,
     };
     let mut transfer = Transfer {
+        firm: false,
         id: Uuid::nil(),
         kind,
         debit: row.needed("from", NUMBER)?,

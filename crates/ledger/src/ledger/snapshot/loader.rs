@@ -12,6 +12,7 @@ use mendlog_base::hash_table::Slot;
 
 use super::records::{Counts, Digest, take_balances, take_hold, take_window};
 use super::scheme::SchemeReader;
+use super::stored_hold::StoredHold;
 use crate::accounts::Balances;
 use crate::chunks::{BadSnapshot, ChunkBuffer, require};
 use crate::codec::take_u32;
@@ -265,9 +266,9 @@ impl Reader {
             false => BankId(0),
         };
         let hold = take_hold(bytes, self.last_hold, bank_of).ok_or(BadSnapshot::UNREADABLE)?;
-        let last = std::mem::replace(&mut self.last_hold, hold.expiry_key);
-        require(hold.expiry_key > last, "the holds are out of order")?;
-        add_hold(&mut self.ledger, &mut self.tally, hold)
+        let key = add_hold(&mut self.ledger, &mut self.tally, hold)?;
+        let last = std::mem::replace(&mut self.last_hold, key);
+        require(key > last, "the holds are out of order")
     }
 
     fn finish(mut self) -> Result<Ledger, BadSnapshot> {
@@ -345,28 +346,30 @@ fn weigh(slot: Slot, amount: u64) -> u128 {
 pub(super) fn add_hold(
     ledger: &mut Ledger,
     tally: &mut Tally,
-    hold: Hold,
-) -> Result<(), BadSnapshot> {
+    hold: StoredHold,
+) -> Result<ExpiryKey, BadSnapshot> {
     let records = &ledger.accounts.records;
     let currency = |slot| (slot < records.len()).then(|| records[slot].account.currency);
     let between_accounts = hold.debit != hold.credit
         && currency(hold.debit).is_some_and(|it| Some(it) == currency(hold.credit));
     let well_formed = hold.id != TransferId::NIL && (1..=MAX_AMOUNT).contains(&hold.amount);
-    let logged = (1..=tally.newest.0).contains(&hold.expiry_key.position.0);
+    let logged = (1..=tally.newest.0).contains(&hold.position.0);
     require(
         between_accounts && well_formed && logged,
         "a hold could never have been opened",
     )?;
-    let bank = Caller::Bank(records[hold.debit].account.bank);
+    let sender = hold.placement.sender();
+    let payer = records[hold.debit].account.bank;
+    let payee = records[hold.credit].account.bank;
     require(
-        [bank, Caller::Operator].contains(&hold.sender),
+        [Caller::Bank(payer), Caller::Operator].contains(&sender),
         "a hold was placed by another bank",
     )?;
     let ambiguous = ledger
         .hold_between(hold.id, hold.debit, hold.credit)
         .is_some();
     require(
-        ledger.holds.get(hold.sender, hold.id).is_none() && !ambiguous,
+        ledger.holds.get(sender, hold.id).is_none() && !ambiguous,
         "two holds have one ID",
     )?;
 
@@ -376,8 +379,17 @@ pub(super) fn add_hold(
     if let Some((row, _)) = ledger.rows_between(hold.debit, hold.credit) {
         ledger.banks.rows[row as usize].position.held += u128::from(hold.amount);
     }
-    ledger.holds.open(hold);
-    Ok(())
+    let expiry_key = hold.expiry_key(payer);
+    ledger.holds.open(Hold {
+        payee,
+        is_firm: hold.placement.is_firm(),
+        id: hold.id,
+        debit: hold.debit,
+        credit: hold.credit,
+        amount: hold.amount,
+        expiry_key,
+    });
+    Ok(expiry_key)
 }
 
 #[inline]

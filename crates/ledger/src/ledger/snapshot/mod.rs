@@ -16,6 +16,7 @@ pub mod parts;
 mod records;
 mod scan;
 mod scheme;
+mod stored_hold;
 
 pub use account_table::account_table_page;
 pub use loader::SnapshotLoader;

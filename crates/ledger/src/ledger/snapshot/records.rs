@@ -5,13 +5,14 @@ use std::time::Duration;
 use mendlog_base::hash_table::Slot;
 use mendlog_base::{Position, Timestamp, varint};
 
+use super::stored_hold::{Placement, StoredHold};
 use crate::accounts::Balances;
 use crate::codec::{take_array, take_transfer_id, take_u32};
 use crate::expiry::{ExpiryKey, QueueId};
 use crate::holds::Hold;
 use crate::{
-    Account, AllowedDates, BankId, Caller, Horizon, IdWindow, Limits, MAX_ALLOWED_LEAD,
-    MAX_DATE_LEAD, PackedLink, WindowState,
+    Account, AllowedDates, BankId, Horizon, IdWindow, Limits, MAX_ALLOWED_LEAD, MAX_DATE_LEAD,
+    PackedLink, WindowState,
 };
 
 /// A snapshot is written in slices, each with a budget in bytes. Every account is charged this many
@@ -146,7 +147,7 @@ pub(super) fn put_hold(out: &mut Vec<u8>, hold: &Hold, previous: ExpiryKey) {
     varint::put(out, hold.debit.into());
     varint::put(out, hold.credit.into());
     varint::put(out, hold.amount);
-    varint::put(out, hold.sender.number());
+    Placement::of(hold).put(out);
     varint::put(
         out,
         hold.expiry_key.deadline.0 - deadline_before(hold.expiry_key.queue, previous).0,
@@ -159,30 +160,27 @@ pub(super) fn take_hold(
     bytes: &mut &[u8],
     previous: ExpiryKey,
     bank_of: impl Fn(Slot) -> BankId,
-) -> Option<Hold> {
+) -> Option<StoredHold> {
     let id = take_transfer_id(bytes)?;
     let debit = take_u32(bytes)?;
     let credit = take_u32(bytes)?;
     let amount = varint::take(bytes)?;
-    let sender = Caller::from_number(varint::take(bytes)?)?;
-    let queue = QueueId::of(sender, bank_of(debit));
+    let placement = Placement::take(bytes)?;
+    let queue = QueueId::of(placement.sender(), bank_of(debit));
     let deadline = Timestamp(
         deadline_before(queue, previous)
             .0
             .checked_add(varint::take(bytes)?)?,
     );
     let position = Position(varint::take(bytes)?);
-    Some(Hold {
-        sender,
+    Some(StoredHold {
+        position,
+        deadline,
+        placement,
         id,
         debit,
         credit,
         amount,
-        expiry_key: ExpiryKey {
-            queue,
-            deadline,
-            position,
-        },
     })
 }
 

@@ -21,7 +21,7 @@ use crate::id_use::IdUse;
 use crate::returns::{PaymentKey, Returned};
 use crate::{
     AccountRange, AccountStatus, BankId, BankStatus, Caller, Currency, CycleStart, Ledger,
-    MAX_AMOUNT, MacKey, Subject, Totals,
+    MAX_AMOUNT, MacKey, Receiving, Subject, Totals,
 };
 
 /// The typical size of the record of an amendment or of a returned payment, in bytes.
@@ -30,6 +30,9 @@ pub(super) const USUAL_RECORD_SIZE: u64 = 16;
 /// The flag, in a standing's status byte, which says that the record ends with a range of account
 /// numbers. No bank has a range before level 3, so earlier snapshots never have the flag.
 const HAS_ACCOUNT_RANGE: u8 = 128;
+/// The flags, in the same byte, for a bank's [`Receiving`]. Neither is set before level 4.
+const FIRM_ONLY: u8 = 64;
+const SIGNED_OFF: u8 = 32;
 
 /// The header's flag which says that the key follows.
 const HAS_KEY: u8 = 1;
@@ -42,6 +45,9 @@ const HAS_MEMBERS: u8 = 64;
 const HAS_DENIALS: u8 = 8;
 /// The header's flag which says that the senders' use of transfer IDs follows, from level 4.
 const HAS_ID_USE: u8 = 4;
+/// The header's flag which says that a time follows, before which no payment can be returned. There
+/// is none until the period for returns has been changed, from level 4.
+const HAS_RETURNS_CLOSED: u8 = 16;
 
 /// Writes the payment scheme's part of a snapshot, as it was when the scan began.
 pub(super) struct SchemeScan {
@@ -78,8 +84,13 @@ impl SchemeScan {
             HAS_MEMBERS
         };
         let flags = has_key | has_members | has_denials | if has_id_use { HAS_ID_USE } else { 0 };
+        let closed_before = Some(ledger.returns.closed_before.0).filter(|&time| time > 0);
+        let flags = flags | closed_before.map_or(0, |_| HAS_RETURNS_CLOSED);
         header.push(flags | if shares > 0 { HAS_SHARES } else { 0 });
         header.extend(ledger.returns.key.iter().flat_map(|key| key.0));
+        if let Some(time) = closed_before {
+            varint::put(&mut header, time);
+        }
         if has_denials != 0 {
             varint::put(&mut header, denials.revision);
             varint::put(&mut header, denials.subjects.len() as u64);
@@ -105,7 +116,9 @@ impl SchemeScan {
         }
         for (bank, standing) in &banks.standings {
             varint::put(&mut header, bank.0.into());
-            let flags = standing.account_range.map_or(0, |_| HAS_ACCOUNT_RANGE);
+            let flags = standing.account_range.map_or(0, |_| HAS_ACCOUNT_RANGE)
+                | (u8::from(standing.receiving.firm_only) * FIRM_ONLY)
+                | (u8::from(standing.receiving.signed_off) * SIGNED_OFF);
             header.push(standing.status as u8 | flags);
             varint::put(&mut header, standing.own_accounts);
             if standing.account_range.is_some() {
@@ -285,11 +298,21 @@ impl SchemeReader {
     fn read_header(&mut self, ledger: &mut Ledger, bytes: &mut &[u8]) -> Option<()> {
         ledger.banks.cycle = CycleStart::take(bytes)?;
         let [flags] = take_array(bytes).filter(|&[flags]| {
-            flags & !(HAS_KEY | HAS_MEMBERS | HAS_SHARES | HAS_ID_USE | HAS_DENIALS) == 0
+            flags
+                & !(HAS_KEY
+                    | HAS_MEMBERS
+                    | HAS_SHARES
+                    | HAS_ID_USE
+                    | HAS_DENIALS
+                    | HAS_RETURNS_CLOSED)
+                == 0
         })?;
         self.id_use = (flags & HAS_ID_USE != 0).then(IdUseReader::default);
         if flags & HAS_KEY != 0 {
             ledger.returns.key = Some(MacKey(take_array(bytes)?));
+        }
+        if flags & HAS_RETURNS_CLOSED != 0 {
+            ledger.returns.closed_before = Timestamp(varint::take(bytes).filter(|&it| it > 0)?);
         }
         let mut denials = 0;
         if flags & HAS_DENIALS != 0 {
@@ -323,9 +346,15 @@ impl SchemeReader {
         let bank = BankId(take_u32(bytes)?);
         let status = *bytes.split_off_first()?;
         let mut standing = Standing {
-            status: BankStatus::from_number(status & !HAS_ACCOUNT_RANGE)?,
+            status: BankStatus::from_number(
+                status & !(HAS_ACCOUNT_RANGE | FIRM_ONLY | SIGNED_OFF),
+            )?,
             own_accounts: take_count(bytes)?,
             account_range: None,
+            receiving: Receiving {
+                firm_only: status & FIRM_ONLY != 0,
+                signed_off: status & SIGNED_OFF != 0,
+            },
         };
         if status & HAS_ACCOUNT_RANGE != 0 {
             let range = AccountRange::from_ends(varint::take(bytes)?, varint::take(bytes)?);

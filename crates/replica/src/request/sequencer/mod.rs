@@ -396,14 +396,14 @@ impl Sequencer {
             taken = self.only_controls(cx, taken, rejection);
         }
         if primary.time.latest.is_none() {
-            let has_sealed_holds = self.batcher.unapplied().any(Request::has_holds);
+            let doubted = self.stamper.doubted(primary, self.batcher.unapplied());
             let dismiss = |origin, request, rejection| {
                 self.batcher.release(&request);
                 self.answerer.dismiss(cx, [(origin, request)], rejection);
             };
             taken = self
                 .stamper
-                .without_holds(primary, taken, has_sealed_holds, dismiss);
+                .without_holds(primary, taken, &doubted, dismiss);
         }
         let (_, requests) = &taken;
         if requests.is_empty() && !has_expiries {
@@ -451,7 +451,8 @@ impl Sequencer {
         rejection: Rejection,
     ) -> Taken {
         let is_control = |(_, request): &(Origin, Request)| {
-            matches!(request.operations().next(), Some(Operation::Control(_)))
+            request.id().caller == mendlog_ledger::Caller::Operator
+                && matches!(request.operations().next(), Some(Operation::Control(_)))
         };
         let (controls, refused): (Vec<_>, Vec<_>) =
             origins.into_iter().zip(requests).partition(is_control);

@@ -82,8 +82,25 @@ impl Stamper {
         self.doubt = Some((doubt, cx.now));
     }
 
-    /// Removes the requests that cannot be decided while the clocks disagree: holds, posts that may be
-    /// late, and transfers whose `created_at` appears to be far in the future. Logging such a transfer would reject it
+    /// What is known of the time while the clocks disagree. `sealed` has the requests that this
+    /// primary has sealed and not yet applied.
+    pub fn doubted<'a>(
+        &self,
+        primary: &PrimaryState,
+        mut sealed: impl Iterator<Item = &'a Request>,
+    ) -> DoubtedTime {
+        let mut doubted = DoubtedTime {
+            stamp: self.time,
+            possible: primary.time.possible,
+            has_unapplied_holds: primary.applied.blocks < primary.start.blocks,
+        };
+        doubted.has_unapplied_holds |=
+            sealed.any(|it| it.has_holds() || doubted.covers_a_firm_hold(it));
+        doubted
+    }
+
+    /// Removes the requests that cannot be decided while the clocks disagree: ordinary holds, posts
+    /// and firm holds that may be late, and transfers whose `created_at` appears to be far in the future. Logging such a transfer would reject it
     /// permanently, although the fault may be in the cluster's clock and not in the transfer.
     ///
     /// If the clocks leave it possible that such a date is right, an `AllowDates` entry is logged,
@@ -94,7 +111,7 @@ impl Stamper {
         &mut self,
         primary: &PrimaryState,
         (origins, requests): Taken,
-        has_sealed_holds: bool,
+        doubted: &DoubtedTime,
         mut dismiss: impl FnMut(Origin, Request, Option<Rejection>),
     ) -> Taken {
         let stats = primary.state_machine.stats();
@@ -104,11 +121,6 @@ impl Stamper {
             .possible
             .filter(|_| stats.level >= Level::SAFEGUARDS);
         let allowable = possible.map(|it| (it + MAX_DATE_LEAD).min(self.time + MAX_ALLOWED_LEAD));
-        let doubted = DoubtedTime {
-            stamp: self.time,
-            possible: primary.time.possible,
-            has_unapplied_holds: primary.applied.blocks < primary.start.blocks || has_sealed_holds,
-        };
         let mut kept = Taken::default();
         for (origin, request) in origins.into_iter().zip(requests) {
             let dates = request
@@ -122,6 +134,7 @@ impl Stamper {
             let date = dates.chain(in_ids).max();
             let is_early = date > Some(latest_date);
             let is_refused = request.has_holds()
+                || doubted.covers_a_firm_hold(&request)
                 || doubted.covers_a_deadline(&request, primary.state_machine)
                 || is_early && date > allowable;
             if !is_refused && date > Some(self.time + MAX_DATE_LEAD) && date <= allowable {

@@ -10,8 +10,9 @@ use mendlog_base::hash_table::Slot;
 use mendlog_base::memory::prefetch_beyond;
 use mendlog_base::{Position, radix};
 
+use super::super::stored_hold::StoredHold;
 use super::balances::put_patch;
-use super::holds::{HoldPart, StoredHold, cancel, distribute};
+use super::holds::{HoldPart, cancel, distribute};
 use crate::Ledger;
 use crate::accounts::{Balances, Record};
 use crate::holds::Hold;

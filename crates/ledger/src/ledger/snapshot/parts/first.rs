@@ -86,8 +86,8 @@ impl Reader {
 
     fn read_hold(&mut self, bytes: &mut &[u8]) -> Option<()> {
         let hold = take_hold(bytes, self.last_hold, |slot| self.banks[slot as usize])?;
-        self.last_hold = hold.expiry_key;
-        self.delta.opened.push((&hold).into());
+        self.last_hold = hold.expiry_key(self.banks[hold.debit as usize]);
+        self.delta.opened.push(hold);
         Some(())
     }
 }

@@ -1,40 +1,12 @@
 //! A patch of holds: the positions of those that have closed, and then those that have opened.
 //! Both lists are in order of the position that opened the hold.
 
-use mendlog_base::hash_table::Slot;
 use mendlog_base::{Position, Timestamp, varint};
 
+use super::super::stored_hold::{Placement, StoredHold};
+use crate::BadSnapshot;
 use crate::chunks::require;
 use crate::codec::{take_transfer_id, take_u32};
-use crate::holds::Hold;
-use crate::{BadSnapshot, Caller, TransferId};
-
-/// An open hold, as a part stores it.
-#[derive(Clone, Copy)]
-pub(super) struct StoredHold {
-    pub position: Position,
-    pub deadline: Timestamp,
-    pub sender: Caller,
-    pub id: TransferId,
-    pub debit: Slot,
-    pub credit: Slot,
-    pub amount: u64,
-}
-
-impl From<&Hold> for StoredHold {
-    #[inline]
-    fn from(hold: &Hold) -> Self {
-        Self {
-            position: hold.expiry_key.position,
-            deadline: hold.expiry_key.deadline,
-            sender: hold.sender,
-            id: hold.id,
-            debit: hold.debit,
-            credit: hold.credit,
-            amount: hold.amount,
-        }
-    }
-}
 
 /// A part of holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -125,7 +97,7 @@ fn patch(closed: &[Position], opened: &[StoredHold]) -> Vec<u8> {
     for hold in opened {
         varint::put(out, hold.position - last.0);
         varint::put_signed(out, hold.deadline.0.wrapping_sub(last.1.0).cast_signed());
-        varint::put(out, hold.sender.number());
+        hold.placement.put(out);
         out.extend_from_slice(&hold.id.0.to_be_bytes());
         varint::put(out, hold.debit.into());
         varint::put(out, hold.credit.into());
@@ -153,7 +125,7 @@ fn take_patch(
         opened.push(StoredHold {
             position: Position(position),
             deadline: Timestamp(deadline),
-            sender: Caller::from_number(varint::take(bytes)?)?,
+            placement: Placement::take(bytes)?,
             id: take_transfer_id(bytes)?,
             debit: take_u32(bytes)?,
             credit: take_u32(bytes)?,

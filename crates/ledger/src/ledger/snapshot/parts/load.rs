@@ -15,8 +15,6 @@ use crate::accounts::{Accounts, Balances, Record};
 use crate::bank_accounts::{BankAccounts, List};
 use crate::banks::Banks;
 use crate::chunks::require;
-use crate::expiry::{ExpiryKey, QueueId};
-use crate::holds::Hold;
 use crate::{Account, BadSnapshot, BankId, Ledger, SnapshotLoader};
 
 /// How many holds have their cache misses overlapped.
@@ -205,23 +203,10 @@ impl HoldsLoader {
                     burst.add(&self.ledger.accounts.records[hold.credit]);
                     self.ledger
                         .holds
-                        .prefetch_index(hold.sender, hold.id, burst);
+                        .prefetch_index(hold.placement.sender(), hold.id, burst);
                 }
             });
-            for stored in holds {
-                let bank = self.ledger.accounts.records[stored.debit].account.bank;
-                let hold = Hold {
-                    sender: stored.sender,
-                    id: stored.id,
-                    debit: stored.debit,
-                    credit: stored.credit,
-                    amount: stored.amount,
-                    expiry_key: ExpiryKey {
-                        queue: QueueId::of(stored.sender, bank),
-                        deadline: stored.deadline,
-                        position: stored.position,
-                    },
-                };
+            for &hold in holds {
                 add_hold(&mut self.ledger, &mut self.tally, hold)?;
             }
         }
