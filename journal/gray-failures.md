@@ -58,3 +58,16 @@ The two were not timed apart. The refusals have a cost: on a machine with a load
 
 The clients' hedge has a fixed delay, because their timeout grows with recent waits, and a slow replica thus excused itself. The first version dialled a new connection for each hedge,
 and hedged during a change of primary. Three existing tests failed, and were right: it now keeps the connection, and first asks the slow replica whether it is serving.
+
+## A site that is cut off only from the primary
+
+Such a site stopped replicating and turned its callers away, although the third site could reach both. There were three ways to feed it.
+
+| Option | |
+|---|---|
+| Route every message between the two through a third replica | Everything would work, but a relay would vouch for other replicas' messages, and the far site's payments would cross four lines |
+| Let the site follow a backup, as a standby does | Its copy stays current, but it cannot ack or take payments |
+| **Hand the lead to a backup that reaches everybody** | Built. It costs one view change, and needs no new message, since gossip already says whom each replica hears |
+
+A link counts only if neither end is known to be deaf to the other. Otherwise one replica that hears nobody would send the lead round the cluster. A nearer or preferred
+successor must now have all the primary's links too, or it would hand the lead straight back. In the simulator, the third site leads within three seconds of a cut in either direction or both.

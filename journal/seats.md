@@ -36,12 +36,14 @@ unreadable superblock already used. It reloads its state machine, but acks befor
 
 ## What the simulator found
 
-| Seeds of the first 200 | Fault |
+| Seeds | Fault |
 |---|---|
 | 13 | A member with an unreadable superblock knew no roster, so it ignored the newcomers' gossip and waited for ever |
 | 2 | A feed's call was answered twice during a move |
 | 1 | A standby that was barred from writing to the archive could never end its own doubt about a store. It may now mend a store, and only takes no turn at uploads |
 | 1 | A scrub that was open on a member when it was removed got no answer |
+| 1 | A late `Sent`, meant for its seat, kept a retired member from ever pulling again |
+| 1 | A member abstained over its own old roster, although it was already using a later one |
 
 With five voters, 4 of the first 30 seeds stalled with a vacant or unknown seat beside an empty disk: a bare majority starts only if every seat answers. That is now a stated limit, and those runs keep
 four sound disks. Letting an empty successor take its seat on any peer's word would fix it, but could spread a copy's roster.

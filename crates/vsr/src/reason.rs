@@ -46,13 +46,15 @@ pub enum Reason {
     Distant,
     /// The operator prefers another replica as the primary.
     Preference,
+    /// A backup has links to replicas that the primary has not.
+    PartlyCutOff,
     /// The operator has told the primary to hand over.
     HandOver,
 }
 
 impl Reason {
     /// Every reason, in the order of their declaration.
-    pub const ALL: [Self; 19] = [
+    pub const ALL: [Self; 20] = [
         Self::QuorumLost,
         Self::TooFewCaughtUp,
         Self::NoProgress,
@@ -71,6 +73,7 @@ impl Reason {
         Self::ForkedLog,
         Self::Distant,
         Self::Preference,
+        Self::PartlyCutOff,
         Self::HandOver,
     ];
 
@@ -122,6 +125,10 @@ impl Reason {
                 "another replica gets answers from a majority much sooner",
             ),
             Self::Preference => ("preference", "a replica with --prefer-primary can lead"),
+            Self::PartlyCutOff => (
+                "partly_cut_off",
+                "another replica is in touch with more of the cluster",
+            ),
             Self::HandOver => ("hand_over", "it was told to hand over"),
             Self::ForkedLog => ("forked_log", "the replicas' logs differ, or are in doubt"),
         }

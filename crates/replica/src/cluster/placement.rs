@@ -3,7 +3,8 @@
 //! A replica's *distance* is its round trip to the nearest majority, which is what each step of a
 //! commit would take if it led. It is timed with gossip, on the thread that would run the commit, so
 //! a replica that is starved of processor time is distant too. Backups report theirs to the primary,
-//! which hands over if another is much nearer, or is preferred and not much farther.
+//! which hands over if another is much nearer, or is preferred and not much farther. It also hands over
+//! to one that has links to more replicas, so that a site which is cut off only from it is fed again.
 //!
 //! Safety never depends on the choice. See `docs/design/failure-detection.md`.
 
@@ -103,15 +104,23 @@ impl Placement {
     fn better_placed(&self, cx: &Context, peers: &Peers) -> Option<(ReplicaId, Reason)> {
         let own = self.own(cx, peers)?;
         let margin = cx.tuning.heartbeat;
-        let nearer = self
-            .fit_backups(cx, peers)
-            .filter(|it| own.is_farther(it.1, margin));
+        let own_links = links(cx, peers, cx.me);
+        // A successor that reached fewer replicas would hand the lead straight back.
+        let able = || {
+            self.fit_backups(cx, peers)
+                .filter(|it| own_links.minus(links(cx, peers, it.0)).is_empty())
+        };
+        let better_linked = able().filter(|it| links(cx, peers, it.0) != own_links);
+        let nearer = able().filter(|it| own.is_farther(it.1, margin));
         // The smaller margin keeps a preferred replica from being given the lead only to hand it back.
-        let preferred = self.fit_backups(cx, peers).filter(|(_, it)| {
+        let preferred = able().filter(|(_, it)| {
             it.is_preferred && !own.is_preferred && !it.is_farther(own, margin / 2)
         });
         let nearer = best(nearer).map(|it| (it, Reason::Distant));
-        nearer.or(best(preferred).map(|it| (it, Reason::Preference)))
+        best(better_linked)
+            .map(|it| (it, Reason::PartlyCutOff))
+            .or(nearer)
+            .or(best(preferred).map(|it| (it, Reason::Preference)))
     }
 
     fn fit_backups(&self, cx: &Context, peers: &Peers) -> impl Iterator<Item = (ReplicaId, Place)> {
@@ -152,6 +161,21 @@ impl Placement {
             };
         }
     }
+}
+
+/// `replica`, and those that it hears and is not known to be unheard by.
+fn links(cx: &Context, peers: &Peers, replica: ReplicaId) -> ReplicaSet {
+    let own = (cx.me, peers.detector.reachable(cx));
+    let all = peers
+        .gossip(cx)
+        .map(|(peer, it)| (peer, it.hears))
+        .chain([own]);
+    let heard = all
+        .clone()
+        .find(|it| it.0 == replica)
+        .map_or(ReplicaSet::NONE, |it| it.1);
+    let deaf = all.filter(|it| !it.1.contains(replica)).map(|it| it.0);
+    heard.minus(deaf.collect()).with(replica)
 }
 
 /// A preferred replica if there is one, and then the nearest.

@@ -146,9 +146,6 @@ impl Claims {
         let is_cold = !cx
             .members
             .is_witness_set(right.clone().filter_map(|it| sure.place_of(it.0)).collect());
-        if is_cold && is_denied(cx, &verdict.sure, witnesses.clone()) {
-            verdict.doubted = Some(cx.member);
-        }
         for (member, claim) in claims {
             let roster = &claim.standing.roster;
             if claim.standing.feeder == Some(cx.me) {
@@ -166,6 +163,9 @@ impl Claims {
             } else {
                 verdict.believe(claim);
             }
+        }
+        if is_cold && verdict.effective == sure && is_denied(cx, &sure, witnesses) {
+            verdict.doubted = Some(cx.member);
         }
         verdict.fed = verdict.fed.minus(cx.members.voters());
         verdict

@@ -216,8 +216,7 @@ impl Clients {
                 | ClientTask::Firm(call)
                 | ClientTask::Feed(call, _) => call.clone(),
             };
-            let members: Vec<ReplicaId> = world.roster().members().map(|it| it.1).collect();
-            let replica = frontend.unwrap_or(members[self.rng.below(members.len())]);
+            let replica = frontend.unwrap_or(world.any_member(&mut self.rng));
             let token = world.call(replica, call);
             match world.responses.remove(&token) {
                 Some(refused) => self.on_response(world, task, refused),

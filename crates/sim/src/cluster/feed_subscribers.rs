@@ -228,7 +228,7 @@ impl Subscriber {
     }
 
     fn reconnect(&mut self, world: &World, rng: &mut Rng) {
-        self.replica = ReplicaId(rng.below(world.machines.len()) as u8);
+        self.replica = world.any_member(rng);
         self.cursor = Cursor::new(self.spec.feed, self.through, self.spec.limit, true);
         self.was_in_tail = false;
     }

@@ -12,8 +12,8 @@ use mendlog_base::{MemberId, ReplicaId, ReplicaSet, Roster};
 use mendlog_replica::KeySource;
 
 use super::World;
-use crate::Mark;
 use crate::check::{Guarantee, ensure, key_of};
+use crate::{Mark, Rng};
 
 /// The rosters that members have reported.
 #[derive(Default)]
@@ -40,6 +40,12 @@ impl World {
         latest
             .copied()
             .unwrap_or(Roster::founders(self.setup.replicas, 0))
+    }
+
+    /// A member of that roster, chosen at random.
+    pub(crate) fn any_member(&self, rng: &mut Rng) -> MemberId {
+        let members: Vec<_> = self.roster().members().collect();
+        members[rng.below(members.len())].1
     }
 
     /// The members that have seats, and that nobody has asked to replace.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use mendlog_base::ReplicaId;
 use mendlog_replica::{Call, Rejection, Reply, Unavailability};
-use mendlog_sim::{Cluster, Messages, Setup, millis, seconds, transfer};
+use mendlog_sim::{Cluster, Messages, Setup, millis, replicas, seconds, transfer};
 
 use crate::fixtures::*;
 
@@ -51,6 +51,46 @@ fn a_primary_whose_site_becomes_distant_hands_over_once_within_three_seconds() {
 
     let view = cluster.status(successor).view;
     assert_eq!(cluster.run_for(seconds(30)).status(successor).view, view);
+}
+
+#[test]
+fn a_site_that_is_cut_off_only_from_the_primary_is_fed_by_the_third_within_three_seconds() {
+    let (near, far) = ([A, B], [E, F]);
+    for cuts in [
+        &[(near, far)][..],
+        &[(far, near)],
+        &[(near, far), (far, near)],
+    ] {
+        let mut cluster = three_sites();
+        cluster.crash([B]).world.setup.tuning.is_preferred_primary = true;
+        cluster.start([B]).run_for(seconds(30));
+        for &(from, to) in cuts {
+            cluster
+                .world
+                .network
+                .change(replicas(from), replicas(to), |link| link.cut = true);
+        }
+        let successor = cluster.run_for(seconds(3)).leader().unwrap();
+        assert!([C, D].contains(&successor));
+
+        let view = cluster.status(successor).view;
+        cluster
+            .assert_served_by(far)
+            .run_for(seconds(30))
+            .assert_converges();
+        assert_eq!(cluster.status(successor).view, view);
+    }
+}
+
+#[test]
+fn a_replica_that_hears_nobody_moves_no_lead() {
+    let mut cluster = three_sites();
+    let view = cluster.status(A).view;
+    cluster
+        .world
+        .network
+        .change(replicas(0..6), replicas([F]), |link| link.cut = true);
+    assert_eq!(cluster.run_for(seconds(30)).status(A).view, view);
 }
 
 #[test]

@@ -50,7 +50,7 @@ impl Replication {
                 if !cx.is_voter() {
                     // Later batches are still on their way from this standby's feeder.
                     let commits = peers.gossip(cx).map(|it| it.1.commit.blocks);
-                    due = due.min(commits.max().unwrap_or(0));
+                    due = target.blocks.min(commits.max().unwrap_or(0));
                 }
                 self.puller.poll(cx, &mut self.log, peers, view, due);
             }

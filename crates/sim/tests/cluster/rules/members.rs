@@ -216,6 +216,20 @@ fn every_member_is_moved_with_an_archive_and_pruning() {
 }
 
 #[test]
+fn a_retired_member_catches_up_despite_a_late_message_to_its_seat() {
+    let mut cluster = with_standbys(Setup::of(6), 1);
+    let late = Messages::of("sent").to([5]);
+    cluster
+        .hold(late.clone())
+        .hold(Messages::of("prepare-ok").from([5]));
+    cluster.commit_blocks(1).run_for(seconds(1));
+    assert!(cluster.held(&late) > 0);
+    cluster.replace([(5, 6)]).assert_converges().release(late);
+    drop_all(&mut cluster, Messages::of("passed").to([5]));
+    cluster.commit_blocks(2).assert_converges();
+}
+
+#[test]
 fn an_unsafe_replacement_is_refused() {
     let mut cluster = with_standbys(Setup::of(6), 2);
     cluster.crash([4, 7]).run_for(seconds(2));
