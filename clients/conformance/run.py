@@ -292,7 +292,8 @@ def run_vectors(runner: Runner) -> None:
     refused = {"error": "not_verified"}
     for vector in listed["vectors"]:
         field = "receipt" if "receipt" in vector else "proof"
-        given = {"keys": listed["keys"]} | {key: vector[key] for key in ("keys", "trusted", field) if key in vector}
+        inputs = ("keys", "member_keys", "trusted", field)
+        given = {"keys": listed["keys"]} | {key: vector[key] for key in inputs if key in vector}
         expected = vector.get("expect") or refused | {"message": {"matching": vector["refused"]}}
         answer = verify(vector["name"], given, expected)
         if field == "receipt":

@@ -44,7 +44,8 @@ func TestTheSharedVectors(t *testing.T) {
 		Vectors []struct {
 			Name, Keys, Receipt, Proof, Trusted, Refused string
 			Signed                                       bool
-			EveryByte                                    bool `json:"every_byte"`
+			EveryByte                                    bool     `json:"every_byte"`
+			MemberKeys                                   []string `json:"member_keys"`
 		}
 	}
 	must(t, json.Unmarshal([]byte(read("../../clients/conformance/receipts.json")), &file))
@@ -52,8 +53,8 @@ func TestTheSharedVectors(t *testing.T) {
 		t.Fatal("there are no vectors")
 	}
 	for _, v := range file.Vectors {
-		if v.Signed {
-			// Such a vector is refused only for the contents of its leaf, which this program does not decode.
+		if v.Signed || v.MemberKeys != nil {
+			// Such a vector turns on the contents of a leaf, which this program does not decode.
 			continue
 		}
 		if v.Keys == "" {

@@ -148,6 +148,8 @@ class Runner:
                     self.clients.popitem()[1].close()
             case "verify":
                 keys = mendlog.ReceiptKeys(given["keys"])
+                for proof in given.get("member_keys", []):
+                    keys = keys.with_member_key(proof)
                 if "payment" in given:
                     return keys.verify_receipt(given["receipt"])
                 if "receipt" in given:

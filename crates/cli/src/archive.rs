@@ -254,6 +254,7 @@ pub fn explain(error: RestoreError) -> Error {
         RestoreError::OtherLog(_) => failure.help("move those directories aside, keep them, give them to --salvage, and give empty ones in their place"),
         RestoreError::OutOfReach => failure.help("use `mendlog restore --archive URL --salvage DIR...`, which reads the disks too"),
         RestoreError::TooFewDisks(_) => failure.help("add the other replicas' disks, and an empty directory for each disk that is gone"),
+RestoreError::NoSeat(_) => failure.help("give its directory with --salvage instead; afterwards, a standby rejoins on an empty one"),
         RestoreError::NotInPlan(_) => failure.help("give its survey too"),
         RestoreError::Changed(_) => failure
             .help("keep every replica stopped, and save a new survey of this disk")

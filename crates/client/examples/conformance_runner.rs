@@ -296,7 +296,10 @@ fn control(with: &Value) -> Control {
 }
 
 fn verify(with: &Value) -> Result<Value, VerifyError> {
-    let keys: ReceiptKeys = text(&with["keys"]).parse()?;
+    let mut keys: ReceiptKeys = text(&with["keys"]).parse()?;
+    for proof in with["member_keys"].as_array().into_iter().flatten() {
+        keys = keys.with_member_key(text(proof))?.to_string().parse()?;
+    }
     Ok(match with["receipt"].as_str() {
         Some(receipt) if with.get("payment").is_some() => json!(keys.verify_receipt(receipt)?),
         Some(receipt) => json!(keys.verify_entry(receipt)?),

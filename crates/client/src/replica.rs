@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_api::{
-    EndWaitRequest, GetStateHashResponse, GetStatusResponse, HandOverRequest, HandOverResponse,
-    ScrubResponse,
+    ChangeMembersRequest, EndWaitRequest, GetStateHashResponse, GetStatusResponse, HandOverRequest,
+    HandOverResponse, ScrubResponse,
 };
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -112,6 +112,19 @@ impl Replica {
         });
         let silent = || Failure::Silent(self.deadline).into_error(&self.address);
         timeout(self.deadline, handed).await.map_err(|_| silent())?
+    }
+
+    /// Asks this replica, which must be the primary, to log a change of the cluster's members. Returns
+    /// the `members_serial` that the status will have if the change commits.
+    pub async fn change_members(&self, request: &ChangeMembersRequest) -> Result<u32> {
+        let proposed = self.call(|services| async move {
+            let response = services.replica.change_members(request.clone()).await?;
+            Ok(response.into_owned().serial)
+        });
+        let silent = || Failure::Silent(self.deadline).into_error(&self.address);
+        timeout(self.deadline, proposed)
+            .await
+            .map_err(|_| silent())?
     }
 
     async fn call<T, F>(&self, attempt: impl Fn(Arc<Services>) -> F) -> Result<T>

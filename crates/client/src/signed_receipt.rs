@@ -1,6 +1,7 @@
 //! Signed receipts and consistency proofs: the [`Client`]'s calls that fetch them, and
 //! [`ReceiptKeys`], which verifies them without a cluster. `docs/receipts.md` says what they prove.
 
+use std::fmt;
 use std::str::FromStr;
 
 use buffa::MessageView;
@@ -91,7 +92,34 @@ impl FromStr for ReceiptKeys {
     }
 }
 
+impl fmt::Display for ReceiptKeys {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
 impl ReceiptKeys {
+    /// Verifies the proof that `mendlog member replace` saved for a successor, and returns this list
+    /// with that member's key added. Add proofs in the order of the replacements.
+    pub fn with_member_key(&self, proof: &str) -> Result<Self, VerifyError> {
+        let leaf = self.0.verify_receipt(proof)?;
+        let entry = decode_entry(&leaf).ok_or(VerifyError::UnknownEntry)?;
+        let origin = leaf.checkpoint.signed.checkpoint.origin;
+        if let Some(Operation::Control(Control::MemberKey {
+            replica,
+            incarnation,
+            key,
+            ..
+        })) = entry.operation
+            && entry.outcome == Some(Outcome::Accepted)
+            && incarnation == origin.incarnation
+            && let (Ok(replica), Ok(key)) = (replica.try_into(), key.try_into())
+        {
+            return self.0.with(origin, replica, key).map(Self);
+        }
+        Err(VerifyError::NoMemberKey)
+    }
+
     /// Verifies that a receipt proves that money moved, and returns what it proves. The receipt of
     /// a refusal, a hold or any other entry gives [`VerifyError::NoPayment`].
     pub fn verify_receipt(&self, receipt: &str) -> Result<VerifiedReceipt, VerifyError> {

@@ -23,7 +23,8 @@ impl MemberAddress {
         self.0.as_str()
     }
 
-    pub(crate) fn is_well_formed(&self) -> bool {
+    /// Whether it is `HOST:PORT`, or empty.
+    pub fn is_well_formed(&self) -> bool {
         let is_host = |it: char| it.is_ascii_alphanumeric() || "-_.:[]%".contains(it);
         match self.as_str().rsplit_once(':') {
             Some((host, port)) => {

@@ -41,6 +41,9 @@ pub enum Error {
     /// The receipt is authentic, but its entry is not an accepted payment, post or return.
     #[error("the receipt is authentic, but its entry moved no money")]
     NoPayment,
+    /// The receipt is authentic, but its entry is not a member's key that this incarnation accepted.
+    #[error("the receipt is authentic, but its entry gives no member a key")]
+    NoMemberKey,
     /// The proof does not show that the new checkpoint extends the trusted one.
     #[error("the signed log does not extend the trusted checkpoint")]
     Inconsistent,

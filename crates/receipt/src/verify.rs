@@ -1,12 +1,14 @@
 //! Verifies receipts, consistency proofs and checkpoints against a list of trusted public keys.
 
 use std::collections::BTreeSet;
+use std::fmt;
 use std::str::FromStr;
 
 use crate::leaf::split_leaf;
 use crate::tree::{is_consistent, is_included};
 use crate::{
-    Checkpoint, Consistency, Error, Opening, PublicKey, Receipt, SignedCheckpoint, leaf_hash,
+    Checkpoint, Consistency, Error, KeyName, Opening, Origin, PublicKey, Receipt, SignedCheckpoint,
+    leaf_hash,
 };
 
 /// The public keys that a verifier trusts, all for one ledger. As text, they are one to a line.
@@ -60,6 +62,20 @@ impl Keys {
             }
         }
         Ok(Self(keys))
+    }
+
+    /// This list, with another key for a replica of one of its origins.
+    pub fn with(&self, origin: Origin, replica: u8, bytes: [u8; 32]) -> Result<Self, Error> {
+        let known = self.0.iter().find(|key| key.name.origin == origin);
+        let name = KeyName {
+            replica,
+            ..known.ok_or(Error::UnknownOrigin(origin))?.name
+        };
+        if replica >= name.replicas {
+            return Err(Error::Malformed("a public key"));
+        }
+        let new = Some(PublicKey { name, bytes }).filter(|key| !self.0.contains(key));
+        Self::new(self.0.iter().copied().chain(new).collect())
     }
 
     /// Verifies the text of a receipt: its inclusion proof, its opening if it has one, and the
@@ -150,6 +166,12 @@ fn conflict(a: &PublicKey, b: &PublicKey) -> Option<&'static str> {
         Some("has the same key for two replicas")
     } else {
         None
+    }
+}
+
+impl fmt::Display for Keys {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.iter().try_for_each(|key| writeln!(f, "{key}"))
     }
 }
 

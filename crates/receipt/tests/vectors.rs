@@ -36,7 +36,11 @@ fn verify(vector: &Value, text: &str) -> Result<(), Error> {
 fn each_vector_is_verified_or_refused_for_its_reason() {
     // Skip the vectors marked `signed`, which have valid signatures over a bad leaf. Some of them
     // are refused only when the entry is decoded, which the client does and this crate does not.
-    for vector in vectors().iter().filter(|it| it["signed"] != true) {
+    // Adding a member's key needs that too.
+    for vector in vectors()
+        .iter()
+        .filter(|it| it["signed"] != true && it["member_keys"].is_null())
+    {
         let result = verify(vector, text(vector)).map_err(|error| error.to_string());
         let is_expected = match vector["refused"].as_str() {
             Some(reason) => result.as_ref().is_err_and(|error| error.contains(reason)),

@@ -183,6 +183,7 @@ impl Server {
             pages.for_operator(),
             watch.clone(),
             rpc::OpenGate::new(disk.clone()),
+            peers.clone(),
         );
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let placement = rpc::Placement::new(client_threads, cores, open_files);

@@ -1,6 +1,7 @@
 //! Conclusions drawn from the replica's [`Status`], shared by the probes, the metrics and the console.
 
-use mendlog_replica::{BucketHealth, Role, Status};
+use mendlog_base::ReplicaSet;
+use mendlog_replica::{BucketHealth, Config, Role, Status};
 
 use crate::config::READY_MAX_LAG;
 
@@ -26,6 +27,18 @@ pub fn lag(status: &Status) -> u64 {
         .map(|peer| peer.applied)
         .fold(status.commit, Ord::max);
     furthest.0.saturating_sub(status.applied.0)
+}
+
+/// The replicas that this one has heard from lately, with itself and any standbys.
+pub fn in_touch(status: &Status, config: &Config) -> ReplicaSet {
+    let heard = status
+        .peers
+        .iter()
+        .filter(|peer| peer.silent_for < config.tuning.peer_down_after());
+    heard
+        .map(|peer| peer.replica)
+        .chain([status.place])
+        .collect()
 }
 
 /// Describes the first store of the archive whose calls fail.

@@ -141,7 +141,9 @@ shared = json.load(
 wrong = [
     it["name"]
     for it in shared["vectors"]
-    if "receipt" in it and verifies(it["receipt"], it.get("keys", shared["keys"])) == ("refused" in it)
+    if "receipt" in it
+    and "member_keys" not in it
+    and verifies(it["receipt"], it.get("keys", shared["keys"])) == ("refused" in it)
 ]
 check("P107", "the command accepts and refuses the shared vectors' receipts", not wrong, wrong)
 

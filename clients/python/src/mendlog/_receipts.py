@@ -134,6 +134,7 @@ class _Key:
 
     def __init__(self, line: str) -> None:
         found = _match(KEY, line, "a public key")
+        self.line = line
         self.name, self.origin, self.ledger = found["name"], found["origin"], found["ledger"]
         self.replica, self.replicas = int(found["replica"]), int(found["replicas"])
         self.encoded = _decode(found["key"])
@@ -178,6 +179,25 @@ class ReceiptKeys:
         for key, other in combinations(self._keys, 2):
             for conflict in key.conflicts(other):
                 raise NotVerified(f"the list of keys {conflict}")
+
+    def __str__(self) -> str:
+        return "".join(f"{key.line}\n" for key in self._keys)
+
+    def with_member_key(self, proof: str) -> "ReceiptKeys":
+        """Verifies the proof that `mendlog member replace` saved, and returns this list with the successor's key.
+
+        Add proofs in the order of the replacements.
+        """
+        entry, checkpoint = self.verify_entry(proof)
+        new = entry.control.member_key
+        incarnation = int(checkpoint.origin.partition("-")[2] or "0", 16)
+        if not new.key or entry.outcome != api.OUTCOME_ACCEPTED or new.incarnation != incarnation:
+            raise NotVerified("the receipt is authentic, but its entry gives no member a key")
+        replicas = next(key.replicas for key in self._keys if key.origin == checkpoint.origin)
+        name, encoded = f"{checkpoint.origin}/replica-{new.replica}-of-{replicas}", ED25519 + new.key
+        key_id = _hash(name.encode(), b"\n", encoded)[:4]
+        line = f"{name}+{key_id.hex()}+{b64encode(encoded).decode()}"
+        return self if any(key.line == line for key in self._keys) else ReceiptKeys(f"{self}{line}")
 
     def verify_receipt(self, receipt: str) -> VerifiedReceipt:
         """Verifies that a receipt proves that money moved, and returns its entry, decoded from the signed bytes.

@@ -24,6 +24,7 @@ mod level;
 mod limits;
 mod log;
 mod lookup;
+mod member;
 mod new_id;
 mod note;
 mod open;
@@ -76,6 +77,7 @@ pub enum Command {
     AcceptDisks(end_wait::AcceptDisks),
     AcceptLog(end_wait::AcceptLog),
     AcceptTime(end_wait::AcceptTime),
+    Member(member::Args),
     HandOver(hand_over::Args),
     Level(level::Args),
     Scrub(scrub::Args),
@@ -124,6 +126,7 @@ impl Command {
             Self::AcceptDisks(args) => block_on(end_wait::accept_disks(args)),
             Self::AcceptTime(args) => block_on(end_wait::accept_time(args)),
             Self::AcceptLog(args) => block_on(end_wait::accept_log(args)),
+            Self::Member(args) => block_on(member::run(args)),
             Self::HandOver(args) => block_on(hand_over::run(args)),
             Self::Level(args) => block_on(level::run(args)),
             Self::Scrub(args) => block_on(scrub::run(args)),

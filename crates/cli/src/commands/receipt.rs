@@ -1,24 +1,25 @@
 //! `mendlog receipt`: fetches and verifies signed receipts and checkpoints, and prints the keys
 //! that verify them.
 
+mod add_keys;
+mod replica_key;
+
 use std::fmt::Display;
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use futures::future::join_all;
-use mendlog_base::ReplicaId;
 use mendlog_client::{
-    Checkpoint, Entry, ReceiptKeys, ReceiptQuery, Replica, Sender, Uuid, VerifiedReceipt,
-    VerifyError,
+    Checkpoint, Entry, ReceiptKeys, ReceiptQuery, Sender, Uuid, VerifiedReceipt, VerifyError,
 };
 use mendlog_receipt::{Consistency, MAX_TEXT_SIZE, PublicKey, Receipt};
-use mendlog_server::{CertIdentity, Identity};
 
 use crate::connect::Cluster;
 use crate::error::{Context, Error, Exit, Result};
 use crate::output::{self, Format};
 use crate::payment::{parse_id, parse_sender};
+pub use replica_key::ReplicaKey;
 
 /// Get and verify signed receipts, which prove to anyone that a payment is in the log
 #[derive(clap::Args)]
@@ -35,6 +36,7 @@ enum Action {
     VerifyCheckpoint(VerifyCheckpoint),
     Checkpoint(GetCheckpoint),
     Keys(GetKeys),
+    AddKeys(add_keys::Args),
 }
 
 /// Save the receipt of a transfer, or of the entry at a position
@@ -201,6 +203,7 @@ pub async fn run(args: Args) -> Result {
         Action::VerifyEntry(args) => verify(args.saved, ReceiptKeys::verify_entry),
         Action::VerifyCheckpoint(args) => verify_checkpoint(args),
         Action::Checkpoint(args) => checkpoint(args).await,
+        Action::AddKeys(args) => add_keys::run(args),
         Action::Keys(args) => keys(args).await,
     }
 }
@@ -321,14 +324,23 @@ async fn keys(args: GetKeys) -> Result {
     let replicas = args.cluster.replicas()?;
     // Print all the keys or none. Each replica's claims are checked against the others', so a
     // dishonest one could say anything while they are down.
-    let keys = join_all(replicas.iter().map(key_of)).await;
+    let keys = join_all(replicas.iter().map(ReplicaKey::fetch)).await;
     let keys: Result<Vec<_>> = keys.into_iter().collect();
     let keys = keys.map_err(|error| {
         error
             .during("no keys were printed, because the list is incomplete")
             .help("with TLS, you can leave a replica that will stay down out of --addresses")
     })?;
+    let answers: Vec<_> = keys.into_iter().flatten().collect();
+    if answers.is_empty() {
+        return Err(
+            Error::new("no keys were printed, because only standbys answered")
+                .help("give --addresses every member that has a seat"),
+        );
+    }
+    let keys: Vec<_> = answers.iter().map(|it| it.key).collect();
     let list = list_of(&keys)?;
+    ReplicaKey::check_seats(&answers)?;
     // Nothing that a replica says can show that it has no peers, so only the user can.
     if keys[0].name.replicas == 1 && !args.cluster_of_one {
         return Err(Error::new(
@@ -386,38 +398,6 @@ fn list_of(keys: &[PublicKey]) -> Result<String> {
     list.parse::<ReceiptKeys>()
         .map_err(|error| refuse(&error))?;
     Ok(list)
-}
-
-async fn key_of(replica: &Replica) -> Result<PublicKey> {
-    let (status, certificate) = replica.status_and_certificate().await?;
-    if status.receipt_key.is_empty() {
-        return Err(
-            Error::new(format!("{} has no key for receipts", replica.address())).help(
-                "a replica makes its key once it has joined a cluster of level 2; see `mendlog status`",
-            ),
-        );
-    }
-    let key: PublicKey = status.receipt_key.parse().context(replica.address())?;
-    if let Some(certificate) = certificate {
-        check_holder(&key, &certificate, &status.cluster).context(replica.address())?;
-    }
-    Ok(key)
-}
-
-/// Checks that a key is named after the replica whose certificate it came with. One dishonest
-/// replica could otherwise give a key in each replica's name in turn, and then sign for them all.
-fn check_holder(key: &PublicKey, certificate: &[u8], cluster: &str) -> Result {
-    let holder = CertIdentity::read(certificate, cluster)
-        .map_err(Error::new)?
-        .identity;
-    let named = Identity::Replica(ReplicaId(key.name.replica));
-    if holder != named {
-        return Err(Error::new(format!(
-            "its certificate is {holder}'s, but it gave a key in the name of {named}"
-        ))
-        .help("that machine may have been taken over"));
-    }
-    Ok(())
 }
 
 fn describe(
@@ -531,11 +511,15 @@ mod tests {
         let key: PublicKey = KEY.parse().unwrap();
         for (holder, is_accepted) in [("replica-0", true), ("replica-5", false), ("bank-1", false)]
         {
-            let uri = holder.parse::<Identity>().unwrap().uri("test");
+            let uri = holder
+                .parse::<mendlog_server::Identity>()
+                .unwrap()
+                .uri("test");
             let mut params = rcgen::CertificateParams::default();
             params.subject_alt_names = vec![rcgen::SanType::URI(uri.try_into().unwrap())];
             let certificate = params.self_signed(&rcgen::KeyPair::generate().unwrap());
-            let checked = check_holder(&key, certificate.unwrap().der(), "test");
+            let checked =
+                replica_key::check_holder(key.name.replica, certificate.unwrap().der(), "test");
             assert_eq!(checked.is_ok(), is_accepted, "{holder}");
         }
     }

@@ -11,7 +11,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use mendlog_base::{Hash, ReplicaId};
+use mendlog_base::{Hash, ReplicaId, Roster};
 use mendlog_offline::restore::{
     self, Applied, Assignment, Plan, RestoreError, Settings, Sources, Survey, SurveyError,
 };
@@ -297,7 +297,13 @@ fn assign(
         replica,
         geometry: data::GeometryName::from_environment(),
     };
-    let mut cluster = member.cluster(replicas, "--replicas")?;
+    let mut cluster = match known {
+        // The other disks may show that a later member has a seat.
+        Some(it) if it.replicas >= Roster::MIN_SEATS && replica < Roster::MEMBER_LIMIT => {
+            member.cluster_of(replicas, "--replicas")?
+        }
+        _ => member.cluster(replicas, "--replicas")?,
+    };
     cluster.geometry = known.map_or(cluster.geometry, |known| known.geometry);
     Ok(Assignment {
         cluster,
@@ -347,7 +353,9 @@ fn apply(
     };
     plan.expect_unchanged(&Vec::from_iter(directories.iter().map(member)))
         .map_err(explain)?;
-    let local = directories.iter().map(|it| it.assignment.replica);
+    let local = directories
+        .iter()
+        .filter_map(|it| plan.seat_of(it.assignment.replica));
     planning.expect_safe(plan, &sources, local.collect())?;
 
     // A survey holds its directory's lock, so it must go before that is opened for writing.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_base::Level;
-use mendlog_replica::{ArchiveConfig, Cluster, Config};
+use mendlog_replica::{ArchiveConfig, Cluster, Config, StopReason};
 use mendlog_server::{
     IfAbsent, KeyPlace, Options, ReceiptKeyFile, ScratchDirectory, Security, Server, StartError,
     TlsFiles,
@@ -164,7 +164,9 @@ pub async fn run(args: Args) -> Result {
         }
         reason = server.stopped() => {
             let error = Error::new(format!("cannot use {}: {reason}", args.member.data.display()));
-            return Err(error.help(reason.advice()));
+            // The service manager does not restart a process that exits with this code.
+            let exit = if reason == StopReason::Removed { Exit::Usage } else { error.code() };
+            return Err(error.help(reason.advice()).exit(exit));
         }
     }
     server.retire().await;

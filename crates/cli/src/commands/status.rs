@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use futures::future::join_all;
 use mendlog_client::Replica;
-use mendlog_client::api::{GetStatusResponse, Role, StoreStatus};
+use mendlog_client::api::{GetStatusResponse, MemberStatus, Role, StoreStatus};
 use serde::Serialize;
 
 use crate::connect::Cluster;
@@ -193,10 +193,10 @@ fn drop_surplus(reports: &mut Vec<Report>) {
     if let Some(replicas) = reports
         .iter()
         .flat_map(|report| &report.status)
-        .map(|status| status.replicas)
+        .map(|status| status.members.len().max(status.replicas as usize))
         .max()
     {
-        while reports.len() > replicas as usize
+        while reports.len() > replicas
             && reports.last().is_some_and(|report| report.status.is_none())
         {
             reports.pop();
@@ -226,6 +226,7 @@ fn describe(reports: &[Report]) -> String {
     [table]
         .into_iter()
         .chain(remarks)
+        .chain(members(reports))
         .chain(rehearsal(reports))
         .chain(archive_lines(reports))
         .chain(disk_forecast(reports))
@@ -235,6 +236,44 @@ fn describe(reports: &[Report]) -> String {
         .chain(mismatches(reports))
         .collect::<Vec<_>>()
         .join("\n")
+}
+
+/// One line that says which members are not in their founding places, if any are.
+fn members(reports: &[Report]) -> Option<String> {
+    let status = best_informed(reports)?;
+    let changed = status
+        .members
+        .iter()
+        .filter(|it| it.member != it.replica || it.replica >= status.replicas);
+    let parts: Vec<_> = changed
+        .map(|it| {
+            format!(
+                "{} is replica {} ({})",
+                it.member,
+                it.replica,
+                place(status, it)
+            )
+        })
+        .collect();
+    (!parts.is_empty()).then(|| format!("members: {}", parts.join(", ")))
+}
+
+/// The status whose list of members is likeliest to be current.
+pub fn best_informed(reports: &[Report]) -> Option<&GetStatusResponse> {
+    let statuses = reports
+        .iter()
+        .flat_map(|it| &it.status)
+        .filter(|it| !it.members.is_empty());
+    statuses.max_by_key(|it| (it.role == Role::Primary, it.members_serial, it.view))
+}
+
+/// The kind of place that a member has.
+pub fn place(status: &GetStatusResponse, member: &MemberStatus) -> &'static str {
+    match member.retired {
+        true => "retired",
+        false if member.replica < status.replicas => "seat",
+        false => "standby",
+    }
 }
 
 /// One line for each build that the replicas run, with its wire versions and the level that it
@@ -268,7 +307,7 @@ fn level(reports: &[Report]) -> Option<String> {
     let replicas: BTreeSet<u32> = members.clone().map(|it| it.replica).collect();
     let have_all_answered = members
         .clone()
-        .all(|it| it.replicas as usize == replicas.len());
+        .all(|it| it.replicas as usize <= replicas.len());
     let raising = members.map(|it| it.required_level).max()?;
     let line = if raising > level {
         format!(
@@ -467,6 +506,7 @@ fn row(report: &Report) -> [String; 11] {
     };
     let role = match status.role.as_known() {
         Some(Role::ROLE_PRIMARY) => "primary",
+        Some(Role::ROLE_BACKUP) if status.replica >= status.replicas => "standby",
         Some(Role::ROLE_BACKUP) => "backup",
         Some(Role::ROLE_CHANGING_VIEW) => "changing view",
         Some(Role::ROLE_RECOVERING) => "recovering",

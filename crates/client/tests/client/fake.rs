@@ -432,6 +432,7 @@ impl ReplicaService for Replica {
         get_state_hash(GetStateHashRequest) -> GetStateHashResponse;
         scrub(ScrubRequest) -> ScrubResponse;
         hand_over(HandOverRequest) -> HandOverResponse;
+        change_members(ChangeMembersRequest) -> ChangeMembersResponse;
         end_wait(EndWaitRequest) -> EndWaitResponse;
     }
 }

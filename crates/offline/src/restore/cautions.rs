@@ -66,7 +66,7 @@ pub(super) fn find(
     let saved = pool.replicas(|it| it.is_saved && it.evidence.is_used());
     add(!saved.is_empty(), Caution::SavedSurveys(saved));
     let has_end = |it: &Survey| it.evidence.last().blocks >= kept.blocks;
-    let has_note = |it: &Survey| it.evidence.environments[it.replica().index()].is_some();
+    let has_note = |it: &Survey| it.evidence.environments[it.evidence.place().index()].is_some();
     let holders = pool.replicas(has_end);
     let is_archived = chosen
         .claims

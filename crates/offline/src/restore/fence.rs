@@ -6,7 +6,7 @@
 //! address or in a store. Only two things do: the plan closes the directory in which the replica ran,
 //! or the operator says so.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -21,11 +21,20 @@ use mendlog_vsr::Quorums;
 use super::contents::Contents;
 use super::marker::Marker;
 use super::pool::Pool;
+use super::seating::seat_among;
 use super::source::Sources;
 use super::{DiskReport, Plan, RestoreError, Survey, SurveyError, unless_missing};
 
 /// A replica of some incarnation.
 pub type OldReplica = (u64, ReplicaId);
+
+/// Surveys a disk, unless nothing says whose it is.
+fn survey(disk: &Arc<dyn Disk>) -> Result<Option<Survey>, SurveyError> {
+    match Survey::take_for_salvage(disk.clone(), None) {
+        Err(SurveyError::Unassigned) => Ok(None),
+        survey => survey.map(Some),
+    }
+}
 
 impl Plan {
     /// Fails unless each of the ledger's stores was read, or is declared gone.
@@ -48,12 +57,8 @@ impl Plan {
         }
     }
 
-    /// The replicas that a disk stands for, among those that this plan replaces.
-    fn replaced_on(&self, disk: &Arc<dyn Disk>) -> Result<Vec<OldReplica>, RestoreError> {
-        let survey = match Survey::take_for_salvage(disk.clone(), None) {
-            Err(SurveyError::Unassigned) => return Ok(Vec::new()),
-            survey => survey?,
-        };
+    /// The members that a disk stands for, among those that this plan replaces.
+    fn replaced_on(&self, survey: &Survey) -> Result<Vec<OldReplica>, RestoreError> {
         let evidence = &survey.evidence;
         if !evidence.is_used() || evidence.metadata.ledger != self.founding.ledger {
             return Ok(Vec::new());
@@ -64,13 +69,28 @@ impl Plan {
     }
 
     /// The replicas whose [homes](Sources::homes) the plan will close or take over. If a store is ahead
-    /// of every disk, the cluster has gone on in other directories, so there are none.
-    fn held(&self, sources: &Sources) -> Result<BTreeSet<OldReplica>, RestoreError> {
+    /// of every disk, the cluster has gone on in other directories, so there are none. Each comes
+    /// with the member that has its seat.
+    fn held(&self, sources: &Sources) -> Result<BTreeMap<OldReplica, OldReplica>, RestoreError> {
         let report = self.report();
-        let mut held = BTreeSet::new();
+        let mut held = BTreeMap::new();
         if (report.disks.iter()).any(|it| it.last.blocks >= report.committed.blocks) {
-            for disk in &sources.homes {
-                held.extend(self.replaced_on(disk)?);
+            let homes = sources
+                .homes
+                .iter()
+                .map(survey)
+                .filter_map(Result::transpose);
+            let homes = homes.collect::<Result<Vec<_>, _>>()?;
+            let others: Vec<_> = sources
+                .disks
+                .iter()
+                .filter_map(|it| survey(it).ok()?)
+                .collect();
+            for home in &homes {
+                let seat = seat_among(homes.iter().chain(&others).chain(&sources.surveys), home);
+                for member in self.replaced_on(home)? {
+                    held.extend(seat.map(|seat| ((member.0, seat), member)));
+                }
             }
         }
         Ok(held)
@@ -82,7 +102,10 @@ impl Plan {
     pub fn close(&self, disk: &Arc<dyn Disk>) -> Result<(), RestoreError> {
         let by = self.founding.incarnation;
         let file = FileName::Superseded(by);
-        let replaced = self.replaced_on(disk)?;
+        let Some(survey) = survey(disk)? else {
+            return Ok(());
+        };
+        let replaced = self.replaced_on(&survey)?;
         let Some(&(_, replica)) = replaced.first().filter(|_| !self.is_rehearsal) else {
             return Ok(());
         };
@@ -108,7 +131,10 @@ impl Plan {
         for cluster in &self.report().census.clusters {
             let may_run = |&replica: &ReplicaId| {
                 let it = (cluster.incarnation, replica);
-                !has_stopped(it).unwrap_or(held.contains(&it))
+                let is_held = held
+                    .get(&it)
+                    .is_some_and(|&member| has_stopped(member) != Some(false));
+                !is_held && has_stopped(it) != Some(true)
             };
             let quorums = Quorums::of(cluster.replicas);
             let unknown: ReplicaSet = quorums.everyone().iter().filter(may_run).collect();

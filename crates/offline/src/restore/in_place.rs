@@ -22,7 +22,9 @@ use mendlog_vsr::{HardState, Quorums};
 use super::choice::Chosen;
 use super::install::write_missing;
 use super::marker::{Marker, write_padded};
+use super::pool::Pool;
 use super::report::Step;
+use super::seating::{completed, seat_in};
 use super::source::Source;
 use super::sparse::read_file;
 use super::survey::Evidence;
@@ -50,14 +52,25 @@ pub enum Applied {
 }
 
 /// The step for each surveyed disk. Fails if one has committed another log, or none can hold this one.
-pub(super) fn steps(surveys: &[Survey], chosen: &Chosen) -> Result<Vec<Step>, RestoreError> {
+pub(super) fn steps(pool: &Pool, chosen: &Chosen) -> Result<Vec<Step>, RestoreError> {
+    let surveys = &pool.sources.surveys;
     let mut steps = Vec::new();
     let mut forked = ReplicaSet::NONE;
     for Survey { evidence, .. } in surveys {
+        let (member, seats) = (evidence.replica, evidence.cluster.replicas);
+        let planned = completed(seats, surveys.iter().map(|it| &it.evidence.metadata));
+        let salvaged = pool.disks.iter().map(|it| &it.survey.evidence.metadata);
+        let mut rosters = salvaged.filter_map(|it| it.roster).filter(|it| {
+            Some(it.incarnation) == evidence.metadata.founding().map(|it| it.incarnation)
+        });
+        let has_left = rosters.any(|it| it.is_retired(member) || it.is_removed(member));
+        let seat = seat_in(&planned, member)
+            .filter(|_| !has_left)
+            .ok_or(RestoreError::NoSeat(member))?;
         let commit = evidence.metadata.commit();
         let is_kept = chosen.prefixes.includes(commit);
         if is_kept == Some(false) {
-            forked.insert(evidence.replica);
+            forked.insert(seat);
         }
         steps.push(Step {
             replica: evidence.replica,
@@ -88,15 +101,32 @@ impl Plan {
         self.report.as_ref().is_some_and(|it| !it.steps.is_empty())
     }
 
+    /// The members of the new cluster, which are those of the disks that it takes over.
+    fn roster(&self) -> mendlog_base::Roster {
+        completed(
+            self.cluster.replicas,
+            self.report().steps.iter().map(|it| &it.metadata),
+        )
+    }
+
+    /// The seat that a member has in the new cluster, if any.
+    pub fn seat_of(&self, member: mendlog_base::MemberId) -> Option<mendlog_base::ReplicaId> {
+        seat_in(&self.roster(), member)
+    }
+
     /// The replicas whose disks it takes over. The others can rejoin only with empty disks.
     pub fn members(&self) -> ReplicaSet {
-        self.report().steps.iter().map(|it| it.replica).collect()
+        self.report()
+            .steps
+            .iter()
+            .filter_map(|it| self.seat_of(it.replica))
+            .collect()
     }
 
     /// The members that get the whole of the kept log. No view forms without one of them.
     pub fn holders(&self) -> ReplicaSet {
         let holders = self.report().steps.iter().filter(|it| it.is_holder);
-        holders.map(|it| it.replica).collect()
+        holders.filter_map(|it| self.seat_of(it.replica)).collect()
     }
 
     /// How many more members, which may be empty, it would take to form a view.
@@ -260,6 +290,10 @@ impl Plan {
             vouched: None,
         };
         state.critical.membership = Membership::Member(self.founding);
+        let mut roster = self.roster();
+        (roster.incarnation, roster.since, roster.start) =
+            (self.founding.incarnation, Default::default(), None);
+        state.critical.roster = (roster.serial > 0).then_some(roster);
         // The replica learns the level in force again when it loads its state.
         state.critical.levels = RecordedLevels {
             required: state.critical.levels.required.max(self.level),

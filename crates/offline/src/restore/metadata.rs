@@ -70,6 +70,8 @@ pub(super) struct Metadata {
     pub label: u64,
     /// The commit point of a log that the replica has vouched for, which may be beyond its own log.
     pub vouched_commit: Head,
+    /// The superblock's roster, if it has one of its own incarnation.
+    pub roster: Option<mendlog_base::Roster>,
 }
 
 impl Metadata {
@@ -86,6 +88,12 @@ impl Metadata {
     pub fn history_end(&self) -> u64 {
         let checkpoint = self.found_checkpoint.or(self.state.critical.checkpoint);
         checkpoint.map_or(0, |it| it.head.blocks)
+    }
+
+    /// The replica that `member` took itself to be. One that had not learnt that has no notes by it.
+    pub fn place_of(&self, member: ReplicaId) -> ReplicaId {
+        let place = self.roster.and_then(|it| it.place_of(member));
+        place.unwrap_or(member.min(ReplicaId(ReplicaId::LIMIT - 1)))
     }
 
     /// The latest view whose log the replica installed.

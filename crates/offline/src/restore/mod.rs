@@ -36,6 +36,7 @@ mod publish;
 mod read_metadata;
 mod replay;
 mod report;
+mod seating;
 mod source;
 mod sparse;
 mod survey;
@@ -209,6 +210,9 @@ pub enum RestoreError {
     /// The disk is not one of the plan's.
     #[error("replica {0} is not in the plan")]
     NotInPlan(ReplicaId),
+    /// A disk that was to be taken over is a standby's or a retired member's.
+    #[error("member {0} has no seat")]
+    NoSeat(ReplicaId),
     /// The disk is not as it was when it was surveyed.
     #[error("replica {0}'s disk has changed since it was surveyed, or is another disk")]
     Changed(ReplicaId),

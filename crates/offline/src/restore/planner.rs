@@ -161,7 +161,7 @@ impl Plan {
             witnesses,
             leaves_closed: !stays_open,
             steps: match settings.is_in_place {
-                true => in_place::steps(&pool.sources.surveys, chosen)?,
+                true => in_place::steps(pool, chosen)?,
                 false => Vec::new(),
             },
             rebuilt: chosen

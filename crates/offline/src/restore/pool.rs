@@ -35,7 +35,7 @@ pub(super) struct PooledDisk {
     pub survey: Survey,
     /// What the report calls it.
     pub name: String,
-    /// Its replica, unless neither its superblock nor the operator has said that.
+    /// Its seat, unless it has none, or neither its superblock nor the operator has said whose it is.
     pub replica: Option<ReplicaId>,
 }
 
@@ -112,6 +112,11 @@ impl Pool {
         let used = disks.iter().filter(|it| it.survey.evidence.is_used());
         expect_distinct(used.filter_map(|it| it.replica))?;
         expect_distinct(sources.surveys.iter().map(Survey::replica))?;
+        for nth in 0..disks.len() {
+            let seat =
+                super::seating::seat_among(disks.iter().map(|it| &it.survey), &disks[nth].survey);
+            disks[nth].replica = disks[nth].replica.and(seat);
+        }
 
         let incarnations: Vec<u64> = foundings.iter().map(|it| it.incarnation).collect();
         foundings.extend(disks.iter().filter_map(|it| it.survey.founding()));
@@ -387,7 +392,10 @@ fn survey_all(
     archived: Option<&Cluster>,
 ) -> Result<Vec<PooledDisk>, RestoreError> {
     let numbered = |survey: Survey| PooledDisk {
-        name: format!("replica {}", survey.replica()),
+        name: match survey.replica() {
+            founder if founder.0 < survey.cluster().replicas => format!("replica {founder}"),
+            member => format!("member {member}"),
+        },
         replica: Some(survey.replica()),
         survey,
     };

@@ -75,10 +75,17 @@ impl Metadata {
             is_marked_rehearsal: false,
             vouched_commit: Head::GENESIS,
             logged_view: View(0),
+            roster: None,
             label: assignment
                 .filter(|_| !has_superblock)
                 .map_or(0, |given| given.label),
         };
+        let incarnation = metadata.founding().map(|it| it.incarnation);
+        metadata.roster = superblock
+            .state
+            .critical
+            .roster
+            .filter(|it| Some(it.incarnation) == incarnation);
         if metadata.founding().is_none() {
             let (origin, failure) = LogOrigin::read(&**disk, superblock.cluster.geometry)?;
             if let Some(cause) = failure {
@@ -110,6 +117,7 @@ impl Metadata {
             return Err(io::Error::other(cause).into());
         }
         metadata.state = found.state;
+        metadata.state.critical.roster = None;
         // A replica that has vouched for a view has acked more than its log shows, so its disk is no
         // witness.
         let hard_state = &mut metadata.state.critical.hard_state;

@@ -109,8 +109,12 @@ impl Survey {
         let reading = read_own_superblock(&*disk, Some((&cluster, replica)))?;
         let superblock = Superblock::decode(&reading).ok();
         let last_move = superblock.and_then(|(it, _)| it.state.last_move);
-        let (_, environments) =
-            note::read_environments(&*disk, (replica, current.ledger), replica, last_move);
+        let (_, environments) = note::read_environments(
+            &*disk,
+            (replica, current.ledger),
+            current.place_of(replica),
+            last_move,
+        );
         let incarnation = metadata.founding().map(|it| it.incarnation);
         let level = metadata.state.critical.levels.in_force;
         let (_, lineage) = note::read_lineage(
@@ -159,7 +163,7 @@ impl Survey {
         self.is_saved
     }
 
-    /// The replica that the disk belongs to.
+    /// The member that the disk belongs to.
     pub fn replica(&self) -> ReplicaId {
         self.evidence.replica
     }
@@ -195,6 +199,11 @@ impl Survey {
 }
 
 impl Evidence {
+    /// The replica that the disk took itself to be, by which its notes name it.
+    pub fn place(&self) -> ReplicaId {
+        self.current.place_of(self.replica)
+    }
+
     /// Reads the log from the commit point on, as far as there are files.
     fn scan_log(&mut self, store: &Store, files: &[FileName]) -> io::Result<()> {
         let file_blocks = u64::from(store.geometry().log_file_blocks);

@@ -95,8 +95,12 @@ impl Survey {
                 .map(|(name, blocks)| Some((name.parse().ok()?, blocks)));
             let files = named.collect::<Option<_>>()?;
             let cluster = &evidence.cluster;
-            let is_sane = evidence.replica.0 < cluster.replicas
-                && cluster.replicas <= ReplicaId::LIMIT
+            let is_sane = evidence.replica.0 < mendlog_base::Roster::MEMBER_LIMIT
+                && [evidence.current.roster, evidence.metadata.roster]
+                    .iter()
+                    .flatten()
+                    .all(|it| it.is_sane() && it.seats() == cluster.replicas)
+                && (1..=ReplicaId::LIMIT).contains(&cluster.replicas)
                 && cluster.geometry.is_sane();
             is_sane.then(|| Self {
                 evidence,

@@ -263,8 +263,8 @@ impl Tails<'_> {
 
     /// What replicas would choose if they started on these disks.
     fn cold_start(&self, pool: &Pool) -> Choice {
-        let witness = |disk: &Evidence| Witness {
-            replica: disk.replica,
+        let witness = |(replica, disk): (mendlog_base::ReplicaId, &Evidence)| Witness {
+            replica,
             report: mendlog_vsr::Report {
                 boot: BootId(0),
                 trust_level: self.trust_level(disk),
@@ -276,10 +276,11 @@ impl Tails<'_> {
             part: Part::Voter,
             is_doubted: self.is_doubted(disk),
         };
-        let numbered = pool.disks.iter().filter(|it| it.replica.is_some());
-        let used = numbered
-            .map(|it| &it.survey.evidence)
-            .filter(|it| it.is_used());
+        let seated = pool
+            .disks
+            .iter()
+            .filter_map(|it| Some((it.replica?, &it.survey.evidence)));
+        let used = seated.filter(|it| it.1.is_used());
         let witnesses: Vec<_> = used.map(witness).collect();
         let evidence = mendlog_vsr::Evidence {
             witnesses: &witnesses,
@@ -293,10 +294,10 @@ impl Tails<'_> {
 
     /// Whether a disk last ran in an environment which at least as many disks deny as know (rule 17).
     fn is_doubted(&self, disk: &Evidence) -> bool {
-        let last = |it: &Evidence| it.environments[it.replica.index()];
+        let last = |it: &Evidence| it.environments[it.place().index()];
         let noted = self.disks.iter().filter(|it| last(it).is_some());
         let knows = |it: &&&Evidence| {
-            [last(it), it.environments[disk.replica.index()]].contains(&last(disk))
+            [last(it), it.environments[disk.place().index()]].contains(&last(disk))
         };
         last(disk).is_some() && 2 * noted.clone().filter(knows).count() <= noted.count()
     }

@@ -29,6 +29,9 @@ impl Replica {
             place: self.cx.me,
             roster: self.roster(),
             whole_standbys: self.support.members.whole_standbys(&self.cx),
+            key_entries: (self.support.apply.state_machine())
+                .map(|it| it.members().key_entries.clone())
+                .unwrap_or_default(),
             view: self.replication.node().hard_state().view,
             role: self.shown_role(),
             durable: self.replication.superblock_writer().durable().head.position,

@@ -37,6 +37,8 @@ pub struct Status {
     pub roster: mendlog_base::Roster,
     /// The standbys that are in touch, hold the whole ledger and keep up with it.
     pub whole_standbys: mendlog_base::MemberSet,
+    /// The entry that has each successor's receipt key, as far as the log has been applied.
+    pub key_entries: std::collections::BTreeMap<mendlog_base::MemberId, Position>,
     /// The highest view that the replica has promised or followed.
     pub view: View,
     /// The replica's role.

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use mendlog_base::ReplicaId;
+use mendlog_base::{MemberId, ReplicaId, Roster};
 use mendlog_replica::Config;
 use serde::Serialize;
 use serde_json::json;
@@ -24,6 +24,9 @@ const FRESH: Duration = Duration::from_millis(1250);
 
 /// The latest sample from each replica, and the history that is plotted from them.
 pub struct ConsoleState {
+    /// The members, as this replica last knew them.
+    pub roster: Roster,
+    /// By member.
     latest: Vec<Option<(Instant, ConsoleSample)>>,
     history: VecDeque<Point>,
     events: EventHistory,
@@ -45,23 +48,24 @@ impl ConsoleState {
     /// An empty state for a cluster of `replicas` replicas.
     pub fn new(replicas: u8) -> Self {
         Self {
-            latest: vec![None; replicas.into()],
+            latest: vec![None; Roster::MEMBER_LIMIT.into()],
+            roster: Roster::founders(replicas, 0),
             history: VecDeque::new(),
             events: EventHistory::default(),
-            banks: vec![None; replicas.into()],
+            banks: vec![None; Roster::MEMBER_LIMIT.into()],
         }
     }
 
-    /// Stores the latest sample of `replica`.
-    pub fn post(&mut self, now: Instant, replica: ReplicaId, mut console_sample: ConsoleSample) {
-        let Some(latest) = self.latest.get_mut(replica.index()) else {
+    /// Stores the latest sample of `member`.
+    pub fn post(&mut self, now: Instant, member: MemberId, mut console_sample: ConsoleSample) {
+        let Some(latest) = self.latest.get_mut(member.index()) else {
             return;
         };
         for event in std::mem::take(&mut console_sample.events) {
             self.events.insert(event);
         }
         if let Some(banks) = console_sample.banks.take() {
-            self.banks[replica.index()] = Some((now, banks));
+            self.banks[member.index()] = Some((now, banks));
         }
         *latest = Some((now, console_sample));
     }
@@ -120,13 +124,23 @@ impl ConsoleState {
             })
         };
         let replica = |(heard, console_sample): &(Instant, ConsoleSample)| json!({"silent_seconds": (now - *heard).as_secs_f64(), "sample": console_sample});
+        let sample_of = |member: MemberId| self.latest[member.index()].as_ref().map(replica);
+        let places = self
+            .roster
+            .members()
+            .map(|it| it.0.0 + 1)
+            .fold(self.roster.seats(), u8::max);
+        let holders = (0..places).map(|it| self.roster.holder(ReplicaId(it)));
+        let member = |it: MemberId| json!({"member": it.0, "retired": self.roster.is_retired(it)});
         json!({
             "cluster": config.cluster.name,
-            "replica": config.me.0,
+            "replica": self.roster.place_of(config.me).map(|it| it.0),
+            "seats": self.roster.seats(),
+            "holders": holders.clone().map(|it| it.map(member)).collect::<Vec<_>>(),
             "events": self.events.iter().rev().map(event).collect::<Vec<_>>(),
             "version": version,
             "tls": tls,
-            "replicas": self.latest.iter().map(|latest| latest.as_ref().map(replica)).collect::<Vec<_>>(),
+            "replicas": holders.map(|it| it.and_then(sample_of)).collect::<Vec<_>>(),
             "history": self.history,
         })
         .to_string()

@@ -98,6 +98,7 @@ impl Monitor {
             sleep(SECOND - Duration::from_nanos(wall.subsec_nanos().into())).await;
             let latencies = self.metrics.calls.take_latencies();
             let status = self.replica.status().await;
+            self.console_state.lock().roster = status.roster;
             log_change(&mut trouble, &status.trouble);
             let steady = readiness(&status).is_ok() && status.catch_up.is_none();
             self.metrics

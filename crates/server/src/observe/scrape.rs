@@ -175,11 +175,8 @@ fn replication(page: &mut Page, monitor: &Monitor, status: &Status) {
         Role::ChangingView,
         Role::Recovering,
     ];
-    let in_touch = status
-        .peers
-        .iter()
-        .filter(|peer| peer.silent_for < monitor.config.tuning.peer_down_after())
-        .count();
+    let in_touch = crate::status::in_touch(status, &monitor.config).iter();
+    let in_touch = in_touch.filter(|&it| status.roster.is_seat(it)).count();
     page.labelled(
         "version",
         "1 for the version that is running",
@@ -230,8 +227,39 @@ fn replication(page: &mut Page, monitor: &Monitor, status: &Status) {
     );
     page.level(
         "replicas_in_touch",
-        "Replicas heard from lately, this one included",
-        in_touch as u64 + 1,
+        "Voters heard from lately, this one included",
+        in_touch as u64,
+    );
+    let roster = status.roster;
+    let successors = roster
+        .members()
+        .filter(|it| !roster.is_seat(it.0) && !roster.is_retired(it.1));
+    page.level(
+        "seated",
+        "1 if this member votes, and 0 if it is a standby",
+        roster.is_seat(status.place),
+    );
+    page.level(
+        "members_serial",
+        "Changes of members that this one knows of",
+        roster.serial,
+    );
+    page.level(
+        "vacant_seats",
+        "Seats that are between two members",
+        roster.successors().count() as u64,
+    );
+    page.level(
+        "standbys",
+        "Standbys that have never had a seat",
+        successors.clone().count() as u64,
+    );
+    page.level(
+        "whole_standbys",
+        "Standbys that could take a seat now",
+        successors
+            .filter(|it| status.whole_standbys.contains(it.1))
+            .count() as u64,
     );
     page.level("view", "The view that this replica is in", status.view.0);
     page.level(

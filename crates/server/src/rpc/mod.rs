@@ -24,6 +24,7 @@ mod health;
 mod http;
 mod http2;
 mod ledger;
+mod members;
 mod metered;
 mod offload_thread;
 mod open_gate;
@@ -114,6 +115,7 @@ pub struct Shared {
     pages: OperatorPages,
     directory: DirectoryWatch,
     open_gate: OpenGate,
+    peers: crate::AddressBook,
 }
 
 impl Shared {
@@ -129,6 +131,7 @@ impl Shared {
         pages: OperatorPages,
         directory: DirectoryWatch,
         open_gate: OpenGate,
+        peers: crate::AddressBook,
     ) -> Arc<Self> {
         Arc::new(Self {
             config,
@@ -140,6 +143,7 @@ impl Shared {
             pages,
             directory,
             open_gate,
+            peers,
         })
     }
 }

@@ -7,11 +7,11 @@
 use std::convert::Infallible;
 
 use buffa::Message;
-use mendlog_base::{Hash, Level, Position, Timestamp};
+use mendlog_base::{Hash, Level, Position, ReplicaId, Roster, Timestamp};
 use mendlog_ledger::{
     Account, AccountId, AccountRange, BankId, BankStatus, Caller, CertificateSerial, ClientId,
-    Control, Currency, Horizon, IdWindow, Limit, Operation, Original, Outcome, Reason, Reference,
-    RequestId, Restored, SetLimit, Transfer, TransferId, TransferKind,
+    Control, Currency, Horizon, IdWindow, Limit, MemberAddress, MemberKey, Operation, Original,
+    Outcome, Reason, Reference, RequestId, Restored, SetLimit, Transfer, TransferId, TransferKind,
 };
 use mendlog_receipt::{
     Checkpoint, Consistency, Frontier, KeyName, Opening, Origin, Receipt, SignedCheckpoint, Signer,
@@ -536,6 +536,69 @@ impl Vectors {
         )["keys"] = mixed.into();
     }
 
+    fn add_member_keys(&mut self) {
+        let successors = [signer(ORIGIN, 4, 14), signer(ORIGIN, 5, 15)];
+        let proof = |nth: usize, incarnation, outcome, signers: &[Signer]| {
+            let public = successors[nth].public_key();
+            let key = MemberKey {
+                member: ReplicaId(6 + nth as u8),
+                replica: ReplicaId(public.name.replica),
+                incarnation,
+                key: public.bytes,
+            };
+            let operation = Operation::Control(Control::MemberKey(key));
+            let logged = Entry {
+                result: Some((operation, outcome)),
+                ..entry((Some(operation), 0))
+            };
+            Log::new(&[logged]).receipt(0, 1, signers).to_string()
+        };
+        let with = |founders, seats: &[u8]| {
+            let mut all = signers(ORIGIN, 0..founders);
+            all.extend(seats.iter().map(|&it| signer(ORIGIN, it, 10 + it)));
+            all
+        };
+        let first = proof(0, 0, Outcome::Accepted, &self.four);
+        let second = proof(1, 0, Outcome::Accepted, &with(3, &[4]));
+        let no_key = json!("gives no member a key");
+        let cases = [
+            (
+                "two successors' keys",
+                vec![first.clone(), second.clone(), first.clone()],
+                json!({"checkpoint": {"signers": [0, 1, 4, 5]}}),
+            ),
+            (
+                "one of two successors' keys",
+                vec![first],
+                json!(THREE_SIGNERS),
+            ),
+            (
+                "a successor's key that rests on an unknown one",
+                vec![second],
+                json!(THREE_SIGNERS),
+            ),
+            (
+                "a successor's key that was refused",
+                vec![proof(0, 0, Outcome::NotPermitted, &self.four)],
+                no_key.clone(),
+            ),
+            (
+                "a successor's key of another incarnation",
+                vec![proof(0, 9, Outcome::Accepted, &self.four)],
+                no_key.clone(),
+            ),
+            (
+                "a payment in place of a successor's key",
+                vec![self.paid(&self.four).to_string()],
+                no_key,
+            ),
+        ];
+        let paid = self.paid(&with(2, &[4, 5]));
+        for (name, proofs, expect) in cases {
+            self.receipt(name, &paid, expect)["member_keys"] = proofs.into();
+        }
+    }
+
     fn add_encodings(&mut self) {
         let receipt = self.paid(&self.four);
         let text = receipt.to_string();
@@ -783,8 +846,30 @@ fn a_leaf_has_the_entry_that_the_api_shows_to_a_payee() {
         first: Position(3),
         last: Position(4),
     });
+    let (old, member) = (ReplicaId(0), ReplicaId(6));
+    let members = [
+        Control::Members(
+            Roster::founders(6, 0)
+                .with_standby()
+                .unwrap()
+                .vacated(&[(old, member)])
+                .unwrap(),
+        ),
+        Control::Members(Roster::founders(6, 0)),
+        Control::MemberAddress {
+            member,
+            address: MemberAddress::new("g:7500").unwrap(),
+        },
+        Control::MemberKey(MemberKey {
+            member,
+            replica: ReplicaId(2),
+            incarnation: 3,
+            key: [4; 32],
+        }),
+    ]
+    .map(|it| entry((Some(Operation::Control(it)), 101)));
     let gave_up = entry((Some(Operation::Control(gave_up)), 100));
-    for mut entry in entries().into_iter().chain([gave_up]) {
+    for mut entry in entries().into_iter().chain(members).chain([gave_up]) {
         let (leaf, _) = encoder.leaf(&entry);
         assert_eq!(encoder.hash(&entry), leaf_hash(&leaf));
         entry.redact_for(Caller::Bank(BankId(2)));
@@ -825,6 +910,7 @@ fn the_vectors_of_receipts_have_not_changed() {
     vectors.add_encodings();
     vectors.add_consistency();
     vectors.add_cluster_of_one();
+    vectors.add_member_keys();
     let made = json!({"keys": vectors.keys, "vectors": vectors.list});
     if std::env::var_os("UPDATE_VECTORS").is_some() {
         std::fs::write(VECTORS, format!("{made:#}\n")).unwrap();

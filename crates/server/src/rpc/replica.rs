@@ -17,7 +17,7 @@ use mendlog_replica::{
 };
 
 use super::dispatch::Dispatcher;
-use super::{CallerContext, Right, Shared, encode};
+use super::{CallerContext, Right, Shared, encode, members};
 use crate::status_cache::StatusCache;
 
 /// One client thread's instance of `ReplicaService`.
@@ -48,7 +48,8 @@ impl api::ReplicaService for Replica {
     ) -> ServiceResult<api::GetStatusResponse> {
         let mut fresh = Arc::unwrap_or_clone(self.status.fresh().await);
         let mut denied = Vec::new();
-        if !Right::Watch.is_held_by(CallerContext::of(&context)?.holder) {
+        let may_watch = Right::Watch.is_held_by(CallerContext::of(&context)?.holder);
+        if !may_watch {
             redact(&mut fresh);
         } else {
             denied = self.shared.security.denied();
@@ -60,10 +61,12 @@ impl api::ReplicaService for Replica {
             fresh.warnings.extend(unusable);
             fresh.warnings.extend(self.shared.directory.warning());
         }
-        Response::ok(api::GetStatusResponse {
-            denied,
-            ..status(&self.shared, fresh)
-        })
+        let mut response = status(&self.shared, fresh);
+        response.denied = denied;
+        for member in response.members.iter_mut().filter(|_| !may_watch) {
+            member.peer_address.clear();
+        }
+        Response::ok(response)
     }
 
     async fn get_state_hash(
@@ -114,6 +117,21 @@ impl api::ReplicaService for Replica {
         };
         Response::ok(api::HandOverResponse {
             successor: successor.map(|it| it.0.into()),
+            ..Default::default()
+        })
+    }
+
+    async fn change_members(
+        &self,
+        context: RequestContext,
+        request: ServiceRequest<'_, api::ChangeMembersRequest>,
+    ) -> ServiceResult<api::ChangeMembersResponse> {
+        let call = Call::ChangeMembers(members::decode(&request)?);
+        let Reply::MembersProposed(proposed) = self.call(&context, call).await? else {
+            return Err(encode::mismatch());
+        };
+        Response::ok(api::ChangeMembersResponse {
+            serial: proposed.map_err(members::refusal)?.serial,
             ..Default::default()
         })
     }
@@ -172,7 +190,11 @@ fn status(shared: &Shared, status: Status) -> api::GetStatusResponse {
         .map(|left| left as u64);
     api::GetStatusResponse {
         cluster: config.cluster.name.clone(),
-        replica: config.me.0.into(),
+        replica: status.place.0.into(),
+        member: config.me.0.into(),
+        members: members::statuses(shared, &status),
+        members_serial: status.roster.serial,
+        next_member: status.roster.next_member().0.into(),
         replicas: config.cluster.replicas.into(),
         view: status.view.0,
         role: role(status.role).into(),

@@ -91,9 +91,10 @@ impl OldCluster {
         let listen = settings::get("MENDLOG_LISTEN").unwrap_or_default();
         self.peers.iter().zip(0..=u8::MAX).map(move |(peer, nth)| {
             let port = listen.rsplit_once(':').map(|(_, port)| port);
+            let (member, peer) = peer.split_once('=').unwrap_or(("", peer));
             Addresses {
-                replica: nth,
-                peer: peer.clone(),
+                replica: member.parse().unwrap_or(nth),
+                peer: peer.to_owned(),
                 client: port.map(|port| format!("{}:{port}", host(peer))),
             }
         })
@@ -136,7 +137,12 @@ impl OldCluster {
         let mut harmless: BTreeSet<&String> = answers.iter().map(|it| it.0).collect();
         for (address, status) in &answers {
             let is_same = |it: &&Addresses| {
-                u32::from(it.replica) == status.replica
+                u32::from(it.replica)
+                    == if status.members.is_empty() {
+                        status.replica
+                    } else {
+                        status.member
+                    }
                     && (it.client.as_ref() == Some(address) || host(&it.peer) == host(address))
             };
             harmless.extend(replicas.iter().filter(is_same).map(|it| &it.peer));

@@ -68,14 +68,14 @@ impl PeerFlags {
                 return Err(usage(format!(
                     "--peer-address is {own}, but --peers has member {me} at {listed}"
                 ))
-                .help("a standby needs a number of its own, which `mendlog member add` prints"));
+                .help("a standby needs a number of its own, and `mendlog member list` prints the next"));
             }
             (Some(_), _) => {}
             (None, Some(own)) if me.0 < Roster::MEMBER_LIMIT => _ = given.insert(me, own.clone()),
             (None, _) => {
                 return Err(usage(format!("--replica is {me}, but --peers makes a cluster of {seats}"))
                     .help(format!("replicas are numbered from 0 to {}", seats - 1))
-                    .help("a later member needs the number that `mendlog member add` printed, and --peer-address"));
+                    .help("a later member needs the number that it has in `mendlog member list`, and --peer-address"));
             }
         }
         Ok(AddressBook::new(given))

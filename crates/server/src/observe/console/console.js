@@ -58,10 +58,13 @@ function put(element, text, tone = "") {
 }
 
 // The most serious problem that the reporting replicas have now, or null.
-function worstProblem(live, replicas) {
+function worstProblem(live, seats, holders) {
   if (live.some((it) => it.trouble.startsWith("writes are refused"))) return ["Writes are refused", "bad"];
   if (!live.some((it) => it.role === "primary")) return ["No primary", "bad"];
-  if (live.length < replicas) return [`${live.length} of ${replicas} replicas in touch`, "note"];
+  const voters = live.filter((it) => it.number < seats).length;
+  if (voters < seats) return [`${voters} of ${seats} replicas in touch`, "note"];
+  const isMissed = (holder, number) => holder && !holder.retired && !live.some((it) => it.number === number);
+  if (holders.some(isMissed)) return ["A standby is silent", "note"];
   if (live.some((it) => it.trouble)) return ["Needs attention", "note"];
   if (live.some(isArchiveLate)) return ["The archive is behind", "note"];
   if (live.some((it) => it.damaged_blocks > 0)) return ["Mending", "note"];
@@ -70,10 +73,10 @@ function worstProblem(live, replicas) {
 }
 
 // Summarizes the cluster. A disk that is filling neither hides a present problem nor is hidden by one.
-function verdict(live, replicas) {
+function verdict(live, seats, holders) {
   const disks = live.map(diskTone);
   const disk = disks.includes("bad") ? ["A disk is nearly full", "bad"] : disks.includes("note") ? ["A disk is filling", "note"] : null;
-  const problems = [worstProblem(live, replicas), disk].filter(Boolean);
+  const problems = [worstProblem(live, seats, holders), disk].filter(Boolean);
   if (!problems.length) return ["Healthy", "good"];
   return [problems.map(([text]) => text).join(" · "), problems.some(([, tone]) => tone === "bad") ? "bad" : "note"];
 }
@@ -98,21 +101,28 @@ function drawTotals(live, last = { entries: 0 }) {
   tile("disk", seconds ? span(seconds) : "Full", `at the recent rate; replica ${first.number} fills first`, diskTone(first));
 }
 
-function drawReplica(card, replica, number, ownVersion) {
+function drawReplica(card, replica, number, ownVersion, holder, isSeat) {
   const field = (name, text, tone) => put($(`[data-field=${name}]`, card), text, tone);
   const bar = (name, share, tone) => {
     const element = $(`[data-bar=${name}]`, card);
     element.style.setProperty("--filled", `${share * 100}%`);
     element.dataset.tone = tone;
   };
-  field("name", `Replica ${number}`);
+  field("name", `Replica ${number}${holder && holder.member !== number ? ` · member ${holder.member}` : ""}`);
+  card.style.display = holder || isSeat ? "" : "none";
+  if (!holder) {
+    card.className = "silent";
+    return field("role", "Vacant", "bad");
+  }
   if (!replica || replica.silent_seconds > SILENT_SECONDS) {
     card.className = "silent";
+    if (holder.retired) return field("role", "Retired");
     return field("role", replica ? `Silent ${span(replica.silent_seconds)}` : "Not heard", "bad");
   }
   const it = replica.sample;
   card.className = it.role;
-  field("role", ...(ROLES[it.role] ?? [it.role]));
+  if (!isSeat && it.role === "backup") field("role", holder.retired ? "Retired" : "Standby");
+  else field("role", ...(ROLES[it.role] ?? [it.role]));
   field("host", `${it.host}:${portOf(it)}`);
   field("version", it.version, it.version === ownVersion ? "" : "note");
   field("offers", `level ${it.offered_level} · wire ${[...new Set(it.wire_versions)].join("–")}`, it.offered_level > it.level ? "note" : "");
@@ -252,12 +262,13 @@ function drawBanks(banks, own) {
   put($("#banks header span"), `${shown.length} of ${counted(all.length, "caller")}; those being refused first, then the busiest`);
 }
 
-function draw({ cluster, replica, version, tls, replicas, history, events }, banks) {
+function draw({ cluster, replica, version, tls, replicas, seats, holders, history, events }, banks) {
+  if (replica === null) return put($("#verdict"), "This member has not been added to the cluster, or has not heard from it", "note");
   // A replica has no sample of its own in its first second.
   if (!replicas[replica]) return;
   const own = replicas[replica].sample;
   const live = replicas.flatMap((it, number) => (it && it.silent_seconds <= SILENT_SECONDS ? [{ ...it.sample, number }] : []));
-  const [health, tone] = verdict(live, replicas.length);
+  const [health, tone] = verdict(live, seats, holders);
   document.title = `${cluster}: ${health} · mendlog`;
   put($("#cluster"), cluster);
   put($("#verdict"), health, tone);
@@ -272,7 +283,7 @@ function draw({ cluster, replica, version, tls, replicas, history, events }, ban
 
   const cards = $("#replicas").children;
   while (cards.length < replicas.length) $("#replicas").append($("#replica").content.cloneNode(true));
-  replicas.forEach((it, number) => drawReplica(cards[number], it, number, version));
+  [...cards].forEach((card, number) => drawReplica(card, replicas[number], number, version, holders[number], number < seats));
   drawEvents(events);
   drawBanks(banks, own);
 }

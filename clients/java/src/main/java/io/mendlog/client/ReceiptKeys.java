@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * The replicas' public keys, which verify signed receipts and consistency proofs without a cluster.
@@ -59,6 +60,34 @@ public final class ReceiptKeys {
     require(!keys.isEmpty(), "the list of keys is empty");
     keys.forEach(key -> keys.forEach(key::checkAgreesWith));
     return new ReceiptKeys(keys);
+  }
+
+  /** The list as text, which {@link #parse} reads. */
+  public String text() {
+    return keys.stream().map(key -> key.line() + "\n").collect(Collectors.joining());
+  }
+
+  /**
+   * Verifies the proof that {@code mendlog member replace} saved for a successor, and returns this
+   * list with that member's key added. Add proofs in the order of the replacements.
+   */
+  public ReceiptKeys withMemberKey(String proof) {
+    VerifiedReceipt verified = verifyEntry(proof);
+    String origin = verified.checkpoint().origin();
+    ReplicaKey known = keys.stream().filter(key -> key.origin().equals(origin)).findAny().orElseThrow();
+    var added =
+        verified.entry().control().orElse(null) instanceof Control.Other other
+            ? other.message().getMemberKey()
+            : io.mendlog.v1.MemberKey.getDefaultInstance();
+    int dash = origin.indexOf('-');
+    long incarnation = dash < 0 ? 0 : Long.parseUnsignedLong(origin.substring(dash + 1), 16);
+    require(
+        !added.getKey().isEmpty()
+            && verified.entry().outcome().equals(Optional.of(Outcome.ACCEPTED))
+            && added.getIncarnation() == incarnation,
+        "the receipt is authentic, but its entry gives no member a key");
+    String line = known.sibling(added.getReplica(), added.getKey().toByteArray()).line();
+    return keys.stream().anyMatch(key -> key.line().equals(line)) ? this : parse(text() + line);
   }
 
   /**
@@ -162,7 +191,7 @@ public final class ReceiptKeys {
           .setRequestNumber(fields.getLong())
           .setOutcomeValue(Byte.toUnsignedInt(fields.get()));
     }
-    boolean hasOperation = wire.hasAccount() || wire.hasTransfer() || wire.hasControl();
+    boolean hasOperation = wire.getOperationCase().getNumber() != 0;
     require(
         wire.getOutcome() != io.mendlog.v1.Outcome.UNRECOGNIZED
             && wire.getTransfer().getKind() != io.mendlog.v1.TransferKind.UNRECOGNIZED

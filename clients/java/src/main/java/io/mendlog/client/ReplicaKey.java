@@ -2,12 +2,14 @@ package io.mendlog.client;
 
 import static io.mendlog.client.ProofText.require;
 
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.NoSuchAlgorithmException;
 import java.security.Signature;
 import java.security.spec.X509EncodedKeySpec;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -62,6 +64,24 @@ record ReplicaKey(
         (int) replicas,
         id,
         Arrays.copyOfRange(key, 1, key.length));
+  }
+
+  /** Another replica's key for the same log. */
+  ReplicaKey sibling(int seat, byte[] publicKey) {
+    String seatName = origin + "/replica-" + seat + "-of-" + replicas;
+    return parse(line(seatName, publicKey));
+  }
+
+  /** The key as a line of a list. */
+  String line() {
+    return line(name, bytes);
+  }
+
+  private static String line(String name, byte[] publicKey) {
+    byte[] key = ByteBuffer.allocate(1 + publicKey.length).put(ED25519).put(publicKey).array();
+    byte[] hash = MerkleTree.sha256(ProofText.utf8(name + "\n"), key);
+    String id = HexFormat.of().formatHex(hash, 0, SignedNote.KEY_ID_SIZE);
+    return name + "+" + id + "+" + Base64.getEncoder().encodeToString(key);
   }
 
   /**

@@ -153,6 +153,9 @@ public final class ConformanceRunner {
       }
       case "verify" -> {
         var keys = ReceiptKeys.parse(with.get("keys").text());
+        for (String proof : with.find("member_keys").map(it -> it.map(Given::text)).orElse(List.of())) {
+          keys = keys.withMemberKey(proof);
+        }
         if (with.find("payment").isPresent()) {
           return keys.verifyReceipt(with.get("receipt").text());
         }

@@ -1,0 +1,287 @@
+//! `mendlog member replace`. Each step is skipped if the cluster shows it to be done, so the command
+//! can be run again after any failure.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use mendlog_client::api::{ChangeMembersRequest, GetStatusResponse as Status, Replacement, Role};
+use mendlog_client::{Control, ReceiptQuery};
+use mendlog_receipt::KeyName;
+use tokio::time::{Instant, sleep};
+
+use super::list;
+use super::session::{Session, find, is_seated, is_serving, refused, unfinished};
+use crate::commands::receipt::ReplicaKey;
+use crate::commands::start::peers;
+use crate::connect::Cluster;
+use crate::error::{Context, Exit, Result};
+use crate::output::{Format, replace_file};
+
+/// How often a standby's progress is reported.
+const PROGRESS_PERIOD: Duration = Duration::from_secs(5);
+
+/// The pause before a receipt is fetched again for more signatures.
+const SIGNING_PAUSE: Duration = Duration::from_millis(100);
+
+/// Retire members, and give their seats to standbys
+///
+/// Members that are down go first, two at a time, and then the others one by one. A primary hands
+/// over before it leaves. A retired member goes on as a standby until it is removed, and never votes
+/// again. --addresses must include the standbys. It is safe to run this again.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Each successor signs receipts with a key of its own. Give the banks the saved proofs, with
+which `mendlog receipt add-keys` extends their lists.
+
+Examples:
+  mendlog member replace 4=6 5=7 --proofs /srv/keys")]
+pub struct Args {
+    /// The member that leaves, and the standby that takes its seat
+    #[arg(value_name = "OLD=NEW", value_parser = pair, required = true)]
+    pairs: Vec<Replacement>,
+    /// Replace a serving member although one more failure meanwhile would stop the cluster
+    #[arg(long)]
+    force: bool,
+    /// How long to wait for each standby to hold the whole ledger
+    #[arg(long, value_name = "TIME", default_value = "1m", value_parser = humantime::parse_duration)]
+    wait: Duration,
+    /// Where to save the proof of each successor's receipt key, as member-N.tlog-proof
+    #[arg(long, value_name = "DIR", default_value = ".")]
+    proofs: PathBuf,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+fn pair(text: &str) -> Result<Replacement, &'static str> {
+    let (old, new) = text
+        .split_once('=')
+        .ok_or("give two members' numbers, such as 4=6")?;
+    Ok(Replacement {
+        leaver: peers::member(old)?.0.into(),
+        successor: peers::member(new)?.0.into(),
+        ..Default::default()
+    })
+}
+
+/// Runs `mendlog member replace`.
+pub async fn run(args: Args) -> Result {
+    let writable =
+        std::fs::create_dir_all(&args.proofs).and_then(|()| tempfile::tempfile_in(&args.proofs));
+    writable.context(format!(
+        "cannot write in --proofs {}",
+        args.proofs.display()
+    ))?;
+    let session = Session::open(&args.cluster).await?;
+    check(&session.primary().await?.1, &args.pairs)?;
+    let mut left = args.pairs;
+    while !left.is_empty() {
+        let step = next_step(&session.primary().await?.1, &mut left);
+        let successors: Vec<_> = step.iter().map(|it| it.successor).collect();
+        for &successor in &successors {
+            await_whole(&session, successor, args.wait).await?;
+        }
+        let request = ChangeMembersRequest {
+            replace: step,
+            force: args.force,
+            ..Default::default()
+        };
+        session
+            .change(&request, |status| {
+                successors.iter().all(|&it| is_seated(status, it))
+            })
+            .await?;
+        for Replacement {
+            leaver, successor, ..
+        } in request.replace
+        {
+            let votes = |it: &Status| it.role == Role::Primary && is_serving(it, successor);
+            if session
+                .first(session.patience().max(args.wait), votes)
+                .await
+                .is_none()
+            {
+                return Err(unfinished(format!(
+                    "member {successor} has its seat, but has not caught up in it"
+                )));
+            }
+            eprintln!("Member {successor} now votes in place of member {leaver}.");
+        }
+        for &successor in &successors {
+            let saved = save_proof(&session, successor, &args.proofs).await;
+            saved.map_err(|error| {
+                error.during(format!(
+                    "member {successor} has its seat, but the proof of its key is not saved"
+                ))
+            })?;
+        }
+    }
+    list::print(&session.primary().await?.1, &[], args.format)
+}
+
+/// Refuses a list of which any part is impossible, before the rest is begun.
+fn check(status: &Status, pairs: &[Replacement]) -> Result {
+    let mut named = BTreeSet::new();
+    for &Replacement {
+        leaver, successor, ..
+    } in pairs
+    {
+        if let Some(twice) = [leaver, successor]
+            .into_iter()
+            .find(|&it| !named.insert(it))
+        {
+            return Err(refused(format!("member {twice} is named twice")).exit(Exit::Usage));
+        }
+        let has_left = !is_seated(status, leaver);
+        let is_under_way = status
+            .members
+            .iter()
+            .filter(|it| it.replica < status.replicas)
+            .count()
+            < status.replicas as usize;
+        let flaw = match find(status, successor) {
+            _ if leaver >= status.next_member => format!("there is no member {leaver}"),
+            None => format!("there is no member {successor}"),
+            Some(it) if it.retired => {
+                format!("member {successor} is retired, and can never have a seat again")
+            }
+            Some(it) if it.replica < status.replicas => {
+                let may_have_followed = successor >= status.replicas
+                    && (leaver >= status.replicas || leaver == it.replica);
+                if has_left && may_have_followed {
+                    continue;
+                }
+                format!("member {successor} has a seat")
+            }
+            Some(_) if has_left && !is_under_way => format!("member {leaver} has no seat"),
+            Some(_) => continue,
+        };
+        return Err(refused(flaw).help("see `mendlog member list`"));
+    }
+    Ok(())
+}
+
+/// Takes the pairs that are to be replaced next. The primary goes last, so that it hands over once.
+fn next_step(primary: &Status, left: &mut Vec<Replacement>) -> Vec<Replacement> {
+    let is_ready = |it: &Replacement| find(primary, it.successor).is_some_and(|it| it.whole);
+    let has_begun = |it: &Replacement| !is_seated(primary, it.leaver);
+    left.sort_by_key(|it| {
+        (
+            !has_begun(it),
+            is_serving(primary, it.leaver),
+            it.leaver == primary.member,
+            !is_ready(it),
+        )
+    });
+    let is_urgent =
+        |it: &&Replacement| !has_begun(it) && !is_serving(primary, it.leaver) && is_ready(it);
+    let most = if primary.replicas >= 6 { 2 } else { 1 };
+    let count = left.iter().take_while(is_urgent).count().clamp(1, most);
+    left.drain(..count).collect()
+}
+
+async fn await_whole(session: &Session, standby: u32, wait: Duration) -> Result {
+    let started = Instant::now();
+    let is_whole = |it: &Status| {
+        it.role == Role::Primary
+            && (is_seated(it, standby) || find(it, standby).is_some_and(|it| it.whole))
+    };
+    loop {
+        let Some((_, own)) = session
+            .first(session.patience(), |it| it.member == standby)
+            .await
+        else {
+            return Err(unfinished(format!(
+                "member {standby} answers at none of --addresses"
+            )));
+        };
+        let (_, primary) = session.primary().await?;
+        if is_whole(&primary) {
+            return Ok(());
+        }
+        let progress = match own.catch_up.as_option() {
+            Some(it) => format!(
+                "has fetched {:.0}% of the ledger",
+                (100.0 * it.progress).floor()
+            ),
+            None if !own.trouble.is_empty() => format!("says: {}", own.trouble),
+            None => format!(
+                "is {} entries behind",
+                primary
+                    .applied_position
+                    .saturating_sub(own.applied_position)
+            ),
+        };
+        let Some(time_left) = wait.checked_sub(started.elapsed()) else {
+            return Err(refused(format!(
+                "member {standby} has not caught up, and {progress}"
+            ))
+            .help("run this again later, or with a longer --wait"));
+        };
+        eprintln!("Waiting for member {standby}, which {progress}.");
+        session
+            .first(time_left.min(PROGRESS_PERIOD), is_whole)
+            .await;
+    }
+}
+
+/// Logs a successor's receipt key, and saves that entry's receipt. An existing file is kept, since
+/// the members that signed it may since have left.
+async fn save_proof(session: &Session, member: u32, directory: &Path) -> Result {
+    let has_key =
+        |it: &Status| it.member == member && it.replica < it.replicas && !it.receipt_key.is_empty();
+    let Some((replica, _)) = session.first(session.patience(), has_key).await else {
+        return Err(unfinished("it has no receipt key"));
+    };
+    let key = ReplicaKey::fetch(replica)
+        .await?
+        .ok_or_else(|| unfinished("it has lost its seat"))?
+        .key;
+    let (_, status) = session.primary().await?;
+    let path = directory.join(format!("member-{member}.tlog-proof"));
+    let position = match find(&status, member).map_or(0, |it| it.key_position) {
+        0 => {
+            session
+                .control(Control::MemberKey {
+                    member,
+                    replica: key.name.replica.into(),
+                    incarnation: key.name.origin.incarnation,
+                    key: key.bytes.to_vec(),
+                })
+                .await?
+        }
+        _ if path.exists() => return Ok(()),
+        position => position,
+    };
+
+    // A bank can count only founders' signatures, and those by keys that were logged before this one.
+    let known = status.members.iter().filter(|it| {
+        it.replica < status.replicas
+            && (it.member == it.replica || (1..position).contains(&it.key_position))
+    });
+    let lines: Vec<_> = known
+        .map(|it| {
+            format!(
+                "\n— {} ",
+                KeyName {
+                    replica: it.replica as u8,
+                    ..key.name
+                }
+            )
+        })
+        .collect();
+    let (client, deadline) = (session.client()?, Instant::now() + session.patience());
+    while Instant::now() < deadline {
+        let proof = client
+            .signed_receipt(&ReceiptQuery::position(position))
+            .await?;
+        if lines.iter().filter(|&it| proof.contains(it)).count() >= key.name.quorum() {
+            eprintln!("The proof of its receipt key is {}.", path.display());
+            return replace_file(&path, &proof, 0o666);
+        }
+        sleep(SIGNING_PAUSE).await;
+    }
+    Err(unfinished("too few of the earlier members have signed it"))
+}
