@@ -11,13 +11,14 @@
 
 use std::time::Duration;
 
-use mendlog_base::{Instant, Position};
+use mendlog_base::{Instant, Level, Position};
 
 use crate::aimd::{Aimd, AimdConfig};
 use crate::config::{
     ARCHIVE_BYTES_PER_ENTRY, COMPACTION_BYTES_PER_ENTRY, HEAVY_LOAD_RATE, MAX_SCAN_JOBS,
     MIN_ARCHIVE_RATE, MIN_MAINTENANCE_RATE, MIN_SNAPSHOT_RATE, MIN_SWEEP_RATE, MIN_TRANSFER_RATE,
     SEGMENT_BYTES_PER_ENTRY, SNAPSHOT_BYTES_PER_ENTRY, TRANSFER_BYTES_PER_ENTRY,
+    WHOLE_SNAPSHOT_BYTES_PER_ENTRY,
 };
 use crate::context::Context;
 
@@ -237,14 +238,16 @@ impl Budget {
         mode: SweepMode,
     ) {
         let entries = self.applied.observe(cx, applied);
-        let maintenance = |bytes: f64| {
-            MIN_MAINTENANCE_RATE.max(bytes * entries * (1.0 + entries / HEAVY_LOAD_RATE))
-        };
+        let maintenance = |bytes| MIN_MAINTENANCE_RATE.max(maintenance_rate(bytes, entries));
         // Base the rate limit for snapshots on how fast entries are committed, not on how fast they
         // are applied. During the replay after a restart, entries are applied very fast. A higher
         // limit would then let snapshot writing compete with the replay and slow it down.
         let committed = self.committed.observe(cx, commit);
-        let snapshots = committed * SNAPSHOT_BYTES_PER_ENTRY;
+        let snapshots = if cx.levels.in_force() >= Level::FINALITY {
+            maintenance_rate(SNAPSHOT_BYTES_PER_ENTRY, committed)
+        } else {
+            WHOLE_SNAPSHOT_BYTES_PER_ENTRY * committed
+        };
         let used =
             std::mem::take(&mut self.scans_used).saturating_sub(1) as f64 / MAX_SCAN_JOBS as f64;
         let swept =
@@ -269,6 +272,13 @@ impl Budget {
         self.archive_rate =
             limited.then_some(MIN_ARCHIVE_RATE.max(ARCHIVE_BYTES_PER_ENTRY * entries));
     }
+}
+
+/// The rate, in bytes a second, of maintenance that is allowed `bytes` for each of so many `entries`
+/// a second.
+fn maintenance_rate(bytes: f64, entries: f64) -> f64 {
+    let load = entries / HEAVY_LOAD_RATE;
+    bytes * entries * (1.0 + load * load * load)
 }
 
 #[cfg(test)]

@@ -1229,23 +1229,23 @@ pub(crate) const TRANSFER_BYTES_PER_ENTRY: f64 = 200.0;
 /// How many scan jobs may run at once when background work is not being throttled.
 pub(crate) const MAX_SCAN_JOBS: usize = 8;
 /// The I/O allowance for writing segment indexes, account tables and client tables, in bytes per
-/// entry applied. The allowance is 1.5 times what those writes need.
-pub(crate) const SEGMENT_BYTES_PER_ENTRY: f64 = 90.0;
+/// entry applied. A segment needs about 50, so its flush is spread over most of the next segment.
+/// See `journal/pacing-the-chores.md`.
+pub(crate) const SEGMENT_BYTES_PER_ENTRY: f64 = 64.0;
 /// The lowest value of the rate limits on writing segment indexes and on compactions, in bytes a
 /// second.
 pub(crate) const MIN_MAINTENANCE_RATE: f64 = 8.0 * MB;
 /// The I/O allowance for each running compaction, in bytes per entry applied. At this rate a
-/// compaction finishes in two thirds of the time between its start and the first checkpoint that
+/// compaction finishes in four fifths of the time between its start and the first checkpoint that
 /// needs its output.
-pub(crate) const COMPACTION_BYTES_PER_ENTRY: f64 = 70.0;
-/// The maintenance allowances [`SEGMENT_BYTES_PER_ENTRY`] and [`COMPACTION_BYTES_PER_ENTRY`] grow
-/// with the load, and are doubled at this many entries a second. Under such a load latency matters
-/// less, and a maintenance backlog would use scarce memory.
-pub(crate) const HEAVY_LOAD_RATE: f64 = 1e6;
-/// The I/O allowance for writing a snapshot, in bytes per entry committed. From level 4 a snapshot
-/// needs at most about 50, so it is written long before the next is due. Below that level, each
-/// account uses 26 bytes of the allowance.
-pub(crate) const SNAPSHOT_BYTES_PER_ENTRY: f64 = 180.0;
+pub(crate) const COMPACTION_BYTES_PER_ENTRY: f64 = 60.0;
+/// The allowances for maintenance grow with the cube of the load, and are doubled at this many
+/// entries a second. Under such a load latency matters less, and a backlog would use scarce memory.
+pub(crate) const HEAVY_LOAD_RATE: f64 = 2.5e6;
+/// The I/O allowance for writing a snapshot, in bytes per entry committed. It needs at most about 50.
+pub(crate) const SNAPSHOT_BYTES_PER_ENTRY: f64 = 56.0;
+/// The same below level 4, where a snapshot has every account, and each uses 26 bytes of it.
+pub(crate) const WHOLE_SNAPSHOT_BYTES_PER_ENTRY: f64 = 180.0;
 /// The lowest value of the rate limit on writing a snapshot, in bytes a second.
 pub(crate) const MIN_SNAPSHOT_RATE: f64 = 24.0 * MB;
 /// The bytes that archiving may move to or from each bucket, for each entry applied. An entry's log

@@ -49,6 +49,7 @@ pub struct Job {
     name: &'static str,
     work: Box<dyn FnOnce() -> Finished + Send>,
     inline: Option<Box<dyn FnOnce() -> Option<Finished> + Send>>,
+    has_time_to_spare: bool,
 }
 
 impl Job {
@@ -63,6 +64,7 @@ impl Job {
             name,
             work: Box::new(work),
             inline: None,
+            has_time_to_spare: false,
             ticket: Ticket::default(),
         }
     }
@@ -77,6 +79,20 @@ impl Job {
             inline: Some(Box::new(attempt)),
             ..self
         }
+    }
+
+    /// Sets what [`has_time_to_spare`](Self::has_time_to_spare) returns.
+    pub(crate) fn with_time_to_spare(self, has_time_to_spare: bool) -> Self {
+        Self {
+            has_time_to_spare,
+            ..self
+        }
+    }
+
+    /// Whether the job belongs to work that is ahead of its schedule. The host may slow the job's
+    /// reads and writes, so that they delay commits less.
+    pub fn has_time_to_spare(&self) -> bool {
+        self.has_time_to_spare
     }
 
     /// Whether [`try_inline`](Self::try_inline) may succeed.

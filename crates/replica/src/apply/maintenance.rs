@@ -147,13 +147,16 @@ impl MaintenanceRunner {
             // exists to protect payments, and here it would only delay them.
             let blocks_apply =
                 *kind == MaintenanceKind::SegmentIndex && backlog >= MAX_UNFLUSHED_SEGMENTS;
-            if stepper.is_ready(cx, repairer) && (blocks_apply || pacer.spend(cx, cost)) {
-                let name = job_name(*kind);
-
+            if !stepper.is_ready(cx, repairer) {
+                continue;
+            }
+            if blocks_apply || pacer.spend(cx, cost) {
                 self.last = number;
-                stepper.step(cx, name, generation, move |stepped| {
+                stepper.step(cx, job_name(*kind), generation, move |stepped| {
                     StateMachineFinished::MaintenanceTask(number, stepped)
                 });
+            } else if backlog == 0 {
+                stepper.note_ahead_of_schedule();
             }
         }
     }

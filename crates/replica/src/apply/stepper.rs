@@ -12,6 +12,10 @@ use crate::job::Generation;
 use crate::repair::Repairer;
 use crate::{Effect, Job, Lane};
 
+/// Work has time to spare for this many steps after it last waited for its rate limit. So one long
+/// step does not make it hurry, and a disk that is too slow for the limit does.
+const UNHURRIED_STEPS: u8 = 4;
+
 /// A resumable task that produces a `T`, and the state of its steps.
 pub(super) struct Stepper<T> {
     /// The work to continue. It is `None` while a job has taken it to run a step.
@@ -19,6 +23,8 @@ pub(super) struct Stepper<T> {
     /// The damaged block that stopped the last step.
     blocked: Option<BlockRef>,
     not_before: Instant,
+    /// How many more steps count as having time to spare.
+    unhurried_steps: u8,
 }
 
 /// The result of one step. If the work is unfinished, it is handed back together with the fault
@@ -35,6 +41,7 @@ impl<T: 'static> Stepper<T> {
             work: Some(work),
             blocked: None,
             not_before: Instant(0),
+            unhurried_steps: 0,
         }
     }
 
@@ -44,6 +51,11 @@ impl<T: 'static> Stepper<T> {
         self.work.is_some()
             && self.blocked.is_none_or(|block| !repairer.wants(&block))
             && cx.due(self.not_before)
+    }
+
+    /// Notes that the next step was ready before its rate limit allowed it.
+    pub fn note_ahead_of_schedule(&mut self) {
+        self.unhurried_steps = UNHURRIED_STEPS;
     }
 
     /// Starts a job for the next step. `wrap` converts the step's result into the job's result.
@@ -63,6 +75,8 @@ impl<T: 'static> Stepper<T> {
             };
             wrap(stepped).into_finished(generation)
         });
+        let job = job.with_time_to_spare(self.unhurried_steps > 0);
+        self.unhurried_steps = self.unhurried_steps.saturating_sub(1);
         cx.effects.push(Effect::Run(job));
     }
 

@@ -19,7 +19,7 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::directory::Directory;
 use super::page_cache::BufferedFile;
-use super::prezero;
+use super::{prezero, unhurried};
 
 /// Tables are written in pieces of this many blocks, so that a log write never queues behind a
 /// larger write at the device.
@@ -155,10 +155,9 @@ impl OpenFile {
         // A partial block means the end of the file. Direct I/O cannot continue from an unaligned
         // offset anyway.
         while filled < buffer.len() && filled.is_multiple_of(BLOCK_SIZE) {
-            match self
-                .file
-                .read_at(&mut buffer[filled..], start + filled as u64)
-            {
+            let end = (filled + unhurried::piece_blocks(blocks) * BLOCK_SIZE).min(buffer.len());
+            let piece = &mut buffer[filled..end];
+            match unhurried::in_turn(|| self.file.read_at(piece, start + filled as u64)) {
                 Ok(0) => break,
                 Ok(length) => filled += length,
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
@@ -175,9 +174,12 @@ impl OpenFile {
             Pattern::Log(growth) => self.append(start, blocks, growth),
             Pattern::Superblock { cached } => cached.write_all_at(&blocks.concat(), start),
             Pattern::Table => {
-                let starts = (start..).step_by(TABLE_PIECE_BLOCKS * BLOCK_SIZE);
-                let mut pieces = blocks.chunks(TABLE_PIECE_BLOCKS).zip(starts);
-                pieces.try_for_each(|(piece, start)| self.write_padded(start, piece, 0))
+                let piece_blocks = unhurried::piece_blocks(TABLE_PIECE_BLOCKS);
+                let starts = (start..).step_by(piece_blocks * BLOCK_SIZE);
+                let mut pieces = blocks.chunks(piece_blocks).zip(starts);
+                pieces.try_for_each(|(piece, start)| {
+                    unhurried::in_turn(|| self.write_padded(start, piece, 0))
+                })
             }
         }
     }

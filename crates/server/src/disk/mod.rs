@@ -16,6 +16,7 @@ mod recycled_files;
 mod ring;
 mod space;
 mod unflushed;
+pub(crate) mod unhurried;
 mod writer;
 
 use std::collections::BTreeMap;

@@ -16,6 +16,7 @@ use mendlog_replica::{Job, Lane};
 use parking_lot::Mutex;
 
 use crate::config::POOL_THREAD_IDLE_TIMEOUT;
+use crate::disk::unhurried;
 use crate::inbox::{Handle, Input};
 use crate::metrics::{QueueMeter, QueueName, Queues};
 use crate::threads::{ThreadPriority, release_pages_if_due};
@@ -164,7 +165,11 @@ fn work(lane: Lane, queue: &Mutex<Queue>, meter: &QueueMeter, inbox: &Handle) {
         });
         match job {
             Some(job) => {
-                done = Some(job.run());
+                done = Some(if job.has_time_to_spare() {
+                    unhurried::run(|| job.run())
+                } else {
+                    job.run()
+                });
                 worked_at = Instant::now();
             }
             None => thread::park_timeout(POOL_THREAD_IDLE_TIMEOUT),
