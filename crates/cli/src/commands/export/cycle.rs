@@ -10,17 +10,18 @@ use std::ops::RangeInclusive;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::pin::pin;
+use std::sync::Arc;
 
 use ahash::HashMap;
 use futures::TryStreamExt;
-use mendlog_client::Cycle;
+use mendlog_client::{Cycle, Entry};
 use serde_json::json;
 
 use super::Args;
-use super::entries::{self, Owner, Owners, Row};
+use super::entries::{self, Owner, Owners};
 use super::source::{PART_ENTRIES, Source, restored};
 use super::table::Field::{Signed, Unsigned, Word};
-use super::table::{Columns, FileFormat, Table};
+use super::table::{Columns, Encoded, FileFormat, Table};
 use super::totals::{self, Sums};
 use crate::error::{Context, Error, Result};
 use crate::output;
@@ -50,6 +51,58 @@ const BALANCES: Columns<Balance> = &[
     ),
     ("balance", Signed(|it| it.closing)),
 ];
+
+/// A change to one balance.
+struct Change {
+    position: u64,
+    /// See [`Owner::index`].
+    index: u32,
+    amount: i64,
+}
+
+/// What a worker has made of one part of the log.
+#[derive(Default)]
+struct Part {
+    changes: Vec<Change>,
+    /// The indexes of the accounts that were opened in it.
+    opened: Vec<u32>,
+    /// Its sums and its rows, if it is being exported.
+    exported: Option<(Sums, Encoded)>,
+}
+
+impl Part {
+    fn new(
+        owners: &Owners,
+        cycle: u64,
+        entries: Vec<Entry>,
+        format: Option<FileFormat>,
+    ) -> Result<Self> {
+        let mut part = Self::default();
+        let mut rows = Vec::with_capacity(entries.len());
+        for entry in entries {
+            let position = entry.position;
+            let row = owners.row(cycle, entry)?;
+            let opened = row.opened().and_then(|it| owners.get(it.id));
+            part.opened.extend(opened.map(|it| it.index));
+            if let Some(moved) = row.movement() {
+                let amount = moved.amount.cast_signed();
+                let sides = [(moved.debit.index, -amount), (moved.credit.index, amount)];
+                part.changes.extend(sides.map(|(index, amount)| Change {
+                    position,
+                    index,
+                    amount,
+                }));
+            }
+            rows.extend(format.map(|_| row));
+        }
+        if let Some(format) = format {
+            let mut sums = Sums::default();
+            rows.iter().for_each(|it| sums.add(it));
+            part.exported = Some((sums, Encoded::new(format, entries::COLUMNS, &rows)?));
+        }
+        Ok(part)
+    }
+}
 
 /// Writes a cycle's directory.
 pub async fn run(args: &Args, source: &Source) -> Result {
@@ -137,22 +190,24 @@ impl Export<'_> {
         });
         let end = listing.await?;
 
+        let owners = Arc::new(owners);
+
         let mut table = self.table("entries", entries::COLUMNS)?;
         let mut sums = Sums::default();
         let mut opened_within = 0;
         let within = cycle.first_position..=cycle.last_position;
-        let export = |rows: &[Row]| {
-            for row in rows {
-                sums.add(row);
-                opened_within += usize::from(row.opened().is_some());
-                for (index, amount) in sides(row) {
-                    let balance = &mut balances[index];
-                    balance.change = balance.change.wrapping_add(amount);
-                }
+        let export = |part: Part| {
+            opened_within += part.opened.len();
+            for change in part.changes {
+                let balance = &mut balances[change.index as usize];
+                balance.change = balance.change.wrapping_add(change.amount);
             }
-            table.write(rows)
+            let (more, encoded) = part.exported.expect("a format was given");
+            sums.merge(more);
+            table.append(encoded)
         };
-        self.read("exporting", &owners, within, export).await?;
+        self.read(&owners, within, Some(self.format), export)
+            .await?;
         table.finish()?;
         sums.check(cycle)?;
 
@@ -180,28 +235,24 @@ impl Export<'_> {
     /// Turns the listed balances into closing ones, and drops the accounts that were opened later.
     async fn undo_later_entries(
         &self,
-        owners: &Owners,
+        owners: &Arc<Owners>,
         balances: &mut Vec<Balance>,
         end: u64,
     ) -> Result {
-        let mut count = balances.len();
+        let mut first_later = None;
         let later = self.cycle.last_position + 1..=end;
-        let undo = |rows: &[Row]| {
-            for row in rows {
-                let opened = row.opened().and_then(|it| owners.get(it.id));
-                count = opened.map_or(count, |it| count.min(it.index as usize));
-                for (index, amount) in sides(row) {
-                    let balance = &mut balances[index];
-                    if row.entry.position <= balance.listed_at {
-                        balance.closing = balance.closing.wrapping_sub(amount);
-                    }
+        let undo = |part: Part| {
+            first_later = first_later.or(part.opened.first().copied());
+            for change in part.changes {
+                let balance = &mut balances[change.index as usize];
+                if change.position <= balance.listed_at {
+                    balance.closing = balance.closing.wrapping_sub(change.amount);
                 }
             }
             Ok(())
         };
-        self.read("finding the balances", owners, later, undo)
-            .await?;
-        balances.truncate(count);
+        self.read(owners, later, None, undo).await?;
+        balances.truncate(first_later.map_or(usize::MAX, |it| it as usize));
         Ok(())
     }
 
@@ -209,45 +260,41 @@ impl Export<'_> {
     /// before the cycle.
     async fn add_earlier_entries(
         &self,
-        owners: &Owners,
+        owners: &Arc<Owners>,
         balances: &mut [Balance],
     ) -> Result<usize> {
         balances.iter_mut().for_each(|it| it.closing = it.change);
         let mut opened = 0;
         let earlier = 1..=self.cycle.first_position - 1;
-        let add = |rows: &[Row]| {
-            for row in rows {
-                opened += usize::from(row.opened().is_some());
-                for (index, amount) in sides(row) {
-                    let balance = &mut balances[index];
-                    balance.closing = balance.closing.wrapping_add(amount);
-                }
+        let add = |part: Part| {
+            opened += part.opened.len();
+            for change in part.changes {
+                let balance = &mut balances[change.index as usize];
+                balance.closing = balance.closing.wrapping_add(change.amount);
             }
             Ok(())
         };
-        self.read("finding the balances", owners, earlier, add)
-            .await?;
+        self.read(owners, earlier, None, add).await?;
         Ok(opened)
     }
 
-    /// Calls `visit` with the rows of some positions, in order.
+    /// Calls `visit` with each part of some positions, in order. With a `format`, they are exported.
     async fn read(
         &self,
-        doing: &'static str,
-        owners: &Owners,
+        owners: &Arc<Owners>,
         positions: RangeInclusive<u64>,
-        mut visit: impl FnMut(&[Row]) -> Result,
+        format: Option<FileFormat>,
+        mut visit: impl FnMut(Part) -> Result,
     ) -> Result {
+        let doing = format.map_or("finding the balances", |_| "exporting");
         let progress = output::progress(doing, positions.clone().count() as u64);
-        let mut parts = pin!(self.source.entries(self.incarnation, positions));
-        let mut rows = Vec::new();
-        while let Some(entries) = parts.try_next().await? {
-            rows.clear();
-            for entry in entries {
-                rows.push(owners.row(self.cycle.cycle, entry)?);
-            }
-            visit(&rows)?;
-            progress.inc(rows.len() as u64);
+        let owners = owners.clone();
+        let cycle = self.cycle.cycle;
+        let work = move |entries| Part::new(&owners, cycle, entries, format);
+        let mut parts = pin!(self.source.map_parts(self.incarnation, positions, work));
+        while let Some(part) = parts.try_next().await? {
+            visit(part)?;
+            progress.inc(PART_ENTRIES as u64);
         }
         Ok(())
     }
@@ -256,17 +303,6 @@ impl Export<'_> {
         let path = self.directory.join(self.format.file_name(name));
         Table::create(&path, self.format, columns)
     }
-}
-
-/// The index of each account whose balance an entry changes, and the change.
-fn sides(row: &Row) -> impl Iterator<Item = (usize, i64)> {
-    row.movement().into_iter().flat_map(|it| {
-        let amount = it.amount.cast_signed();
-        [
-            (it.debit.index as usize, -amount),
-            (it.credit.index as usize, amount),
-        ]
-    })
 }
 
 fn expect_zero_sums(balances: &[Balance]) -> Result {

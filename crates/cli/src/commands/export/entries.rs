@@ -159,11 +159,12 @@ impl Row {
     }
 
     fn detail(&self) -> Cow<'_, str> {
-        match &self.entry.operation {
-            Some(Operation::Account(it)) => serde_json::json!(it).to_string().into(),
-            Some(Operation::Control(it)) => serde_json::json!(it).to_string().into(),
-            _ => "".into(),
-        }
+        let json = match &self.entry.operation {
+            Some(Operation::Account(it)) => serde_json::to_string(it),
+            Some(Operation::Control(it)) => serde_json::to_string(it),
+            _ => return "".into(),
+        };
+        json.expect("it has no map").into()
     }
 }
 

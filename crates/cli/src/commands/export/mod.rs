@@ -57,9 +57,9 @@ pub struct Args {
 
 /// Runs `mendlog export`.
 pub fn run(args: Args) -> Result {
-    // The workers read and decode, while this thread writes the files.
+    // The workers read the log and encode it, while this thread writes the files.
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(source::READERS)
+        .worker_threads(source::WORKERS)
         .enable_all()
         .build()?;
     let result = runtime.block_on(async {

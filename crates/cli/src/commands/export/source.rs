@@ -1,19 +1,23 @@
 //! Reads the whole log and all the accounts, from the backups where it can.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures::future::join_all;
 use futures::{Stream, StreamExt, stream};
 use mendlog_client::{AccountState, Client, Entry, MAX_LIST_ITEMS, Period, api};
+use tokio::sync::Semaphore;
 
 use crate::connect::Cluster;
 use crate::error::{Error, Result};
 
-/// How many parts of the log are read at once.
-pub const READERS: usize = 3;
+/// How many parts of the log are worked on at once.
+pub const WORKERS: usize = 8;
+/// How many of them are being read from the cluster.
+const READERS: usize = 3;
 /// The entries in one part, which becomes one row group.
-pub const PART_ENTRIES: usize = 65_536;
+pub const PART_ENTRIES: usize = 32_768;
 /// How long a replica has to say that it is a backup.
 const STATUS_WAIT: Duration = Duration::from_millis(500);
 
@@ -89,21 +93,32 @@ impl Source {
         }
     }
 
-    /// The entries at some positions, in order, a part at a time.
-    pub fn entries(
+    /// Has the workers run `work` on the entries at some positions, a part each. The results are in order.
+    pub fn map_parts<T: Send + 'static>(
         &self,
         incarnation: u64,
         positions: RangeInclusive<u64>,
-    ) -> impl Stream<Item = Result<Vec<Entry>>> {
+        work: impl Fn(Vec<Entry>) -> Result<T> + Send + Sync + 'static,
+    ) -> impl Stream<Item = Result<T>> {
+        let shared = Arc::new((work, Semaphore::new(READERS)));
         let last = *positions.end();
-        let firsts = positions.step_by(PART_ENTRIES);
-        let parts = firsts
-            .zip(self.clients.iter().cycle())
-            .map(move |(first, client)| {
-                let part = first..=last.min(first + PART_ENTRIES as u64 - 1);
-                tokio::spawn(read_part(client.clone(), incarnation, part))
-            });
-        stream::iter(parts).buffered(READERS).map(|joined| joined?)
+        let start = move |(first, client): (u64, Client)| {
+            let shared = shared.clone();
+            let part = first..=last.min(first + PART_ENTRIES as u64 - 1);
+            tokio::spawn(async move {
+                let (work, readers) = &*shared;
+                let turn = readers.acquire().await?;
+                let entries = read_part(client, incarnation, part).await?;
+                drop(turn);
+                tokio::task::block_in_place(|| work(entries))
+            })
+        };
+        let parts = positions
+            .step_by(PART_ENTRIES)
+            .zip(self.clients.iter().cloned().cycle());
+        stream::iter(parts.map(start))
+            .buffered(WORKERS)
+            .map(|joined| joined?)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::fs::File;
-use std::io::{BufWriter, Write};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -10,9 +10,11 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use parquet::basic::{Compression, Encoding};
+use parquet::column::writer::ColumnCloseResult;
 use parquet::data_type::{
     BoolType, ByteArray, ByteArrayType, DataType, FixedLenByteArrayType, Int64Type,
 };
+use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::{SerializedColumnWriter, SerializedFileWriter};
 use parquet::schema::parser::parse_message_type;
@@ -73,7 +75,31 @@ pub struct Table<R: 'static> {
 
 enum Writer {
     Parquet(Box<SerializedFileWriter<File>>),
-    Csv(Box<csv::Writer<BufWriter<File>>>),
+    Csv(File),
+}
+
+/// Rows that are ready to be appended to a [`Table`]. Any thread can make them.
+pub struct Encoded {
+    bytes: Bytes,
+    rows: u64,
+    /// In Parquet, where each column is in `bytes`.
+    chunks: Vec<ColumnChunkMetaData>,
+}
+
+impl Encoded {
+    /// Encodes rows. In Parquet, they are one row group.
+    pub fn new<R>(format: FileFormat, columns: Columns<R>, rows: &[R]) -> Result<Self> {
+        let mut bytes = Vec::new();
+        let chunks = match format {
+            FileFormat::Parquet => write_parquet(&mut bytes, columns, rows)?,
+            FileFormat::Csv => write_csv(&mut bytes, columns, rows).map(|()| Vec::new())?,
+        };
+        Ok(Self {
+            bytes: bytes.into(),
+            rows: rows.len() as u64,
+            chunks,
+        })
+    }
 }
 
 impl<R> Table<R> {
@@ -83,7 +109,11 @@ impl<R> Table<R> {
             let file = File::create(path)?;
             Ok(match format {
                 FileFormat::Parquet => Writer::Parquet(Box::new(start_parquet(file, columns)?)),
-                FileFormat::Csv => Writer::Csv(Box::new(start_csv(file, columns)?)),
+                FileFormat::Csv => {
+                    let mut header = csv_writer(file);
+                    header.write_record(columns.iter().map(|it| it.0))?;
+                    Writer::Csv(header.into_inner()?)
+                }
             })
         };
         Ok(Self {
@@ -93,12 +123,21 @@ impl<R> Table<R> {
         })
     }
 
-    /// Appends rows. In Parquet, they are one row group.
+    /// Encodes and appends rows.
     pub fn write(&mut self, rows: &[R]) -> Result {
+        let format = match self.writer {
+            _ if rows.is_empty() => return Ok(()),
+            Writer::Parquet(_) => FileFormat::Parquet,
+            Writer::Csv(_) => FileFormat::Csv,
+        };
+        self.append(Encoded::new(format, self.columns, rows)?)
+    }
+
+    /// Appends rows that were encoded with this table's format and columns.
+    pub fn append(&mut self, encoded: Encoded) -> Result {
         let written = match &mut self.writer {
-            _ if rows.is_empty() => Ok(()),
-            Writer::Parquet(writer) => write_parquet(writer, self.columns, rows),
-            Writer::Csv(writer) => write_csv(writer, self.columns, rows),
+            Writer::Parquet(writer) => append_row_group(writer, encoded),
+            Writer::Csv(file) => file.write_all(&encoded.bytes).map_err(Into::into),
         };
         written.context(failure(&self.path))
     }
@@ -108,7 +147,7 @@ impl<R> Table<R> {
         let finish = || -> Result {
             let file = match self.writer {
                 Writer::Parquet(writer) => writer.into_inner()?,
-                Writer::Csv(writer) => writer.into_inner()?.into_inner()?,
+                Writer::Csv(file) => file,
             };
             Ok(file.sync_all()?)
         };
@@ -120,16 +159,15 @@ fn failure(path: &Path) -> String {
     format!("cannot write {}", path.display())
 }
 
-fn start_csv<R>(file: File, columns: Columns<R>) -> Result<csv::Writer<BufWriter<File>>> {
+fn csv_writer<W: Write>(out: W) -> csv::Writer<W> {
     // A reader that sees no quotation mark in the first rows takes a later one for text.
-    let mut writer = csv::WriterBuilder::new()
+    csv::WriterBuilder::new()
         .quote_style(csv::QuoteStyle::NonNumeric)
-        .from_writer(BufWriter::with_capacity(1 << 20, file));
-    writer.write_record(columns.iter().map(|it| it.0))?;
-    Ok(writer)
+        .from_writer(out)
 }
 
-fn write_csv<R>(writer: &mut csv::Writer<impl Write>, columns: Columns<R>, rows: &[R]) -> Result {
+fn write_csv<R>(out: &mut Vec<u8>, columns: Columns<R>, rows: &[R]) -> Result {
+    let mut writer = csv_writer(out);
     let mut number = itoa::Buffer::new();
     let mut id = Uuid::encode_buffer();
     for row in rows {
@@ -151,15 +189,19 @@ fn write_csv<R>(writer: &mut csv::Writer<impl Write>, columns: Columns<R>, rows:
         }
         writer.write_record(None::<&[u8]>)?;
     }
-    Ok(())
+    Ok(writer.flush()?)
 }
 
-fn start_parquet<R>(file: File, columns: Columns<R>) -> Result<SerializedFileWriter<File>> {
+fn start_parquet<W: Write + Send, R>(
+    file: W,
+    columns: Columns<R>,
+) -> Result<SerializedFileWriter<W>> {
     let mut schema = String::new();
     let mut properties = WriterProperties::builder()
         .set_compression(Compression::SNAPPY)
         .set_statistics_enabled(EnabledStatistics::None)
         .set_dictionary_enabled(false)
+        .set_offset_index_disabled(true)
         .set_encoding(Encoding::PLAIN);
     for &(name, ref field) in columns {
         schema += &match field {
@@ -188,11 +230,30 @@ fn start_parquet<R>(file: File, columns: Columns<R>) -> Result<SerializedFileWri
     )?)
 }
 
+fn append_row_group(writer: &mut SerializedFileWriter<File>, encoded: Encoded) -> Result {
+    let mut group = writer.next_row_group()?;
+    for metadata in encoded.chunks {
+        let column = ColumnCloseResult {
+            bytes_written: metadata.compressed_size().cast_unsigned(),
+            rows_written: encoded.rows,
+            metadata,
+            bloom_filter: None,
+            column_index: None,
+            offset_index: None,
+        };
+        group.append_column(&encoded.bytes, column)?;
+    }
+    group.close()?;
+    Ok(())
+}
+
+/// Writes a file of one row group, and returns where its columns are.
 fn write_parquet<R>(
-    writer: &mut SerializedFileWriter<File>,
+    out: &mut Vec<u8>,
     columns: Columns<R>,
     rows: &[R],
-) -> Result {
+) -> Result<Vec<ColumnChunkMetaData>> {
+    let mut writer = start_parquet(out, columns)?;
     let mut group = writer.next_row_group()?;
     for (_, field) in columns {
         let column = group.next_column()?.expect("the schema has these columns");
@@ -223,8 +284,9 @@ fn write_parquet<R>(
             }),
         }?;
     }
-    group.close()?;
-    Ok(())
+    let chunks = group.close()?.columns().to_vec();
+    writer.close()?;
+    Ok(chunks)
 }
 
 fn write_values<T: DataType>(

@@ -39,6 +39,17 @@ impl Sums {
         payee.received_count += 1;
     }
 
+    /// Counts the entries that `other` has counted.
+    pub fn merge(&mut self, other: Self) {
+        for (key, more) in other.0 {
+            let flows = self.0.entry(key).or_default();
+            flows.sent += more.sent;
+            flows.sent_count += more.sent_count;
+            flows.received += more.received;
+            flows.received_count += more.received_count;
+        }
+    }
+
     /// Fails unless these are exactly the cycle's totals.
     pub fn check(mut self, cycle: &Cycle) -> Result {
         let differs = |(bank, currency): (u32, Currency), ours: Flows, theirs: Flows| {
