@@ -193,6 +193,15 @@ pub fn span(length: Duration) -> String {
     }
 }
 
+/// Like [`kind`], but tells funding from a payment.
+pub fn kind_of(transfer: &Transfer) -> &'static str {
+    if transfer.funding {
+        "fund"
+    } else {
+        kind(transfer.kind)
+    }
+}
+
 /// The command line's word for a kind of transfer.
 pub fn kind(kind: TransferKind) -> &'static str {
     match kind {

@@ -128,6 +128,9 @@ pub struct Transfer {
     /// Whether a hold is firm. See [`Transfer::firm_hold`].
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub firm: bool,
+    /// Whether an immediate transfer is funding. See [`Transfer::funding`].
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub funding: bool,
     /// The sender's own text, at most 35 characters.
     pub reference: String,
     /// The sender's opaque message, of at most 4,096 bytes. As JSON it is in Base64.
@@ -161,6 +164,7 @@ impl Transfer {
             amount,
             linked: false,
             firm: false,
+            funding: false,
             reference: String::new(),
             attachment: Vec::new(),
             reason: String::new(),
@@ -187,6 +191,15 @@ impl Transfer {
         Self {
             kind: TransferKind::Note,
             ..Self::new(from, to, 0).with_attachment(attachment)
+        }
+    }
+
+    /// An immediate transfer that counts in no bank's net figure or cap, such as an opening balance or a
+    /// top-up. Only the operator may send it, and it needs level 4.
+    pub fn funding(debit: AccountId, credit: AccountId, amount: u64) -> Self {
+        Self {
+            funding: true,
+            ..Self::new(debit, credit, amount)
         }
     }
 
@@ -314,6 +327,7 @@ impl Transfer {
             timeout_seconds,
             linked: self.linked,
             firm: self.firm,
+            funding: self.funding,
             reference: self.reference.clone(),
             original,
             reason: self.reason.clone(),
@@ -346,6 +360,7 @@ impl Transfer {
             amount: wire.amount,
             linked: wire.linked,
             firm: wire.firm,
+            funding: wire.funding,
             reference: wire.reference.to_owned(),
             reason: wire.reason.to_owned(),
             attachment: wire.attachment.to_vec(),

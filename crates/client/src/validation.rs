@@ -139,6 +139,10 @@ impl Transfer {
             !self.firm || self.created_at.is_some(),
             "a firm hold needs a date, from which its deadline runs",
         )?;
+        require(
+            !self.funding || self.kind == TransferKind::Immediate,
+            "only an immediate transfer can be funding",
+        )?;
         let is_code = |c: u8| c.is_ascii_uppercase() || c.is_ascii_digit();
         require(
             self.reason.len() <= MAX_REASON_BYTES && self.reason.bytes().all(is_code),

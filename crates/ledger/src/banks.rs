@@ -114,6 +114,11 @@ pub struct BankPosition {
 }
 
 impl BankPosition {
+    /// How much more the bank may pay to other banks, if it has a cap.
+    pub fn headroom(&self) -> Option<i128> {
+        Some((i128::from(self.cap?) + self.totals.net() - self.held.cast_signed()).max(0))
+    }
+
     /// Whether a further payment or hold of `amount` would make the bank exceed its net debit cap.
     #[inline]
     pub(crate) fn would_pass_cap(&self, amount: u64) -> bool {

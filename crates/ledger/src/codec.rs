@@ -23,6 +23,7 @@ const ACCOUNT: u8 = 5;
 /// The first byte of a control. The second byte gives the kind of control.
 const CONTROL: u8 = 6;
 const RETURN: u8 = 7;
+const FUNDING: u8 = 128;
 const FIRM_HOLD: u8 = 129;
 const NOTE: u8 = 132;
 const LINKED: u8 = 8;
@@ -284,7 +285,7 @@ impl Operation {
             [CONTROL, RAISE_LEVEL, ..] => false,
             [flags, ..] => !matches!(
                 flags & !TRANSFER_FLAGS,
-                IMMEDIATE..=EXPIRE | RETURN | FIRM_HOLD | NOTE
+                IMMEDIATE..=EXPIRE | RETURN | FUNDING | FIRM_HOLD | NOTE
             ),
         }
     }
@@ -510,6 +511,7 @@ impl Transfer {
     fn encode(&self, out: &mut Vec<u8>) {
         let kind = match self.kind {
             TransferKind::Immediate => IMMEDIATE,
+            TransferKind::Funding => FUNDING,
             TransferKind::Hold { .. } => HOLD,
             TransferKind::FirmHold { .. } => FIRM_HOLD,
             TransferKind::Post { .. } => POST,
@@ -580,6 +582,7 @@ impl Transfer {
             },
             kind: match kind {
                 IMMEDIATE => TransferKind::Immediate,
+                FUNDING => TransferKind::Funding,
                 NOTE => TransferKind::Note,
                 HOLD => TransferKind::Hold {
                     timeout_seconds: take_u32(bytes)?,

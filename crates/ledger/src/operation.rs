@@ -111,6 +111,8 @@ impl Reason {
 pub enum TransferKind {
     /// Moves the amount at once.
     Immediate,
+    /// Like `Immediate`, but outside the banks' settlement positions. Only the operator may send it.
+    Funding,
     /// Reserves the amount on the debit account, without moving it.
     Hold {
         /// How long after the entry's time the hold expires.
@@ -157,6 +159,7 @@ impl TransferKind {
     pub fn closes(self) -> Option<TransferId> {
         match self {
             Self::Immediate
+            | Self::Funding
             | Self::Hold { .. }
             | Self::FirmHold { .. }
             | Self::Return { .. }
@@ -187,7 +190,7 @@ impl TransferKind {
     pub fn moves_money(self) -> bool {
         matches!(
             self,
-            Self::Immediate | Self::Post { .. } | Self::Return { .. }
+            Self::Immediate | Self::Funding | Self::Post { .. } | Self::Return { .. }
         )
     }
 

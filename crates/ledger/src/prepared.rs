@@ -61,6 +61,7 @@ pub struct PreparedTransfer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
     Immediate,
+    Funding,
     Hold,
     FirmHold,
     Return,
@@ -80,7 +81,10 @@ impl Kind {
     /// Whether a transfer of this kind changes balances.
     #[inline]
     pub fn moves_money(self) -> bool {
-        matches!(self, Self::Immediate | Self::Post | Self::Return)
+        matches!(
+            self,
+            Self::Immediate | Self::Funding | Self::Post | Self::Return
+        )
     }
 }
 
@@ -153,6 +157,7 @@ impl PreparedBatch {
     fn push_transfer(&mut self, transfer: &Transfer) {
         let (kind, detail) = match &transfer.kind {
             TransferKind::Immediate => (Kind::Immediate, 0),
+            TransferKind::Funding => (Kind::Funding, 0),
             &TransferKind::Hold { timeout_seconds } => (Kind::Hold, timeout_seconds),
             &TransferKind::FirmHold { timeout_seconds } => (Kind::FirmHold, timeout_seconds),
             TransferKind::Post { .. } => (Kind::Post, 0),

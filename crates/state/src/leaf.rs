@@ -223,7 +223,7 @@ impl Message<'_> {
 
     fn transfer(&mut self, transfer: &Transfer, entry: &Entry) {
         let kind: u8 = match transfer.kind {
-            TransferKind::Immediate => 0,
+            TransferKind::Immediate | TransferKind::Funding => 0,
             TransferKind::Hold { .. } | TransferKind::FirmHold { .. } => 1,
             TransferKind::Post { .. } => 2,
             TransferKind::Void { .. } => 3,
@@ -264,6 +264,7 @@ impl Message<'_> {
         if matches!(entry.result, Some((_, Outcome::Accepted))) {
             self.text(15, entry.attachment());
         }
+        self.number(18, matches!(transfer.kind, TransferKind::Funding));
     }
 
     fn control(&mut self, control: Control) {

@@ -179,7 +179,10 @@ fn describe(transfer: &Transfer) -> String {
         reference,
         ..
     } = transfer;
-    let mut text = format!("{:8}{amount} from {debit} to {credit}", output::kind(*kind));
+    let mut text = format!(
+        "{:8}{amount} from {debit} to {credit}",
+        output::kind_of(transfer)
+    );
     if !id.is_nil() {
         text += &format!("  {id}");
     }

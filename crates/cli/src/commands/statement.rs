@@ -95,7 +95,7 @@ fn row(account: AccountId, entry: &Entry, balance: i64) -> Option<[String; 8]> {
     Some([
         entry.position.to_string(),
         output::time(entry.time),
-        output::kind(transfer.kind).to_owned(),
+        output::kind_of(transfer).to_owned(),
         other.to_string(),
         amount,
         balance.to_string(),

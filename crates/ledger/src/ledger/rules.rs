@@ -37,6 +37,7 @@ struct Change {
     debit: Slot,
     credit: Slot,
     moved: u64,
+    is_funding: bool,
     opened: Option<Hold>,
     closed: Option<Slot>,
     refund: Option<Refund>,
@@ -322,10 +323,15 @@ impl Ledger {
             .ok_or(Outcome::AccountNotFound)?;
         let payer = &self.accounts.records[debit];
         let payee = &self.accounts.records[credit];
+        let is_funding = kind == Kind::Funding;
+        refuse_if(
+            is_funding && self.level < Level::FINALITY,
+            Outcome::NotPermitted,
+        )?;
         if let Caller::Bank(bank) = context.caller {
             let permitted =
                 payer.account.bank == bank || kind.closes_hold() && payee.account.bank == bank;
-            refuse_if(!permitted, Outcome::NotPermitted)?;
+            refuse_if(!permitted || is_funding, Outcome::NotPermitted)?;
         }
         refuse_if(
             payer.account.currency != payee.account.currency,
@@ -409,9 +415,9 @@ impl Ledger {
             }
             _ => None,
         };
-        // Check the net debit cap, unless the transfer stays within one bank or closes a hold. The
-        // cap already counted the hold when it was placed.
-        if closed.is_none() && payer.row != payee.row {
+        // Check the net debit cap, unless the transfer is funding, stays within one bank or closes a
+        // hold. The cap already counted the hold when it was placed.
+        if closed.is_none() && payer.row != payee.row && !is_funding {
             let position = &self.banks.row(payer.row).position;
             refuse_if(
                 position.would_pass_cap(amount),
@@ -438,6 +444,7 @@ impl Ledger {
             debit,
             credit,
             moved,
+            is_funding,
             opened,
             closed,
             refund,
@@ -574,10 +581,13 @@ impl Ledger {
         }
     }
 
-    /// What a change does to the banks' settlement positions, or `None` if both accounts belong to
-    /// one bank, since such a transfer does not affect them.
+    /// What a change does to the banks' settlement positions, or `None` if it is funding or both
+    /// accounts belong to one bank, since such a transfer does not affect them.
     #[inline(always)]
     fn flow_of(&self, change: &Change, closed: Option<&Hold>) -> Option<Flow> {
+        if change.is_funding {
+            return None;
+        }
         let (from, to) = self.rows_between(change.debit, change.credit)?;
         Some(Flow {
             from,
@@ -625,9 +635,12 @@ fn exceeds_bank_range(transfer: &PreparedTransfer, payer: &Record, chain_total: 
 #[inline]
 fn moved_or_held(transfer: &PreparedTransfer) -> u64 {
     match transfer.kind {
-        Kind::Immediate | Kind::Hold | Kind::FirmHold | Kind::Post | Kind::Return => {
-            transfer.amount
-        }
+        Kind::Immediate
+        | Kind::Funding
+        | Kind::Hold
+        | Kind::FirmHold
+        | Kind::Post
+        | Kind::Return => transfer.amount,
         Kind::Void | Kind::Expire | Kind::Note => 0,
     }
 }

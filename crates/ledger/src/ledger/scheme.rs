@@ -9,9 +9,9 @@ use super::rules::{EntryContext, refuse_if};
 use crate::accounts::{Amendment, Balances, Record};
 use crate::banks::Standing;
 use crate::{
-    AcceptedReturn, Account, AccountId, AccountRange, BankId, BankState, BankStatus, Caller, Cycle,
-    CycleStart, KeySeed, Ledger, Limit, MacKey, Original, Outcome, PreparedTransfer, RequestId,
-    Transfer,
+    AcceptedReturn, Account, AccountId, AccountRange, BankId, BankPosition, BankState, BankStatus,
+    Caller, Cycle, CycleStart, KeySeed, Ledger, Limit, MacKey, Original, Outcome, PreparedTransfer,
+    RequestId, Transfer,
 };
 
 impl Ledger {
@@ -24,6 +24,11 @@ impl Ledger {
     /// is not active.
     pub fn bank_states(&self) -> Vec<BankState> {
         self.banks.states()
+    }
+
+    /// Returns the settlement positions that have a net debit cap.
+    pub fn capped_positions(&self) -> impl Iterator<Item = &BankPosition> {
+        self.banks.positions().filter(|it| it.cap.is_some())
     }
 
     /// Returns where the open settlement cycle began.

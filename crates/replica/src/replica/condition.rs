@@ -56,6 +56,10 @@ impl Replica {
                 .support
                 .apply
                 .undated_ids(self.support.upkeep.archiver()),
+            capped_positions: checkpoints
+                .state_machine()
+                .map(|state_machine| state_machine.capped_positions())
+                .unwrap_or_default(),
             holds_by_bank: checkpoints
                 .state_machine()
                 .map(|state_machine| state_machine.hold_counts())

@@ -71,6 +71,8 @@ pub struct Status {
     /// The number of open holds of each bank that has any. It may be slightly older than the other
     /// fields.
     pub holds_by_bank: HoldCounts,
+    /// The same for the settlement positions that have a net debit cap.
+    pub capped_positions: std::sync::Arc<[mendlog_ledger::BankPosition]>,
     /// The same for each sender's undated transfer IDs. It is empty if there is no archive.
     pub undated_ids: std::sync::Arc<[mendlog_ledger::UndatedIds]>,
     /// The blocks that are known to be damaged and have not been repaired yet. It is at least 1

@@ -1,7 +1,7 @@
 //! The read-only web pages: the console, the metrics and the health probes.
 //!
 //! They are served to anyone on the `--http` port, and to the operator on the client port. No page
-//! shows an account or an amount, and this module decides who may see figures about single banks.
+//! shows an account or a payment, and this module decides who may see figures about single banks.
 
 use std::sync::Arc;
 use std::time::Instant;

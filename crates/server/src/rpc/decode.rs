@@ -224,6 +224,7 @@ fn kind(transfer: &api::TransferView) -> std::result::Result<TransferKind, Flaw>
         .as_known()
         .ok_or(".kind is not one that this version knows")?
     {
+        TRANSFER_KIND_IMMEDIATE if transfer.funding => TransferKind::Funding,
         TRANSFER_KIND_IMMEDIATE => TransferKind::Immediate,
         TRANSFER_KIND_HOLD if transfer.firm => TransferKind::FirmHold {
             timeout_seconds: transfer.timeout_seconds,
@@ -248,6 +249,8 @@ fn kind(transfer: &api::TransferView) -> std::result::Result<TransferKind, Flaw>
     };
     if kind.closes().is_none() && !transfer.hold_id.is_empty() {
         Err(".hold_id must be set only on a post or a void")
+    } else if transfer.funding && !matches!(kind, TransferKind::Funding) {
+        Err(".funding must be set only on an immediate transfer")
     } else if transfer.firm && !kind.is_firm() {
         Err(".firm must be set only on a hold")
     } else if kind.timeout_seconds().is_none() && transfer.timeout_seconds != 0 {

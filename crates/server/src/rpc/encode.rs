@@ -168,7 +168,7 @@ fn account(account: Account) -> api::Account {
 fn transfer(transfer: Transfer, entry: &Entry) -> api::Transfer {
     use api::TransferKind::*;
     let (kind, timeout_seconds) = match transfer.kind {
-        TransferKind::Immediate => (TRANSFER_KIND_IMMEDIATE, 0),
+        TransferKind::Immediate | TransferKind::Funding => (TRANSFER_KIND_IMMEDIATE, 0),
         TransferKind::Hold { timeout_seconds } | TransferKind::FirmHold { timeout_seconds } => {
             (TRANSFER_KIND_HOLD, timeout_seconds)
         }
@@ -199,6 +199,7 @@ fn transfer(transfer: Transfer, entry: &Entry) -> api::Transfer {
         timeout_seconds,
         linked: transfer.linked,
         firm: transfer.kind.is_firm(),
+        funding: matches!(transfer.kind, TransferKind::Funding),
         created_at: transfer.created_at.map_or(0, |date| date.0),
         original,
         reason: transfer.kind.reason().as_str().to_owned(),

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mendlog_base::Level;
-use mendlog_ledger::{BankId, Control, Currency, Operation, Outcome};
+use mendlog_ledger::{BankId, Control, Currency, Operation, Outcome, TransferKind};
 use mendlog_state::Entry;
 
 use super::model::{HoldName, hold_name, moves_money};
@@ -53,7 +53,8 @@ pub(super) fn check(mut level: Level, log: &[Entry]) {
             }
             Operation::Control(_) => {}
             Operation::Transfer(transfer)
-                if owners[&transfer.debit] == owners[&transfer.credit] => {}
+                if owners[&transfer.debit] == owners[&transfer.credit]
+                    || transfer.kind == TransferKind::Funding => {}
             Operation::Transfer(transfer) => {
                 let moved = i128::from(if moves_money(transfer) {
                     transfer.amount

@@ -825,7 +825,7 @@ impl Money {
             debit.balance -= transfer.amount as i64;
             credit.balance += transfer.amount as i64;
             let Account { bank, currency, .. } = debit.account;
-            if bank != credit.account.bank {
+            if bank != credit.account.bank && transfer.kind != TransferKind::Funding {
                 self.scheme
                     .pay(bank, credit.account.bank, currency, transfer.amount);
             }
@@ -861,6 +861,7 @@ impl Money {
         };
         let hold = match transfer.kind {
             TransferKind::Immediate
+            | TransferKind::Funding
             | TransferKind::Hold { .. }
             | TransferKind::FirmHold { .. }
             | TransferKind::Return { .. }
@@ -875,8 +876,9 @@ impl Money {
         let closes_firm = hold.is_some() && named.is_some_and(|it| it.1.kind.is_firm());
         let lacks_reason = matches!(transfer.kind, TransferKind::Void { reason, .. } if reason.as_str().is_empty());
         let is_firm = transfer.kind.is_firm();
+        let is_funding = transfer.kind == TransferKind::Funding;
         assert!(
-            !is_firm || self.level >= Level::FINALITY,
+            !(is_firm || is_funding) || self.level >= Level::FINALITY,
             "{transfer:?} was logged too soon"
         );
         let receiving_refusal = self
@@ -913,7 +915,8 @@ impl Money {
         let refusals = [
             (
                 Outcome::NotPermitted,
-                !(owns(caller, debit) || closes.is_some() && owns(caller, credit)),
+                !(owns(caller, debit) || closes.is_some() && owns(caller, credit))
+                    || is_funding && caller != Caller::Operator,
             ),
             (
                 Outcome::CurrencyMismatch,
@@ -961,7 +964,9 @@ impl Money {
             (Outcome::HoldIdInUse, is_hold && named.is_some()),
             (
                 Outcome::NetDebitCapExceeded,
-                closes.is_none() && self.passes_cap(debit.account, credit.account, amount, is_hold),
+                closes.is_none()
+                    && !is_funding
+                    && self.passes_cap(debit.account, credit.account, amount, is_hold),
             ),
             (
                 Outcome::TooManyReturns,
@@ -980,6 +985,9 @@ impl Money {
 pub(crate) fn moves_money(transfer: Transfer) -> bool {
     matches!(
         transfer.kind,
-        TransferKind::Immediate | TransferKind::Post { .. } | TransferKind::Return { .. }
+        TransferKind::Immediate
+            | TransferKind::Funding
+            | TransferKind::Post { .. }
+            | TransferKind::Return { .. }
     )
 }

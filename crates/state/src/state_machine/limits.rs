@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use mendlog_base::Position;
-use mendlog_ledger::{BankId, Caller, Ledger, Limit, RequestId, Seen, UndatedIds};
+use mendlog_ledger::{BankId, BankPosition, Caller, Ledger, Limit, RequestId, Seen, UndatedIds};
 
 use crate::index::IndexFootprint;
 use crate::{BankLimits, LimitValue, StateMachine};
@@ -21,6 +21,8 @@ pub(crate) struct BankCounts {
     /// The hold counts that [`StateMachine::hold_counts`] last computed, and the log position at
     /// which it computed them.
     pub hold_counts: (Position, HoldCounts),
+    /// The same for [`StateMachine::capped_positions`].
+    pub capped_positions: (Position, Arc<[BankPosition]>),
     /// The same for [`StateMachine::undated_ids`].
     pub undated_ids: (Position, Arc<[UndatedIds]>),
     /// The same for [`StateMachine::index_footprint`].
@@ -31,22 +33,39 @@ impl StateMachine {
     /// Returns how many holds each bank has open. It does not block: while a batch is being
     /// applied, it repeats its previous answer.
     pub fn hold_counts(&self) -> HoldCounts {
-        let (position, last) = self.shared.counts.lock().hold_counts.clone();
-        let Some(state) = self
-            .shared
-            .state
-            .try_read()
-            .filter(|state| state.position != position)
-        else {
+        self.recount(
+            |counts| &mut counts.hold_counts,
+            |ledger| {
+                ledger
+                    .hold_counts_by_bank()
+                    .map(|(bank, n)| (bank, n as u64))
+                    .collect()
+            },
+        )
+    }
+
+    /// Returns the settlement positions that have a net debit cap. It does not block either.
+    pub fn capped_positions(&self) -> Arc<[BankPosition]> {
+        self.recount(
+            |counts| &mut counts.capped_positions,
+            |ledger| ledger.capped_positions().copied().collect(),
+        )
+    }
+
+    /// Brings one of the [`BankCounts`] up to date, unless the ledger is locked, and returns it.
+    fn recount<T: Clone>(
+        &self,
+        slot: fn(&mut BankCounts) -> &mut (Position, T),
+        count: fn(&Ledger) -> T,
+    ) -> T {
+        let (position, last) = slot(&mut self.shared.counts.lock()).clone();
+        let state = self.shared.state.try_read();
+        let Some(state) = state.filter(|state| state.position != position) else {
             return last;
         };
-        let counts: HoldCounts = state
-            .ledger
-            .hold_counts_by_bank()
-            .map(|(bank, n)| (bank, n as u64))
-            .collect();
-        self.shared.counts.lock().hold_counts = (state.position, counts.clone());
-        counts
+        let counted = count(&state.ledger);
+        *slot(&mut self.shared.counts.lock()) = (state.position, counted.clone());
+        counted
     }
 
     /// Returns true if some request from this client is known to have run. This does not block, so

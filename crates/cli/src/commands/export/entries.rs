@@ -108,7 +108,7 @@ impl Row {
             debit,
             credit,
             amount: payment.amount,
-            is_netted: debit.bank != credit.bank,
+            is_netted: debit.bank != credit.bank && !payment.funding,
         })
     }
 
@@ -140,7 +140,7 @@ impl Row {
 
     fn kind(&self) -> Cow<'_, str> {
         Cow::Borrowed(match &self.entry.operation {
-            Some(Operation::Transfer(transfer)) => output::kind(transfer.kind),
+            Some(Operation::Transfer(transfer)) => output::kind_of(transfer),
             Some(Operation::Account(_)) => "account",
             Some(Operation::Control(_)) => "control",
             None => "placeholder",
@@ -187,6 +187,7 @@ pub const COLUMNS: Columns<Row> = &[
     ("moved", Signed(|row| row.movement().map_or(0, |it| it.amount.cast_signed()))),
     ("netted", Flag(|row| row.movement().is_some_and(|it| it.is_netted))),
     ("linked", Flag(|row| row.transfer(|it| it.linked))),
+    ("firm", Flag(|row| row.transfer(|it| it.firm))),
     ("hold_id", Id(|row| row.transfer(|it| it.kind.hold_id()))),
     ("timeout_seconds", Signed(|row| row.transfer(timeout_seconds).into())),
     ("created_at", Unsigned(|row| row.transfer(|it| it.created_at.unwrap_or(0)))),

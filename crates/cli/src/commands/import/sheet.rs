@@ -379,17 +379,21 @@ fn account(row: Row) -> Result<Account, Fault> {
 fn transfer(row: Row, ids: Option<&mut Ids>) -> Result<(Transfer, Option<DerivedId>), Fault> {
     let timeout = row.optional("timeout_seconds", NUMBER)?;
     let hold = row.optional("hold_id", UUID)?;
-    let kind = match (row.word("kind")?.as_str(), timeout, hold) {
-        ("" | "pay", None, None) => TransferKind::Immediate,
+    let word = row.word("kind")?;
+    let kind = match (word.as_str(), timeout, hold) {
+        ("" | "pay" | "fund", None, None) => TransferKind::Immediate,
         ("hold", Some(timeout_seconds), None) => TransferKind::Hold { timeout_seconds },
         ("post", None, Some(hold_id)) => TransferKind::Post { hold_id },
         ("void", None, Some(hold_id)) => TransferKind::Void { hold_id },
-        _ => Err("kind must be pay, hold with a timeout_seconds, or post or void with a hold_id")?,
+        _ => Err(
+            "kind must be pay, fund, hold with a timeout_seconds, or post or void with a hold_id",
+        )?,
     };
     let mut transfer = Transfer {
         firm: false,
         id: Uuid::nil(),
         kind,
+        funding: word == "fund",
         debit: row.needed("from", NUMBER)?,
         credit: row.needed("to", NUMBER)?,
         amount: row.needed("amount", AMOUNT)?,
