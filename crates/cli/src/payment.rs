@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use mendlog_client::{
-    AccountId, Client, Entry, Found, Outcome, Period, Search, Sender, Transfer, TransferKind, Uuid,
+    AccountId, Client, Entry, Found, NotOpen, Outcome, Period, Search, Sender, Transfer,
+    TransferKind, Uuid,
 };
 use serde::Serialize;
 
@@ -324,11 +325,16 @@ impl Sending {
                 || sentence(&transfer, result),
             )?;
         }
-        if accepted {
-            Ok(())
-        } else {
-            Err(refusal(&transfer, result))
-        }
+        let why_not_open = match (result.outcome, result.position) {
+            (Outcome::Accepted, _) => return Ok(()),
+            (Outcome::HoldNotOpen, Some(position)) => client
+                .why_not_open(&transfer, position)
+                .await
+                .ok()
+                .flatten(),
+            _ => None,
+        };
+        Err(refusal(&transfer, result, why_not_open))
     }
 }
 
@@ -433,7 +439,7 @@ fn sentence(transfer: &Transfer, result: WriteResult) -> String {
     format!("{already}{verb} {amount} from {debit} to {credit} at position {position}, as {id}")
 }
 
-fn refusal(transfer: &Transfer, result: WriteResult) -> Error {
+fn refusal(transfer: &Transfer, result: WriteResult, why_not_open: Option<NotOpen>) -> Error {
     let Transfer {
         id, debit, credit, ..
     } = transfer;
@@ -466,8 +472,11 @@ fn refusal(transfer: &Transfer, result: WriteResult) -> Error {
         ))
         .exit(Exit::IdConflict);
     }
+    let cause = why_not_open
+        .map(|why| format!(": {why}"))
+        .unwrap_or_default();
     let error = Error::new(format!(
-        "refused at position {position}: {}",
+        "refused at position {position}: {}{cause}",
         result.outcome
     ))
     .exit(Exit::Refused);
@@ -475,11 +484,12 @@ fn refusal(transfer: &Transfer, result: WriteResult) -> Error {
         (Outcome::HoldIdInUse, _) => {
             format!("`mendlog statement {debit}` shows that hold; use another ID")
         }
+(Outcome::HoldNotOpen, Some(hold)) if why_not_open.is_some() => { format!("see `mendlog lookup {hold}`") }
         (Outcome::HoldNotOpen, Some(hold)) => {
             format!("the hold may already have been posted: see `mendlog lookup {hold}`")
         }
         (Outcome::HoldMismatch, Some(hold)) => {
-            format!("`mendlog lookup {hold}` shows how much is held")
+            format!("`mendlog lookup {hold}` shows how much is held; a firm hold is posted whole, or voided with a --reason")
         }
         (Outcome::TooManyHolds, _) => {
             "see `mendlog limits show`; close some holds, or ask the operator for more".to_owned()
@@ -488,7 +498,10 @@ fn refusal(transfer: &Transfer, result: WriteResult) -> Error {
             "see `mendlog bank show`; incoming payments and the next cycle make room".to_owned()
         }
         (Outcome::BankSuspended, _) => "see `mendlog bank show`, and ask the operator".to_owned(),
-        (Outcome::CounterpartyUnavailable, _) => "ask the other bank, or the operator".to_owned(),
+        (Outcome::CounterpartyUnavailable, _) => "ask the other bank, or the operator; that bank may have signed off, or take only `mendlog hold --firm`".to_owned(),
+(Outcome::PayeeSignedOff, _) => "try again later, with a new ID".to_owned(),
+(Outcome::DeadlinePassed, _) => "the timeout runs from the hold's date; check this machine's clock".to_owned(),
+(Outcome::NotPermitted, Some(_)) => "only the payee's bank may close a firm hold; otherwise, --tls-cert must be the certificate of either account's bank".to_owned(),
         (Outcome::TooManyReturns, _) => {
             "see `mendlog limits show`, and ask the operator for more".to_owned()
         }

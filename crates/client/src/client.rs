@@ -3,7 +3,7 @@
 //! Transfers go through the [`pipeline`](crate::pipeline). All other calls go directly through the
 //! [`route`](crate::route), which retries them.
 
-mod find;
+pub(crate) mod find;
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -161,7 +161,19 @@ impl Client {
     /// returns the original outcome. If you have sent a different transfer with this ID, this
     /// returns [`Error::IdConflict`].
     pub async fn pay(&self, transfer: Transfer) -> Result<u64> {
-        self.submit(vec![transfer]).await?.all_accepted()
+        let closing = transfer.kind.hold_id().map(|_| Box::new(transfer.clone()));
+        let due = self.due();
+        let mut result = self.submit(vec![transfer]).await?.all_accepted();
+        if let (Err(Error::Refused(receipt)), Some(closing)) = (&mut result, closing)
+            && receipt.outcome == crate::Outcome::HoldNotOpen
+        {
+            // The refusal is final, so it is reported even if its cause cannot be read in time.
+            let why = Box::pin(self.why_not_open(&closing, receipt.position));
+            if let Ok(Ok(why)) = tokio::time::timeout_at(due, why).await {
+                receipt.why_not_open = why;
+            }
+        }
+        result
     }
 
     /// Makes from 1 to 10,000 transfers, in order and at adjacent positions. Each is accepted or
@@ -264,8 +276,8 @@ impl Client {
         self.write(Items::Accounts(accounts)).await
     }
 
-    /// Applies from 1 to 10,000 controls, which take effect together. Only the operator may call
-    /// this.
+    /// Applies from 1 to 10,000 controls, which take effect together. A bank may send only
+    /// [`Control::SetReceiving`].
     pub async fn apply_controls(&self, controls: Vec<Control>) -> Result<Receipts> {
         check_all(&controls, Control::check)?;
         self.write(Items::Controls(controls)).await

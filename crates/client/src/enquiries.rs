@@ -8,7 +8,7 @@ use uuid::Uuid;
 
 use crate::link::Failure;
 use crate::transfer::{id_from_wire, nanos_since_1970};
-use crate::{AccountId, AccountState, Client, Entry, Result};
+use crate::{AccountId, AccountState, Client, Entry, Result, Transfer, TransferKind};
 
 /// The most items in a page of accounts or open holds, and the most holds in one look-up.
 pub const MAX_LIST_ITEMS: u32 = 1000;
@@ -45,6 +45,8 @@ pub struct Hold {
     pub amount: u64,
     /// When the hold times out, in nanoseconds since 1970.
     pub deadline: u64,
+    /// Whether the hold is [firm](crate::Transfer::firm_hold).
+    pub firm: bool,
     /// Whether the hold is open, and if not, how it was closed.
     pub state: HoldState,
     /// The post, void or expiry that closed the hold. `None` while it is open.
@@ -52,6 +54,22 @@ pub struct Hold {
 }
 
 impl Hold {
+    /// The transfer that settles all of this hold.
+    pub fn post(&self) -> Transfer {
+        Transfer {
+            kind: TransferKind::Post { hold_id: self.id },
+            ..Transfer::new(self.debit, self.credit, self.amount)
+        }
+    }
+
+    /// The transfer that releases this hold.
+    pub fn void(&self) -> Transfer {
+        Transfer {
+            kind: TransferKind::Void { hold_id: self.id },
+            ..self.post()
+        }
+    }
+
     fn from_wire(wire: &api::HoldView) -> Option<Self> {
         let state = match wire.state.as_known()? {
             api::HoldState::Unspecified => return None,
@@ -72,6 +90,7 @@ impl Hold {
             credit: AccountId(wire.credit_account),
             amount: wire.amount,
             deadline: wire.deadline,
+            firm: wire.firm,
             state,
             closed_by,
         })
@@ -117,8 +136,29 @@ impl Client {
         after: Option<&Hold>,
         limit: u32,
     ) -> Result<Vec<Hold>> {
+        self.list_holds(false, bank, after, limit).await
+    }
+
+    /// Like [`open_holds`](Self::open_holds), for the holds in a bank's favour.
+    pub async fn incoming_holds(
+        &self,
+        bank: Option<u32>,
+        after: Option<&Hold>,
+        limit: u32,
+    ) -> Result<Vec<Hold>> {
+        self.list_holds(true, bank, after, limit).await
+    }
+
+    async fn list_holds(
+        &self,
+        incoming: bool,
+        bank: Option<u32>,
+        after: Option<&Hold>,
+        limit: u32,
+    ) -> Result<Vec<Hold>> {
         self.read(limit as usize, |services| async move {
             let request = api::ListOpenHoldsRequest {
+                incoming,
                 bank,
                 after_deadline: after.map_or(0, |hold| hold.deadline),
                 after_position: after.map_or(0, |hold| hold.position),

@@ -10,7 +10,7 @@ use serde::Serialize;
 use uuid::Uuid;
 
 use crate::transfer::id_from_wire;
-use crate::{Account, Control, Transfer, TransferKind};
+use crate::{Account, Control, NotOpen, Transfer, TransferKind};
 
 /// The ledger's final decision on one account, transfer or control. `Display` gives a short
 /// explanation.
@@ -145,6 +145,10 @@ pub struct Receipt {
     /// Whether the same transfer had been sent before with its ID. If so, the position and the
     /// outcome are the original ones, and this call had no further effect.
     pub earlier: bool,
+    /// With [`Outcome::HoldNotOpen`] from [`Client::pay`](crate::Client::pay), the cause, if it could
+    /// be found.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub why_not_open: Option<NotOpen>,
 }
 
 /// The durable answer for each item of a call, in order.
@@ -172,11 +176,13 @@ impl Receipts {
                     position,
                     outcome,
                     earlier: true,
+                    why_not_open: None,
                 },
                 None => Receipt {
                     position: self.first_position + index as u64,
                     outcome,
                     earlier: false,
+                    why_not_open: None,
                 },
             })
     }

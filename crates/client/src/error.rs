@@ -21,7 +21,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     /// The ledger refused the item, now or when it was first sent. No money has moved under its ID.
     /// This is final, and the ID cannot be used again.
-    #[error("refused at position {}: {}", .0.position, .0.outcome)]
+    #[error("refused at position {}: {}{}", .0.position, .0.outcome, .0.why_not_open.map(|why| format!(": {why}")).unwrap_or_default())]
     Refused(Receipt),
     /// You have sent a different transfer with this ID, or an account with this ID exists. This
     /// item did not run, but the other transfer may have moved money, so look it up before you pay

@@ -37,6 +37,7 @@ impl Owners {
                     position: entry.position,
                     outcome,
                     earlier: true,
+                    why_not_open: None,
                 };
                 self.0
                     .entry(transfer.id)
@@ -115,11 +116,13 @@ impl Owners {
                 position,
                 outcome: Outcome::DuplicateId,
                 earlier: false,
+                why_not_open: None,
             },
             None => Receipt {
                 position: owner,
                 outcome: Outcome::ChainFailed,
                 earlier: false,
+                why_not_open: None,
             },
         };
         Some(chain.iter().map(receipt).collect())
@@ -182,6 +185,7 @@ mod tests {
                 position,
                 outcome: ranked[rank],
                 earlier: true,
+                why_not_open: None,
             });
             let receipts: Vec<_> = receipts.collect();
             let uses = receipts.iter().map(|&it| (transfer.clone(), it)).collect();

@@ -45,6 +45,7 @@ mod enquiries;
 mod entry;
 mod error;
 mod feed;
+mod first_id;
 mod hedge;
 mod idempotency;
 mod link;
@@ -66,6 +67,7 @@ pub use enquiries::{Hold, HoldState, MAX_LIST_ITEMS};
 pub use entry::{Entry, Operation, Outcome, Receipt, Receipts};
 pub use error::{Error, Result, Unresolved};
 pub use feed::{Feed, Period};
+pub use first_id::NotOpen;
 pub use idempotency::Owners;
 /// The API's generated message types. Some methods of [`Replica`] return them.
 pub use mendlog_api as api;

@@ -48,6 +48,10 @@ pub struct BankState {
     pub bank: u32,
     /// Whether the bank may pay and be paid.
     pub status: BankStatus,
+    /// Whether it takes only firm holds and returns from other banks.
+    pub firm_only: bool,
+    /// Whether it takes only returns from other banks.
+    pub signed_off: bool,
     /// How many accounts the bank has opened for itself.
     pub own_accounts: u64,
     /// The lowest number with which the bank may open an account, or 0 if it has no range.
@@ -136,7 +140,7 @@ impl Client {
 
     /// Reads what is needed to pay back the payment at a log position. It fails with
     /// [`Error::NotFound`](crate::Error::NotFound) unless the entry there is an accepted immediate
-    /// transfer or post that names one of the caller's accounts.
+    /// transfer, a post or a posted hold that names one of the caller's accounts.
     ///
     /// ```no_run
     /// # async fn example(client: mendlog_client::Client) -> mendlog_client::Result<()> {
@@ -214,6 +218,8 @@ impl BankState {
             bank: wire.bank,
             status: BankStatus::from_wire(wire.status.as_known()?)?,
             own_accounts: wire.own_accounts,
+            firm_only: wire.firm_only,
+            signed_off: wire.signed_off,
             first_account: wire.first_account,
             last_account: wire.last_account,
             positions: positions.collect::<Option<_>>()?,

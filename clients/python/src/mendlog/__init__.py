@@ -13,6 +13,7 @@ from mendlog._controls import (
     set_limit,
     set_net_debit_cap,
     set_overdraft_limit,
+    set_receiving,
 )
 from mendlog._errors import (
     Denied,
@@ -31,7 +32,7 @@ from mendlog._errors import (
 from mendlog._idempotency import Receipt
 from mendlog._receipts import Checkpoint, ReceiptKeys, VerifiedReceipt
 from mendlog._tls import Tls
-from mendlog._transfers import hold, new_transfer_id, note, pay_back, payment_in, post, transfer, void
+from mendlog._transfers import firm_hold, hold, new_transfer_id, note, pay_back, payment_in, post, transfer, void
 from mendlog.v1.ledger_pb2 import (
     Account,
     AccountState,
@@ -81,6 +82,7 @@ __all__ = [
     "accept_archive_loss",
     "close_account",
     "close_cycle",
+    "firm_hold",
     "freeze_account",
     "hold",
     "open_ledger",
@@ -95,6 +97,7 @@ __all__ = [
     "set_limit",
     "set_net_debit_cap",
     "set_overdraft_limit",
+    "set_receiving",
     "transfer",
     "void",
 ]

@@ -3,6 +3,8 @@
 import random
 import threading
 from collections.abc import Callable, Generator, Iterable
+from contextlib import suppress
+from time import monotonic
 from typing import Literal
 from uuid import uuid4
 
@@ -10,6 +12,8 @@ from mendlog._errors import (
     Error,
     IdConflict,
     Invalid,
+    NotFound,
+    NotOpen,
     NotVerified,
     OutcomeUnknown,
     Precondition,
@@ -18,6 +22,7 @@ from mendlog._errors import (
     Write,
 )
 from mendlog._feed import read_log
+from mendlog._first_id import accepted_positions, why_not_open
 from mendlog._idempotency import Receipt, duplicate_ids, with_first_outcomes
 from mendlog._look_up import get_transfers
 from mendlog._receipts import Note
@@ -28,6 +33,8 @@ from mendlog.v1 import ledger_pb2 as api
 
 # How far a transfer's date may be ahead of the ledger's clock, in nanoseconds.
 MAX_DATE_LEAD = 3600 * 10**9
+# The most returns that one call lists.
+RETURNS_PER_PAGE = 100
 
 
 def _moment(time: Time) -> int:
@@ -93,6 +100,7 @@ class Client:
         outcome. If you have sent a different one, it raises `IdConflict`. If its date is before the ID window, so
         that the ledger cannot tell, it raises `TooOld`.
         """
+        due = monotonic() + self._route.deadline
         [receipt] = self.submit([transfer])
         if receipt.outcome == api.OUTCOME_DUPLICATE_ID:
             raise IdConflict(transfer.id)
@@ -101,7 +109,12 @@ class Client:
         if receipt.outcome == api.OUTCOME_TOO_MANY_UNDATED_IDS:
             raise Precondition("the limit of undated IDs is reached: send this again with the same ID and a date")
         if not receipt.accepted:
-            raise Refused(receipt.position, receipt.outcome)
+            why = None
+            if receipt.outcome == api.OUTCOME_HOLD_NOT_OPEN:
+                # The refusal is final, so it is reported even if its cause cannot be read in time.
+                with suppress(Error):
+                    why = why_not_open(self._route, transfer, receipt.position, due)
+            raise Refused(receipt.position, receipt.outcome, why)
         return receipt.position
 
     def submit(self, transfers: Iterable[api.Transfer]) -> list[Receipt]:
@@ -122,7 +135,7 @@ class Client:
         return self._write(request, sent_before=False)
 
     def apply_controls(self, controls: Iterable[api.Control]) -> list[Receipt]:
-        """Applies from 1 to 10,000 controls, such as `set_limit`, all together. Only the operator may."""
+        """Applies from 1 to 10,000 controls, such as `set_limit`, all together. A bank may send only `set_receiving`."""
         request = api.ApplyControlsRequest(client_id=self._id, request_number=self._next(), controls=controls)
         return self._write(request, sent_before=False)
 
@@ -158,18 +171,26 @@ class Client:
         return list(attempts.call("GetHolds", request, api.GetHoldsResponse).holds)
 
     def open_holds(
-        self, *, bank: int | None = None, after: api.Hold | None = None, limit: int = 100
+        self, *, bank: int | None = None, after: api.Hold | None = None, limit: int = 100, incoming: bool = False
     ) -> list[api.Hold]:
         """A page of up to 1,000 open holds that debit a bank, by deadline. A page that is not full is the last.
 
-        For the next page, pass the last hold as `after`. The operator must name a bank.
+        For the next page, pass the last hold as `after`. The operator must name a bank. With `incoming`, this lists
+        the holds in the bank's favour instead.
         """
-        request = api.ListOpenHoldsRequest(bank=bank, limit=limit)
+        request = api.ListOpenHoldsRequest(bank=bank, limit=limit, incoming=incoming)
         if after is not None:
             request.after_deadline = after.deadline
             request.after_position = after.position
         attempts = Attempts(self._route, ITEMS_PER_ENTRY * limit)
         return list(attempts.call("ListOpenHolds", request, api.ListOpenHoldsResponse).holds)
+
+    def why_not_open(self, closing: api.Transfer, position: int) -> NotOpen | None:
+        """Why the post or void at a position got `OUTCOME_HOLD_NOT_OPEN`. `pay` finds this out by itself.
+
+        The answer is `None` if the hold may be older than the ID window.
+        """
+        return why_not_open(self._route, closing, position, monotonic() + self._route.deadline)
 
     def position_at(self, time: Time) -> int:
         """The position of the last entry that was logged at or before a time, or 0 if none was."""
@@ -255,9 +276,39 @@ class Client:
         return Attempts(self._route, 1).call("GetCycle", request, api.GetCycleResponse)
 
     def returnable(self, payment_position: int) -> api.GetReturnableResponse:
-        """What `pay_back` needs in order to return the payment at a position, and how much of it remains."""
+        """What `pay_back` needs in order to return the payment or posted hold at a position, and how much remains."""
         request = api.GetReturnableRequest(payment_position=payment_position)
         return Attempts(self._route, ITEMS_PER_ENTRY).call("GetReturnable", request, api.GetReturnableResponse)
+
+    def returnable_by_id(
+        self, id: Id, *, sender: int | Literal["own", "operator"], date: Time | None = None
+    ) -> api.GetReturnableResponse:
+        """Like `returnable`, for the payment of any age that `sender` made under `id`, such as a hold's UETR.
+
+        If the ID is not a version 7 UUID, its `date`, to within a day, saves searching the whole archive.
+        """
+        request = api.GetTransfersRequest(ids=[str(id)], own_only=sender == "own", sender_bank=_sender_bank(sender))
+        match accepted_positions(self._route, request, _bound(date)):
+            case [position]:
+                return self.returnable(position)
+            case []:
+                raise NotFound(f"that sender has made no payment {id}")
+        raise Precondition(f"that sender has used the ID {id} more than once, so name the payment by its position")
+
+    def returns(self, payment_position: int) -> list[api.Entry]:
+        """The accepted returns of the payment or posted hold at a position, oldest first.
+
+        None is found if the first was logged below level 4.
+        """
+        request = api.GetReturnableRequest(payment_position=payment_position, list_returns=RETURNS_PER_PAGE)
+        found: list[api.Entry] = []
+        while True:
+            attempts = Attempts(self._route, ITEMS_PER_ENTRY * RETURNS_PER_PAGE)
+            page = attempts.call("GetReturnable", request, api.GetReturnableResponse).returns
+            found += page
+            if len(page) < RETURNS_PER_PAGE:
+                return found
+            request.after_returned += sum(entry.transfer.amount for entry in page)
 
     def signed_receipt(
         self,

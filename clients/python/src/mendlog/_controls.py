@@ -42,6 +42,16 @@ def set_bank_status(bank: int, status: api.BankStatus) -> api.Control:
     return api.Control(set_bank_status=api.SetBankStatus(bank=bank, status=status))
 
 
+def set_receiving(
+    *, firm_only: bool | None = None, signed_off: bool | None = None, bank: int | None = None
+) -> api.Control:
+    """Sets what a bank takes from other banks: only firm holds and returns or, while it is signed off, only returns.
+
+    A bank may send this for itself, and the operator must name a bank. A choice that is left out stays as it is.
+    """
+    return api.Control(set_receiving=api.SetReceiving(bank=bank, firm_only=firm_only, signed_off=signed_off))
+
+
 def set_net_debit_cap(bank: int, currency: str, cap: int | None) -> api.Control:
     """Caps what a bank may owe the others in a settlement cycle, counting its open holds. `None` removes the cap."""
     return api.Control(set_net_debit_cap=api.SetNetDebitCap(bank=bank, currency=currency, cap=cap))

@@ -4,9 +4,12 @@
 `Refused` is it safe to send a payment again under a new ID.
 """
 
+from typing import Literal
+
 from mendlog.v1 import ledger_pb2 as api
 
 Write = api.CreateAccountsRequest | api.CreateTransfersRequest | api.ApplyControlsRequest
+NotOpen = Literal["posted", "voided", "expired", "never_placed"]
 
 
 class Error(Exception):
@@ -25,11 +28,14 @@ def _unpickle(kind: type[Error], args: tuple[object, ...]) -> Error:
 class Refused(Error):
     """The ledger refused the transfer, now or when it was first sent. No money has moved under its ID.
 
-    This is final, and the ID cannot be used again.
+    This is final, and the ID cannot be used again. With `OUTCOME_HOLD_NOT_OPEN`, `why_not_open` has the cause, if it
+    could be found.
     """
 
-    def __init__(self, position: int, outcome: api.Outcome) -> None:
-        super().__init__(f"refused at position {position}: {api.Outcome.Name(outcome)}")
+    def __init__(self, position: int, outcome: api.Outcome, why_not_open: NotOpen | None = None) -> None:
+        cause = f" ({why_not_open})" if why_not_open else ""
+        super().__init__(f"refused at position {position}: {api.Outcome.Name(outcome)}{cause}")
+        self.why_not_open = why_not_open
         self.position = position
         self.outcome = outcome
 

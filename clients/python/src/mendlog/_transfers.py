@@ -34,6 +34,15 @@ def new_transfer_id() -> UUID:
     return UUID(int=milliseconds << 80 | 7 << 76 | secrets.randbits(12) << 64 | 2 << 62 | secrets.randbits(62))
 
 
+def date_in(id: Id) -> int | None:
+    """The time in a version 7 UUID, in nanoseconds since 1970."""
+    try:
+        parsed = UUID(str(id))
+    except ValueError:
+        raise Invalid(f"{id!r} is not a UUID") from None
+    return (parsed.int >> 80) * 10**6 if parsed.version == 7 else None
+
+
 def transfer(
     debit: int,
     credit: int,
@@ -88,8 +97,32 @@ def hold(
     return made
 
 
+def firm_hold(
+    debit: int,
+    credit: int,
+    amount: int,
+    timeout_seconds: int,
+    *,
+    id: Id | None = None,
+    created_at: Time | None = None,
+    reference: str = "",
+    linked: bool = False,
+    attachment: bytes = b"",
+) -> api.Transfer:
+    """A hold that the payee's bank decides, by a hard deadline: `created_at` plus the timeout. It needs level 4.
+
+    Only that bank can close it, by posting the whole amount or voiding it with a reason. With an `id`, give
+    `created_at` too, unless the ID is a version 7 UUID.
+    """
+    if created_at is None:
+        created_at = time.time_ns() if id is None else date_in(id)
+    made = hold(debit, credit, amount, timeout_seconds, id=id, created_at=created_at, reference=reference, linked=linked)
+    made.firm, made.attachment = True, attachment
+    return made
+
+
 def post(
-    hold: api.Transfer,
+    hold: api.Transfer | api.Hold,
     amount: int | None = None,
     *,
     id: Id | None = None,
@@ -99,7 +132,8 @@ def post(
     attachment: bytes = b"",
 ) -> api.Transfer:
     """Settles `amount` of a hold, or all of it, and releases the rest. By default it has the hold's reference."""
-    reference = hold.reference if reference is None else reference
+    if reference is None:
+        reference = hold.reference if isinstance(hold, api.Transfer) else ""
     amount = hold.amount if amount is None else amount
     debit, credit = hold.debit_account, hold.credit_account
     made = transfer(
@@ -110,7 +144,7 @@ def post(
 
 
 def void(
-    hold: api.Transfer,
+    hold: api.Transfer | api.Hold,
     *,
     id: Id | None = None,
     created_at: Time | None = None,

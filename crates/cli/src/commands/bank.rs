@@ -1,5 +1,5 @@
-//! `mendlog bank`: shows banks' positions, suspends, resumes and caps banks, and gives them their
-//! account numbers.
+//! `mendlog bank`: shows banks' positions, suspends, resumes and caps banks, gives them their
+//! account numbers, and sets what they take from other banks.
 
 use clap::value_parser;
 use mendlog_client::{BankPosition, BankState, BankStatus, Control, Positions};
@@ -11,7 +11,7 @@ use crate::error::Result;
 use crate::output::{self, Format};
 use crate::payment::parse_amount;
 
-/// Show banks' positions; suspend, resume or cap a bank, or give it account numbers
+/// Show banks' positions; sign off, suspend, resume or cap a bank, or give it account numbers
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -29,6 +29,18 @@ enum Action {
     Resume(Status),
     Cap(Cap),
     Range(Range),
+    /// Have other banks' payments and holds refused at once; returns are still taken
+    SignOff(Own),
+    /// Take other banks' payments again
+    SignOn(Own),
+    /// Take only firm holds and returns from other banks
+    FirmOnly {
+        /// Take every kind of transfer again
+        #[arg(long)]
+        off: bool,
+        #[command(flatten)]
+        own: Own,
+    },
 }
 
 /// Show what banks have sent, received and hold in the open cycle
@@ -55,6 +67,15 @@ struct Status {
     /// The bank's number
     #[arg(value_parser = parse_bank)]
     bank: u32,
+    #[command(flatten)]
+    controlling: Controlling,
+}
+
+#[derive(clap::Args)]
+struct Own {
+    /// The bank's number. The operator must give it, and a bank need not
+    #[arg(value_parser = parse_bank)]
+    bank: Option<u32>,
     #[command(flatten)]
     controlling: Controlling,
 }
@@ -122,6 +143,9 @@ pub async fn run(args: Args) -> Result {
         Action::Suspend(args) => args.set(BankStatus::Suspended).await,
         Action::Release(args) => args.set(BankStatus::Releasing).await,
         Action::Resume(args) => args.set(BankStatus::Active).await,
+        Action::SignOff(own) => own.set(None, Some(true)).await,
+        Action::SignOn(own) => own.set(None, Some(false)).await,
+        Action::FirmOnly { off, own } => own.set(Some(!off), None).await,
         Action::Range(args) => {
             let control = Control::SetAccountRange {
                 bank: args.bank,
@@ -138,6 +162,17 @@ pub async fn run(args: Args) -> Result {
             });
             args.controlling.send(controls).await
         }
+    }
+}
+
+impl Own {
+    async fn set(self, firm_only: Option<bool>, signed_off: Option<bool>) -> Result {
+        let control = Control::SetReceiving {
+            bank: self.bank,
+            firm_only,
+            signed_off,
+        };
+        self.controlling.send([control]).await
     }
 }
 
@@ -178,6 +213,12 @@ fn table(positions: &Positions) -> String {
         if state.first_account != 0 {
             let range = format!("{} to {}", state.first_account, state.last_account);
             text += &format!("\nbank {bank} may open accounts {range}");
+        }
+        if state.firm_only {
+            text += &format!("\nbank {bank} takes only firm holds and returns");
+        }
+        if state.signed_off {
+            text += &format!("\nbank {bank} has signed off");
         }
         if *status != BankStatus::Active {
             text += &format!("\nbank {bank} is {status}");

@@ -10,15 +10,19 @@ use crate::output::{self, Format};
 /// List the open holds on a bank's accounts, soonest deadline first
 #[derive(clap::Args)]
 #[command(after_help = "\
-These are the holds that debit the bank. To see what became of any one hold, use `mendlog lookup`.
+These are the holds that debit the bank, unless --incoming is given.
+To see what became of any one hold, use `mendlog lookup`.
 
 Examples:
   mendlog holds --bank 7
-  mendlog holds --limit 10 --json")]
+  mendlog holds --incoming --limit 10 --json")]
 pub struct Args {
     /// The bank whose holds to list. The operator must give it, and a bank need not
     #[arg(long, value_parser = parse_bank)]
     bank: Option<u32>,
+    /// List the holds in the bank's favour
+    #[arg(long)]
+    incoming: bool,
     /// Stop after this many holds
     #[arg(long)]
     limit: Option<u32>,
@@ -35,7 +39,14 @@ pub async fn run(args: Args) -> Result {
     let mut after = None;
     while remaining > 0 {
         let limit = remaining.min(MAX_LIST_ITEMS);
-        let mut page = client.open_holds(args.bank, after.as_ref(), limit).await?;
+        let mut page = match args.incoming {
+            true => {
+                client
+                    .incoming_holds(args.bank, after.as_ref(), limit)
+                    .await?
+            }
+            false => client.open_holds(args.bank, after.as_ref(), limit).await?,
+        };
         args.format.print(&page, table)?;
         if page.is_empty() && after.is_none() && !args.format.json {
             eprintln!("no open holds");
@@ -57,7 +68,7 @@ fn table(holds: &[Hold]) -> String {
             hold.debit.to_string(),
             hold.credit.to_string(),
             hold.amount.to_string(),
-            hold.id.to_string(),
+            format!("{}{}", hold.id, if hold.firm { " (firm)" } else { "" }),
         ]
     });
     output::table(

@@ -41,6 +41,9 @@ pub struct Args {
     /// Print only the transfer's attachment, byte for byte unless the output is a terminal
     #[arg(long, conflicts_with = "json")]
     attachment: bool,
+    /// Also show each payment's returns
+    #[arg(long)]
+    returns: bool,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -65,6 +68,9 @@ pub async fn run(args: Args) -> Result {
         Error::if_any_missing("transfer", missing(&args.ids, &entries).iter())?;
         return crate::attachment::print(&entries);
     }
+    if args.returns {
+        entries = with_returns(&client, entries).await?;
+    }
     args.format
         .print(&with_holds(&client, &entries).await?, |all| {
             let cards = all.iter().filter_map(|it| card(it.entry, it.hold.as_ref()));
@@ -72,6 +78,21 @@ pub async fn run(args: Args) -> Result {
         })?;
     searched?;
     Error::if_any_missing("transfer", missing(&args.ids, &entries).iter())
+}
+
+/// Puts each payment's returns after it.
+async fn with_returns(client: &Client, entries: Vec<Entry>) -> Result<Vec<Entry>> {
+    let mut shown = HashSet::new();
+    let mut all = Vec::new();
+    for entry in entries {
+        let returns = match client.returns(entry.position).await {
+            Err(mendlog_client::Error::NotFound(_)) => Vec::new(),
+            returns => returns?,
+        };
+        all.push(entry);
+        all.extend(returns.into_iter().filter(|it| shown.insert(it.position)));
+    }
+    Ok(all)
 }
 
 /// Looks IDs up at any age. After an error, `entries` has what was found without the archive.
@@ -239,6 +260,9 @@ pub fn card(entry: &Entry, hold: Option<&Hold>) -> Option<String> {
     let transfer = entry.transfer()?;
     let name = output::kind(transfer.kind);
     let mut kind = match transfer.kind {
+        TransferKind::Hold { timeout_seconds } if transfer.firm => {
+            format!("firm {name} for {timeout_seconds} s")
+        }
         TransferKind::Hold { timeout_seconds } => format!("{name} for {timeout_seconds} s"),
         TransferKind::Return { original } => format!("{name} of payment {}", original.id),
         other => other

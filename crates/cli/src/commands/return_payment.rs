@@ -8,14 +8,15 @@ use crate::payment::{SenderFilter, Sending, choose_among, id_conflict, parse_amo
 /// Pay back some or all of a payment
 #[derive(clap::Args)]
 #[command(after_help = "\
-A payment can be returned for 30 days, and its returns cannot together exceed it.
-For one that has left the ID window, add its position, which statements show.
+A payment can be returned for 30 days, unless the operator has set another period.
+Its returns cannot together exceed it. For one that has left the ID window, add its
+--sender, or its --position, which statements show.
 
 Examples:
   mendlog return 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90 --reason AC04
   mendlog return 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90 --position 1207 --amount 500")]
 pub struct Args {
-    /// The ID of the payment or post
+    /// The payment's ID. For one in two steps, that of its hold or its post
     #[arg(value_parser = parse_id, required_unless_present = "position")]
     payment: Option<Uuid>,
     /// Its position in the log. The ID may then be left out, unless the ledger has been restored
@@ -74,12 +75,29 @@ async fn returned_earlier(client: &Client, args: &Args, error: Error) -> Result<
 
 /// Whether the sender that `--sender` names, if any, made the payment.
 async fn is_from_sender(client: &Client, args: &Args, payment: Original) -> Result<bool> {
-    if args.sender.search().sender.is_none() {
+    let Some(sender) = args.sender.search().sender else {
         return Ok(true);
-    }
+    };
     let moment = payment.time..=payment.time;
     let sent = args.sender.during(client, payment.id, moment).await?;
-    Ok(sent.iter().any(|it| it.position == payment.position))
+    if sent.iter().any(|it| it.position == payment.position) {
+        return Ok(true);
+    }
+    // The ID may be that of a hold, which was logged before its post.
+    let mut feed = client.read_log(payment.position - 1).limit(1);
+    if let Ok(Some(entries)) = feed.next().await
+        && entries
+            .iter()
+            .filter_map(Entry::transfer)
+            .all(|it| it.kind.hold_id() != Some(payment.id))
+    {
+        return Ok(false);
+    }
+    match client.returnable_by_id(sender, payment.id).await {
+        Ok(found) => Ok(found.original.position == payment.position),
+        Err(mendlog_client::Error::NotFound(_)) => Ok(false),
+        Err(error) => Err(error.into()),
+    }
 }
 
 /// Finds the payment that the flags name. A restore uses positions again, so afterwards a position
@@ -124,9 +142,18 @@ async fn was_restored(client: &Client, position: u64) -> Result<bool> {
     }
 }
 
-/// Returns the position of the accepted payment with this ID.
+/// Returns the position of the accepted payment or posted hold with this ID.
 async fn find_payment(client: &Client, id: Uuid, args: &Args) -> Result<u64> {
-    let found = args.sender.candidates(client, id).await?.found;
+    let mut found = args.sender.candidates(client, id).await?.found;
+    let sender = args.sender.search().sender;
+    if sender.is_some()
+        && found
+            .entries
+            .iter()
+            .all(|it| it.outcome != Some(Outcome::Accepted))
+    {
+        found = client.find_transfers(sender, &[id]).await?;
+    }
     let is_payment = |entry: &&Entry| {
         let kind = entry.transfer().map(|transfer| transfer.kind);
         entry.outcome == Some(Outcome::Accepted)
@@ -135,7 +162,19 @@ async fn find_payment(client: &Client, id: Uuid, args: &Args) -> Result<u64> {
                 Some(TransferKind::Immediate | TransferKind::Post { .. })
             )
     };
-    let payments: Vec<_> = found.entries.iter().filter(is_payment).collect();
+    let mut payments: Vec<_> = found.entries.iter().filter(is_payment).collect();
+    for entry in found.entries.iter().filter(|it| !is_payment(it)) {
+        let closing = client
+            .hold(entry.position)
+            .await?
+            .and_then(|it| it.closed_by);
+        // A post may have its hold's ID, and is then the same payment.
+        if closing.is_some_and(|post| {
+            is_payment(&&post) && payments.iter().all(|it| it.position != post.position)
+        }) {
+            payments.push(entry);
+        }
+    }
     match payments[..] {
         [payment] => {
             let cluster = &args.sending.cluster;
@@ -146,7 +185,7 @@ async fn find_payment(client: &Client, id: Uuid, args: &Args) -> Result<u64> {
         [] => Err(Error::new(format!(
             "there is no accepted payment {id} in the ID window"
         ))
-        .help("for a hold, give the ID of its post; for an older payment, give --position")
+        .help("a hold must have been posted; for an older payment, give --sender or --position")
         .exit(Exit::NotFound)),
         _ => Err(Error::new(format!(
             "several senders have made a payment with the ID {id}"

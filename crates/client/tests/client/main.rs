@@ -46,6 +46,7 @@ async fn concurrent_payments_share_a_request_and_each_gets_its_own_answer() {
         position: 2,
         outcome: Outcome::InsufficientFunds,
         earlier: false,
+        why_not_open: None,
     };
     assert!(matches!(refused, Err(Error::Refused(receipt)) if receipt == refusal));
     assert_eq!(

@@ -26,6 +26,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -62,6 +63,8 @@ import java.util.regex.Pattern;
  * acknowledged before they began.
  */
 public final class Client implements AutoCloseable {
+  private static final int RETURNS_PER_PAGE = 100;
+
   private final Route route;
   private final Batcher batcher;
   private final Executor callbacks;
@@ -116,7 +119,35 @@ public final class Client implements AutoCloseable {
    * its original outcome.
    */
   public CompletableFuture<Receipt> pay(Transfer transfer) {
-    return deliver(() -> writeTransfers(List.of(transfer)), receipts -> receipts.get(0).orThrow());
+    if (transfer.holdId().isEmpty()) {
+      return deliver(() -> writeTransfers(List.of(transfer)), all -> all.get(0).orThrow());
+    }
+    long due = System.nanoTime() + deadline;
+    return unwrapped(
+        submit(List.of(transfer)).thenCompose(all -> explain(transfer, all.get(0), due)));
+  }
+
+  /** Like {@link Receipt#orThrow}, but first finds out why a hold is not open. */
+  private CompletableFuture<Receipt> explain(Transfer closing, Receipt receipt, long due) {
+    long left = due - System.nanoTime();
+    if (receipt.outcome() != Outcome.HOLD_NOT_OPEN || left <= 0) {
+      return CompletableFuture.completedFuture(receipt.orThrow());
+    }
+    // The refusal is final, so it is reported even if its cause cannot be read in time.
+    return withDeadline(Duration.ofNanos(left))
+        .whyNotOpen(closing, receipt.position())
+        .handle(
+            (why, error) -> {
+              throw new MendlogException.Refused(receipt, error == null ? why : Optional.empty());
+            });
+  }
+
+  /**
+   * Finds out why the post or void at a position got {@link Outcome#HOLD_NOT_OPEN}. {@link #pay}
+   * does this by itself. The answer is empty if the hold may be older than the ID window.
+   */
+  public CompletableFuture<Optional<Hold.NotOpen>> whyNotOpen(Transfer closing, long position) {
+    return unwrapped(FirstIds.whyNotOpen(this, closing, position));
   }
 
   /**
@@ -136,7 +167,8 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * Applies from 1 to 10,000 controls, which take effect together. Only the operator may call this.
+   * Applies from 1 to 10,000 controls, which take effect together. A bank may send only {@link
+   * Control.SetReceiving}.
    */
   public CompletableFuture<List<Receipt>> applyControls(List<? extends Control> controls) {
     return deliver(() -> write(Wire.map(controls, Wire::encode)), Function.identity());
@@ -307,13 +339,52 @@ public final class Client implements AutoCloseable {
 
   /**
    * Reads what is needed to return a payment. It fails with {@code NotFound} unless the entry at
-   * {@code paymentPosition} is an accepted immediate transfer or post that names an account of the
-   * caller's.
+   * {@code paymentPosition} is an accepted immediate transfer, a post or a posted hold that names
+   * an account of the caller's.
    */
   public CompletableFuture<Returnable> returnable(long paymentPosition) {
     var request = GetReturnableRequest.newBuilder().setPaymentPosition(paymentPosition).build();
     return read(
         LedgerServiceGrpc.getGetReturnableMethod(), request, Config.ITEMS_PER_ENTRY, Wire::decode);
+  }
+
+  /**
+   * Like {@link #returnable(long)}, for the payment of any age that {@code sender} made under
+   * {@code id}. For a payment in two steps, give the hold's sender and ID.
+   *
+   * @param date when it was made, to within a day, which says where to search the archive
+   */
+  public CompletableFuture<Returnable> returnable(Sender sender, UUID id, Instant date) {
+    return unwrapped(FirstIds.positionOf(this, sender, id, date).thenCompose(this::returnable));
+  }
+
+  /**
+   * Reads the accepted returns of the payment at a position, oldest first. It fails as {@link
+   * #returnable(long)} does. None is found if the first was logged below level 4.
+   */
+  public CompletableFuture<List<Entry>> returns(long paymentPosition) {
+    return unwrapped(returnsAfter(paymentPosition, 0, new ArrayList<>()));
+  }
+
+  private CompletableFuture<List<Entry>> returnsAfter(long payment, long sum, List<Entry> found) {
+    var request =
+        GetReturnableRequest.newBuilder()
+            .setPaymentPosition(payment)
+            .setListReturns(RETURNS_PER_PAGE)
+            .setAfterReturned(sum);
+    return read(
+            LedgerServiceGrpc.getGetReturnableMethod(),
+            request.build(),
+            Config.ITEMS_PER_ENTRY * RETURNS_PER_PAGE,
+            answer -> Wire.map(answer.getReturnsList(), Wire::decode))
+        .thenCompose(
+            page -> {
+              found.addAll(page);
+              long more = page.stream().mapToLong(it -> it.transfer().orElseThrow().amount()).sum();
+              return page.size() < RETURNS_PER_PAGE
+                  ? CompletableFuture.completedFuture(List.copyOf(found))
+                  : returnsAfter(payment, sum + more, found);
+            });
   }
 
   /**
@@ -411,6 +482,17 @@ public final class Client implements AutoCloseable {
     } catch (MendlogException.Invalid invalid) {
       result.completeExceptionally(invalid);
     }
+    return result;
+  }
+
+  /** Makes a chain of calls fail as one call does, without a {@link CompletionException}. */
+  private static <T> CompletableFuture<T> unwrapped(CompletableFuture<T> chain) {
+    var result = new CompletableFuture<T>();
+    chain.whenComplete(
+        (answer, error) -> {
+          Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+          complete(result, answer, cause, Function.identity());
+        });
     return result;
   }
 

@@ -1,5 +1,6 @@
 package io.mendlog.client;
 
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 
@@ -38,6 +39,27 @@ public sealed interface Control {
    * @param status its new status
    */
   record SetBankStatus(int bank, BankStatus status) implements Control {}
+
+  /**
+   * Sets what a bank takes from other banks. It is the one control that a bank may send, for
+   * itself. A choice that is empty stays as it is.
+   *
+   * @param bank the bank's number, which a bank may leave out
+   * @param firmOnly whether it takes only firm holds and returns
+   * @param signedOff whether it takes only returns, so that payers are refused at once
+   */
+  record SetReceiving(OptionalInt bank, Optional<Boolean> firmOnly, Optional<Boolean> signedOff)
+      implements Control {
+    /** Has the calling bank take only firm holds and returns, or every kind of transfer. */
+    public static SetReceiving ofFirmOnly(boolean firmOnly) {
+      return new SetReceiving(OptionalInt.empty(), Optional.of(firmOnly), Optional.empty());
+    }
+
+    /** Signs the calling bank off, or on. */
+    public static SetReceiving ofSignedOff(boolean signedOff) {
+      return new SetReceiving(OptionalInt.empty(), Optional.empty(), Optional.of(signedOff));
+    }
+  }
 
   /**
    * Caps what a bank may owe the others in a settlement cycle, counting its open holds.

@@ -16,6 +16,7 @@ import java.util.UUID;
  * @param creditAccount the account that a post pays
  * @param amount the amount that it reserves
  * @param deadline when it times out
+ * @param firm whether it is {@linkplain Transfer#firmHold firm}
  * @param state whether it is open, and if not, how it was closed
  * @param closedBy the post, void or expiry that closed it
  */
@@ -27,6 +28,7 @@ public record Hold(
     long creditAccount,
     long amount,
     Instant deadline,
+    boolean firm,
     State state,
     Optional<Entry> closedBy) {
 
@@ -44,6 +46,28 @@ public record Hold(
     UNRECOGNIZED
   }
 
+  /** Why a post or a void got {@link Outcome#HOLD_NOT_OPEN}. */
+  public enum NotOpen {
+    /** The hold had been posted, so the payment was made. */
+    POSTED,
+    /** The hold had been voided. */
+    VOIDED,
+    /** The hold's deadline had passed, or the operator had released it. */
+    EXPIRED,
+    /** No hold with that ID had been accepted between those accounts. */
+    NEVER_PLACED
+  }
+
+  /** The transfer that settles all of this hold. */
+  public Transfer post() {
+    return Transfer.create(Transfer.Kind.POST, debitAccount, creditAccount, amount, id, null, null);
+  }
+
+  /** The transfer that releases this hold. */
+  public Transfer voidHold() {
+    return Transfer.create(Transfer.Kind.VOID, debitAccount, creditAccount, amount, id, null, null);
+  }
+
   /** Which page of open holds to read, for {@link Client#openHolds}. */
   public static final class Query {
     final ListOpenHoldsRequest request;
@@ -55,6 +79,11 @@ public record Hold(
     /** The first {@code limit} holds, up to 1,000, that debit the calling bank's accounts. */
     public static Query first(int limit) {
       return new Query(ListOpenHoldsRequest.newBuilder().setLimit(Validation.pageSize(limit)));
+    }
+
+    /** The holds in the bank's favour, which credit its accounts, instead. */
+    public Query incoming() {
+      return new Query(request.toBuilder().setIncoming(true));
     }
 
     /** Those of one bank. The operator must name one, and a bank may name only itself. */

@@ -14,10 +14,12 @@ public enum Limit {
   NEW_CLIENTS_PER_HOUR,
   /** Accounts that a bank may open for itself. */
   OWN_ACCOUNTS,
-  /** How many of the last 30 days' payments a bank may have returned. */
+  /** How many payments within {@link #RETURN_DAYS} a bank may have returned. */
   RETURNED_PAYMENTS,
   /** How many undated transfer IDs a bank may use. They are kept for good. */
   UNDATED_IDS,
+  /** For how many days a payment can be returned. It cannot be set for one bank. */
+  RETURN_DAYS,
   /** Bytes of attachments and notes that a bank may send in a second. */
   ATTACHMENT_BYTES_PER_SECOND,
   /** A limit that is newer than this client. */

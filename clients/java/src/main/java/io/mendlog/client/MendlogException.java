@@ -1,5 +1,7 @@
 package io.mendlog.client;
 
+import java.util.Optional;
+
 /**
  * Why a call failed. The subclasses are distinguished by whether the call may have run, since that
  * decides what is safe to do next. Only {@link OutcomeUnknown} leaves any doubt about it.
@@ -26,10 +28,26 @@ public abstract sealed class MendlogException extends RuntimeException {
    */
   public static final class Refused extends MendlogException {
     private final Receipt receipt;
+    private final Hold.NotOpen whyNotOpen;
 
     Refused(Receipt receipt) {
-      super("refused at position " + receipt.position() + ": " + receipt.outcome());
+      this(receipt, Optional.empty());
+    }
+
+    Refused(Receipt receipt, Optional<Hold.NotOpen> whyNotOpen) {
+      super(
+          "refused at position "
+              + receipt.position()
+              + ": "
+              + receipt.outcome()
+              + whyNotOpen.map(why -> " (" + why + ")").orElse(""));
       this.receipt = receipt;
+      this.whyNotOpen = whyNotOpen.orElse(null);
+    }
+
+    /** With {@link Outcome#HOLD_NOT_OPEN} from {@link Client#pay}, the cause, if it was found. */
+    public Optional<Hold.NotOpen> whyNotOpen() {
+      return Optional.ofNullable(whyNotOpen);
     }
 
     /** Why it was refused. */

@@ -70,6 +70,10 @@ public enum Outcome {
    * with the same ID and a date.
    */
   TOO_MANY_UNDATED_IDS,
+  /** A firm hold was logged at or after its deadline. */
+  DEADLINE_PASSED,
+  /** A firm hold is for a bank that has signed off. */
+  PAYEE_SIGNED_OFF,
   /** An outcome that is newer than this client. */
   UNRECOGNIZED
 }

@@ -23,6 +23,8 @@ public record Positions(long position, long cycle, long firstPosition, List<Bank
    *
    * @param bank the bank's number
    * @param status whether it may pay and be paid
+   * @param firmOnly whether it takes only firm holds and returns from other banks
+   * @param signedOff whether it takes only returns from other banks
    * @param ownAccounts how many accounts it has opened for itself
    * @param firstAccount the lowest number with which it may open one, or 0 if it has no range
    * @param lastAccount the highest such number, or 0
@@ -32,6 +34,8 @@ public record Positions(long position, long cycle, long firstPosition, List<Bank
   public record Bank(
       int bank,
       BankStatus status,
+      boolean firmOnly,
+      boolean signedOff,
       long ownAccounts,
       long firstAccount,
       long lastAccount,

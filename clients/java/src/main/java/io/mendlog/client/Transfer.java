@@ -10,7 +10,7 @@ import java.util.UUID;
 
 /**
  * A payment, a hold, the closing of a hold, or a return. Make one with {@link #of}, {@link #hold},
- * {@link #post}, {@link #voidHold} or {@link Returnable#payBack}.
+ * {@link #firmHold}, {@link #post}, {@link #voidHold} or {@link Returnable#payBack}.
  *
  * <p>Each is made with a {@linkplain #newId new ID} and the present date. If a payment must survive a crash of
  * <em>your</em> process, store its ID and date before you send it, and afterwards send the same
@@ -24,6 +24,7 @@ import java.util.UUID;
  * @param amount the amount in minor units: 0 for a note, and otherwise at least 1
  * @param holdId the hold that a post, a void or an expiry closes
  * @param timeout how long a hold stays open, from one second to 30 days
+ * @param firm whether a hold is {@linkplain #firmHold firm}
  * @param original the payment that a return pays back
  * @param linked whether it is chained to the next transfer of the same call
  * @param reference the sender's own text, at most 35 characters
@@ -39,6 +40,7 @@ public record Transfer(
     long amount,
     Optional<UUID> holdId,
     Optional<Duration> timeout,
+    boolean firm,
     Optional<Returnable.Original> original,
     boolean linked,
     String reference,
@@ -98,6 +100,17 @@ public record Transfer(
   public static Transfer note(long fromAccount, long toAccount, byte[] attachment) {
     return create(Kind.NOTE, fromAccount, toAccount, 0, null, null, null)
         .withAttachment(attachment);
+  }
+
+  /**
+   * A hold that the payee's bank decides, by a hard deadline: its date, which is now unless you
+   * {@linkplain #withId set it}, plus {@code timeout}. Only that bank can close it, by posting the
+   * whole amount or by voiding it {@linkplain #withReason with a reason}. It needs level 4.
+   */
+  public static Transfer firmHold(
+      long debitAccount, long creditAccount, long amount, Duration timeout) {
+    Duration whole = Duration.ofSeconds(timeout.plusNanos(999_999_999).getSeconds());
+    return create(Kind.HOLD, debitAccount, creditAccount, amount, null, whole, null, true);
   }
 
   /** The transfer that settles all of this hold. It has the hold's reference. */
@@ -184,6 +197,18 @@ public record Transfer(
       UUID holdId,
       Duration timeout,
       Returnable.Original original) {
+    return create(kind, debit, credit, amount, holdId, timeout, original, false);
+  }
+
+  private static Transfer create(
+      Kind kind,
+      long debit,
+      long credit,
+      long amount,
+      UUID holdId,
+      Duration timeout,
+      Returnable.Original original,
+      boolean firm) {
     return new Transfer(
         newId(),
         kind,
@@ -192,11 +217,12 @@ public record Transfer(
         amount,
         Optional.ofNullable(holdId),
         Optional.ofNullable(timeout),
+        firm,
         Optional.ofNullable(original),
         false,
         "",
         "",
-        Optional.of(Instant.now().truncatedTo(ChronoUnit.SECONDS)),
+        Optional.of(Instant.now().truncatedTo(firm ? ChronoUnit.NANOS : ChronoUnit.SECONDS)),
         ByteString.EMPTY);
   }
 
@@ -220,6 +246,7 @@ public record Transfer(
         amount,
         holdId,
         timeout,
+        firm,
         original,
         linked,
         Objects.requireNonNull(reference, "reference"),

@@ -98,6 +98,10 @@ final class Validation {
     require(
         transfer.timeout().map(Validation::isHoldTimeout).orElse(true),
         "a hold's timeout must be from 1 s to 30 days");
+    require(!transfer.firm() || kind == Transfer.Kind.HOLD, "only a hold can be firm");
+    require(
+        !transfer.firm() || transfer.createdAt().isPresent(),
+        "a firm hold needs a date, from which its deadline runs");
     require(
         transfer.original().isPresent() == (kind == Transfer.Kind.RETURN),
         "a return, and nothing else, must name an original");

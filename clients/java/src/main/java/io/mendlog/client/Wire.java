@@ -137,6 +137,7 @@ final class Wire {
             .setCreditAccount(transfer.creditAccount())
             .setAmount(transfer.amount())
             .setLinked(transfer.linked())
+            .setFirm(transfer.firm())
             .setAttachment(transfer.attachment())
             .setReference(transfer.reference())
             .setReason(transfer.reason());
@@ -171,6 +172,11 @@ final class Wire {
           .setOverdraftLimit(set.overdraftLimit());
     } else if (control instanceof Control.SetBankStatus set) {
       wire.getSetBankStatusBuilder().setBank(set.bank()).setStatus(STATUSES.encode(set.status()));
+    } else if (control instanceof Control.SetReceiving set) {
+      var builder = wire.getSetReceivingBuilder();
+      set.bank().ifPresent(builder::setBank);
+      set.firmOnly().ifPresent(builder::setFirmOnly);
+      set.signedOff().ifPresent(builder::setSignedOff);
     } else if (control instanceof Control.SetNetDebitCap set) {
       // The API's field is unsigned, so a negative cap would become one that no bank could reach.
       Validation.require(set.cap().orElse(0) >= 0, "a net debit cap cannot be negative");
@@ -229,6 +235,7 @@ final class Wire {
         wire.getAmount(),
         optionalId(wire.getHoldId()),
         when(wire.getTimeoutSeconds() != 0, () -> Duration.ofSeconds(wire.getTimeoutSeconds())),
+        wire.getFirm(),
         when(wire.hasOriginal(), () -> decode(wire.getOriginal())),
         wire.getLinked(),
         wire.getReference(),
@@ -258,6 +265,13 @@ final class Wire {
       case SET_BANK_STATUS -> {
         var set = wire.getSetBankStatus();
         yield new Control.SetBankStatus(set.getBank(), STATUSES.decode(set.getStatus()));
+      }
+      case SET_RECEIVING -> {
+        var set = wire.getSetReceiving();
+        yield new Control.SetReceiving(
+            OptionalInt.of(set.getBank()),
+            when(set.hasFirmOnly(), set::getFirmOnly),
+            when(set.hasSignedOff(), set::getSignedOff));
       }
       case SET_NET_DEBIT_CAP -> {
         var set = wire.getSetNetDebitCap();
@@ -333,6 +347,7 @@ final class Wire {
         wire.getCreditAccount(),
         wire.getAmount(),
         time(wire.getDeadline()),
+        wire.getFirm(),
         HOLD_STATES.decode(wire.getState()),
         when(wire.hasClosedBy(), () -> decode(wire.getClosedBy())));
   }
@@ -374,6 +389,8 @@ final class Wire {
     return new Positions.Bank(
         wire.getBank(),
         STATUSES.decode(wire.getStatus()),
+        wire.getFirmOnly(),
+        wire.getSignedOff(),
         wire.getOwnAccounts(),
         wire.getFirstAccount(),
         wire.getLastAccount(),

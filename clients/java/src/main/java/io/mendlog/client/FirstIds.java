@@ -1,0 +1,92 @@
+package io.mendlog.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** Follows a payment by the ID that its payer gave it. */
+final class FirstIds {
+  private static final Duration DAY = Duration.ofDays(1);
+
+  private FirstIds() {}
+
+  /** See {@link Client#whyNotOpen}. */
+  static CompletableFuture<Optional<Hold.NotOpen>> whyNotOpen(
+      Client client, Transfer closing, long position) {
+    if (closing.holdId().isEmpty()) {
+      return CompletableFuture.failedFuture(
+          new MendlogException.Invalid("only a post or a void names a hold"));
+    }
+    // A plain look-up gives only the caller's own entry if it has one. A search by time gives every
+    // sender's.
+    Search search = Search.of(closing.holdId().get());
+    return client
+        .transfers(search)
+        .thenApply(found -> search.since(found.windowStart().orElse(Instant.EPOCH).plusNanos(1)))
+        .thenCompose(client::transfers)
+        .thenCompose(found -> whyNotOpen(client, closing, position, found));
+  }
+
+  private static CompletableFuture<Optional<Hold.NotOpen>> whyNotOpen(
+      Client client, Transfer closing, long position, Search.Found found) {
+    var placed =
+        found.entries().stream()
+            .filter(entry -> entry.position() < position && isHoldOf(entry, closing))
+            .mapToLong(Entry::position)
+            .max();
+    if (placed.isEmpty()) {
+      return completedFuture(
+          Optional.of(Hold.NotOpen.NEVER_PLACED).filter(why -> found.windowStart().isEmpty()));
+    }
+    return client.hold(placed.getAsLong()).thenApply(hold -> hold.map(it -> fate(it, position)));
+  }
+
+  private static boolean isHoldOf(Entry entry, Transfer closing) {
+    Transfer hold = entry.transfer().orElseThrow();
+    return entry.accepted()
+        && hold.kind() == Transfer.Kind.HOLD
+        && hold.debitAccount() == closing.debitAccount()
+        && hold.creditAccount() == closing.creditAccount();
+  }
+
+  private static Hold.NotOpen fate(Hold hold, long position) {
+    boolean wasClosed = hold.closedBy().filter(entry -> entry.position() < position).isPresent();
+    return switch (wasClosed ? hold.state() : Hold.State.EXPIRED) {
+      case POSTED -> Hold.NotOpen.POSTED;
+      case VOIDED -> Hold.NotOpen.VOIDED;
+      default -> Hold.NotOpen.EXPIRED;
+    };
+  }
+
+  /** The position of a sender's accepted entry, in the ID window or within a day of a date. */
+  static CompletableFuture<Long> positionOf(Client client, Sender sender, UUID id, Instant date) {
+    Search search = Search.of(id).sentBy(sender);
+    return client
+        .transfers(search)
+        .thenCompose(
+            found ->
+                found.windowStart().isEmpty() || !accepted(found).isEmpty()
+                    ? completedFuture(found)
+                    : client.transfers(search.since(date.minus(DAY)).until(date.plus(DAY))))
+        .thenApply(found -> sole(accepted(found), id));
+  }
+
+  private static List<Entry> accepted(Search.Found found) {
+    return found.entries().stream().filter(Entry::accepted).toList();
+  }
+
+  private static long sole(List<Entry> entries, UUID id) {
+    return switch (entries.size()) {
+      case 0 -> throw new MendlogException.NotFound("that sender made no payment " + id + " then");
+      case 1 -> entries.get(0).position();
+      default ->
+          throw new MendlogException.Precondition(
+              "that sender has used the ID " + id + " more than once, so give the position");
+    };
+  }
+}

@@ -1,0 +1,55 @@
+"""Follows a payment by the ID that its payer gave it."""
+
+from mendlog._errors import NotOpen
+from mendlog._route import ITEMS_PER_ENTRY, Attempts, Route
+from mendlog._transfers import date_in
+from mendlog.v1 import ledger_pb2 as api
+
+DAY = 24 * 3600 * 10**9
+
+
+def why_not_open(route: Route, closing: api.Transfer, position: int, due: float) -> NotOpen | None:
+    """Why the hold that `closing` names was not open at a position, or `None` if it may have left the ID window."""
+    attempts = Attempts(route, ITEMS_PER_ENTRY)
+    attempts.due = due
+    # A plain look-up gives only the caller's own entry if it has one. A search by time gives every sender's.
+    request = api.GetTransfersRequest(ids=[closing.hold_id])
+    window_start = attempts.call("GetTransfers", request, api.GetTransfersResponse).window_start
+    request.since = window_start + 1
+    placed = [
+        entry.position
+        for entry in attempts.call("GetTransfers", request, api.GetTransfersResponse).entries
+        if entry.position < position
+        and entry.outcome == api.OUTCOME_ACCEPTED
+        and entry.transfer.kind == api.TRANSFER_KIND_HOLD
+        and entry.transfer.debit_account == closing.debit_account
+        and entry.transfer.credit_account == closing.credit_account
+    ]
+    if not placed:
+        return None if window_start else "never_placed"
+    for hold in attempts.call("GetHolds", api.GetHoldsRequest(positions=[max(placed)]), api.GetHoldsResponse).holds:
+        if hold.state in (api.HOLD_STATE_POSTED, api.HOLD_STATE_VOIDED) and hold.closed_by.position < position:
+            return "posted" if hold.state == api.HOLD_STATE_POSTED else "voided"
+        return "expired"
+    return None
+
+
+def accepted_positions(route: Route, request: api.GetTransfersRequest, date: int | None) -> list[int]:
+    """The positions of the accepted entries with the one ID in `request`. The archive is searched only if need be."""
+
+    def search(scope: api.GetTransfersRequest) -> tuple[list[int], api.GetTransfersResponse]:
+        scope.MergeFrom(request)
+        found = Attempts(route, ITEMS_PER_ENTRY).call("GetTransfers", scope, api.GetTransfersResponse)
+        return [entry.position for entry in found.entries if entry.outcome == api.OUTCOME_ACCEPTED], found
+
+    positions, in_use = search(api.GetTransfersRequest(include_kept=True))
+    if positions or not in_use.window_start:
+        return positions
+    if date := date or date_in(request.ids[0]):
+        spans = [(max(0, date - DAY), date + DAY), (date + DAY, in_use.window_start)]
+    else:
+        spans = [(in_use.forgotten.since, in_use.forgotten.until)] if in_use.forgotten.epochs else []
+    for since, until in spans:
+        if not positions and since <= in_use.window_start:
+            positions, _ = search(api.GetTransfersRequest(since=since, until=until))
+    return positions

@@ -1,0 +1,134 @@
+//! Follows a payment by the ID that its payer gave it: why its hold is not open, what a return of it
+//! needs, and its returns.
+
+use std::fmt;
+
+use mendlog_api as api;
+use serde::Serialize;
+use uuid::Uuid;
+
+use crate::client::find::Scope;
+use crate::link::Failure;
+use crate::{
+    Client, Entry, Error, HoldState, Outcome, Result, Returnable, Sender, Transfer, TransferKind,
+};
+
+/// The most returns that one call lists.
+const RETURNS_PER_PAGE: u32 = 100;
+
+/// Why a post or a void got [`Outcome::HoldNotOpen`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NotOpen {
+    /// The hold had been posted, so the payment was made.
+    Posted,
+    /// The hold had been voided.
+    Voided,
+    /// The hold's deadline had passed, or the operator had released it.
+    Expired,
+    /// No hold with that ID had been accepted between those accounts.
+    NeverPlaced,
+}
+
+impl fmt::Display for NotOpen {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(match self {
+            Self::Posted => "it has been posted",
+            Self::Voided => "it has been voided",
+            Self::Expired => "it has expired",
+            Self::NeverPlaced => "it was never placed",
+        })
+    }
+}
+
+impl Client {
+    /// Finds out why the post or void `closing`, which was logged at `position`, got
+    /// [`Outcome::HoldNotOpen`]. [`pay`](Self::pay) does this by itself. The answer is `None` if the
+    /// hold may be older than the ID window.
+    pub async fn why_not_open(&self, closing: &Transfer, position: u64) -> Result<Option<NotOpen>> {
+        let Some(id) = closing.kind.hold_id() else {
+            return Err(Error::Invalid("only a post or a void names a hold".into()));
+        };
+        let is_its_hold = |entry: &&Entry| {
+            entry.position < position
+                && entry.outcome == Some(Outcome::Accepted)
+                && entry.transfer().is_some_and(|it| {
+                    matches!(it.kind, TransferKind::Hold { .. })
+                        && (it.debit, it.credit) == (closing.debit, closing.credit)
+                })
+        };
+        // A plain look-up gives only the caller's own entry if it has one. A search by time gives
+        // every sender's.
+        let window_start = self
+            .look_up(None, Scope::WINDOW, &[id])
+            .await?
+            .found
+            .window_start;
+        let whole_window = Scope::During(Some(window_start + 1), None);
+        let found = self.look_up(None, whole_window, &[id]).await?.found;
+        let Some(placed) = found
+            .entries
+            .iter()
+            .filter(is_its_hold)
+            .map(|it| it.position)
+            .max()
+        else {
+            return Ok((window_start == 0).then_some(NotOpen::NeverPlaced));
+        };
+        Ok(self.hold(placed).await?.map(|hold| {
+            let was_closed = hold.closed_by.is_some_and(|it| it.position < position);
+            match hold.state {
+                HoldState::Posted if was_closed => NotOpen::Posted,
+                HoldState::Voided if was_closed => NotOpen::Voided,
+                _ => NotOpen::Expired,
+            }
+        }))
+    }
+
+    /// Like [`returnable`](Self::returnable), for the payment of any age that `sender` made under
+    /// `id`. For a payment in two steps, give the hold's ID and sender.
+    pub async fn returnable_by_id(&self, sender: Sender, id: Uuid) -> Result<Returnable> {
+        let mut entries = self.find_transfers(Some(sender), &[id]).await?.entries;
+        entries.retain(|it| it.outcome == Some(Outcome::Accepted));
+        match &entries[..] {
+            [entry] => self.returnable(entry.position).await,
+            [] => Err(Error::NotFound(format!(
+                "that sender has made no payment {id}"
+            ))),
+            _ => Err(Error::Precondition(format!(
+                "that sender has used the ID {id} more than once, so name the payment by its position"
+            ))),
+        }
+    }
+
+    /// Reads the accepted returns of the payment at a position, oldest first. It fails as
+    /// [`returnable`](Self::returnable) does. None is found if the first was logged below level 4.
+    pub async fn returns(&self, payment_position: u64) -> Result<Vec<Entry>> {
+        let mut returns = Vec::<Entry>::new();
+        let mut after_returned = 0;
+        loop {
+            let page = self
+                .read(RETURNS_PER_PAGE as usize, |services| async move {
+                    let request = api::GetReturnableRequest {
+                        payment_position,
+                        list_returns: RETURNS_PER_PAGE,
+                        after_returned,
+                        ..Default::default()
+                    };
+                    let answer = services.ledger.get_returnable(request).await?;
+                    Entry::all_from_wire(&answer.view().returns).ok_or_else(Failure::bad_answer)
+                })
+                .await?;
+            after_returned += page
+                .iter()
+                .filter_map(Entry::transfer)
+                .map(|it| it.amount)
+                .sum::<u64>();
+            let is_last = page.len() < RETURNS_PER_PAGE as usize;
+            returns.extend(page);
+            if is_last {
+                return Ok(returns);
+            }
+        }
+    }
+}
