@@ -12,7 +12,6 @@ setup:
 
 outcomes_without_a_case:
   unspecified: It marks a placeholder, and is never a write's outcome.
-  return_too_late: It needs a payment that is 30 days old.
 
 cases:
   - name: a payment is made, found and shown on a statement
@@ -615,6 +614,94 @@ cases:
           entries:
             - transfer: {kind: void, reason: AM04}
             - transfer: {kind: return, amount: 60, reason: AC04, original: {position: $paid.0.position}}
+
+  - name: only the payee closes a firm hold, whole or with a reason, and a client says why a hold is not open
+    steps:
+      - as: bank-1
+        submit:
+          - &firm_a {id: $id-a, created_at: $now, debit: 1, credit: 2, amount: 500, hold_seconds: 600, firm: true}
+          - &firm_b {id: $id-b, created_at: $now, debit: 1, credit: 2, amount: 7, hold_seconds: 700, firm: true}
+          - &late {id: $id-c, created_at: 1600000000000000000, debit: 1, credit: 2, amount: 7, hold_seconds: 9, firm: true}
+          - {debit: 1, credit: 3, amount: 7, hold_seconds: 600, firm: true}
+          - {id: $id-d, debit: 1, credit: 2, amount: 7, hold_seconds: 9000}
+          - {post: *firm_a, amount: 500}
+          - {void: *firm_a, reason: AC04}
+        expect: [accepted, accepted, deadline_passed, accepted, accepted, not_permitted, not_permitted]
+        save: held
+      - as: bank-2
+        open_holds: {incoming: true, limit: 2}
+        expect: [{id: $id-a, firm: true}, {id: $id-b, firm: true}]
+      - as: bank-2
+        open_holds: {incoming: true, limit: 2, after: $held.1.position}
+        expect: [{id: $id-d, firm: false}]
+      - {as: bank-2, transfers: {ids: [$id-a]}, expect: {entries: [{transfer: {kind: hold, firm: true}}]}}
+      - as: bank-2
+        submit:
+          - {post: *firm_a, amount: 1}
+          - {void: *firm_b}
+          - {post: *firm_a, amount: 500, id: $id-a}
+          - {void: *firm_b, reason: AC04}
+        expect: [hold_mismatch, hold_mismatch, accepted, accepted]
+      - {as: bank-2, pay: {void: *firm_a, reason: AC04}, expect: {error: refused, why_not_open: posted}}
+      - {as: bank-2, pay: {post: *firm_b, amount: 7}, expect: {error: refused, why_not_open: voided}}
+      - {as: bank-2, pay: {post: *late, amount: 7}, expect: {error: refused, why_not_open: never_placed}}
+      - {as: bank-1, pay: &brief_hold {id: $id-e, debit: 1, credit: 2, amount: 7, hold_seconds: 1}, save: brief}
+      - {holds: [$brief.position], expect: [{state: expired}], eventually: true}
+      - {as: bank-2, pay: {post: *brief_hold, amount: 7}, expect: {error: refused, why_not_open: expired}}
+
+  - name: a bank chooses to take only firm holds and returns, and signs off
+    steps:
+      - {pay: {debit: 1, credit: 2, amount: 50}}
+      - {as: bank-2, pay: {debit: 2, credit: 1, amount: 9}, save: paid}
+      - {as: bank-1, apply_controls: [{kind: set_receiving, bank: 2, signed_off: true}], expect: {error: denied}}
+      - {apply_controls: [{kind: set_receiving, signed_off: true}], expect: {error: invalid}}
+      - {as: bank-2, apply_controls: [{kind: set_receiving, firm_only: true}]}
+      - as: bank-1
+        submit: &each_kind
+          - {debit: 1, credit: 2, amount: 1}
+          - {debit: 1, credit: 2, amount: 1, hold_seconds: 600}
+          - {debit: 1, credit: 2, amount: 1, hold_seconds: 600, firm: true}
+          - {return: $paid.position, amount: 1}
+        expect: [counterparty_unavailable, counterparty_unavailable, accepted, accepted]
+      - {as: bank-2, apply_controls: [{kind: set_receiving, signed_off: true}]}
+      - {as: bank-2, positions: {}, expect: {banks: [{firm_only: true, signed_off: true}]}}
+      - as: bank-1
+        submit: *each_kind
+        expect: [counterparty_unavailable, counterparty_unavailable, payee_signed_off, accepted]
+      - {apply_controls: [{kind: set_receiving, bank: 2, firm_only: false, signed_off: false}]}
+      - {as: bank-1, submit: *each_kind}
+
+  - name: a payment is returned by its first ID at any age, until the operator's period is over
+    short_window: true
+    steps:
+      - as: bank-1
+        pay: &first {id: $id-a, created_at: $now, debit: 1, credit: 2, amount: 500, hold_seconds: 600, firm: true}
+        save: held
+      - {as: bank-2, returnable_by_id: {id: $id-a, sender: 1, date: $now}, expect: {error: not_found}}
+      - {as: bank-2, pay: {post: *first, amount: 500}, save: posted}
+      - {as: bank-2, pay: {return: $held.position, amount: 60, reason: AC04, id: $id-b, created_at: $now}}
+      - forget: $id-b
+      - as: bank-2
+        returnable_by_id: {id: $id-a, sender: 1, date: $now}
+        expect: {debit: 2, credit: 1, remaining: 440, original: {id: $id-a, position: $posted.position}}
+      - {as: bank-2, returnable_by_id: {id: $id-a, sender: 3, date: $now}, expect: {error: not_found}}
+      - {as: bank-2, pay: {return: $posted.position, amount: 5}}
+      - &both_returns
+        as: bank-1
+        returns: $held.position
+        expect: [{transfer: {amount: 60, reason: AC04, original: {id: $id-a}}}, {transfer: {amount: 5}}]
+      - {as: bank-3, returns: $held.position, expect: {error: not_found}}
+      - apply_controls: [{kind: set_limit, limit: return_days, value: 0}]
+      - {as: bank-2, submit: [{return: $held.position, amount: 1}], expect: [return_too_late]}
+      - apply_controls: [{kind: set_limit, limit: return_days, value: 400}]
+      - {as: bank-2, submit: [{return: $held.position, amount: 500}], expect: [return_too_late]}
+      - *both_returns
+
+  - name: more returns than fit in a page are all listed
+    steps:
+      - {as: bank-1, pay: {debit: 1, credit: 2, amount: 500}, save: paid}
+      - {as: bank-2, submit: {repeat: 130, item: {return: $paid.position, amount: 2}}}
+      - {as: bank-1, returns: $paid.position, expect: {repeat: 130, item: {transfer: {kind: return}}}}
 
   - name: the vectors of receipts and consistency proofs are verified or refused
     vectors: true

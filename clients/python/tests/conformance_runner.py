@@ -67,7 +67,8 @@ def fields(message: Any) -> dict[str, Json]:
 
 def describe(error: mendlog.Error) -> Json:
     if isinstance(error, mendlog.Refused):
-        return {"error": "refused", "outcome": outcome_name(error.outcome), "position": error.position}
+        refusal = {"outcome": outcome_name(error.outcome), "position": error.position}
+        return {"error": "refused", "why_not_open": error.why_not_open, **refusal}
     return {"error": snake_case(type(error).__name__).removeprefix("outcome_"), "message": str(error)}
 
 
@@ -87,7 +88,8 @@ def transfer(client: Client, given: Json) -> api.Transfer:
         returnable.original.amount = options.pop("original_amount", returnable.original.amount)
         return mendlog.pay_back(returnable, **options)
     if "hold_seconds" in options:
-        return mendlog.hold(timeout_seconds=options.pop("hold_seconds"), **options)
+        make = mendlog.firm_hold if options.pop("firm", False) else mendlog.hold
+        return make(timeout_seconds=options.pop("hold_seconds"), **options)
     return mendlog.transfer(**options)
 
 

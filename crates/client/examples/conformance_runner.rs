@@ -146,7 +146,10 @@ async fn call_ledger(client: &Client, call: &str, with: &Value) -> Result<Value>
                 Some(position) => client.hold(position).await?,
                 None => None,
             };
-            json!(client.open_holds(bank, after.as_ref(), limit).await?)
+            json!(match with["incoming"] == true {
+                true => client.incoming_holds(bank, after.as_ref(), limit).await?,
+                false => client.open_holds(bank, after.as_ref(), limit).await?,
+            })
         }
         "position_at" => json!(client.position_at(time(with).unwrap()).await?),
         "limits" => {
@@ -158,6 +161,12 @@ async fn call_ledger(client: &Client, call: &str, with: &Value) -> Result<Value>
             banks
         }
         "returnable" => json!(client.returnable(number(with)).await?),
+        "returnable_by_id" => json!(
+            client
+                .returnable_by_id(sender(with).unwrap(), uuid(&with["id"]))
+                .await?
+        ),
+        "returns" => json!(client.returns(number(with)).await?),
         "signed_receipt" => json!(client.signed_receipt(&receipt_query(with)).await?),
         "consistency_proof" => json!(client.consistency_proof(with.as_str()).await?),
         "feed" => {
@@ -213,6 +222,9 @@ fn local_transfer(with: &Value) -> Transfer {
         let credit = account_id(&with["credit"]);
         let amount = number(&with["amount"]);
         match with["hold_seconds"].as_u64() {
+            Some(seconds) if with["firm"] == true => {
+                Transfer::firm_hold(debit, credit, amount, Duration::from_secs(seconds))
+            }
             Some(seconds) => Transfer::hold(debit, credit, amount, Duration::from_secs(seconds)),
             None => Transfer::new(debit, credit, amount),
         }
@@ -278,6 +290,11 @@ fn control(with: &Value) -> Control {
                 status: named([Active, Suspended, Releasing], &with["status"]),
             }
         }
+        "set_receiving" => Control::SetReceiving {
+            bank,
+            firm_only: with["firm_only"].as_bool(),
+            signed_off: with["signed_off"].as_bool(),
+        },
         "set_net_debit_cap" => Control::SetNetDebitCap {
             bank: bank.unwrap(),
             currency: text(&with["currency"]).to_owned(),
@@ -363,7 +380,7 @@ fn receipts(receipts: Receipts) -> Value {
 fn describe(error: Error) -> Value {
     let name = match error {
         Error::Refused(receipt) => {
-            return json!({"error": "refused", "outcome": receipt.outcome, "position": receipt.position});
+            return json!({"error": "refused", "outcome": receipt.outcome, "position": receipt.position, "why_not_open": receipt.why_not_open});
         }
         Error::IdConflict(_) => "id_conflict",
         Error::TooOld(_) => "too_old",

@@ -10,7 +10,7 @@ use serde::Serialize;
 use uuid::Uuid;
 
 use crate::transfer::id_from_wire;
-use crate::{Account, Control, NotOpen, Transfer, TransferKind};
+use crate::{Account, Control, Transfer, TransferKind};
 
 /// The ledger's final decision on one account, transfer or control. `Display` gives a short
 /// explanation.
@@ -130,6 +130,31 @@ impl Outcome {
             api::Outcome::TooManyUndatedIds => Self::TooManyUndatedIds,
             api::Outcome::DeadlinePassed => Self::DeadlinePassed,
             api::Outcome::PayeeSignedOff => Self::PayeeSignedOff,
+        })
+    }
+}
+
+/// Why a post or a void got [`Outcome::HoldNotOpen`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NotOpen {
+    /// The hold had been posted, so the payment was made.
+    Posted,
+    /// The hold had been voided.
+    Voided,
+    /// The hold's deadline had passed, or the operator had released it.
+    Expired,
+    /// No hold with that ID had been accepted between those accounts.
+    NeverPlaced,
+}
+
+impl fmt::Display for NotOpen {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(match self {
+            Self::Posted => "it has been posted",
+            Self::Voided => "it has been voided",
+            Self::Expired => "it has expired",
+            Self::NeverPlaced => "it was never placed",
         })
     }
 }

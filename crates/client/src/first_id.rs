@@ -1,45 +1,18 @@
 //! Follows a payment by the ID that its payer gave it: why its hold is not open, what a return of it
 //! needs, and its returns.
 
-use std::fmt;
-
 use mendlog_api as api;
-use serde::Serialize;
 use uuid::Uuid;
 
 use crate::client::find::Scope;
 use crate::link::Failure;
 use crate::{
-    Client, Entry, Error, HoldState, Outcome, Result, Returnable, Sender, Transfer, TransferKind,
+    Client, Entry, Error, HoldState, NotOpen, Outcome, Result, Returnable, Sender, Transfer,
+    TransferKind,
 };
 
 /// The most returns that one call lists.
 const RETURNS_PER_PAGE: u32 = 100;
-
-/// Why a post or a void got [`Outcome::HoldNotOpen`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum NotOpen {
-    /// The hold had been posted, so the payment was made.
-    Posted,
-    /// The hold had been voided.
-    Voided,
-    /// The hold's deadline had passed, or the operator had released it.
-    Expired,
-    /// No hold with that ID had been accepted between those accounts.
-    NeverPlaced,
-}
-
-impl fmt::Display for NotOpen {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.pad(match self {
-            Self::Posted => "it has been posted",
-            Self::Voided => "it has been voided",
-            Self::Expired => "it has expired",
-            Self::NeverPlaced => "it was never placed",
-        })
-    }
-}
 
 impl Client {
     /// Finds out why the post or void `closing`, which was logged at `position`, got

@@ -64,10 +64,9 @@ pub use account::{Account, AccountId, AccountState};
 pub use client::{Client, Found, Search, Sender, Statement};
 pub use control::{BankLimits, BankStatus, Control, Limit, LimitValue, StoreRecord, StoreState};
 pub use enquiries::{Hold, HoldState, MAX_LIST_ITEMS};
-pub use entry::{Entry, Operation, Outcome, Receipt, Receipts};
+pub use entry::{Entry, NotOpen, Operation, Outcome, Receipt, Receipts};
 pub use error::{Error, Result, Unresolved};
 pub use feed::{Feed, Period};
-pub use first_id::NotOpen;
 pub use idempotency::Owners;
 /// The API's generated message types. Some methods of [`Replica`] return them.
 pub use mendlog_api as api;

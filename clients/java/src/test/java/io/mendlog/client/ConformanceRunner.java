@@ -197,7 +197,7 @@ public final class ConformanceRunner {
                 query,
                 "after",
                 (it, last) -> it.after(Client.await(client.hold(last.number())).orElseThrow()));
-        yield client.openHolds(query);
+        yield client.openHolds(with.flag("incoming") ? query.incoming() : query);
       }
       case "position_at" -> client.positionAt(with.time());
       case "transfers" -> client.transfers(search(with));
@@ -215,6 +215,10 @@ public final class ConformanceRunner {
             : client.cycle(cycle, bank(with).getAsInt());
       }
       case "returnable" -> client.returnable(with.number());
+      case "returnable_by_id" ->
+          client.returnable(
+              sender(with.get("sender")), with.get("id").id(), with.get("date").time());
+      case "returns" -> client.returns(with.number());
       case "signed_receipt" -> client.signedReceipt(receiptQuery(with));
       case "consistency_proof" ->
           client.consistencyProof(
@@ -302,6 +306,10 @@ public final class ConformanceRunner {
     }
     long debit = with.get("debit").number();
     long credit = with.get("credit").number();
+    if (with.flag("firm")) {
+      Duration timeout = Duration.ofSeconds(with.get("hold_seconds").number());
+      return Transfer.firmHold(debit, credit, amount, timeout);
+    }
     return with.find("hold_seconds")
         .map(seconds -> Transfer.hold(debit, credit, amount, Duration.ofSeconds(seconds.number())))
         .orElse(Transfer.of(debit, credit, amount));
@@ -331,6 +339,11 @@ public final class ConformanceRunner {
       case "set_bank_status" ->
           new Control.SetBankStatus(
               bank(with).getAsInt(), with.get("status").constant(BankStatus.class));
+      case "set_receiving" ->
+          new Control.SetReceiving(
+              bank(with),
+              with.find("firm_only").map(it -> it.json.getAsBoolean()),
+              with.find("signed_off").map(it -> it.json.getAsBoolean()));
       case "set_net_debit_cap" ->
           new Control.SetNetDebitCap(
               bank(with).getAsInt(), with.get("currency").text(), with.optional("cap"));
@@ -397,7 +410,9 @@ public final class ConformanceRunner {
           "outcome",
           refused.outcome(),
           "position",
-          refused.receipt().position());
+          refused.receipt().position(),
+          "why_not_open",
+          refused.whyNotOpen().map(ConformanceRunner::plain).orElse(""));
     }
     String name = snakeCase(error.getClass().getSimpleName()).replace("outcome_", "");
     return Map.of("error", name, "message", error.getMessage());
