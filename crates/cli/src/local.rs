@@ -226,7 +226,11 @@ impl LocalCluster {
         let plan: serde_json::Value =
             serde_json::from_slice(&plan).context("cannot read the restore's plan")?;
         let token = plan["token"].as_str().unwrap_or_default();
-        self.run_restore(&["--confirm", token]).await.map(drop)
+        let stopped = self.children.iter().enumerate().filter(|it| it.1.is_none());
+        let gone = Vec::from_iter(stopped.map(|it| it.0.to_string())).join(",");
+        self.run_restore(&["--confirm", token, "--gone", &gone])
+            .await
+            .map(drop)
     }
 
     /// Runs `mendlog restore` with these further flags, and returns what it prints.
