@@ -104,7 +104,8 @@ fn branches(name: &str, dropped: &BTreeMap<Hash, (Link, Verdict)>) -> Vec<Loss> 
         losses.push(Loss {
             entries: Some(Entries {
                 first: oldest.first,
-                last: tip.end.position,
+                // The blocks may have only the start of one entry's attachment.
+                last: tip.end.position.max(oldest.first),
                 time: tip.end.time,
             }),
             ..Loss::new(kind, name, oldest.start..tip.end.blocks, hash)

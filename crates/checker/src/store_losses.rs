@@ -178,7 +178,7 @@ impl Comparison<'_> {
         Ok(Loss {
             entries: first.zip(last).map(|(first, last)| Entries {
                 first: first.stamp().first,
-                last: last.last(),
+                last: last.last().max(first.stamp().first),
                 time: last.stamp().time,
             }),
             ..Loss::new(kind, self.prefix.store(), blocks, tip.root)

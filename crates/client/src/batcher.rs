@@ -23,7 +23,7 @@ use tokio::time::Instant;
 
 use crate::link::Failure;
 use crate::request::{Answered, Items, Numbering, Request};
-use crate::{Error, Options, Receipts, Result, Transfer, Unresolved};
+use crate::{Error, MAX_REQUEST_SIZE, Options, Receipts, Result, Transfer, Unresolved};
 
 /// No further request is sent while this many transfers are in flight. This many are enough to keep
 /// a cluster busy. More would only lengthen the cluster's queues, and increase what must be resent
@@ -37,6 +37,12 @@ const WINDOW_AFTER_FAILURE: usize = 32;
 /// was overload. After a fail-over a busy bank has thousands of payments waiting, and merely
 /// doubling the window each round trip would take eight round trips to send them.
 const FAST_GROWTH: usize = 7;
+
+/// What a request counts toward [`MAX_ITEMS_IN_FLIGHT`]: 128 bytes of attachment are like a transfer.
+fn load(request: &Request) -> usize {
+    let transfers = request.transfers().unwrap_or_default().iter();
+    request.len() + transfers.map(|it| it.attachment.len() / 128).sum::<usize>()
+}
 
 /// A caller that is waiting for an answer, and its deadline.
 pub(crate) struct Caller {
@@ -285,7 +291,7 @@ impl Batcher {
             .map(|(_, inflight)| inflight)
             .or_else(|| self.build_request())?;
         let request = inflight.request.clone();
-        self.items_in_flight += request.len();
+        self.items_in_flight += load(&request);
         self.in_flight.insert(request.number, inflight);
         Some(request)
     }
@@ -296,10 +302,14 @@ impl Batcher {
             caller,
         } = self.waiting.pop_front()?;
         let mut shares = vec![(0..transfers.len(), caller)];
-        while let Some(next) = self
-            .waiting
-            .pop_front_if(|next| self.merge && transfers.len() + next.transfers.len() <= MAX_ITEMS)
-        {
+        let size_of = |transfers: &[Transfer]| transfers.iter().map(Transfer::size).sum::<usize>();
+        let mut size = size_of(&transfers);
+        while let Some(next) = self.waiting.pop_front_if(|next| {
+            size += size_of(&next.transfers);
+            self.merge
+                && transfers.len() + next.transfers.len() <= MAX_ITEMS
+                && size <= MAX_REQUEST_SIZE
+        }) {
             let start = transfers.len();
             transfers.extend(next.transfers);
             shares.push((start..transfers.len(), next.caller));
@@ -319,7 +329,7 @@ impl Batcher {
             .ok_or_else(Failure::bad_answer)?;
         let receipts =
             Receipts::from_wire(wire, inflight.request.len()).ok_or_else(Failure::bad_answer)?;
-        self.items_in_flight -= receipts.outcomes.len();
+        self.items_in_flight -= load(&inflight.request);
         self.stream_has_answered = true;
         self.window = self.max_window.min(self.window + self.growth);
         self.in_flight

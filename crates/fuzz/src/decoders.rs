@@ -19,7 +19,12 @@ pub fn requests(input: &mut Input) {
     if let Ok(request) = Request::try_from_slice(&bytes) {
         let operations: Vec<Operation> = request.operations().collect();
         assert_eq!(
-            Request::new(request.id(), &operations).as_ref(),
+            Request::with_annexes(
+                request.id(),
+                &operations,
+                request.annexed_items().map(|it| it.1)
+            )
+            .as_ref(),
             Ok(&request)
         );
         input.reach("request");
@@ -44,6 +49,11 @@ pub fn requests(input: &mut Input) {
 pub fn blocks(input: &mut Input) {
     let requests: Vec<Request> = (0..30).map(sample::request).collect();
     let batch = mendlog_state::seal(LEDGER, Head::GENESIS, View(1), Timestamp(1), &requests, &[]);
+    splice_copies(input, &batch);
+}
+
+/// Does what [`blocks`] does, for any batch at the start of the log.
+pub fn splice_copies(input: &mut Input, batch: &Batch) {
     let originals: Vec<&Block> = batch.blocks().iter().map(LogBlock::block).collect();
     let mut chain_splicer = ChainSplicer::of(LEDGER, originals[originals.len() - 1].name());
     for _ in 0..3 {

@@ -19,6 +19,7 @@ mod cluster;
 mod decoders;
 mod input;
 mod memory;
+mod messages;
 mod receipts;
 mod sample;
 mod state_machine;
@@ -38,7 +39,7 @@ pub struct Target {
 
 impl Target {
     /// Every target.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self {
             name: "requests",
             run: decoders::requests,
@@ -46,6 +47,10 @@ impl Target {
         Self {
             name: "blocks",
             run: decoders::blocks,
+        },
+        Self {
+            name: "messages",
+            run: messages::run,
         },
         Self {
             name: "receipts",

@@ -107,7 +107,7 @@ fn rewrite(input: &mut Input, store: &Store, table: Table) -> Table {
 }
 
 /// A state machine on an in-memory disk, with the log that has been applied to it.
-struct Harness {
+pub struct Harness {
     store: Store,
     state_machine: Handles,
     head: Head,
@@ -116,7 +116,8 @@ struct Harness {
 }
 
 impl Harness {
-    fn blank() -> Self {
+    /// An empty ledger.
+    pub fn blank() -> Self {
         let store = Store::new(
             Arc::new(MemoryDisk::default()),
             LEDGER,
@@ -149,7 +150,7 @@ impl Harness {
     }
 
     /// Whether every entry of a batch is of a known kind.
-    fn knows(&self, batch: &Batch) -> bool {
+    pub fn knows(&self, batch: &Batch) -> bool {
         self.state_machine
             .reader
             .resolve(batch.clone())
@@ -158,7 +159,8 @@ impl Harness {
             .is_none()
     }
 
-    fn commit(&mut self, batch: Batch) -> Result<(), Fault> {
+    /// Writes and applies the next batch, and does the maintenance that is then due.
+    pub fn commit(&mut self, batch: Batch) -> Result<(), Fault> {
         self.store.write(
             &batch
                 .blocks()
@@ -179,7 +181,7 @@ impl Harness {
 
     /// Runs every sample query, looks up each sample request as a retry, and computes the state
     /// hash. Returns an error if any of these failed.
-    fn ask(&self) -> Result<(), Fault> {
+    pub fn ask(&self) -> Result<(), Fault> {
         let mut results = Vec::new();
         for caller in [Caller::Operator, Caller::Bank(BankId(1))] {
             results.extend(

@@ -16,9 +16,9 @@ use mendlog_datadir::Membership;
 use mendlog_datadir::RecordedLevels;
 use mendlog_datadir::superblock::{Critical, Gap, Loss, State, Superblock};
 use mendlog_ledger::{
-    Account, AccountId, AccountRange, BankId, BankStatus, Caller, CertificateSerial, ClientId,
-    Control, Currency, Horizon, IdWindow, KeySeed, Limit, Operation, Original, Outcome, Reason,
-    RecordStore, Reference, Request, RequestId, Restored, SetLimit, StoreName, StoreRecord,
+    Account, AccountId, AccountRange, Annex, BankId, BankStatus, Caller, CertificateSerial,
+    ClientId, Control, Currency, Horizon, IdWindow, KeySeed, Limit, Operation, Original, Outcome,
+    Reason, RecordStore, Reference, Request, RequestId, Restored, SetLimit, StoreName, StoreRecord,
     StoreState, Subject, Transfer, TransferId, TransferKind,
 };
 use mendlog_offline::restore::Target;
@@ -270,6 +270,32 @@ impl Samples {
         let own = seal_control(FOUNDING.ledger, head(1), VIEW, Timestamp(0x99), control);
         self.add("batch/cluster-written", &own);
         self.add("batch/requests", &batch());
+
+        let note = Transfer {
+            amount: 0,
+            reference: Reference::EMPTY,
+            ..transfer(TransferKind::Note)
+        };
+        let reference = "£".repeat(35);
+        let annexes = [
+            Annex::new(&reference, b"short"),
+            Annex::new("", &[0x87; 4096]),
+        ];
+        let notes =
+            Request::with_annexes(requests()[0].id(), &[Operation::Transfer(note); 2], annexes)
+                .unwrap();
+        self.add("request/annexes", &notes);
+        self.add(
+            "batch/annexes",
+            &mendlog_state::seal(
+                FOUNDING.ledger,
+                head(1),
+                VIEW,
+                Timestamp(0x99),
+                &[notes],
+                &[],
+            ),
+        );
     }
 
     fn add_stored_records(&mut self) {

@@ -282,6 +282,8 @@ pub enum Mark {
     RetryAnswered,
     /// A retried request was logged a second time, as placeholder entries that have no effect.
     RetryReachedLog,
+    /// A transfer ran whose attachment is larger than a block.
+    AttachmentSpannedBlocks,
     /// A request of the largest allowed size was applied.
     LargestRequest,
     /// A hold expired.

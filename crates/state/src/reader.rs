@@ -348,13 +348,14 @@ impl<'a> LogReader<'a> {
                 Source::Disk(segment) => segment.log_blocks(self.store, middle..middle + 1)?,
                 Source::Memory(open_segment) => open_segment.log_blocks(middle..middle + 1),
             };
-            let mut first_later = None;
-            self.visit(&name, Caching::PageCache, |payload| {
-                first_later = first_later.or((payload.time > time).then_some(payload.position));
-            })?;
-            match first_later {
-                Some(position) => {
-                    last = Position(position.0 - 1);
+            // A block may have no entry, so its stamp is what counts.
+            let stamp = self
+                .blocks(&name, Caching::PageCache)?
+                .first()
+                .map(LogBlock::stamp);
+            match stamp.filter(|stamp| stamp.time > time) {
+                Some(stamp) => {
+                    last = Position(stamp.first.0 - 1);
                     candidates.end = middle;
                 }
                 None => candidates.start = middle + 1,

@@ -68,6 +68,19 @@ impl Row {
 pub(crate) struct LastLeaf(Cell<Option<Block>>);
 
 impl LastLeaf {
+    /// The leaf's index, if it is in `table`'s block map and its rows surround `position`.
+    fn with_row_of(&self, table: Table, position: Position) -> Option<u64> {
+        let leaf = self.0.take()?;
+        let index = leaf.address().index();
+        let rows = leaf.body().as_chunks().0;
+        let surrounds =
+            |(first, last)| (Row::decode(first).first..Row::decode(last).first).contains(&position);
+        let has_it = leaf.address() == Address::Table(table.name, index)
+            && rows.first().zip(rows.last()).is_some_and(surrounds);
+        self.0.set(Some(leaf));
+        has_it.then_some(index)
+    }
+
     fn get_or_read(
         &self,
         table: Table,
@@ -162,7 +175,11 @@ impl SegmentIndex {
             } else {
                 (1, 2)
             };
-            let leaf = leaves.start + part.saturating_mul(leaves.end - leaves.start) / whole;
+            let guess = leaves.start + part.saturating_mul(leaves.end - leaves.start) / whole;
+            let known = last
+                .with_row_of(self.table, position)
+                .filter(|it| leaves.contains(it));
+            let leaf = known.unwrap_or(guess);
             let block =
                 last.get_or_read(self.table, leaf, || self.table.directory_block(store, leaf))?;
             let rows = block.body().as_chunks().0;

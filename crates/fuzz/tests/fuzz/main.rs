@@ -40,6 +40,15 @@ fn corrupted_blocks_splice_into_the_original_or_into_nothing() {
 }
 
 #[test]
+fn edited_attachments_are_refused_or_read() {
+    fuzz(
+        "messages",
+        3_000,
+        &["request", "spliced", "lost", "entries"],
+    );
+}
+
+#[test]
 fn an_edited_receipt_or_consistency_proof_is_refused() {
     fuzz("receipts", 3_000, &["receipt", "consistency"]);
 }

@@ -172,7 +172,14 @@ impl History {
             (Call::ChangeMembers(_), Ok(Reply::MembersProposed(_))) => {}
             (Call::HandOver(_), Ok(Reply::HandedOver(_))) => {}
             (Call::EndWait(_), Ok(Reply::WaitEnded { .. })) => {}
-            (_, &Err(refusal @ (Rejection::TransferRateLimit | Rejection::NewClientLimit))) => {
+            (
+                _,
+                &Err(
+                    refusal @ (Rejection::TransferRateLimit
+                    | Rejection::AttachmentRateLimit
+                    | Rejection::NewClientLimit),
+                ),
+            ) => {
                 let is_banks_write =
                     matches!(call, Call::Write(request) if request.id().caller != Caller::Operator);
                 ensure!(
@@ -474,7 +481,20 @@ impl Replay<'_> {
                     mendlog_base::Level::SAFEGUARDS,
                 ))];
         let own_raise = is_own_raise.then(|| Request::new(id, &operations).unwrap());
-        let sent = sent.find(|(request, _)| request.operations().eq(operations.iter().copied()));
+        let annexes = rest
+            .iter()
+            .map(|entry| entry.annex.get())
+            .take(operations.len());
+        if annexes
+            .clone()
+            .any(|it| it.attachment.len() > mendlog_store::BODY_SIZE)
+        {
+            coverage.reach(Mark::AttachmentSpannedBlocks);
+        }
+        let sent = sent.find(|(request, _)| {
+            request.operations().eq(operations.iter().copied())
+                && request.annexed_items().map(|it| it.1).eq(annexes.clone())
+        });
         let Some(request) = sent.map(|it| &it.0).or(own_raise.as_ref()) else {
             Guarantee::Verified.broken(format_args!(
                 "no client sent the request at position {first}"

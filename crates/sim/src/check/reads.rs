@@ -236,7 +236,8 @@ fn statement(
     let mut balance = 0;
     let mut lines = Vec::new();
     for entry in log.iter().filter(|entry| names(entry, |id| id == account)) {
-        let Some(transfer) = accepted_transfer(entry) else {
+        let Some(transfer) = accepted_transfer(entry).filter(|it| it.kind != TransferKind::Note)
+        else {
             continue;
         };
         if moves_money(transfer) {
@@ -399,9 +400,15 @@ fn shown_to(caller: Caller, entry: &Entry) -> Entry {
             }
             _ => (operation, outcome),
         });
+    // A refused transfer delivers no attachment.
+    let mut annex = entry.annex.get();
+    if !is_own && accepted_transfer(entry).is_none() {
+        annex.attachment = &[];
+    }
     Entry {
         request,
         result,
+        annex: annex.into(),
         ..entry.clone()
     }
 }

@@ -5,6 +5,7 @@ mod enquiries;
 mod firm;
 mod late_traffic;
 mod limits;
+mod messages;
 mod rare_refusals;
 mod scheme;
 mod workload;
@@ -48,6 +49,7 @@ pub(crate) struct Clients {
     /// The operator and banks that send controls, close settlement cycles and return payments.
     /// `None` in runs without that traffic.
     scheme: Option<SchemeTraffic>,
+    messages: Option<messages::Messages>,
     /// A simulated bank whose fixed series of calls provokes refusals that random calls seldom
     /// cause. It is present in the same runs as `scheme`.
     rare_refusals: Option<RareRefusals>,
@@ -88,6 +90,7 @@ impl Clients {
             tasks: 0,
             limits: None,
             scheme: None,
+            messages: None,
             rare_refusals: None,
             firm: None,
             rng,
@@ -121,6 +124,20 @@ impl Clients {
     pub(crate) fn make_firm_payments(&mut self, rng: Rng) {
         self.firm = Some(FirmTraffic::new(rng));
         self.plan_next_of_firm(Duration::ZERO);
+    }
+
+    /// Adds attachments, long references and notes, if `seed` is one of those that have them.
+    pub(crate) fn maybe_send_messages(mut self, seed: u64) -> Self {
+        self.messages = messages::Messages::of_seed(seed);
+        self
+    }
+
+    fn write(&mut self) -> Request {
+        let request = self.workload.write();
+        match &mut self.messages {
+            Some(messages) => messages.vary(request),
+            None => request,
+        }
     }
 
     /// Adds the traffic that tests the ID window.
@@ -158,7 +175,7 @@ impl Clients {
         for _ in 0..self.rng.scale(1..=8) {
             if self.waiting.len() + self.in_flight.len() < MAX_OUTSTANDING {
                 let time = now + self.rng.span(Duration::ZERO, over);
-                let request = self.workload.write();
+                let request = self.write();
                 self.plan_at(time, ClientTask::Write(request), frontend);
             }
         }
@@ -244,7 +261,7 @@ impl Clients {
             (4, _) => ClientTask::Once(Call::StateHash),
             (5..=18, _) => self.read(world),
             _ => {
-                let request = self.workload.write();
+                let request = self.write();
                 self.maybe_send_beside(world.now(), &request);
                 ClientTask::Write(request)
             }
@@ -327,7 +344,9 @@ impl Clients {
         match (task, response) {
             (ClientTask::Write(_), Err(Rejection::NumberUsed)) | (ClientTask::Once(_), _) => {}
             (ClientTask::Write(request), Err(Rejection::LevelTooLow(_))) => assert!(
-                request.operations().any(|it| it.as_transfer().is_none()),
+                request.operations().any(|it| it.as_transfer().is_none())
+                    || request.has_annexes()
+                    || request.message_bytes() > 0,
                 "a payment was refused for the ledger's level"
             ),
             (task @ ClientTask::Write(_), Ok(_)) if self.rng.one_in(20) => {

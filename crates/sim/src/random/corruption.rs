@@ -117,7 +117,11 @@ impl Nemesis {
         let block = world
             .log_block(victim, location)
             .filter(|_| !self.rng.one_in(3));
-        let entry = block.and_then(|block| self.rng.pick(block.entries().map(|entry| entry.span)));
+        let entry = block.and_then(|block| {
+            let piece = block.last_piece().map(|it| it.1);
+            self.rng
+                .pick(block.entries().map(|entry| entry.span).chain(piece))
+        });
         let span = entry.unwrap_or_else(|| 0..self.rng.of(&[64, BLOCK_SIZE]));
         world.corrupt(victim, corruption, location, span);
     }

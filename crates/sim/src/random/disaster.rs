@@ -44,7 +44,7 @@ pub fn simulate_disaster(seed: u64, replicas: u8, trace: Trace) -> Run {
     let mut entries_under_faults = 0;
     let mut slowest_recovery = Duration::ZERO;
     for _ in 0..rng.of(&[1, 1, 2]) {
-        cluster.clients = Some(Clients::draw(rng.fork()));
+        cluster.clients = Some(Clients::draw(rng.fork()).maybe_send_messages(seed));
         let mut nemesis = Nemesis::draw(rng.fork(), replicas);
         let before = cluster
             .run_for(rng.about(millis(300)))
@@ -385,6 +385,7 @@ fn corrupt_log(world: &mut World, victim: ReplicaId, index: u64, corruption: Cor
         return;
     };
     let used = block.entries().last().map_or(1, |entry| entry.span.end);
+    let used = block.last_piece().map_or(used, |it| it.1.end);
     world.corrupt(victim, corruption, location, 0..used);
 }
 

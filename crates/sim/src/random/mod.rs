@@ -117,7 +117,7 @@ pub fn simulate_with(seed: u64, replicas: u8, trace: Trace, change: fn(Setup) ->
         machine.clock.rate = rng.within(990..=1060);
         machine.clock.skew = rng.scale(1..=2_000_000_000) as i64 * rng.of(&[-1, 1]);
     }
-    let mut clients = Clients::draw(rng.fork());
+    let mut clients = Clients::draw(rng.fork()).maybe_send_messages(seed);
     if rng.one_in(100) {
         clients.send_largest(rng.about(seconds(2)));
     }

@@ -115,7 +115,10 @@ impl Nemesis {
         let Some(block) = log.get(log.len().saturating_sub(back)) else {
             return Target::End;
         };
-        let position = Position(self.rng.within(block.stamp().first.0..=block.last().0));
+        let position = Position(
+            self.rng
+                .within(block.stamp().first.0.min(block.last().0)..=block.last().0),
+        );
         self.rng.of(&[
             Target::End,
             Target::End,

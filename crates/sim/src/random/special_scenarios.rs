@@ -88,11 +88,9 @@ impl Nemesis {
             return;
         }
         let block = committed[self.rng.below(committed.len())].clone();
-        let position = self
-            .rng
-            .pick(block.entries())
-            .expect("a block has an entry")
-            .position;
+        let Some(position) = self.rng.pick(block.entries()).map(|it| it.position) else {
+            return;
+        };
         cluster
             .world
             .trace(format_args!("== entry {position} is to be lost"));

@@ -64,11 +64,13 @@ impl World {
                 .iter()
                 .any(|copy| copy.get(span.clone()) == right.get(span.clone()))
         };
-        let lost = block.entries().filter(|entry| !survives(&entry.span));
-        lost.map(|entry| Loss {
-            position: entry.position,
+        let entries = block.entries().map(|entry| (entry.position, entry.span));
+        let piece = block.last_piece().map(|(_, span)| (block.last() + 1, span));
+        let lost = entries.chain(piece).filter(|(_, span)| !survives(span));
+        lost.map(|(position, span)| Loss {
+            position,
             location,
-            span: entry.span,
+            span,
             holders,
         })
         .collect()

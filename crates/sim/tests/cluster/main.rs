@@ -8,6 +8,7 @@ mod account_tables;
 mod adaptive_timeout;
 mod archive;
 mod archive_trust;
+mod attachments;
 mod basics;
 mod bounded_queues;
 mod branches;
