@@ -879,6 +879,30 @@ fn a_leaf_has_the_entry_that_the_api_shows_to_a_payee() {
 }
 
 #[test]
+fn a_leaf_has_an_attachment_only_if_its_transfer_was_accepted() {
+    let mut encoder = LeafEncoder::new(&SECRET, Some(Position(1)));
+    let reference = "€".repeat(35);
+    let annex = mendlog_ledger::Annex::new(&reference, &[0xab; 4096]);
+    for index in [PAID, REFUSED] {
+        for kind in [TransferKind::Immediate, TransferKind::Note] {
+            let mut entry = entries().swap_remove(index as usize);
+            entry.annex = annex.into();
+            if let Some((Operation::Transfer(transfer), _)) = &mut entry.result {
+                transfer.kind = kind;
+            }
+            let (leaf, _) = encoder.leaf(&entry);
+            assert_eq!(
+                leaf.windows(4096).any(|it| it == annex.attachment),
+                index == PAID
+            );
+            entry.redact_for(Caller::Bank(BankId(2)));
+            let decoded = mendlog_api::Entry::decode_from_slice(&leaf[33..]).unwrap();
+            assert_eq!(decoded, encode::entry(entry));
+        }
+    }
+}
+
+#[test]
 fn a_salt_depends_on_the_secret_the_position_and_the_time_alone() {
     let at = |position, time| Entry {
         position: Position(position),
