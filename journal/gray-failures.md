@@ -71,3 +71,8 @@ Such a site stopped replicating and turned its callers away, although the third 
 
 A link counts only if neither end is known to be deaf to the other. Otherwise one replica that hears nobody would send the lead round the cluster. A nearer or preferred
 successor must now have all the primary's links too, or it would hand the lead straight back. In the simulator, the third site leads within three seconds of a cut in either direction or both.
+
+## Three short views
+
+The third short view used to add a second timeout. So three stalls delayed the next failover, which an older test forbids. It had passed only because the wait began at the last heartbeat,
+and failed by 3 ms once the schedule moved. The timeout now grows from the fourth short view, as it does from the fourth stall.

@@ -43,6 +43,7 @@ unreadable superblock already used. It reloads its state machine, but acks befor
 | 1 | A standby that was barred from writing to the archive could never end its own doubt about a store. It may now mend a store, and only takes no turn at uploads |
 | 1 | A scrub that was open on a member when it was removed got no answer |
 | 1 | A late `Sent`, meant for its seat, kept a retired member from ever pulling again |
+| 1 | The leaver alone had recorded its own retirement at a power cut. The others would not count until they had stored that roster, and could not commit it until they counted |
 | 1 | A member abstained over its own old roster, although it was already using a later one |
 
 With five voters, 4 of the first 30 seeds stalled with a vacant or unknown seat beside an empty disk: a bare majority starts only if every seat answers. That is now a stated limit, and those runs keep

@@ -260,8 +260,13 @@ impl FailureDetector {
         let back_off = |silences: &Silences| {
             (silences.nth_longest(FALSE_ALARMS_TO_BACK_OFF) * 2).min(cx.tuning.timeout)
         };
-        // The second short view ends early suspicion, and each later one adds a timeout.
-        let for_short_views = cx.tuning.timeout * self.short_views.0.len().saturating_sub(1) as u32;
+        // The second short view ends early suspicion. From the fourth, as with stalls, each adds a timeout.
+        let for_short_views = cx.tuning.timeout
+            * match self.short_views.0.len() as u32 {
+                0 | 1 => 0,
+                2 | 3 => 1,
+                count => count - 2,
+            };
         let as_observer = for_stalls
             .max(for_short_views)
             .max(back_off(&self.primary_silences));

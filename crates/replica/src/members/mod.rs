@@ -116,9 +116,15 @@ impl Members {
         self.to_store
     }
 
-    /// Whether a superblock with this roster is recent enough for the replica to count.
-    pub fn is_stored(cx: &Context, stored: Option<&Roster>) -> bool {
-        cx.roster.serial == 0 || stored == Some(&cx.roster)
+    /// Whether a superblock with the `stored` roster is recent enough for the replica to count.
+    ///
+    /// It may lack one change that the view has yet to `commit`. A leaver may have been the only one
+    /// to record that change, and the others could then never commit it.
+    pub fn is_stored(cx: &Context, stored: Option<&Roster>, commit: Position) -> bool {
+        let roster = &cx.roster;
+        roster.serial == 0
+            || stored == Some(roster)
+            || stored.map_or(0, |it| it.serial) == roster.serial - 1 && commit < roster.since
     }
 
     /// The standbys to which this replica passes each new batch.

@@ -167,7 +167,11 @@ impl Replication {
                 self.node.hard_state().lost_state,
                 support.cluster.health().must_not_grow(cx),
             ) && !self.awaits_environments(cx, support)
-                && Members::is_stored(cx, recorded.critical.roster.as_ref()),
+                && Members::is_stored(
+                    cx,
+                    recorded.critical.roster.as_ref(),
+                    self.log.heard_commit().position,
+                ),
             unfit_to_lead: support.cluster.fitness().should_delay_campaign(
                 cx,
                 support.cluster.peers(),

@@ -230,6 +230,24 @@ fn a_retired_member_catches_up_despite_a_late_message_to_its_seat() {
 }
 
 #[test]
+fn a_change_that_only_the_leaver_has_recorded_is_finished_after_a_power_cut() {
+    let mut cluster = with_standbys(Setup::of(6), 1);
+    cluster.run_for(seconds(2));
+    drop_all(&mut cluster, Messages::of("record-commit").to(1..5));
+    drop_all(&mut cluster, Messages::of("record-with-ack"));
+    cluster.propose(replacement([(5, 6)], false)).unwrap();
+    cluster
+        .settle()
+        .crash(0..7)
+        .start([5, 6])
+        .run_for(seconds(3));
+    assert!(cluster.status(5).roster.is_retired(ReplicaId(5)));
+    cluster
+        .start(1..5)
+        .run_until("the successor counts", |it| it.votes(6));
+}
+
+#[test]
 fn an_unsafe_replacement_is_refused() {
     let mut cluster = with_standbys(Setup::of(6), 2);
     cluster.crash([4, 7]).run_for(seconds(2));
