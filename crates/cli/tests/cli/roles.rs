@@ -143,3 +143,13 @@ async fn a_denial_names_any_kind_of_holder_and_a_banks_covers_its_reader() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn curl_is_given_the_refusal_of_a_request_that_it_is_still_sending() {
+    let cluster = with_holders(1).await;
+    let request = json!({"clientId": "0".repeat(3 << 20)});
+    for _ in 0..5 {
+        let answer = cluster.curl("certs/auditor", "LedgerService/CreateAccounts", &request);
+        assert_eq!(answer, Err("permission_denied".into()));
+    }
+}

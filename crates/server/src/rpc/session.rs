@@ -8,9 +8,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use connectrpc::{ConnectError, ConnectRpcBody};
 
-use http_body_util::Either;
+use http_body_util::{BodyExt, Either, Limited};
 use hyper::body::Body;
-use hyper::header::{CONTENT_TYPE, HeaderMap, HeaderValue};
+use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE, HeaderMap, HeaderValue};
 
 use hyper::{Request, Response, StatusCode, Uri};
 
@@ -18,6 +18,7 @@ use tower_service::Service;
 
 use super::connections::OpenCall;
 use super::response_body::ChargedResponseBody;
+use crate::config::{CLIENT_IDLE_TIMEOUT, MAX_MESSAGE};
 
 use super::offload_thread::OffloadThread;
 use super::request_body::BodyAccount;
@@ -83,29 +84,34 @@ impl Session {
     where
         B: Body<Data = Bytes, Error: Error + Send + Sync + 'static> + Send + Unpin + 'static,
     {
-        let response =
-            match admitted.and_then(|()| rights::check(self.caller_context.holder, &request)) {
-                Err(refusal) => refusal
-                    .into_http_response(request.headers())
-                    .map(Either::Right),
-                Ok(()) if rights::is_for_page(&request) => {
-                    let path = request.uri().path().to_owned();
-                    let page = (self.thread.shared.pages)(request.method().clone(), path).await;
-                    page.map(|body| Either::Right(ConnectRpcBody::Full(body)))
-                }
-                Ok(()) if grpc_stream::can_serve(&request) => {
-                    let dispatcher = self.thread.dispatcher.clone();
-                    let offload_thread = self.offload_thread.clone();
-                    grpc_stream::serve(
-                        dispatcher,
-                        offload_thread,
-                        self.caller_context.clone(),
-                        request.into_body(),
-                    )
-                    .map(Either::Left)
-                }
-                Ok(()) => self.call_library(request).await.map(Either::Right),
-            };
+        let forbidden = rights::check(self.caller_context.holder, &request).err();
+        let response = match (admitted, forbidden) {
+            (Err(refusal), _) => refusal
+                .into_http_response(request.headers())
+                .map(Either::Right),
+            (_, Some(refusal)) => {
+                let response = refusal.into_http_response(request.headers());
+                Box::pin(discard_body(request)).await;
+                response.map(Either::Right)
+            }
+            _ if rights::is_for_page(&request) => {
+                let path = request.uri().path().to_owned();
+                let page = (self.thread.shared.pages)(request.method().clone(), path).await;
+                page.map(|body| Either::Right(ConnectRpcBody::Full(body)))
+            }
+            _ if grpc_stream::can_serve(&request) => {
+                let dispatcher = self.thread.dispatcher.clone();
+                let offload_thread = self.offload_thread.clone();
+                grpc_stream::serve(
+                    dispatcher,
+                    offload_thread,
+                    self.caller_context.clone(),
+                    request.into_body(),
+                )
+                .map(Either::Left)
+            }
+            _ => self.call_library(request).await.map(Either::Right),
+        };
         ChargedResponseBody::of(response, self.caller_context.quota.clone(), call)
     }
 
@@ -140,6 +146,16 @@ impl Session {
             *response.body_mut() = explanation(ConnectError::invalid_argument(why));
         }
         response
+    }
+}
+
+/// Reads a refused request to its end, unless it is a stream. An answer that comes sooner resets the
+/// HTTP/2 stream, and `curl` then reports a protocol error in place of that answer.
+async fn discard_body<B: Body<Error: Error + Send + Sync + 'static> + Unpin>(request: Request<B>) {
+    if request.headers().contains_key(CONTENT_LENGTH) {
+        let mut body = Limited::new(request.into_body(), MAX_MESSAGE);
+        let read = async { while body.frame().await.is_some_and(|it| it.is_ok()) {} };
+        tokio::time::timeout(CLIENT_IDLE_TIMEOUT, read).await.ok();
     }
 }
 
