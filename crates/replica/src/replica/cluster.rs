@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use mendlog_base::{Head, Instant, Position, ReplicaId, ReplicaSet, Timestamp, View};
+use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, Timestamp, View};
 use mendlog_store::NoteKind;
 use mendlog_vsr::{Node, Reason};
 
@@ -15,7 +15,7 @@ use crate::cluster::fitness::{Condition, Fitness};
 use crate::cluster::gossip::Peers;
 use crate::cluster::health::Health;
 use crate::cluster::placement::Placement;
-use crate::cluster::straggling::Straggling;
+use crate::cluster::straggling::{LeftBehind, OwnProgress, Straggling};
 use crate::cluster::time_note::TimeNote;
 use crate::context::Context;
 use crate::fencing::Fencing;
@@ -36,8 +36,8 @@ pub(super) struct Cluster {
     fitness: Fitness,
     placement: Placement,
     straggling: Straggling,
-    /// How far the state machine had got at the last poll.
-    applied: Position,
+    /// How far the log and the state machine had got at the last poll.
+    progress: OwnProgress,
     acks: AckMonitor,
     alarms: Alarms,
     /// The active view as of the last poll, or `None` if no view was active.
@@ -59,7 +59,7 @@ impl Cluster {
             fitness: Fitness::default(),
             placement: Placement::default(),
             straggling: Straggling::default(),
-            applied: Position(0),
+            progress: OwnProgress::default(),
             acks: AckMonitor::default(),
             alarms: Alarms::default(),
             active: None,
@@ -152,7 +152,7 @@ impl Cluster {
                 let viewless_since = self.active.is_none().then_some(self.active_since);
                 if cx.peers().contains(from) {
                     self.straggling
-                        .on_gossip(cx, from, &gossip, self.applied, viewless_since);
+                        .on_gossip(cx, from, &gossip, self.progress, viewless_since);
                 }
                 self.peers.on_gossip(cx, from, *gossip);
             }
@@ -217,7 +217,10 @@ impl Cluster {
         applied: Head,
         is_saturated: bool,
     ) {
-        self.applied = applied.position;
+        self.progress = OwnProgress {
+            commit: commit.position,
+            applied: applied.position,
+        };
         self.fitness.observe_progress(cx, commit, durable, applied);
         self.fitness.observe_backups(cx, &self.peers);
         if is_saturated {
@@ -455,12 +458,12 @@ impl Cluster {
             .has_working_state_machine(cx, applier.applied())
     }
 
-    /// Whether callers should go to another replica, because others serve much better than this one.
-    pub fn is_left_behind(&self, cx: &Context) -> bool {
-        self.straggling.is_left_behind(cx)
-            && self
-                .active
-                .is_none_or(|view| cx.members.primary_of(view) != cx.me)
+    /// The calls that should go to another replica, because others serve them much better.
+    pub fn left_behind(&self, cx: &Context) -> Option<LeftBehind> {
+        let leads = self
+            .active
+            .is_some_and(|view| cx.members.primary_of(view) == cx.me);
+        self.straggling.left_behind(cx).filter(|_| !leads)
     }
 
     /// Measures how well this replica is placed to lead. Call it once in each gossip period.

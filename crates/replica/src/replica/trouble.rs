@@ -103,8 +103,8 @@ impl Replica {
                 return self
                     .support
                     .cluster
-                    .is_left_behind(&self.cx)
-                    .then(|| LEFT_BEHIND.into());
+                    .left_behind(&self.cx)
+                    .map(|_| LEFT_BEHIND.into());
             }
         };
         Some(format!("writes are refused: {why}"))

@@ -404,11 +404,15 @@ impl Frontend {
 
     /// Rejects the reads whose read index is beyond `reach`, or all that have one if it is `None`.
     /// Their callers can then try another replica, instead of waiting for the deadline.
-    pub fn reject_reads_beyond(&mut self, cx: &mut Context, reach: Option<Head>) {
+    pub fn reject_reads_beyond(
+        &mut self,
+        cx: &mut Context,
+        reach: Option<Head>,
+        cause: Unavailability,
+    ) {
         let is_beyond = |point: u64| reach.is_none_or(|it| point > it.blocks);
         while let Some((_, call, _)) = self.unapplied.pop_back_if(|it| is_beyond(it.0)) {
-            let rejection = Rejection::Unavailable(Unavailability::Joining);
-            self.answer(cx, call, Err(rejection));
+            self.answer(cx, call, Err(Rejection::Unavailable(cause)));
         }
     }
 

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use mendlog_base::ReplicaId;
-use mendlog_replica::{Call, Rejection, Reply, Unavailability};
+use mendlog_ledger::{AccountId, Caller};
+use mendlog_replica::{Call, CallToken, Lane, Rejection, Reply, Unavailability};
 use mendlog_sim::{Cluster, Messages, Setup, millis, replicas, seconds, transfer};
+use mendlog_state::Query;
 
 use crate::fixtures::*;
 
@@ -162,6 +164,37 @@ fn a_replica_whose_batches_are_held_up_refuses_calls_within_300_ms_and_pulls_not
     pay_for(&mut cluster, A, seconds(1));
     let call = cluster.submit(E, transfer(1, 2, 1));
     assert!(cluster.response(call).is_ok());
+}
+
+/// Reads an account through `replica`, while payments go on for 300 ms.
+fn read_during_payments(cluster: &mut Cluster, replica: u8) -> CallToken {
+    let query = Query::Accounts(vec![AccountId(1)]);
+    let call = cluster.call(replica, Call::Read(Caller::Operator, query));
+    pay_for(cluster, A, millis(300));
+    call
+}
+
+#[test]
+fn a_replica_that_is_behind_only_in_applying_turns_reads_away_and_serves_payments() {
+    let mut cluster = three_sites();
+    pay_for(cluster.stall([E], Lane::Apply), A, millis(400));
+    let read = read_during_payments(&mut cluster, E);
+    assert!(cluster.is_answered(read));
+    assert_eq!(cluster.response(read).unwrap_err(), LEFT_BEHIND);
+    assert!(cluster.status(E).trouble.contains("behind"));
+
+    let payment = cluster.submit(E, transfer(1, 2, 1));
+    assert!(cluster.response(payment).is_ok());
+}
+
+#[test]
+fn reads_wait_while_most_replicas_are_behind_in_applying() {
+    let mut cluster = three_sites();
+    pay_for(cluster.stall([C, D, E, F], Lane::Apply), A, millis(50));
+    let read = read_during_payments(&mut cluster, E);
+    assert!(!cluster.is_answered(read));
+    cluster.unstall([C, D, E, F], Lane::Apply);
+    assert!(cluster.response(read).is_ok());
 }
 
 #[test]

@@ -18,6 +18,7 @@ use super::support::Support;
 use crate::apply::{Applied, Need};
 use crate::budget::Budget;
 use crate::cluster::clock::Arrival;
+use crate::cluster::straggling::LeftBehind;
 use crate::context::Context;
 use crate::job::Finished;
 use crate::message::Body;
@@ -344,7 +345,7 @@ impl Requests {
 
 /// The reason to give for a call that times out now.
 fn unavailability(cx: &Context, node: &Node, support: &Support) -> Unavailability {
-    if support.cluster.is_left_behind(cx) {
+    if support.cluster.left_behind(cx) == Some(LeftBehind::AllCalls) {
         return Unavailability::LeftBehind;
     }
     if node.active_view().is_some() {

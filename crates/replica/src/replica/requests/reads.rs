@@ -57,6 +57,10 @@ impl Requests {
             }
         }
         self.reject_reads_without_room(cx, replication, support);
+        if support.cluster.left_behind(cx).is_some() {
+            self.frontend
+                .reject_reads_beyond(cx, applied, Unavailability::LeftBehind);
+        }
         if let Some(state_machine) = support.apply.state_machine() {
             let capacity = Capacity {
                 scan_jobs: support.upkeep.budget().scan_jobs(),
@@ -91,7 +95,8 @@ impl Requests {
             // A state transfer cannot finish either.
             let has_checkpoint = support.apply.checkpoints().has_whole_checkpoint();
             let reach = has_checkpoint.then(|| replication.log().head());
-            self.frontend.reject_reads_beyond(cx, reach);
+            self.frontend
+                .reject_reads_beyond(cx, reach, Unavailability::Joining);
         }
     }
 }
