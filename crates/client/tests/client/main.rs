@@ -389,7 +389,7 @@ async fn a_malformed_payment_is_never_sent() {
     let client = fake.client(long_timeouts());
 
     let endless_hold = Transfer::hold(AccountId(1), AccountId(2), 5, Duration::MAX);
-    let long_reference = of(5).with_reference("é".repeat(18));
+    let long_reference = of(5).with_reference("é".repeat(36));
     let original = Original {
         id: of(5).id,
         position: 3,
