@@ -25,8 +25,9 @@ func (r *Replay) noteEnquiries() {
 			}
 		case GetReturnable:
 			original := decode[api.GetReturnableResponse](read.Reply).Original
-			if _, isKnown := r.model.scheme.seals[original.GetPosition()]; !isKnown {
-				r.model.scheme.seals[original.GetPosition()] = original.GetSeal()
+			name := SealName{original.GetPosition(), idOf(original.GetId())}
+			if _, isKnown := r.model.scheme.seals[name]; !isKnown {
+				r.model.scheme.seals[name] = original.GetSeal()
 			}
 		}
 	}
@@ -56,7 +57,7 @@ func openHold(entry *api.Entry) *api.Hold {
 	t := entry.GetTransfer()
 	return &api.Hold{
 		Position: entry.Position, Id: t.Id, SenderBank: entry.SenderBank, DebitAccount: t.DebitAccount, CreditAccount: t.CreditAccount,
-		Amount: t.Amount, Deadline: deadlineOf(entry), State: api.HoldState_HOLD_STATE_OPEN,
+		Amount: t.Amount, Deadline: deadlineOf(entry), Firm: t.Firm, State: api.HoldState_HOLD_STATE_OPEN,
 	}
 }
 
@@ -74,10 +75,10 @@ func (r *Replay) isTrueEnquiry(read Read) bool {
 		want = &api.GetLogPositionResponse{Position: r.position, PositionAtTime: r.positionAt(decode[api.GetLogPositionRequest](read.Request).Time)}
 	case GetLimits:
 		limits := r.limitsOf(cmp.Or(read.Caller, decode[api.GetLimitsRequest](read.Request).GetBank()))
-		// Until the raise, a replica of the previous release may answer, which lacks the last limit.
+		// Until the raise, a replica of the previous release may answer, which lacks the last limits.
 		bank, got := limits.Banks[0], decode[api.GetLimitsResponse](read.Reply).Banks
 		if r.isUpgrade && r.model.level < finalityLevel && len(got) == 1 && len(got[0].Limits) < len(bank.Limits) {
-			bank.Limits = bank.Limits[:len(bank.Limits)-1]
+			bank.Limits = bank.Limits[:api.Limit_LIMIT_RETURNED_PAYMENTS]
 		}
 		want = limits
 	case GetPositions:
@@ -85,7 +86,7 @@ func (r *Replay) isTrueEnquiry(read Read) bool {
 	case GetCycle:
 		want = r.cycle(read.Caller, decode[api.GetCycleRequest](read.Request))
 	case GetReturnable:
-		want = r.returnable(read.Caller, decode[api.GetReturnableRequest](read.Request).PaymentPosition)
+		want = r.returnable(read.Caller, decode[api.GetReturnableRequest](read.Request))
 	}
 	r.Count("enquiries compared: "+string(read.Method), 1)
 	got := want.ProtoReflect().Type().New().Interface()
@@ -121,7 +122,11 @@ func (r *Replay) openHolds(caller uint32, request *api.ListOpenHoldsRequest) *ap
 		return cmp.Or(cmp.Compare(a.Deadline, b.Deadline), cmp.Compare(a.Position, b.Position))
 	}
 	var holds []*api.Hold
-	for _, entry := range r.model.HoldsDebiting(cmp.Or(caller, request.GetBank())) {
+	list := r.model.HoldsDebiting
+	if request.Incoming {
+		list = r.model.HoldsCrediting
+	}
+	for _, entry := range list(cmp.Or(caller, request.GetBank())) {
 		if hold := openHold(entry); order(hold, &api.Hold{Deadline: request.AfterDeadline, Position: request.AfterPosition}) > 0 {
 			holds = append(holds, hold)
 		}
@@ -187,12 +192,13 @@ func (r *Replay) positions(only uint32) *api.GetPositionsResponse {
 		bank := scheme.bank(number)
 		state := &api.BankState{Bank: number, Status: bank.status, OwnAccounts: r.model.limits.ownAccounts[number]}
 		state.FirstAccount, state.LastAccount = bank.firstAccount, bank.lastAccount
+		state.FirmOnly, state.SignedOff = bank.firmOnly, bank.signedOff
 		for _, currency := range slices.Sorted(maps.Keys(bank.positions)) {
 			if p := bank.positions[currency]; p.hasAccount || p.cap != nil {
 				state.Positions = append(state.Positions, &api.BankPosition{Totals: p.totals(number, currency), Held: p.held.String(), NetDebitCap: p.cap})
 			}
 		}
-		if number == only || len(state.Positions) > 0 || bank.status != active || bank.firstAccount != 0 {
+		if number == only || len(state.Positions) > 0 || bank.status != active || bank.firstAccount != 0 || bank.firmOnly || bank.signedOff {
 			want.Banks = append(want.Banks, state)
 		}
 	}
@@ -213,16 +219,25 @@ func (r *Replay) cycle(caller uint32, request *api.GetCycleRequest) *api.GetCycl
 }
 
 // returnable returns the answer to GetReturnable, or nil if that must be NOT_FOUND.
-func (r *Replay) returnable(caller uint32, position uint64) *api.GetReturnableResponse {
+func (r *Replay) returnable(caller uint32, request *api.GetReturnableRequest) *api.GetReturnableResponse {
 	scheme := &r.model.scheme
-	payment := scheme.PaymentAt(position)
+	post := scheme.posts[request.PaymentPosition]
+	payment := scheme.PaymentAt(cmp.Or(post, request.PaymentPosition))
 	if payment == nil || !r.isParty(caller, payment.debit, payment.credit) {
 		return nil
 	}
-	return &api.GetReturnableResponse{
-		Position: r.position, DebitAccount: payment.credit, CreditAccount: payment.debit, Remaining: payment.amount - scheme.returned[position],
-		Original: &api.Original{Id: payment.id.String(), Position: position, Time: payment.time, Amount: payment.amount, Seal: scheme.seals[position]},
+	name := SealName{payment.position, payment.id}
+	if post != 0 {
+		name.id = payment.holdID
 	}
+	want := &api.GetReturnableResponse{
+		Position: r.position, DebitAccount: payment.credit, CreditAccount: payment.debit, Returns: r.listReturns(caller, payment, request),
+		Original: &api.Original{Id: name.id.String(), Position: payment.position, Time: payment.time, Amount: payment.amount, Seal: scheme.seals[name]},
+	}
+	if !r.model.isTooLateToReturn(payment.time, r.time) {
+		want.Remaining = payment.amount - scheme.returned[payment.position]
+	}
+	return want
 }
 
 // checkDenials checks each NOT_FOUND, once the whole log has been replayed. Such an answer has no position, so it is
@@ -238,7 +253,7 @@ func (r *Replay) checkDenials() {
 			number := max(1, decode[api.GetCycleRequest](call.Request).Cycle)
 			position = r.cycle(call.Caller, &api.GetCycleRequest{Cycle: number}).GetLastPosition()
 		case GetReturnable:
-			position = r.returnable(call.Caller, decode[api.GetReturnableRequest](call.Request).PaymentPosition).GetOriginal().GetPosition()
+			position = r.returnable(call.Caller, decode[api.GetReturnableRequest](call.Request)).GetOriginal().GetPosition()
 		}
 		if position != 0 && position <= r.ShownBefore(call.Sent) {
 			r.Break(Durable, "%v did not find what is at %d", call, position)

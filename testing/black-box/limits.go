@@ -9,14 +9,16 @@ import "blackbox/api"
 const allBanks = 0
 
 var builtInLimits = map[api.Limit]uint64{
-	api.Limit_LIMIT_OPEN_HOLDS:           2_000_000,
-	api.Limit_LIMIT_RESERVED_HOLDS:       10_000,
-	api.Limit_LIMIT_TOTAL_OPEN_HOLDS:     20_000_000,
-	api.Limit_LIMIT_TRANSFERS_PER_SECOND: 1_000_000,
-	api.Limit_LIMIT_NEW_CLIENTS_PER_HOUR: 100_000,
-	api.Limit_LIMIT_OWN_ACCOUNTS:         10_000,
-	api.Limit_LIMIT_RETURNED_PAYMENTS:    50_000,
-	api.Limit_LIMIT_UNDATED_IDS:          1_000_000,
+	api.Limit_LIMIT_OPEN_HOLDS:                  2_000_000,
+	api.Limit_LIMIT_RESERVED_HOLDS:              10_000,
+	api.Limit_LIMIT_TOTAL_OPEN_HOLDS:            20_000_000,
+	api.Limit_LIMIT_TRANSFERS_PER_SECOND:        1_000_000,
+	api.Limit_LIMIT_NEW_CLIENTS_PER_HOUR:        100_000,
+	api.Limit_LIMIT_OWN_ACCOUNTS:                10_000,
+	api.Limit_LIMIT_RETURNED_PAYMENTS:           50_000,
+	api.Limit_LIMIT_UNDATED_IDS:                 1_000_000,
+	api.Limit_LIMIT_RETURN_DAYS:                 30,
+	api.Limit_LIMIT_ATTACHMENT_BYTES_PER_SECOND: 10_000_000,
 }
 
 // A LimitName identifies one limit of one bank.
@@ -30,7 +32,7 @@ type Limits struct {
 	settings         map[LimitName]uint64
 	openHolds        map[uint32]int64
 	ownAccounts      map[uint32]uint64
-	returnedPayments map[uint32]uint64 // a run is too short for any to become 30 days old
+	returnedPayments map[uint32]uint64 // a run is too short for any to become a day old
 	undatedIDs       map[uint32]uint64
 }
 

@@ -103,9 +103,13 @@ func (l *Load) Run(cluster *Cluster) error {
 	if l.Controls {
 		clients.Go(l.newWriter().applyControls)
 		clients.Go(l.newWriter().holdAcrossCycles)
+		clients.Go(l.chooseWhatToTake)
 		if l.denied != nil {
 			clients.Go(l.newWriter().denyAndAllow)
 		}
+	}
+	for i := range uint32(firmPayers) {
+		clients.Go(func() { l.payFirmly(1 + i%memberBanks) })
 	}
 	clients.Go(l.follow)
 	for replica := range l.replicas {

@@ -63,6 +63,9 @@ func digest(e *api.Entry) uint64 {
 	if t.GetLinked() {
 		bytes = append(bytes, 1)
 	}
+	if t.GetFirm() {
+		bytes = append(bytes, 2)
+	}
 	return uint64(crc32.Checksum(bytes, castagnoli))
 }
 
@@ -244,6 +247,9 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 			return api.Outcome_OUTCOME_HOLD_NOT_OPEN
 		}
 		hold := closed.GetTransfer()
+		if outcome := judgeAnswer(entry, closed, to); hold.Firm && outcome != accepted {
+			return outcome
+		}
 		fits := t.Amount == hold.Amount || posts && t.Amount < hold.Amount
 		if !fits {
 			return api.Outcome_OUTCOME_HOLD_MISMATCH
@@ -252,7 +258,13 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 	if outcome := blockage(sender, from, to); (moves || holds) && outcome != accepted {
 		return outcome
 	}
+	if outcome := judgeArrival(entry, from, to); outcome != accepted {
+		return outcome
+	}
 	if returns {
+		if m.isTooLateToReturn(t.Original.Time, entry.Time) {
+			return api.Outcome_OUTCOME_RETURN_TOO_LATE
+		}
 		if outcome := m.scheme.judgeReturn(entry); outcome != accepted {
 			return outcome
 		}
@@ -296,6 +308,10 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 		m.reserve(entry)
 		m.undo = append(m.undo, func() { m.release(entry) })
 	}
+	if posts {
+		m.scheme.posts[closed.Position] = entry.Position
+		m.undo = append(m.undo, func() { delete(m.scheme.posts, closed.Position) })
+	}
 	if closed != nil {
 		m.release(closed)
 		m.undo = append(m.undo, func() { m.reserve(closed) })
@@ -326,7 +342,7 @@ func (m *Model) move(from, to *Account, amount uint64, sign int64) {
 
 func (m *Model) notePayment(entry *api.Entry) {
 	t, before := entry.GetTransfer(), len(m.scheme.payments)
-	m.scheme.payments = append(m.scheme.payments, Payment{idOf(t.Id), entry.Position, entry.Time, t.Amount, t.DebitAccount, t.CreditAccount})
+	m.scheme.payments = append(m.scheme.payments, Payment{idOf(t.Id), idOf(t.HoldId), entry.Position, entry.Time, t.Amount, t.DebitAccount, t.CreditAccount})
 	m.undo = append(m.undo, func() { m.scheme.payments = m.scheme.payments[:before] })
 }
 
@@ -335,6 +351,12 @@ func (m *Model) noteReturn(entry *api.Entry) {
 	if m.scheme.returned[t.Original.Position] == 0 {
 		m.limits.returnedPayments[entry.SenderBank]++
 		m.undo = append(m.undo, func() { m.limits.returnedPayments[entry.SenderBank]-- })
+	}
+	earlier := m.scheme.returns[t.Original.Position]
+	m.scheme.returns[t.Original.Position] = append(earlier, entry)
+	m.undo = append(m.undo, func() { m.scheme.returns[t.Original.Position] = earlier })
+	if m.level < finalityLevel {
+		m.scheme.firstListedReturn = entry.Position + 1
 	}
 	m.scheme.returned[t.Original.Position] += t.Amount
 	m.undo = append(m.undo, func() { m.scheme.returned[t.Original.Position] -= t.Amount })

@@ -308,6 +308,7 @@ func (l *Load) enquireOnce(call Call, bank uint32) {
 		ask(GetHolds, request, new(api.GetHoldsResponse))
 	case 2:
 		request, page := &api.ListOpenHoldsRequest{Bank: &bank, Limit: 1 + rand.Uint32N(40)}, new(api.ListOpenHoldsResponse)
+		request.Incoming = l.level.Load() >= finalityLevel && oneIn(2)
 		if ask(ListOpenHolds, request, page) && len(page.Holds) > 0 {
 			last := page.Holds[len(page.Holds)-1]
 			request.AfterDeadline, request.AfterPosition = last.Deadline, last.Position

@@ -38,11 +38,12 @@ type Bank struct {
 	holds     map[uint64]*api.Entry // the open holds that debit its accounts, by position
 
 	firstAccount, lastAccount uint64 // the numbers that it may open, or zeros
+	firmOnly, signedOff       bool
 }
 
 // A Payment is an accepted immediate transfer or post, which may be returned.
 type Payment struct {
-	id                                    ID
+	id, holdID                            ID
 	position, time, amount, debit, credit uint64
 }
 
@@ -52,11 +53,25 @@ type Scheme struct {
 	cycles   []*api.GetCycleResponse // the closed ones, with every bank's totals
 	payments []Payment               // in order of position
 	returned map[uint64]uint64       // the amount returned so far, by the payment's position
-	seals    map[uint64]uint64       // what GetReturnable gave, by the payment's position; a seal cannot be computed
+	seals    map[SealName]uint64     // what GetReturnable gave; a seal cannot be computed
+	posts    map[uint64]uint64       // the position of each hold's post, by the hold's
+	returns  map[uint64][]*api.Entry // the accepted returns, by the payment's position
+
+	closedBefore      uint64 // earlier payments have been too old to return
+	firstListedReturn uint64 // earlier returns were logged below level 4
+}
+
+// A SealName is a payment's position, and its own ID or its hold's.
+type SealName struct {
+	position uint64
+	id       ID
 }
 
 func NewScheme(entries uint64) Scheme {
-	return Scheme{payments: make([]Payment, 0, entries), banks: map[uint32]*Bank{}, returned: map[uint64]uint64{}, seals: map[uint64]uint64{}}
+	return Scheme{
+		payments: make([]Payment, 0, entries), banks: map[uint32]*Bank{}, returned: map[uint64]uint64{},
+		seals: map[SealName]uint64{}, posts: map[uint64]uint64{}, returns: map[uint64][]*api.Entry{},
+	}
 }
 
 func (s *Scheme) bank(number uint32) *Bank {
@@ -78,7 +93,12 @@ func (s *Scheme) position(bank uint32, currency string) *Position {
 func (m *Model) control(entry *api.Entry) api.Outcome {
 	switch control := entry.GetControl().Kind.(type) {
 	case *api.Control_SetLimit:
+		if control.SetLimit.Limit == api.Limit_LIMIT_RETURN_DAYS {
+			m.closeOldPayments(entry.Time)
+		}
 		m.limits.set(control.SetLimit)
+	case *api.Control_SetReceiving:
+		return m.setReceiving(entry.SenderBank, control.SetReceiving)
 	case *api.Control_FreezeAccount:
 		return m.changeAccount(control.FreezeAccount.Account, func(state *api.AccountState) api.Outcome {
 			state.DebitsFrozen, state.CreditsFrozen = control.FreezeAccount.Debits, control.FreezeAccount.Credits
@@ -248,16 +268,16 @@ func (s *Scheme) PaymentAt(position uint64) *Payment {
 	return &s.payments[i]
 }
 
-// judgeReturn applies the rules that only returns have, apart from the limit on their number.
+// judgeReturn applies the rules that only returns have, apart from their period and the limit on their number.
 func (s *Scheme) judgeReturn(entry *api.Entry) api.Outcome {
 	t := entry.GetTransfer()
 	original := t.Original
-	if entry.Time > original.Time && entry.Time-original.Time > returnPeriod {
-		return api.Outcome_OUTCOME_RETURN_TOO_LATE
+	id, payment := idOf(original.Id), s.PaymentAt(original.Position)
+	if payment == nil || id != payment.id && id != payment.holdID {
+		return api.Outcome_OUTCOME_ORIGINAL_NOT_FOUND
 	}
-	claimed := Payment{idOf(original.Id), original.Position, original.Time, original.Amount, t.CreditAccount, t.DebitAccount}
-	payment := s.PaymentAt(original.Position)
-	if seal, isKnown := s.seals[original.Position]; payment == nil || *payment != claimed || isKnown && seal != original.Seal {
+	claimed := Payment{payment.id, payment.holdID, original.Position, original.Time, original.Amount, t.CreditAccount, t.DebitAccount}
+	if seal, isKnown := s.seals[SealName{original.Position, id}]; *payment != claimed || isKnown && seal != original.Seal {
 		return api.Outcome_OUTCOME_ORIGINAL_NOT_FOUND
 	}
 	if t.Amount > payment.amount-s.returned[payment.position] {

@@ -311,6 +311,9 @@ func (e *Evidence) checkMutations() error {
 	if slices.ContainsFunc(e.log, recordsStore) {
 		mutations = slices.Concat(mutations, finalityMutations)
 	}
+	if slices.ContainsFunc(e.log, signsOff) {
+		mutations = slices.Concat(mutations, firmMutations)
+	}
 	if slices.ContainsFunc(e.log, denies) {
 		mutations = slices.Concat(mutations, denialMutations)
 	}

@@ -34,11 +34,16 @@ const (
 	TransferKind_TRANSFER_KIND_VOID TransferKind = 3
 	// A void that the cluster itself logs within seconds of a hold's timeout, never before, unless the
 	// operator releases the hold (see BANK_STATUS_RELEASING). It has no ID, and a client cannot send one.
-	// Until that entry, the hold is open.
+	// Until that entry, the hold is open. But from level 4, a post whose entry's time is at or after the
+	// hold's deadline gets OUTCOME_HOLD_NOT_OPEN.
 	TransferKind_TRANSFER_KIND_EXPIRE TransferKind = 4
 	// Pays back some or all of an earlier payment, from the account that received it to the account that
 	// sent it. Every rule for an immediate transfer also applies to it.
 	TransferKind_TRANSFER_KIND_RETURN TransferKind = 5
+	// From level 4. Moves nothing, and delivers its reference and attachment to both accounts' banks, as for a recall.
+	// Its amount is 0, and a bank must own the debit account. Both accounts must exist, in one currency, but may be
+	// frozen, closed or a suspended bank's. It is on no statement. An Entry has it as `note`, and not as `transfer`.
+	TransferKind_TRANSFER_KIND_NOTE TransferKind = 6
 )
 
 // Enum value maps for TransferKind.
@@ -50,6 +55,7 @@ var (
 		3: "TRANSFER_KIND_VOID",
 		4: "TRANSFER_KIND_EXPIRE",
 		5: "TRANSFER_KIND_RETURN",
+		6: "TRANSFER_KIND_NOTE",
 	}
 	TransferKind_value = map[string]int32{
 		"TRANSFER_KIND_IMMEDIATE": 0,
@@ -58,6 +64,7 @@ var (
 		"TRANSFER_KIND_VOID":      3,
 		"TRANSFER_KIND_EXPIRE":    4,
 		"TRANSFER_KIND_RETURN":    5,
+		"TRANSFER_KIND_NOTE":      6,
 	}
 )
 
@@ -218,37 +225,47 @@ const (
 	Limit_LIMIT_NEW_CLIENTS_PER_HOUR Limit = 5
 	// Accounts that a bank may open for itself, closed ones included. Built in: 10,000.
 	Limit_LIMIT_OWN_ACCOUNTS Limit = 6
-	// How many of the last 30 days' payments a bank may have returned. A payment counts toward the sender of
+	// How many payments within LIMIT_RETURN_DAYS a bank may have returned. A payment counts toward the sender of
 	// its first return. Built in: 50,000.
 	Limit_LIMIT_RETURNED_PAYMENTS Limit = 7
 	// How many undated transfer IDs a bank may own. The default applies to the operator too. It needs level 4,
 	// and applies from the first Archived entry at that level. Built in: 1,000,000.
 	Limit_LIMIT_UNDATED_IDS Limit = 8
+	// For how many days a payment can be returned, by the operator too. It needs level 4, and cannot be set for
+	// one bank. A change applies to earlier payments, but one that has been too old stays so. Built in: 30.
+	Limit_LIMIT_RETURN_DAYS Limit = 9
+	// From level 4. Bytes of attachments that a bank may send in a second, where each note counts as 125 more.
+	// Built in: 10,000,000. A request that is over it ends with RESOURCE_EXHAUSTED, and is not logged.
+	Limit_LIMIT_ATTACHMENT_BYTES_PER_SECOND Limit = 10
 )
 
 // Enum value maps for Limit.
 var (
 	Limit_name = map[int32]string{
-		0: "LIMIT_UNSPECIFIED",
-		1: "LIMIT_OPEN_HOLDS",
-		2: "LIMIT_RESERVED_HOLDS",
-		3: "LIMIT_TOTAL_OPEN_HOLDS",
-		4: "LIMIT_TRANSFERS_PER_SECOND",
-		5: "LIMIT_NEW_CLIENTS_PER_HOUR",
-		6: "LIMIT_OWN_ACCOUNTS",
-		7: "LIMIT_RETURNED_PAYMENTS",
-		8: "LIMIT_UNDATED_IDS",
+		0:  "LIMIT_UNSPECIFIED",
+		1:  "LIMIT_OPEN_HOLDS",
+		2:  "LIMIT_RESERVED_HOLDS",
+		3:  "LIMIT_TOTAL_OPEN_HOLDS",
+		4:  "LIMIT_TRANSFERS_PER_SECOND",
+		5:  "LIMIT_NEW_CLIENTS_PER_HOUR",
+		6:  "LIMIT_OWN_ACCOUNTS",
+		7:  "LIMIT_RETURNED_PAYMENTS",
+		8:  "LIMIT_UNDATED_IDS",
+		9:  "LIMIT_RETURN_DAYS",
+		10: "LIMIT_ATTACHMENT_BYTES_PER_SECOND",
 	}
 	Limit_value = map[string]int32{
-		"LIMIT_UNSPECIFIED":          0,
-		"LIMIT_OPEN_HOLDS":           1,
-		"LIMIT_RESERVED_HOLDS":       2,
-		"LIMIT_TOTAL_OPEN_HOLDS":     3,
-		"LIMIT_TRANSFERS_PER_SECOND": 4,
-		"LIMIT_NEW_CLIENTS_PER_HOUR": 5,
-		"LIMIT_OWN_ACCOUNTS":         6,
-		"LIMIT_RETURNED_PAYMENTS":    7,
-		"LIMIT_UNDATED_IDS":          8,
+		"LIMIT_UNSPECIFIED":                 0,
+		"LIMIT_OPEN_HOLDS":                  1,
+		"LIMIT_RESERVED_HOLDS":              2,
+		"LIMIT_TOTAL_OPEN_HOLDS":            3,
+		"LIMIT_TRANSFERS_PER_SECOND":        4,
+		"LIMIT_NEW_CLIENTS_PER_HOUR":        5,
+		"LIMIT_OWN_ACCOUNTS":                6,
+		"LIMIT_RETURNED_PAYMENTS":           7,
+		"LIMIT_UNDATED_IDS":                 8,
+		"LIMIT_RETURN_DAYS":                 9,
+		"LIMIT_ATTACHMENT_BYTES_PER_SECOND": 10,
 	}
 )
 
@@ -280,7 +297,7 @@ func (Limit) EnumDescriptor() ([]byte, []int) {
 }
 
 // Where several refusals apply, the lowest number is given, but the first three are OUTCOME_DUPLICATE_ID,
-// OUTCOME_TOO_OLD and OUTCOME_TOO_MANY_UNDATED_IDS, and 16 to 22 come before OUTCOME_INSUFFICIENT_FUNDS.
+// OUTCOME_TOO_OLD and OUTCOME_TOO_MANY_UNDATED_IDS, and 16 to 22, 29 and 30 come before OUTCOME_INSUFFICIENT_FUNDS.
 type Outcome int32
 
 const (
@@ -290,12 +307,14 @@ const (
 	// same payment, sent before a crash, and may have moved money: ask GetTransfers with `own_only`.
 	Outcome_OUTCOME_DUPLICATE_ID      Outcome = 2
 	Outcome_OUTCOME_ACCOUNT_NOT_FOUND Outcome = 3
-	// The caller's bank does not own the debit account or, to close a hold, either account.
+	// The caller's bank does not own the debit account or, to close a hold, either account. Or the hold is
+	// open and firm, and the bank does not own the credit account.
 	Outcome_OUTCOME_NOT_PERMITTED     Outcome = 4
 	Outcome_OUTCOME_CURRENCY_MISMATCH Outcome = 5
 	// No open hold has this ID and these accounts, and the caller has no open hold with this ID.
 	Outcome_OUTCOME_HOLD_NOT_OPEN Outcome = 6
-	// The amount does not fit the hold, or the accounts do not fit a hold that the caller placed.
+	// The amount does not fit the hold, or the accounts do not fit a hold that the caller placed. Or a void
+	// of a firm hold has no reason.
 	Outcome_OUTCOME_HOLD_MISMATCH Outcome = 7
 	// An immediate transfer or a hold would take `balance - held` below `-overdraft_limit`.
 	Outcome_OUTCOME_INSUFFICIENT_FUNDS Outcome = 8
@@ -322,11 +341,12 @@ const (
 	Outcome_OUTCOME_ACCOUNT_CLOSED Outcome = 16
 	Outcome_OUTCOME_ACCOUNT_FROZEN Outcome = 17
 	Outcome_OUTCOME_BANK_SUSPENDED Outcome = 18
-	// Another bank's account is closed or frozen, or that bank is suspended. The caller is not told which.
+	// Another bank's account is closed or frozen, or that bank is suspended, or does not take this kind of
+	// transfer at present (see SetReceiving). The caller is not told which.
 	// A bank that reads another sender's entry is also shown this in place of any refusal that depends on that
-	// sender's funds, standing or limits: 8, 9, 11, 16, 17, 18, 23, 24 and 28.
+	// sender's funds, standing or limits: 8, 9, 11, 16, 17, 18, 23, 24 and 28. It is shown for 29 and 30 too.
 	Outcome_OUTCOME_COUNTERPARTY_UNAVAILABLE Outcome = 19
-	// `original.time` is more than 30 days before the return's own time.
+	// `original.time` is more than LIMIT_RETURN_DAYS before the return's own time.
 	Outcome_OUTCOME_RETURN_TOO_LATE Outcome = 20
 	// `original` is not what GetReturnable gives for a payment from the credit account to the debit account.
 	Outcome_OUTCOME_ORIGINAL_NOT_FOUND Outcome = 21
@@ -348,6 +368,10 @@ const (
 	// The transfer is undated, and its sender had reached LIMIT_UNDATED_IDS when the request began. This is the
 	// one refusal that is not final: the entry does not own its ID. Send it again with that ID and `created_at`.
 	Outcome_OUTCOME_TOO_MANY_UNDATED_IDS Outcome = 28
+	// A firm hold was logged at or after its deadline.
+	Outcome_OUTCOME_DEADLINE_PASSED Outcome = 29
+	// A firm hold is for a bank that has signed off. See SetReceiving.
+	Outcome_OUTCOME_PAYEE_SIGNED_OFF Outcome = 30
 )
 
 // Enum value maps for Outcome.
@@ -380,6 +404,8 @@ var (
 		26: "OUTCOME_ACCOUNT_NOT_EMPTY",
 		27: "OUTCOME_RELEASE_IN_PROGRESS",
 		28: "OUTCOME_TOO_MANY_UNDATED_IDS",
+		29: "OUTCOME_DEADLINE_PASSED",
+		30: "OUTCOME_PAYEE_SIGNED_OFF",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_UNSPECIFIED":              0,
@@ -409,6 +435,8 @@ var (
 		"OUTCOME_ACCOUNT_NOT_EMPTY":        26,
 		"OUTCOME_RELEASE_IN_PROGRESS":      27,
 		"OUTCOME_TOO_MANY_UNDATED_IDS":     28,
+		"OUTCOME_DEADLINE_PASSED":          29,
+		"OUTCOME_PAYEE_SIGNED_OFF":         30,
 	}
 )
 
@@ -726,7 +754,7 @@ type Transfer struct {
 	// hold repeats the hold's accounts.
 	DebitAccount  uint64 `protobuf:"varint,3,opt,name=debit_account,json=debitAccount,proto3" json:"debit_account,omitempty"`
 	CreditAccount uint64 `protobuf:"varint,4,opt,name=credit_account,json=creditAccount,proto3" json:"credit_account,omitempty"`
-	// The amount in minor units, from 1 to 2^63 - 1. For a bank, see also OUTCOME_OVERFLOW.
+	// The amount in minor units, from 1 to 2^63 - 1, or 0 on a note. For a bank, see also OUTCOME_OVERFLOW.
 	Amount uint64 `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
 	// The ID of the hold to close, a UUID other than nil. Set when, and only when, the entry closes a
 	// hold. With the two accounts, it names at most one open hold, whoever placed it.
@@ -736,7 +764,7 @@ type Transfer struct {
 	// Chains this transfer to the next one in the request: all of a chain are accepted, or none.
 	// The last transfer of a request cannot be linked.
 	Linked bool `protobuf:"varint,8,opt,name=linked,proto3" json:"linked,omitempty"`
-	// The sender's own text, at most 35 bytes.
+	// The sender's own text, at most 35 characters (Unicode code points). Over 35 bytes of UTF-8 needs level 4.
 	Reference string `protobuf:"bytes,9,opt,name=reference,proto3" json:"reference,omitempty"`
 	// When the sender first made this transfer, in nanoseconds since 1970, or 0 for no date. Store it with
 	// the ID, and send the same date every time: a dated transfer is never paid twice, however late it is
@@ -746,7 +774,16 @@ type Transfer struct {
 	Original *Original `protobuf:"bytes,11,opt,name=original,proto3" json:"original,omitempty"`
 	// Why a hold is voided or a payment returned: up to four capital letters or digits, such as ISO 20022's
 	// AC04. Optional, and only for those two kinds.
-	Reason        string `protobuf:"bytes,12,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,12,opt,name=reason,proto3" json:"reason,omitempty"`
+	// From level 4, makes a hold *firm*: the payee's bank decides it, by a hard deadline. It needs `created_at`.
+	// The deadline is `created_at` plus the timeout, and a hold that is logged at or after it gets
+	// OUTCOME_DEADLINE_PASSED. Only the credit account's bank, or the operator, may close it: with a post of the
+	// whole amount, or a void with a `reason`.
+	Firm bool `protobuf:"varint,14,opt,name=firm,proto3" json:"firm,omitempty"`
+	// From level 4. The sender's opaque message, at most 4,096 bytes, which is logged for good. If the transfer is
+	// accepted, both banks are shown it, and it is in the receipt. If not, only the sender and the operator are, and it
+	// is not in the receipt. See LIMIT_ATTACHMENT_BYTES_PER_SECOND, and Entry's `omitted_attachment`.
+	Attachment    []byte `protobuf:"bytes,15,opt,name=attachment,proto3" json:"attachment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -865,10 +902,24 @@ func (x *Transfer) GetReason() string {
 	return ""
 }
 
+func (x *Transfer) GetFirm() bool {
+	if x != nil {
+		return x.Firm
+	}
+	return false
+}
+
+func (x *Transfer) GetAttachment() []byte {
+	if x != nil {
+		return x.Attachment
+	}
+	return nil
+}
+
 // The payment that a return pays back: an accepted immediate transfer or post.
 type Original struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Those of the payment's entry.
+	// Those of the payment's entry. But `id` is that of the hold if GetReturnable was given the hold's position.
 	Id       string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	Time     uint64 `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
@@ -967,9 +1018,13 @@ type Control struct {
 	//	*Control_RaiseLevel
 	//	*Control_SetAccountRange
 	//	*Control_AllowDates
+	//	*Control_SetReceiving
 	//	*Control_RecordStore
 	//	*Control_DropStore
 	//	*Control_AcceptDisks
+	//	*Control_Members
+	//	*Control_MemberAddress
+	//	*Control_MemberKey
 	//	*Control_SetAccess
 	Kind          isControl_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -1166,6 +1221,15 @@ func (x *Control) GetAllowDates() *AllowDates {
 	return nil
 }
 
+func (x *Control) GetSetReceiving() *SetReceiving {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_SetReceiving); ok {
+			return x.SetReceiving
+		}
+	}
+	return nil
+}
+
 func (x *Control) GetRecordStore() *RecordStore {
 	if x != nil {
 		if x, ok := x.Kind.(*Control_RecordStore); ok {
@@ -1188,6 +1252,33 @@ func (x *Control) GetAcceptDisks() *AcceptDisks {
 	if x != nil {
 		if x, ok := x.Kind.(*Control_AcceptDisks); ok {
 			return x.AcceptDisks
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetMembers() *Members {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_Members); ok {
+			return x.Members
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetMemberAddress() *MemberAddress {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_MemberAddress); ok {
+			return x.MemberAddress
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetMemberKey() *MemberKey {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_MemberKey); ok {
+			return x.MemberKey
 		}
 	}
 	return nil
@@ -1279,6 +1370,10 @@ type Control_AllowDates struct {
 	AllowDates *AllowDates `protobuf:"bytes,18,opt,name=allow_dates,json=allowDates,proto3,oneof"`
 }
 
+type Control_SetReceiving struct {
+	SetReceiving *SetReceiving `protobuf:"bytes,19,opt,name=set_receiving,json=setReceiving,proto3,oneof"`
+}
+
 type Control_RecordStore struct {
 	// Only the cluster logs this, and a client cannot send it.
 	RecordStore *RecordStore `protobuf:"bytes,30,opt,name=record_store,json=recordStore,proto3,oneof"`
@@ -1290,6 +1385,18 @@ type Control_DropStore struct {
 
 type Control_AcceptDisks struct {
 	AcceptDisks *AcceptDisks `protobuf:"bytes,35,opt,name=accept_disks,json=acceptDisks,proto3,oneof"`
+}
+
+type Control_Members struct {
+	Members *Members `protobuf:"bytes,36,opt,name=members,proto3,oneof"`
+}
+
+type Control_MemberAddress struct {
+	MemberAddress *MemberAddress `protobuf:"bytes,37,opt,name=member_address,json=memberAddress,proto3,oneof"`
+}
+
+type Control_MemberKey struct {
+	MemberKey *MemberKey `protobuf:"bytes,38,opt,name=member_key,json=memberKey,proto3,oneof"`
 }
 
 type Control_SetAccess struct {
@@ -1330,11 +1437,19 @@ func (*Control_SetAccountRange) isControl_Kind() {}
 
 func (*Control_AllowDates) isControl_Kind() {}
 
+func (*Control_SetReceiving) isControl_Kind() {}
+
 func (*Control_RecordStore) isControl_Kind() {}
 
 func (*Control_DropStore) isControl_Kind() {}
 
 func (*Control_AcceptDisks) isControl_Kind() {}
+
+func (*Control_Members) isControl_Kind() {}
+
+func (*Control_MemberAddress) isControl_Kind() {}
+
+func (*Control_MemberKey) isControl_Kind() {}
 
 func (*Control_SetAccess) isControl_Kind() {}
 
@@ -1553,6 +1668,72 @@ func (x *SetBankStatus) GetStatus() BankStatus {
 	return BankStatus_BANK_STATUS_UNSPECIFIED
 }
 
+// From level 4. Sets what a bank's accounts take from other banks' accounts, whoever sends it. A bank may send
+// this for itself. Returns are always taken, open holds can still be closed, and the bank can still pay.
+// Set at least one of the two choices. One that is unset stays as it is.
+type SetReceiving struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The operator must name a bank. From a bank, 0 means itself.
+	Bank uint32 `protobuf:"varint,1,opt,name=bank,proto3" json:"bank,omitempty"`
+	// Immediate transfers, and holds that are not firm, get OUTCOME_COUNTERPARTY_UNAVAILABLE.
+	FirmOnly *bool `protobuf:"varint,2,opt,name=firm_only,json=firmOnly,proto3,oneof" json:"firm_only,omitempty"`
+	// The same, and firm holds get OUTCOME_PAYEE_SIGNED_OFF.
+	SignedOff     *bool `protobuf:"varint,3,opt,name=signed_off,json=signedOff,proto3,oneof" json:"signed_off,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetReceiving) Reset() {
+	*x = SetReceiving{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetReceiving) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetReceiving) ProtoMessage() {}
+
+func (x *SetReceiving) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetReceiving.ProtoReflect.Descriptor instead.
+func (*SetReceiving) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SetReceiving) GetBank() uint32 {
+	if x != nil {
+		return x.Bank
+	}
+	return 0
+}
+
+func (x *SetReceiving) GetFirmOnly() bool {
+	if x != nil && x.FirmOnly != nil {
+		return *x.FirmOnly
+	}
+	return false
+}
+
+func (x *SetReceiving) GetSignedOff() bool {
+	if x != nil && x.SignedOff != nil {
+		return *x.SignedOff
+	}
+	return false
+}
+
 // See OUTCOME_NET_DEBIT_CAP_EXCEEDED. Lowering a cap undoes nothing, and closes no hold.
 type SetNetDebitCap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1567,7 +1748,7 @@ type SetNetDebitCap struct {
 
 func (x *SetNetDebitCap) Reset() {
 	*x = SetNetDebitCap{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[9]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1760,7 @@ func (x *SetNetDebitCap) String() string {
 func (*SetNetDebitCap) ProtoMessage() {}
 
 func (x *SetNetDebitCap) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[9]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1773,7 @@ func (x *SetNetDebitCap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNetDebitCap.ProtoReflect.Descriptor instead.
 func (*SetNetDebitCap) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetNetDebitCap) GetBank() uint32 {
@@ -1633,7 +1814,7 @@ type SetAccountRange struct {
 
 func (x *SetAccountRange) Reset() {
 	*x = SetAccountRange{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[10]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1826,7 @@ func (x *SetAccountRange) String() string {
 func (*SetAccountRange) ProtoMessage() {}
 
 func (x *SetAccountRange) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[10]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1839,7 @@ func (x *SetAccountRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAccountRange.ProtoReflect.Descriptor instead.
 func (*SetAccountRange) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetAccountRange) GetBank() uint32 {
@@ -1694,7 +1875,7 @@ type CloseCycle struct {
 
 func (x *CloseCycle) Reset() {
 	*x = CloseCycle{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[11]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1887,7 @@ func (x *CloseCycle) String() string {
 func (*CloseCycle) ProtoMessage() {}
 
 func (x *CloseCycle) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[11]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1900,7 @@ func (x *CloseCycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseCycle.ProtoReflect.Descriptor instead.
 func (*CloseCycle) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CloseCycle) GetCycle() uint64 {
@@ -1743,7 +1924,7 @@ type RaiseLevel struct {
 
 func (x *RaiseLevel) Reset() {
 	*x = RaiseLevel{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[12]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1936,7 @@ func (x *RaiseLevel) String() string {
 func (*RaiseLevel) ProtoMessage() {}
 
 func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[12]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1949,7 @@ func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevel.ProtoReflect.Descriptor instead.
 func (*RaiseLevel) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RaiseLevel) GetLevel() uint32 {
@@ -1790,7 +1971,7 @@ type Archived struct {
 
 func (x *Archived) Reset() {
 	*x = Archived{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[13]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1983,7 @@ func (x *Archived) String() string {
 func (*Archived) ProtoMessage() {}
 
 func (x *Archived) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[13]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1996,7 @@ func (x *Archived) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archived.ProtoReflect.Descriptor instead.
 func (*Archived) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Archived) GetEpochs() uint32 {
@@ -1837,7 +2018,7 @@ type AcceptArchiveLoss struct {
 
 func (x *AcceptArchiveLoss) Reset() {
 	*x = AcceptArchiveLoss{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[14]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +2030,7 @@ func (x *AcceptArchiveLoss) String() string {
 func (*AcceptArchiveLoss) ProtoMessage() {}
 
 func (x *AcceptArchiveLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[14]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +2043,7 @@ func (x *AcceptArchiveLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptArchiveLoss.ProtoReflect.Descriptor instead.
 func (*AcceptArchiveLoss) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AcceptArchiveLoss) GetEpochs() uint32 {
@@ -1888,7 +2069,7 @@ type Restored struct {
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[15]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +2081,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[15]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +2094,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Restored) GetIncarnation() uint64 {
@@ -1954,7 +2135,7 @@ type GaveUp struct {
 
 func (x *GaveUp) Reset() {
 	*x = GaveUp{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2147,7 @@ func (x *GaveUp) String() string {
 func (*GaveUp) ProtoMessage() {}
 
 func (x *GaveUp) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2160,7 @@ func (x *GaveUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GaveUp.ProtoReflect.Descriptor instead.
 func (*GaveUp) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GaveUp) GetToken() string {
@@ -2026,7 +2207,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2219,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2232,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Open) GetIncarnation() uint64 {
@@ -2081,7 +2262,7 @@ type SetIdWindow struct {
 
 func (x *SetIdWindow) Reset() {
 	*x = SetIdWindow{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2274,7 @@ func (x *SetIdWindow) String() string {
 func (*SetIdWindow) ProtoMessage() {}
 
 func (x *SetIdWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2287,7 @@ func (x *SetIdWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetIdWindow.ProtoReflect.Descriptor instead.
 func (*SetIdWindow) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetIdWindow) GetSeconds() uint32 {
@@ -2139,7 +2320,7 @@ type MoveHorizon struct {
 
 func (x *MoveHorizon) Reset() {
 	*x = MoveHorizon{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2332,7 @@ func (x *MoveHorizon) String() string {
 func (*MoveHorizon) ProtoMessage() {}
 
 func (x *MoveHorizon) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2345,7 @@ func (x *MoveHorizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveHorizon.ProtoReflect.Descriptor instead.
 func (*MoveHorizon) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MoveHorizon) GetPosition() uint64 {
@@ -2200,7 +2381,7 @@ type AllowDates struct {
 
 func (x *AllowDates) Reset() {
 	*x = AllowDates{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2393,7 @@ func (x *AllowDates) String() string {
 func (*AllowDates) ProtoMessage() {}
 
 func (x *AllowDates) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2406,7 @@ func (x *AllowDates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowDates.ProtoReflect.Descriptor instead.
 func (*AllowDates) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AllowDates) GetUntil() uint64 {
@@ -2236,7 +2417,8 @@ func (x *AllowDates) GetUntil() uint64 {
 }
 
 // From level 4. Asks the cluster to read its other stores back, and to drop this one if they are whole. It gets
-// OUTCOME_NOT_PERMITTED if the log records no such store, or no other store is in use.
+// OUTCOME_NOT_PERMITTED if the log records no such store. The last store is dropped only if no replica has
+// pruned any history, and otherwise goes back into use.
 type DropStore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The store's name, as in the status.
@@ -2249,7 +2431,7 @@ type DropStore struct {
 
 func (x *DropStore) Reset() {
 	*x = DropStore{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2443,7 @@ func (x *DropStore) String() string {
 func (*DropStore) ProtoMessage() {}
 
 func (x *DropStore) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2456,7 @@ func (x *DropStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropStore.ProtoReflect.Descriptor instead.
 func (*DropStore) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DropStore) GetName() string {
@@ -2291,6 +2473,252 @@ func (x *DropStore) GetCancel() bool {
 	return false
 }
 
+// From level 4. The cluster's members after a change. The cluster logs this for ChangeMembers. A client cannot send it.
+type Members struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many changes there have been.
+	Serial        uint32   `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Places        []*Place `protobuf:"bytes,2,rep,name=places,proto3" json:"places,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Members) Reset() {
+	*x = Members{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Members) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Members) ProtoMessage() {}
+
+func (x *Members) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Members.ProtoReflect.Descriptor instead.
+func (*Members) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Members) GetSerial() uint32 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Members) GetPlaces() []*Place {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
+// Which replica a member acts as.
+type Place struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number in the member's certificate and data directory. It is never used again.
+	Member uint32 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	// A seat, whose holder votes, if it is below the cluster's size. Otherwise the member is a standby.
+	Replica uint32 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	// Whether it is a standby that once had a seat.
+	Retired       bool `protobuf:"varint,3,opt,name=retired,proto3" json:"retired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Place) Reset() {
+	*x = Place{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Place) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Place) ProtoMessage() {}
+
+func (x *Place) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Place.ProtoReflect.Descriptor instead.
+func (*Place) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Place) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Place) GetReplica() uint32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *Place) GetRetired() bool {
+	if x != nil {
+		return x.Retired
+	}
+	return false
+}
+
+// From level 4. Says where a member listens for its peers. A replica's own --peers takes precedence.
+type MemberAddress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Below 128. The member need not have been added yet.
+	Member uint32 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	// HOST:PORT, in at most 100 bytes. Empty forgets the address.
+	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberAddress) Reset() {
+	*x = MemberAddress{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberAddress) ProtoMessage() {}
+
+func (x *MemberAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberAddress.ProtoReflect.Descriptor instead.
+func (*MemberAddress) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *MemberAddress) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *MemberAddress) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+// From level 4. Records the receipt key of a member that has taken over a seat. This entry's receipt lets a bank add
+// the key to its list. It gets OUTCOME_NOT_PERMITTED unless the member has that seat, and has no key in the log yet.
+type MemberKey struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	// The seat, after which the key is named.
+	Replica uint32 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	// The incarnation in which the member has that seat.
+	Incarnation uint64 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The 32 bytes of an Ed25519 public key.
+	Key           []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberKey) Reset() {
+	*x = MemberKey{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberKey) ProtoMessage() {}
+
+func (x *MemberKey) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberKey.ProtoReflect.Descriptor instead.
+func (*MemberKey) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *MemberKey) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *MemberKey) GetReplica() uint32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *MemberKey) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *MemberKey) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 // From level 4. Records that the operator has gone on from disks that lacked entries which the archive
 // held. The cluster logs this when a Wait of the kind "old_disks" is ended. A client cannot send it.
 type AcceptDisks struct {
@@ -2303,7 +2731,7 @@ type AcceptDisks struct {
 
 func (x *AcceptDisks) Reset() {
 	*x = AcceptDisks{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2315,7 +2743,7 @@ func (x *AcceptDisks) String() string {
 func (*AcceptDisks) ProtoMessage() {}
 
 func (x *AcceptDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +2756,7 @@ func (x *AcceptDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptDisks.ProtoReflect.Descriptor instead.
 func (*AcceptDisks) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AcceptDisks) GetBefore() uint64 {
@@ -2353,7 +2781,7 @@ type RecordStore struct {
 
 func (x *RecordStore) Reset() {
 	*x = RecordStore{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2793,7 @@ func (x *RecordStore) String() string {
 func (*RecordStore) ProtoMessage() {}
 
 func (x *RecordStore) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2806,7 @@ func (x *RecordStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordStore.ProtoReflect.Descriptor instead.
 func (*RecordStore) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RecordStore) GetRevision() uint32 {
@@ -2420,7 +2848,7 @@ type StoreRecord struct {
 
 func (x *StoreRecord) Reset() {
 	*x = StoreRecord{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +2860,7 @@ func (x *StoreRecord) String() string {
 func (*StoreRecord) ProtoMessage() {}
 
 func (x *StoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2873,7 @@ func (x *StoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRecord.ProtoReflect.Descriptor instead.
 func (*StoreRecord) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StoreRecord) GetId() uint64 {
@@ -2483,23 +2911,27 @@ func (x *StoreRecord) GetIncomplete() bool {
 	return false
 }
 
-// From level 4. Denies a bank or a certificate access to every replica, or allows it again. Once a denial has been
-// answered, no read or write that it covers and that is sent later runs. Give either `bank` or `certificate_serial`.
+// From level 4. Denies a holder or a certificate access to every replica, or allows it again. Once a denial has been
+// answered, no read or write that it covers and that is sent later runs. Give one of `bank`, `certificate_serial`
+// and `holder`.
 type SetAccess struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A bank, with all its certificates.
+	// A bank, with all its certificates, read-only ones included.
 	Bank uint32 `protobuf:"varint,1,opt,name=bank,proto3" json:"bank,omitempty"`
 	// One certificate of any holder, by its serial number in hex.
 	CertificateSerial string `protobuf:"bytes,2,opt,name=certificate_serial,json=certificateSerial,proto3" json:"certificate_serial,omitempty"`
 	// Ends the denial. A replica whose `--deny-list` names the bank or the certificate logs it again.
-	Allowed       bool `protobuf:"varint,3,opt,name=allowed,proto3" json:"allowed,omitempty"`
+	Allowed bool `protobuf:"varint,3,opt,name=allowed,proto3" json:"allowed,omitempty"`
+	// All the certificates of exactly this holder, such as `operator-alice`, `auditor` or `bank-7-readonly`.
+	// `bank-7` is logged as `bank`.
+	Holder        string `protobuf:"bytes,4,opt,name=holder,proto3" json:"holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetAccess) Reset() {
 	*x = SetAccess{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2943,7 @@ func (x *SetAccess) String() string {
 func (*SetAccess) ProtoMessage() {}
 
 func (x *SetAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2956,7 @@ func (x *SetAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAccess.ProtoReflect.Descriptor instead.
 func (*SetAccess) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetAccess) GetBank() uint32 {
@@ -2548,6 +2980,13 @@ func (x *SetAccess) GetAllowed() bool {
 	return false
 }
 
+func (x *SetAccess) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
 type SetLimit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The bank's number, not 0. If unset, this changes the default, which applies to every bank with
@@ -2563,7 +3002,7 @@ type SetLimit struct {
 
 func (x *SetLimit) Reset() {
 	*x = SetLimit{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +3014,7 @@ func (x *SetLimit) String() string {
 func (*SetLimit) ProtoMessage() {}
 
 func (x *SetLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +3027,7 @@ func (x *SetLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimit.ProtoReflect.Descriptor instead.
 func (*SetLimit) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetLimit) GetBank() uint32 {
@@ -2629,7 +3068,7 @@ type CreateAccountsRequest struct {
 
 func (x *CreateAccountsRequest) Reset() {
 	*x = CreateAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +3080,7 @@ func (x *CreateAccountsRequest) String() string {
 func (*CreateAccountsRequest) ProtoMessage() {}
 
 func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +3093,7 @@ func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAccountsRequest.ProtoReflect.Descriptor instead.
 func (*CreateAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CreateAccountsRequest) GetClientId() string {
@@ -2682,7 +3121,8 @@ type CreateTransfersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClientId      string                 `protobuf:"bytes,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
 	RequestNumber uint64                 `protobuf:"varint,2,opt,name=request_number,json=requestNumber,proto3" json:"request_number,omitempty"`
-	// From 1 to 10,000 transfers, which run in order.
+	// From 1 to 10,000 transfers, which run in order. At 125 bytes each, plus their references and attachments, they
+	// may come to 1,600,000 bytes.
 	Transfers     []*Transfer `protobuf:"bytes,3,rep,name=transfers,proto3" json:"transfers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2690,7 +3130,7 @@ type CreateTransfersRequest struct {
 
 func (x *CreateTransfersRequest) Reset() {
 	*x = CreateTransfersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2702,7 +3142,7 @@ func (x *CreateTransfersRequest) String() string {
 func (*CreateTransfersRequest) ProtoMessage() {}
 
 func (x *CreateTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2715,7 +3155,7 @@ func (x *CreateTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTransfersRequest.ProtoReflect.Descriptor instead.
 func (*CreateTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CreateTransfersRequest) GetClientId() string {
@@ -2751,7 +3191,7 @@ type ApplyControlsRequest struct {
 
 func (x *ApplyControlsRequest) Reset() {
 	*x = ApplyControlsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2763,7 +3203,7 @@ func (x *ApplyControlsRequest) String() string {
 func (*ApplyControlsRequest) ProtoMessage() {}
 
 func (x *ApplyControlsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2776,7 +3216,7 @@ func (x *ApplyControlsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyControlsRequest.ProtoReflect.Descriptor instead.
 func (*ApplyControlsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ApplyControlsRequest) GetClientId() string {
@@ -2814,7 +3254,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2826,7 +3266,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2839,7 +3279,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WriteResponse) GetClientId() string {
@@ -2889,10 +3329,14 @@ type Entry struct {
 	//	*Entry_Account
 	//	*Entry_Transfer
 	//	*Entry_Control
+	//	*Entry_Note
 	Operation isEntry_Operation `protobuf_oneof:"operation"`
 	// The bank that sent the request. 0 for the operator, and on entries that the cluster wrote itself.
 	SenderBank uint32 `protobuf:"varint,8,opt,name=sender_bank,json=senderBank,proto3" json:"sender_bank,omitempty"`
-	// On a control that was sent over TLS: the serial number of the operator's certificate, in hex.
+	// The size of the transfer's attachment, if this answer leaves it out. GetTransfers, GetHolds and GetStatement give
+	// 256 attachments at most, so ask for fewer items to get the rest. ReadLog and GetReceipt leave none out.
+	OmittedAttachment uint32 `protobuf:"varint,11,opt,name=omitted_attachment,json=omittedAttachment,proto3" json:"omitted_attachment,omitempty"`
+	// On a control that was sent over TLS: the serial number of the sender's certificate, in hex.
 	CertificateSerial string `protobuf:"bytes,15,opt,name=certificate_serial,json=certificateSerial,proto3" json:"certificate_serial,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -2900,7 +3344,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2912,7 +3356,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2925,7 +3369,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -2997,9 +3441,25 @@ func (x *Entry) GetControl() *Control {
 	return nil
 }
 
+func (x *Entry) GetNote() *Transfer {
+	if x != nil {
+		if x, ok := x.Operation.(*Entry_Note); ok {
+			return x.Note
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetSenderBank() uint32 {
 	if x != nil {
 		return x.SenderBank
+	}
+	return 0
+}
+
+func (x *Entry) GetOmittedAttachment() uint32 {
+	if x != nil {
+		return x.OmittedAttachment
 	}
 	return 0
 }
@@ -3028,11 +3488,18 @@ type Entry_Control struct {
 	Control *Control `protobuf:"bytes,9,opt,name=control,proto3,oneof"`
 }
 
+type Entry_Note struct {
+	// A transfer of TRANSFER_KIND_NOTE. It is apart, so that a reader that knows only of payments passes over it.
+	Note *Transfer `protobuf:"bytes,10,opt,name=note,proto3,oneof"`
+}
+
 func (*Entry_Account) isEntry_Operation() {}
 
 func (*Entry_Transfer) isEntry_Operation() {}
 
 func (*Entry_Control) isEntry_Operation() {}
+
+func (*Entry_Note) isEntry_Operation() {}
 
 type GetAccountsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3044,7 +3511,7 @@ type GetAccountsRequest struct {
 
 func (x *GetAccountsRequest) Reset() {
 	*x = GetAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3056,7 +3523,7 @@ func (x *GetAccountsRequest) String() string {
 func (*GetAccountsRequest) ProtoMessage() {}
 
 func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3069,7 +3536,7 @@ func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetAccountsRequest) GetIds() []uint64 {
@@ -3091,7 +3558,7 @@ type GetAccountsResponse struct {
 
 func (x *GetAccountsResponse) Reset() {
 	*x = GetAccountsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3570,7 @@ func (x *GetAccountsResponse) String() string {
 func (*GetAccountsResponse) ProtoMessage() {}
 
 func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3583,7 @@ func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetAccountsResponse) GetPosition() uint64 {
@@ -3156,7 +3623,7 @@ type GetTransfersRequest struct {
 
 func (x *GetTransfersRequest) Reset() {
 	*x = GetTransfersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3635,7 @@ func (x *GetTransfersRequest) String() string {
 func (*GetTransfersRequest) ProtoMessage() {}
 
 func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3648,7 @@ func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersRequest.ProtoReflect.Descriptor instead.
 func (*GetTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetTransfersRequest) GetIds() []string {
@@ -3231,7 +3698,8 @@ type GetTransfersResponse struct {
 	// The log position as of which the transfers were read.
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// The entries that own the IDs, in the order asked. IDs that were never used are left out. A bank is
-	// shown only entries that it sent or that name an account of its own.
+	// shown only entries that it sent or that name an account of its own, and with `sender_bank` 0 the
+	// operator's markers of `mendlog import`.
 	//
 	// If the request names no sender, an ID gives the caller's own entry if it has one. Otherwise it gives
 	// every other sender's, oldest first, and to a bank only the accepted ones: check `sender_bank`. An ID
@@ -3251,7 +3719,7 @@ type GetTransfersResponse struct {
 
 func (x *GetTransfersResponse) Reset() {
 	*x = GetTransfersResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3263,7 +3731,7 @@ func (x *GetTransfersResponse) String() string {
 func (*GetTransfersResponse) ProtoMessage() {}
 
 func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3276,7 +3744,7 @@ func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersResponse.ProtoReflect.Descriptor instead.
 func (*GetTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetTransfersResponse) GetPosition() uint64 {
@@ -3314,8 +3782,9 @@ func (x *GetTransfersResponse) GetForgotten() *ForgottenIds {
 	return nil
 }
 
-// The history that may hold forgotten IDs with no date in them: the caller's with `own_only`, and otherwise
-// anyone's. Outside it, such an ID that `include_kept` does not find was never used. A version 7 ID may
+// The history that may hold forgotten IDs with no date in them: the caller's or the operator's if the request
+// names that sender, and for a bank otherwise anyone's.
+// Outside it, such an ID that `include_kept` does not find was never used. A version 7 ID may
 // have been used at any time from an hour before its own date.
 type ForgottenIds struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3333,7 +3802,7 @@ type ForgottenIds struct {
 
 func (x *ForgottenIds) Reset() {
 	*x = ForgottenIds{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3345,7 +3814,7 @@ func (x *ForgottenIds) String() string {
 func (*ForgottenIds) ProtoMessage() {}
 
 func (x *ForgottenIds) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3358,7 +3827,7 @@ func (x *ForgottenIds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgottenIds.ProtoReflect.Descriptor instead.
 func (*ForgottenIds) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ForgottenIds) GetSince() uint64 {
@@ -3399,18 +3868,20 @@ type Hold struct {
 	DebitAccount  uint64 `protobuf:"varint,4,opt,name=debit_account,json=debitAccount,proto3" json:"debit_account,omitempty"`
 	CreditAccount uint64 `protobuf:"varint,5,opt,name=credit_account,json=creditAccount,proto3" json:"credit_account,omitempty"`
 	Amount        uint64 `protobuf:"varint,6,opt,name=amount,proto3" json:"amount,omitempty"`
-	// The entry's time plus its timeout, in nanoseconds since 1970.
+	// The entry's time, or a firm hold's `created_at`, plus its timeout. Nanoseconds since 1970.
 	Deadline uint64    `protobuf:"varint,7,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	State    HoldState `protobuf:"varint,8,opt,name=state,proto3,enum=mendlog.v1.HoldState" json:"state,omitempty"`
 	// The post, void or expiry that closed it. Unset while it is open.
-	ClosedBy      *Entry `protobuf:"bytes,9,opt,name=closed_by,json=closedBy,proto3" json:"closed_by,omitempty"`
+	ClosedBy *Entry `protobuf:"bytes,9,opt,name=closed_by,json=closedBy,proto3" json:"closed_by,omitempty"`
+	// See Transfer.
+	Firm          bool `protobuf:"varint,10,opt,name=firm,proto3" json:"firm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3422,7 +3893,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3435,7 +3906,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Hold) GetPosition() uint64 {
@@ -3501,6 +3972,13 @@ func (x *Hold) GetClosedBy() *Entry {
 	return nil
 }
 
+func (x *Hold) GetFirm() bool {
+	if x != nil {
+		return x.Firm
+	}
+	return false
+}
+
 type GetHoldsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1 to 1,000 positions of holds, of any age. A WriteResponse, a feed and GetTransfers all give a
@@ -3512,7 +3990,7 @@ type GetHoldsRequest struct {
 
 func (x *GetHoldsRequest) Reset() {
 	*x = GetHoldsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3524,7 +4002,7 @@ func (x *GetHoldsRequest) String() string {
 func (*GetHoldsRequest) ProtoMessage() {}
 
 func (x *GetHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3537,7 +4015,7 @@ func (x *GetHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldsRequest.ProtoReflect.Descriptor instead.
 func (*GetHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetHoldsRequest) GetPositions() []uint64 {
@@ -3560,7 +4038,7 @@ type GetHoldsResponse struct {
 
 func (x *GetHoldsResponse) Reset() {
 	*x = GetHoldsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3572,7 +4050,7 @@ func (x *GetHoldsResponse) String() string {
 func (*GetHoldsResponse) ProtoMessage() {}
 
 func (x *GetHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3585,7 +4063,7 @@ func (x *GetHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldsResponse.ProtoReflect.Descriptor instead.
 func (*GetHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetHoldsResponse) GetPosition() uint64 {
@@ -3612,14 +4090,16 @@ type ListOpenHoldsRequest struct {
 	AfterDeadline uint64 `protobuf:"varint,2,opt,name=after_deadline,json=afterDeadline,proto3" json:"after_deadline,omitempty"`
 	AfterPosition uint64 `protobuf:"varint,3,opt,name=after_position,json=afterPosition,proto3" json:"after_position,omitempty"`
 	// The most holds to return, at most 1,000. 0 means 100.
-	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Lists the holds in the bank's favour, which credit its accounts, instead.
+	Incoming      bool `protobuf:"varint,5,opt,name=incoming,proto3" json:"incoming,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListOpenHoldsRequest) Reset() {
 	*x = ListOpenHoldsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3631,7 +4111,7 @@ func (x *ListOpenHoldsRequest) String() string {
 func (*ListOpenHoldsRequest) ProtoMessage() {}
 
 func (x *ListOpenHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3644,7 +4124,7 @@ func (x *ListOpenHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListOpenHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListOpenHoldsRequest) GetBank() uint32 {
@@ -3675,6 +4155,13 @@ func (x *ListOpenHoldsRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListOpenHoldsRequest) GetIncoming() bool {
+	if x != nil {
+		return x.Incoming
+	}
+	return false
+}
+
 type ListOpenHoldsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in GetAccountsResponse. Each page has its own. A hold that is open throughout is on exactly one page.
@@ -3687,7 +4174,7 @@ type ListOpenHoldsResponse struct {
 
 func (x *ListOpenHoldsResponse) Reset() {
 	*x = ListOpenHoldsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3699,7 +4186,7 @@ func (x *ListOpenHoldsResponse) String() string {
 func (*ListOpenHoldsResponse) ProtoMessage() {}
 
 func (x *ListOpenHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3712,7 +4199,7 @@ func (x *ListOpenHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListOpenHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListOpenHoldsResponse) GetPosition() uint64 {
@@ -3744,7 +4231,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3756,7 +4243,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3769,7 +4256,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListAccountsRequest) GetBank() uint32 {
@@ -3805,7 +4292,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3817,7 +4304,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3830,7 +4317,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListAccountsResponse) GetPosition() uint64 {
@@ -3857,7 +4344,7 @@ type GetLogPositionRequest struct {
 
 func (x *GetLogPositionRequest) Reset() {
 	*x = GetLogPositionRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3869,7 +4356,7 @@ func (x *GetLogPositionRequest) String() string {
 func (*GetLogPositionRequest) ProtoMessage() {}
 
 func (x *GetLogPositionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3882,7 +4369,7 @@ func (x *GetLogPositionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogPositionRequest.ProtoReflect.Descriptor instead.
 func (*GetLogPositionRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetLogPositionRequest) GetTime() uint64 {
@@ -3905,7 +4392,7 @@ type GetLogPositionResponse struct {
 
 func (x *GetLogPositionResponse) Reset() {
 	*x = GetLogPositionResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3917,7 +4404,7 @@ func (x *GetLogPositionResponse) String() string {
 func (*GetLogPositionResponse) ProtoMessage() {}
 
 func (x *GetLogPositionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3930,7 +4417,7 @@ func (x *GetLogPositionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogPositionResponse.ProtoReflect.Descriptor instead.
 func (*GetLogPositionResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetLogPositionResponse) GetPosition() uint64 {
@@ -3964,7 +4451,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3976,7 +4463,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3989,7 +4476,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetStatementRequest) GetAccount() uint64 {
@@ -4043,7 +4530,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4055,7 +4542,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4068,7 +4555,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetStatementResponse) GetPosition() uint64 {
@@ -4110,7 +4597,7 @@ type GetLimitsRequest struct {
 
 func (x *GetLimitsRequest) Reset() {
 	*x = GetLimitsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4122,7 +4609,7 @@ func (x *GetLimitsRequest) String() string {
 func (*GetLimitsRequest) ProtoMessage() {}
 
 func (x *GetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4135,7 +4622,7 @@ func (x *GetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*GetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetLimitsRequest) GetBank() uint32 {
@@ -4156,7 +4643,7 @@ type GetLimitsResponse struct {
 
 func (x *GetLimitsResponse) Reset() {
 	*x = GetLimitsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4168,7 +4655,7 @@ func (x *GetLimitsResponse) String() string {
 func (*GetLimitsResponse) ProtoMessage() {}
 
 func (x *GetLimitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4181,7 +4668,7 @@ func (x *GetLimitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLimitsResponse.ProtoReflect.Descriptor instead.
 func (*GetLimitsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetLimitsResponse) GetPosition() uint64 {
@@ -4214,7 +4701,7 @@ type BankLimits struct {
 
 func (x *BankLimits) Reset() {
 	*x = BankLimits{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4226,7 +4713,7 @@ func (x *BankLimits) String() string {
 func (*BankLimits) ProtoMessage() {}
 
 func (x *BankLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4239,7 +4726,7 @@ func (x *BankLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankLimits.ProtoReflect.Descriptor instead.
 func (*BankLimits) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *BankLimits) GetBank() uint32 {
@@ -4283,7 +4770,7 @@ type LimitValue struct {
 
 func (x *LimitValue) Reset() {
 	*x = LimitValue{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4295,7 +4782,7 @@ func (x *LimitValue) String() string {
 func (*LimitValue) ProtoMessage() {}
 
 func (x *LimitValue) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4308,7 +4795,7 @@ func (x *LimitValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitValue.ProtoReflect.Descriptor instead.
 func (*LimitValue) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *LimitValue) GetLimit() Limit {
@@ -4351,7 +4838,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4363,7 +4850,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4376,7 +4863,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Totals) GetBank() uint32 {
@@ -4439,7 +4926,7 @@ type GetPositionsRequest struct {
 
 func (x *GetPositionsRequest) Reset() {
 	*x = GetPositionsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4451,7 +4938,7 @@ func (x *GetPositionsRequest) String() string {
 func (*GetPositionsRequest) ProtoMessage() {}
 
 func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4464,7 +4951,7 @@ func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetPositionsRequest) GetBank() uint32 {
@@ -4489,7 +4976,7 @@ type GetPositionsResponse struct {
 
 func (x *GetPositionsResponse) Reset() {
 	*x = GetPositionsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4501,7 +4988,7 @@ func (x *GetPositionsResponse) String() string {
 func (*GetPositionsResponse) ProtoMessage() {}
 
 func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4514,7 +5001,7 @@ func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsResponse.ProtoReflect.Descriptor instead.
 func (*GetPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetPositionsResponse) GetPosition() uint64 {
@@ -4554,15 +5041,18 @@ type BankState struct {
 	// One for each currency in which it has an account or a cap, in alphabetical order.
 	Positions []*BankPosition `protobuf:"bytes,4,rep,name=positions,proto3" json:"positions,omitempty"`
 	// The numbers that it may give the accounts that it opens, or 0 and 0. See SetAccountRange.
-	FirstAccount  uint64 `protobuf:"varint,5,opt,name=first_account,json=firstAccount,proto3" json:"first_account,omitempty"`
-	LastAccount   uint64 `protobuf:"varint,6,opt,name=last_account,json=lastAccount,proto3" json:"last_account,omitempty"`
+	FirstAccount uint64 `protobuf:"varint,5,opt,name=first_account,json=firstAccount,proto3" json:"first_account,omitempty"`
+	LastAccount  uint64 `protobuf:"varint,6,opt,name=last_account,json=lastAccount,proto3" json:"last_account,omitempty"`
+	// See SetReceiving.
+	FirmOnly      bool `protobuf:"varint,7,opt,name=firm_only,json=firmOnly,proto3" json:"firm_only,omitempty"`
+	SignedOff     bool `protobuf:"varint,8,opt,name=signed_off,json=signedOff,proto3" json:"signed_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BankState) Reset() {
 	*x = BankState{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4574,7 +5064,7 @@ func (x *BankState) String() string {
 func (*BankState) ProtoMessage() {}
 
 func (x *BankState) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4587,7 +5077,7 @@ func (x *BankState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankState.ProtoReflect.Descriptor instead.
 func (*BankState) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *BankState) GetBank() uint32 {
@@ -4632,6 +5122,20 @@ func (x *BankState) GetLastAccount() uint64 {
 	return 0
 }
 
+func (x *BankState) GetFirmOnly() bool {
+	if x != nil {
+		return x.FirmOnly
+	}
+	return false
+}
+
+func (x *BankState) GetSignedOff() bool {
+	if x != nil {
+		return x.SignedOff
+	}
+	return false
+}
+
 type BankPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// So far in the open cycle.
@@ -4645,7 +5149,7 @@ type BankPosition struct {
 
 func (x *BankPosition) Reset() {
 	*x = BankPosition{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4657,7 +5161,7 @@ func (x *BankPosition) String() string {
 func (*BankPosition) ProtoMessage() {}
 
 func (x *BankPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4670,7 +5174,7 @@ func (x *BankPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankPosition.ProtoReflect.Descriptor instead.
 func (*BankPosition) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *BankPosition) GetTotals() *Totals {
@@ -4706,7 +5210,7 @@ type GetCycleRequest struct {
 
 func (x *GetCycleRequest) Reset() {
 	*x = GetCycleRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4718,7 +5222,7 @@ func (x *GetCycleRequest) String() string {
 func (*GetCycleRequest) ProtoMessage() {}
 
 func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4731,7 +5235,7 @@ func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleRequest.ProtoReflect.Descriptor instead.
 func (*GetCycleRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetCycleRequest) GetCycle() uint64 {
@@ -4767,7 +5271,7 @@ type GetCycleResponse struct {
 
 func (x *GetCycleResponse) Reset() {
 	*x = GetCycleResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4779,7 +5283,7 @@ func (x *GetCycleResponse) String() string {
 func (*GetCycleResponse) ProtoMessage() {}
 
 func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4792,7 +5296,7 @@ func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleResponse.ProtoReflect.Descriptor instead.
 func (*GetCycleResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GetCycleResponse) GetPosition() uint64 {
@@ -4846,16 +5350,22 @@ func (x *GetCycleResponse) GetTotals() []*Totals {
 
 type GetReturnableRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The position of an accepted immediate transfer or post that names an account of the caller's. Anything
-	// else is NOT_FOUND.
+	// The position of an accepted immediate transfer or post, or of a hold that has been posted, that names an
+	// account of the caller's. Anything else is NOT_FOUND. GetTransfers gives the position for an ID. Prefer a hold
+	// to its post: the return then carries the ID that the payer gave the payment.
 	PaymentPosition uint64 `protobuf:"varint,1,opt,name=payment_position,json=paymentPosition,proto3" json:"payment_position,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The most `returns` to list, at most 100. For a payment that is too old to return, listing them may read an
+	// index of every archived epoch since.
+	ListReturns uint32 `protobuf:"varint,2,opt,name=list_returns,json=listReturns,proto3" json:"list_returns,omitempty"`
+	// The sum of the amounts of the returns on earlier pages.
+	AfterReturned uint64 `protobuf:"varint,3,opt,name=after_returned,json=afterReturned,proto3" json:"after_returned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetReturnableRequest) Reset() {
 	*x = GetReturnableRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4867,7 +5377,7 @@ func (x *GetReturnableRequest) String() string {
 func (*GetReturnableRequest) ProtoMessage() {}
 
 func (x *GetReturnableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4880,12 +5390,26 @@ func (x *GetReturnableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReturnableRequest.ProtoReflect.Descriptor instead.
 func (*GetReturnableRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GetReturnableRequest) GetPaymentPosition() uint64 {
 	if x != nil {
 		return x.PaymentPosition
+	}
+	return 0
+}
+
+func (x *GetReturnableRequest) GetListReturns() uint32 {
+	if x != nil {
+		return x.ListReturns
+	}
+	return 0
+}
+
+func (x *GetReturnableRequest) GetAfterReturned() uint64 {
+	if x != nil {
+		return x.AfterReturned
 	}
 	return 0
 }
@@ -4899,14 +5423,16 @@ type GetReturnableResponse struct {
 	DebitAccount  uint64 `protobuf:"varint,3,opt,name=debit_account,json=debitAccount,proto3" json:"debit_account,omitempty"`
 	CreditAccount uint64 `protobuf:"varint,4,opt,name=credit_account,json=creditAccount,proto3" json:"credit_account,omitempty"`
 	// The amount that has not been returned yet, or 0 once the payment is too old to return.
-	Remaining     uint64 `protobuf:"varint,5,opt,name=remaining,proto3" json:"remaining,omitempty"`
+	Remaining uint64 `protobuf:"varint,5,opt,name=remaining,proto3" json:"remaining,omitempty"`
+	// The payment's accepted returns, oldest first. None is listed if the first was logged below level 4.
+	Returns       []*Entry `protobuf:"bytes,6,rep,name=returns,proto3" json:"returns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetReturnableResponse) Reset() {
 	*x = GetReturnableResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4918,7 +5444,7 @@ func (x *GetReturnableResponse) String() string {
 func (*GetReturnableResponse) ProtoMessage() {}
 
 func (x *GetReturnableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4931,7 +5457,7 @@ func (x *GetReturnableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReturnableResponse.ProtoReflect.Descriptor instead.
 func (*GetReturnableResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GetReturnableResponse) GetPosition() uint64 {
@@ -4969,6 +5495,13 @@ func (x *GetReturnableResponse) GetRemaining() uint64 {
 	return 0
 }
 
+func (x *GetReturnableResponse) GetReturns() []*Entry {
+	if x != nil {
+		return x.Returns
+	}
+	return nil
+}
+
 type ReadLogRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The stream starts after this position, so a consumer resumes from the last `through_position`
@@ -4997,7 +5530,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5009,7 +5542,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5022,7 +5555,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ReadLogRequest) GetAfterPosition() uint64 {
@@ -5097,7 +5630,7 @@ type ReadLogResponse struct {
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5109,7 +5642,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5122,7 +5655,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ReadLogResponse) GetEntries() []*Entry {
@@ -5167,7 +5700,7 @@ type GetReceiptRequest struct {
 
 func (x *GetReceiptRequest) Reset() {
 	*x = GetReceiptRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5179,7 +5712,7 @@ func (x *GetReceiptRequest) String() string {
 func (*GetReceiptRequest) ProtoMessage() {}
 
 func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5192,7 +5725,7 @@ func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *GetReceiptRequest) GetPosition() uint64 {
@@ -5235,7 +5768,7 @@ type GetReceiptResponse struct {
 
 func (x *GetReceiptResponse) Reset() {
 	*x = GetReceiptResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5247,7 +5780,7 @@ func (x *GetReceiptResponse) String() string {
 func (*GetReceiptResponse) ProtoMessage() {}
 
 func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5260,7 +5793,7 @@ func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptResponse.ProtoReflect.Descriptor instead.
 func (*GetReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *GetReceiptResponse) GetReceipt() string {
@@ -5288,7 +5821,7 @@ type GetConsistencyRequest struct {
 
 func (x *GetConsistencyRequest) Reset() {
 	*x = GetConsistencyRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5300,7 +5833,7 @@ func (x *GetConsistencyRequest) String() string {
 func (*GetConsistencyRequest) ProtoMessage() {}
 
 func (x *GetConsistencyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5313,7 +5846,7 @@ func (x *GetConsistencyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyRequest.ProtoReflect.Descriptor instead.
 func (*GetConsistencyRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *GetConsistencyRequest) GetOldSize() uint64 {
@@ -5334,7 +5867,7 @@ type GetConsistencyResponse struct {
 
 func (x *GetConsistencyResponse) Reset() {
 	*x = GetConsistencyResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5346,7 +5879,7 @@ func (x *GetConsistencyResponse) String() string {
 func (*GetConsistencyResponse) ProtoMessage() {}
 
 func (x *GetConsistencyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5359,7 +5892,7 @@ func (x *GetConsistencyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyResponse.ProtoReflect.Descriptor instead.
 func (*GetConsistencyResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *GetConsistencyResponse) GetProof() string {
@@ -5377,7 +5910,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5389,7 +5922,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5402,7 +5935,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{67}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{72}
 }
 
 type GetStatusResponse struct {
@@ -5495,7 +6028,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5507,7 +6040,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5520,7 +6053,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{68}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *GetStatusResponse) GetCluster() string {
@@ -5833,13 +6366,15 @@ type ArchiveStatus struct {
 	// The epochs that have been read back from every store. Only these may be deleted from the disks.
 	ArchivedEpochs uint32         `protobuf:"varint,3,opt,name=archived_epochs,json=archivedEpochs,proto3" json:"archived_epochs,omitempty"`
 	Stores         []*StoreStatus `protobuf:"bytes,4,rep,name=stores,proto3" json:"stores,omitempty"`
+	// From level 4, the stores that the log records. Empty unless the caller is the operator.
+	RecordedStores []*StoreRecord `protobuf:"bytes,5,rep,name=recorded_stores,json=recordedStores,proto3" json:"recorded_stores,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5851,7 +6386,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5864,7 +6399,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{69}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ArchiveStatus) GetLagMilliseconds() uint64 {
@@ -5895,13 +6430,21 @@ func (x *ArchiveStatus) GetStores() []*StoreStatus {
 	return nil
 }
 
+func (x *ArchiveStatus) GetRecordedStores() []*StoreRecord {
+	if x != nil {
+		return x.RecordedStores
+	}
+	return nil
+}
+
 // One store of the archive, as one replica sees it.
 type StoreStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The store's URL, without any credentials. Empty unless the caller is the operator.
 	Url string `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
 	// "healthy", "unknown" until it has answered, or why calls fail: "unreachable", "refused", "full",
-	// "unreliable", "foreign", "unshared", "forked" or "duplicate".
+	// "unreliable", "foreign", "unshared", "forked", "duplicate" or "unreadable". It is "incomplete" if the store
+	// answers, and lacks history that it once had.
 	Health string `protobuf:"bytes,2,opt,name=health,proto3" json:"health,omitempty"`
 	// What the store or the network said, if calls fail. Empty unless the caller is the operator.
 	Detail           string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
@@ -5913,7 +6456,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[70]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5925,7 +6468,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[70]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5938,7 +6481,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{70}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *StoreStatus) GetUrl() string {
@@ -5988,7 +6531,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[71]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6000,7 +6543,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[71]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6013,7 +6556,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{71}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *CatchUp) GetProgress() float64 {
@@ -6047,7 +6590,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[72]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6059,7 +6602,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[72]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6072,7 +6615,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{72}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *PeerStatus) GetReplica() uint32 {
@@ -6139,7 +6682,7 @@ type GetStateHashRequest struct {
 
 func (x *GetStateHashRequest) Reset() {
 	*x = GetStateHashRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[73]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6151,7 +6694,7 @@ func (x *GetStateHashRequest) String() string {
 func (*GetStateHashRequest) ProtoMessage() {}
 
 func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[73]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6164,7 +6707,7 @@ func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashRequest.ProtoReflect.Descriptor instead.
 func (*GetStateHashRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{73}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{78}
 }
 
 type GetStateHashResponse struct {
@@ -6181,7 +6724,7 @@ type GetStateHashResponse struct {
 
 func (x *GetStateHashResponse) Reset() {
 	*x = GetStateHashResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[74]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6193,7 +6736,7 @@ func (x *GetStateHashResponse) String() string {
 func (*GetStateHashResponse) ProtoMessage() {}
 
 func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[74]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6206,7 +6749,7 @@ func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashResponse.ProtoReflect.Descriptor instead.
 func (*GetStateHashResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{74}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *GetStateHashResponse) GetPosition() uint64 {
@@ -6241,7 +6784,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[75]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6253,7 +6796,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[75]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6266,7 +6809,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{75}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Wait) GetKind() string {
@@ -6308,7 +6851,7 @@ type EndWaitRequest struct {
 
 func (x *EndWaitRequest) Reset() {
 	*x = EndWaitRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[76]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6320,7 +6863,7 @@ func (x *EndWaitRequest) String() string {
 func (*EndWaitRequest) ProtoMessage() {}
 
 func (x *EndWaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[76]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6333,7 +6876,7 @@ func (x *EndWaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndWaitRequest.ProtoReflect.Descriptor instead.
 func (*EndWaitRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{76}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *EndWaitRequest) GetKind() string {
@@ -6360,7 +6903,7 @@ type EndWaitResponse struct {
 
 func (x *EndWaitResponse) Reset() {
 	*x = EndWaitResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[77]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6372,7 +6915,7 @@ func (x *EndWaitResponse) String() string {
 func (*EndWaitResponse) ProtoMessage() {}
 
 func (x *EndWaitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[77]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6385,7 +6928,7 @@ func (x *EndWaitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndWaitResponse.ProtoReflect.Descriptor instead.
 func (*EndWaitResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{77}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *EndWaitResponse) GetAccepted() bool {
@@ -6393,6 +6936,97 @@ func (x *EndWaitResponse) GetAccepted() bool {
 		return x.Accepted
 	}
 	return false
+}
+
+type HandOverRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The backup that should lead. By default it is the best placed one.
+	Replica       *uint32 `protobuf:"varint,1,opt,name=replica,proto3,oneof" json:"replica,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandOverRequest) Reset() {
+	*x = HandOverRequest{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[83]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandOverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandOverRequest) ProtoMessage() {}
+
+func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[83]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
+func (*HandOverRequest) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{83}
+}
+
+func (x *HandOverRequest) GetReplica() uint32 {
+	if x != nil && x.Replica != nil {
+		return *x.Replica
+	}
+	return 0
+}
+
+type HandOverResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The backup that will campaign first. Unset if this replica is not the primary, or the backup is not fit to
+	// lead. Nothing has changed then.
+	Successor     *uint32 `protobuf:"varint,1,opt,name=successor,proto3,oneof" json:"successor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandOverResponse) Reset() {
+	*x = HandOverResponse{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandOverResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandOverResponse) ProtoMessage() {}
+
+func (x *HandOverResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandOverResponse.ProtoReflect.Descriptor instead.
+func (*HandOverResponse) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{84}
+}
+
+func (x *HandOverResponse) GetSuccessor() uint32 {
+	if x != nil && x.Successor != nil {
+		return *x.Successor
+	}
+	return 0
 }
 
 type ScrubRequest struct {
@@ -6403,7 +7037,7 @@ type ScrubRequest struct {
 
 func (x *ScrubRequest) Reset() {
 	*x = ScrubRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[78]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6415,7 +7049,7 @@ func (x *ScrubRequest) String() string {
 func (*ScrubRequest) ProtoMessage() {}
 
 func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[78]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6428,7 +7062,7 @@ func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubRequest.ProtoReflect.Descriptor instead.
 func (*ScrubRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{78}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{85}
 }
 
 type ScrubResponse struct {
@@ -6443,7 +7077,7 @@ type ScrubResponse struct {
 
 func (x *ScrubResponse) Reset() {
 	*x = ScrubResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[79]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6455,7 +7089,7 @@ func (x *ScrubResponse) String() string {
 func (*ScrubResponse) ProtoMessage() {}
 
 func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[79]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6468,7 +7102,7 @@ func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubResponse.ProtoReflect.Descriptor instead.
 func (*ScrubResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{79}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ScrubResponse) GetCheckedBlocks() uint64 {
@@ -6509,7 +7143,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x01(\x04R\x04held\x12#\n" +
 	"\rdebits_frozen\x18\x04 \x01(\bR\fdebitsFrozen\x12%\n" +
 	"\x0ecredits_frozen\x18\x05 \x01(\bR\rcreditsFrozen\x12\x16\n" +
-	"\x06closed\x18\x06 \x01(\bR\x06closed\"\x8d\x03\n" +
+	"\x06closed\x18\x06 \x01(\bR\x06closed\"\xc1\x03\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12,\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x18.mendlog.v1.TransferKindR\x04kind\x12#\n" +
@@ -6524,14 +7158,17 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"created_at\x18\n" +
 	" \x01(\x04R\tcreatedAt\x120\n" +
 	"\boriginal\x18\v \x01(\v2\x14.mendlog.v1.OriginalR\boriginal\x12\x16\n" +
-	"\x06reason\x18\f \x01(\tR\x06reason\"v\n" +
+	"\x06reason\x18\f \x01(\tR\x06reason\x12\x12\n" +
+	"\x04firm\x18\x0e \x01(\bR\x04firm\x12\x1e\n" +
+	"\n" +
+	"attachment\x18\x0f \x01(\fR\n" +
+	"attachment\"v\n" +
 	"\bOriginal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x04R\x04time\x12\x16\n" +
 	"\x06amount\x18\x04 \x01(\x04R\x06amount\x12\x12\n" +
-	"\x04seal\x18\x05 \x01(\x06R\x04seal\"\x9f\n" +
-	"\n" +
+	"\x04seal\x18\x05 \x01(\x06R\x04seal\"\x8d\f\n" +
 	"\aControl\x123\n" +
 	"\tset_limit\x18\x01 \x01(\v2\x14.mendlog.v1.SetLimitH\x00R\bsetLimit\x12=\n" +
 	"\rset_id_window\x18\x04 \x01(\v2\x17.mendlog.v1.SetIdWindowH\x00R\vsetIdWindow\x12<\n" +
@@ -6553,11 +7190,16 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"raiseLevel\x12I\n" +
 	"\x11set_account_range\x18\x11 \x01(\v2\x1b.mendlog.v1.SetAccountRangeH\x00R\x0fsetAccountRange\x129\n" +
 	"\vallow_dates\x18\x12 \x01(\v2\x16.mendlog.v1.AllowDatesH\x00R\n" +
-	"allowDates\x12<\n" +
+	"allowDates\x12?\n" +
+	"\rset_receiving\x18\x13 \x01(\v2\x18.mendlog.v1.SetReceivingH\x00R\fsetReceiving\x12<\n" +
 	"\frecord_store\x18\x1e \x01(\v2\x17.mendlog.v1.RecordStoreH\x00R\vrecordStore\x126\n" +
 	"\n" +
 	"drop_store\x18\x1f \x01(\v2\x15.mendlog.v1.DropStoreH\x00R\tdropStore\x12<\n" +
-	"\faccept_disks\x18# \x01(\v2\x17.mendlog.v1.AcceptDisksH\x00R\vacceptDisks\x126\n" +
+	"\faccept_disks\x18# \x01(\v2\x17.mendlog.v1.AcceptDisksH\x00R\vacceptDisks\x12/\n" +
+	"\amembers\x18$ \x01(\v2\x13.mendlog.v1.MembersH\x00R\amembers\x12B\n" +
+	"\x0emember_address\x18% \x01(\v2\x19.mendlog.v1.MemberAddressH\x00R\rmemberAddress\x126\n" +
+	"\n" +
+	"member_key\x18& \x01(\v2\x15.mendlog.v1.MemberKeyH\x00R\tmemberKey\x126\n" +
 	"\n" +
 	"set_access\x18( \x01(\v2\x15.mendlog.v1.SetAccessH\x00R\tsetAccessB\x06\n" +
 	"\x04kind\"[\n" +
@@ -6572,7 +7214,15 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x0foverdraft_limit\x18\x02 \x01(\x04R\x0eoverdraftLimit\"S\n" +
 	"\rSetBankStatus\x12\x12\n" +
 	"\x04bank\x18\x01 \x01(\rR\x04bank\x12.\n" +
-	"\x06status\x18\x02 \x01(\x0e2\x16.mendlog.v1.BankStatusR\x06status\"_\n" +
+	"\x06status\x18\x02 \x01(\x0e2\x16.mendlog.v1.BankStatusR\x06status\"\x85\x01\n" +
+	"\fSetReceiving\x12\x12\n" +
+	"\x04bank\x18\x01 \x01(\rR\x04bank\x12 \n" +
+	"\tfirm_only\x18\x02 \x01(\bH\x00R\bfirmOnly\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"signed_off\x18\x03 \x01(\bH\x01R\tsignedOff\x88\x01\x01B\f\n" +
+	"\n" +
+	"_firm_onlyB\r\n" +
+	"\v_signed_off\"_\n" +
 	"\x0eSetNetDebitCap\x12\x12\n" +
 	"\x04bank\x18\x01 \x01(\rR\x04bank\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x15\n" +
@@ -6617,7 +7267,22 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x05until\x18\x01 \x01(\x04R\x05until\"7\n" +
 	"\tDropStore\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"%\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"L\n" +
+	"\aMembers\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\rR\x06serial\x12)\n" +
+	"\x06places\x18\x02 \x03(\v2\x11.mendlog.v1.PlaceR\x06places\"S\n" +
+	"\x05Place\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12\x18\n" +
+	"\areplica\x18\x02 \x01(\rR\areplica\x12\x18\n" +
+	"\aretired\x18\x03 \x01(\bR\aretired\"A\n" +
+	"\rMemberAddress\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"q\n" +
+	"\tMemberKey\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12\x18\n" +
+	"\areplica\x18\x02 \x01(\rR\areplica\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\fR\x03key\"%\n" +
 	"\vAcceptDisks\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\"p\n" +
 	"\vRecordStore\x12\x1a\n" +
@@ -6631,11 +7296,12 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\rproven_epochs\x18\x04 \x01(\rR\fprovenEpochs\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x05 \x01(\bR\n" +
-	"incomplete\"h\n" +
+	"incomplete\"\x80\x01\n" +
 	"\tSetAccess\x12\x12\n" +
 	"\x04bank\x18\x01 \x01(\rR\x04bank\x12-\n" +
 	"\x12certificate_serial\x18\x02 \x01(\tR\x11certificateSerial\x12\x18\n" +
-	"\aallowed\x18\x03 \x01(\bR\aallowed\"z\n" +
+	"\aallowed\x18\x03 \x01(\bR\aallowed\x12\x16\n" +
+	"\x06holder\x18\x04 \x01(\tR\x06holder\"z\n" +
 	"\bSetLimit\x12\x17\n" +
 	"\x04bank\x18\x01 \x01(\rH\x00R\x04bank\x88\x01\x01\x12'\n" +
 	"\x05limit\x18\x02 \x01(\x0e2\x11.mendlog.v1.LimitR\x05limit\x12\x19\n" +
@@ -6658,7 +7324,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12%\n" +
 	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumber\x12%\n" +
 	"\x0efirst_position\x18\x03 \x01(\x04R\rfirstPosition\x12/\n" +
-	"\boutcomes\x18\x04 \x03(\x0e2\x13.mendlog.v1.OutcomeR\boutcomes\"\x9d\x03\n" +
+	"\boutcomes\x18\x04 \x03(\x0e2\x13.mendlog.v1.OutcomeR\boutcomes\"\xf8\x03\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x04R\x04time\x12\x1b\n" +
@@ -6667,9 +7333,12 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\aoutcome\x18\x05 \x01(\x0e2\x13.mendlog.v1.OutcomeR\aoutcome\x12/\n" +
 	"\aaccount\x18\x06 \x01(\v2\x13.mendlog.v1.AccountH\x00R\aaccount\x122\n" +
 	"\btransfer\x18\a \x01(\v2\x14.mendlog.v1.TransferH\x00R\btransfer\x12/\n" +
-	"\acontrol\x18\t \x01(\v2\x13.mendlog.v1.ControlH\x00R\acontrol\x12\x1f\n" +
+	"\acontrol\x18\t \x01(\v2\x13.mendlog.v1.ControlH\x00R\acontrol\x12*\n" +
+	"\x04note\x18\n" +
+	" \x01(\v2\x14.mendlog.v1.TransferH\x00R\x04note\x12\x1f\n" +
 	"\vsender_bank\x18\b \x01(\rR\n" +
 	"senderBank\x12-\n" +
+	"\x12omitted_attachment\x18\v \x01(\rR\x11omittedAttachment\x12-\n" +
 	"\x12certificate_serial\x18\x0f \x01(\tR\x11certificateSerialB\v\n" +
 	"\toperation\"&\n" +
 	"\x12GetAccountsRequest\x12\x10\n" +
@@ -6700,7 +7369,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x06epochs\x18\x03 \x01(\rR\x06epochs\x12\"\n" +
 	"\n" +
 	"kept_since\x18\x04 \x01(\x04H\x00R\tkeptSince\x88\x01\x01B\r\n" +
-	"\v_kept_since\"\xb0\x02\n" +
+	"\v_kept_since\"\xc4\x02\n" +
 	"\x04Hold\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1f\n" +
@@ -6711,17 +7380,20 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x06amount\x18\x06 \x01(\x04R\x06amount\x12\x1a\n" +
 	"\bdeadline\x18\a \x01(\x04R\bdeadline\x12+\n" +
 	"\x05state\x18\b \x01(\x0e2\x15.mendlog.v1.HoldStateR\x05state\x12.\n" +
-	"\tclosed_by\x18\t \x01(\v2\x11.mendlog.v1.EntryR\bclosedBy\"/\n" +
+	"\tclosed_by\x18\t \x01(\v2\x11.mendlog.v1.EntryR\bclosedBy\x12\x12\n" +
+	"\x04firm\x18\n" +
+	" \x01(\bR\x04firm\"/\n" +
 	"\x0fGetHoldsRequest\x12\x1c\n" +
 	"\tpositions\x18\x01 \x03(\x04R\tpositions\"V\n" +
 	"\x10GetHoldsResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12&\n" +
-	"\x05holds\x18\x02 \x03(\v2\x10.mendlog.v1.HoldR\x05holds\"\x9c\x01\n" +
+	"\x05holds\x18\x02 \x03(\v2\x10.mendlog.v1.HoldR\x05holds\"\xb8\x01\n" +
 	"\x14ListOpenHoldsRequest\x12\x17\n" +
 	"\x04bank\x18\x01 \x01(\rH\x00R\x04bank\x88\x01\x01\x12%\n" +
 	"\x0eafter_deadline\x18\x02 \x01(\x04R\rafterDeadline\x12%\n" +
 	"\x0eafter_position\x18\x03 \x01(\x04R\rafterPosition\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limitB\a\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1a\n" +
+	"\bincoming\x18\x05 \x01(\bR\bincomingB\a\n" +
 	"\x05_bank\"[\n" +
 	"\x15ListOpenHoldsResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12&\n" +
@@ -6788,14 +7460,17 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\x12%\n" +
 	"\x0efirst_position\x18\x03 \x01(\x04R\rfirstPosition\x12+\n" +
-	"\x05banks\x18\x04 \x03(\v2\x15.mendlog.v1.BankStateR\x05banks\"\xf2\x01\n" +
+	"\x05banks\x18\x04 \x03(\v2\x15.mendlog.v1.BankStateR\x05banks\"\xae\x02\n" +
 	"\tBankState\x12\x12\n" +
 	"\x04bank\x18\x01 \x01(\rR\x04bank\x12.\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x16.mendlog.v1.BankStatusR\x06status\x12!\n" +
 	"\fown_accounts\x18\x03 \x01(\x04R\vownAccounts\x126\n" +
 	"\tpositions\x18\x04 \x03(\v2\x18.mendlog.v1.BankPositionR\tpositions\x12#\n" +
 	"\rfirst_account\x18\x05 \x01(\x04R\ffirstAccount\x12!\n" +
-	"\flast_account\x18\x06 \x01(\x04R\vlastAccount\"\x89\x01\n" +
+	"\flast_account\x18\x06 \x01(\x04R\vlastAccount\x12\x1b\n" +
+	"\tfirm_only\x18\a \x01(\bR\bfirmOnly\x12\x1d\n" +
+	"\n" +
+	"signed_off\x18\b \x01(\bR\tsignedOff\"\x89\x01\n" +
 	"\fBankPosition\x12*\n" +
 	"\x06totals\x18\x01 \x01(\v2\x12.mendlog.v1.TotalsR\x06totals\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\tR\x04held\x12'\n" +
@@ -6812,15 +7487,18 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\rlast_position\x18\x04 \x01(\x04R\flastPosition\x12\x1b\n" +
 	"\topened_at\x18\x05 \x01(\x04R\bopenedAt\x12\x1b\n" +
 	"\tclosed_at\x18\x06 \x01(\x04R\bclosedAt\x12*\n" +
-	"\x06totals\x18\a \x03(\v2\x12.mendlog.v1.TotalsR\x06totals\"A\n" +
+	"\x06totals\x18\a \x03(\v2\x12.mendlog.v1.TotalsR\x06totals\"\x8b\x01\n" +
 	"\x14GetReturnableRequest\x12)\n" +
-	"\x10payment_position\x18\x01 \x01(\x04R\x0fpaymentPosition\"\xcf\x01\n" +
+	"\x10payment_position\x18\x01 \x01(\x04R\x0fpaymentPosition\x12!\n" +
+	"\flist_returns\x18\x02 \x01(\rR\vlistReturns\x12%\n" +
+	"\x0eafter_returned\x18\x03 \x01(\x04R\rafterReturned\"\xfc\x01\n" +
 	"\x15GetReturnableResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x120\n" +
 	"\boriginal\x18\x02 \x01(\v2\x14.mendlog.v1.OriginalR\boriginal\x12#\n" +
 	"\rdebit_account\x18\x03 \x01(\x04R\fdebitAccount\x12%\n" +
 	"\x0ecredit_account\x18\x04 \x01(\x04R\rcreditAccount\x12\x1c\n" +
-	"\tremaining\x18\x05 \x01(\x04R\tremaining\"\x8a\x02\n" +
+	"\tremaining\x18\x05 \x01(\x04R\tremaining\x12+\n" +
+	"\areturns\x18\x06 \x03(\v2\x11.mendlog.v1.EntryR\areturns\"\x8a\x02\n" +
 	"\x0eReadLogRequest\x12%\n" +
 	"\x0eafter_position\x18\x01 \x01(\x04R\rafterPosition\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x04R\x05limit\x12\x16\n" +
@@ -6899,12 +7577,13 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x0fsigned_position\x185 \x01(\x04R\x0esignedPosition\x12$\n" +
 	"\x04wait\x18P \x01(\v2\x10.mendlog.v1.WaitR\x04wait\x12\x16\n" +
 	"\x06denied\x18Z \x03(\tR\x06deniedB\x14\n" +
-	"\x12_disk_seconds_left\"\xc1\x01\n" +
+	"\x12_disk_seconds_left\"\x83\x02\n" +
 	"\rArchiveStatus\x12)\n" +
 	"\x10lag_milliseconds\x18\x01 \x01(\x04R\x0flagMilliseconds\x12+\n" +
 	"\x11uploaded_position\x18\x02 \x01(\x04R\x10uploadedPosition\x12'\n" +
 	"\x0farchived_epochs\x18\x03 \x01(\rR\x0earchivedEpochs\x12/\n" +
-	"\x06stores\x18\x04 \x03(\v2\x17.mendlog.v1.StoreStatusR\x06stores\"\xa7\x01\n" +
+	"\x06stores\x18\x04 \x03(\v2\x17.mendlog.v1.StoreStatusR\x06stores\x12@\n" +
+	"\x0frecorded_stores\x18\x05 \x03(\v2\x17.mendlog.v1.StoreRecordR\x0erecordedStores\"\xa7\x01\n" +
 	"\vStoreStatus\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
 	"\x06health\x18\x02 \x01(\tR\x06health\x12\x16\n" +
@@ -6938,19 +7617,28 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\"-\n" +
 	"\x0fEndWaitResponse\x12\x1a\n" +
-	"\baccepted\x18\x01 \x01(\bR\baccepted\"\x0e\n" +
+	"\baccepted\x18\x01 \x01(\bR\baccepted\"<\n" +
+	"\x0fHandOverRequest\x12\x1d\n" +
+	"\areplica\x18\x01 \x01(\rH\x00R\areplica\x88\x01\x01B\n" +
+	"\n" +
+	"\b_replica\"C\n" +
+	"\x10HandOverResponse\x12!\n" +
+	"\tsuccessor\x18\x01 \x01(\rH\x00R\tsuccessor\x88\x01\x01B\f\n" +
+	"\n" +
+	"_successor\"\x0e\n" +
 	"\fScrubRequest\"\x86\x01\n" +
 	"\rScrubResponse\x12%\n" +
 	"\x0echecked_blocks\x18\x01 \x01(\x04R\rcheckedBlocks\x12%\n" +
 	"\x0edamaged_blocks\x18\x02 \x01(\x04R\rdamagedBlocks\x12'\n" +
-	"\x0frepaired_blocks\x18\x03 \x01(\x04R\x0erepairedBlocks*\xa7\x01\n" +
+	"\x0frepaired_blocks\x18\x03 \x01(\x04R\x0erepairedBlocks*\xbf\x01\n" +
 	"\fTransferKind\x12\x1b\n" +
 	"\x17TRANSFER_KIND_IMMEDIATE\x10\x00\x12\x16\n" +
 	"\x12TRANSFER_KIND_HOLD\x10\x01\x12\x16\n" +
 	"\x12TRANSFER_KIND_POST\x10\x02\x12\x16\n" +
 	"\x12TRANSFER_KIND_VOID\x10\x03\x12\x18\n" +
 	"\x14TRANSFER_KIND_EXPIRE\x10\x04\x12\x18\n" +
-	"\x14TRANSFER_KIND_RETURN\x10\x05*w\n" +
+	"\x14TRANSFER_KIND_RETURN\x10\x05\x12\x16\n" +
+	"\x12TRANSFER_KIND_NOTE\x10\x06*w\n" +
 	"\n" +
 	"BankStatus\x12\x1b\n" +
 	"\x17BANK_STATUS_UNSPECIFIED\x10\x00\x12\x16\n" +
@@ -6962,7 +7650,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x17STORE_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12STORE_STATE_IN_USE\x10\x01\x12\x18\n" +
 	"\x14STORE_STATE_DROPPING\x10\x02\x12\x17\n" +
-	"\x13STORE_STATE_DROPPED\x10\x03*\xf6\x01\n" +
+	"\x13STORE_STATE_DROPPED\x10\x03*\xb4\x02\n" +
 	"\x05Limit\x12\x15\n" +
 	"\x11LIMIT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10LIMIT_OPEN_HOLDS\x10\x01\x12\x18\n" +
@@ -6972,7 +7660,10 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x1aLIMIT_NEW_CLIENTS_PER_HOUR\x10\x05\x12\x16\n" +
 	"\x12LIMIT_OWN_ACCOUNTS\x10\x06\x12\x1b\n" +
 	"\x17LIMIT_RETURNED_PAYMENTS\x10\a\x12\x15\n" +
-	"\x11LIMIT_UNDATED_IDS\x10\b*\x9d\x06\n" +
+	"\x11LIMIT_UNDATED_IDS\x10\b\x12\x15\n" +
+	"\x11LIMIT_RETURN_DAYS\x10\t\x12%\n" +
+	"!LIMIT_ATTACHMENT_BYTES_PER_SECOND\x10\n" +
+	"*\xd8\x06\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10OUTCOME_ACCEPTED\x10\x01\x12\x18\n" +
@@ -7001,7 +7692,9 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x19OUTCOME_TOO_MANY_ACCOUNTS\x10\x19\x12\x1d\n" +
 	"\x19OUTCOME_ACCOUNT_NOT_EMPTY\x10\x1a\x12\x1f\n" +
 	"\x1bOUTCOME_RELEASE_IN_PROGRESS\x10\x1b\x12 \n" +
-	"\x1cOUTCOME_TOO_MANY_UNDATED_IDS\x10\x1c*\x82\x01\n" +
+	"\x1cOUTCOME_TOO_MANY_UNDATED_IDS\x10\x1c\x12\x1b\n" +
+	"\x17OUTCOME_DEADLINE_PASSED\x10\x1d\x12\x1c\n" +
+	"\x18OUTCOME_PAYEE_SIGNED_OFF\x10\x1e*\x82\x01\n" +
 	"\tHoldState\x12\x1a\n" +
 	"\x16HOLD_STATE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fHOLD_STATE_OPEN\x10\x01\x12\x15\n" +
@@ -7033,12 +7726,13 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\aReadLog\x12\x1a.mendlog.v1.ReadLogRequest\x1a\x1b.mendlog.v1.ReadLogResponse0\x01\x12K\n" +
 	"\n" +
 	"GetReceipt\x12\x1d.mendlog.v1.GetReceiptRequest\x1a\x1e.mendlog.v1.GetReceiptResponse\x12W\n" +
-	"\x0eGetConsistency\x12!.mendlog.v1.GetConsistencyRequest\x1a\".mendlog.v1.GetConsistencyResponse2\xaf\x02\n" +
+	"\x0eGetConsistency\x12!.mendlog.v1.GetConsistencyRequest\x1a\".mendlog.v1.GetConsistencyResponse2\xf6\x02\n" +
 	"\x0eReplicaService\x12H\n" +
 	"\tGetStatus\x12\x1c.mendlog.v1.GetStatusRequest\x1a\x1d.mendlog.v1.GetStatusResponse\x12Q\n" +
 	"\fGetStateHash\x12\x1f.mendlog.v1.GetStateHashRequest\x1a .mendlog.v1.GetStateHashResponse\x12<\n" +
 	"\x05Scrub\x12\x18.mendlog.v1.ScrubRequest\x1a\x19.mendlog.v1.ScrubResponse\x12B\n" +
-	"\aEndWait\x12\x1a.mendlog.v1.EndWaitRequest\x1a\x1b.mendlog.v1.EndWaitResponseB'\n" +
+	"\aEndWait\x12\x1a.mendlog.v1.EndWaitRequest\x1a\x1b.mendlog.v1.EndWaitResponse\x12E\n" +
+	"\bHandOver\x12\x1b.mendlog.v1.HandOverRequest\x1a\x1c.mendlog.v1.HandOverResponseB'\n" +
 	"\rio.mendlog.v1P\x01Z\x14mendlog/v1;mendlogv1b\x06proto3"
 
 var (
@@ -7054,7 +7748,7 @@ func file_mendlog_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_mendlog_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
+var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
 var file_mendlog_v1_ledger_proto_goTypes = []any{
 	(TransferKind)(0),              // 0: mendlog.v1.TransferKind
 	(BankStatus)(0),                // 1: mendlog.v1.BankStatus
@@ -7072,192 +7766,209 @@ var file_mendlog_v1_ledger_proto_goTypes = []any{
 	(*CloseAccount)(nil),           // 13: mendlog.v1.CloseAccount
 	(*SetOverdraftLimit)(nil),      // 14: mendlog.v1.SetOverdraftLimit
 	(*SetBankStatus)(nil),          // 15: mendlog.v1.SetBankStatus
-	(*SetNetDebitCap)(nil),         // 16: mendlog.v1.SetNetDebitCap
-	(*SetAccountRange)(nil),        // 17: mendlog.v1.SetAccountRange
-	(*CloseCycle)(nil),             // 18: mendlog.v1.CloseCycle
-	(*RaiseLevel)(nil),             // 19: mendlog.v1.RaiseLevel
-	(*Archived)(nil),               // 20: mendlog.v1.Archived
-	(*AcceptArchiveLoss)(nil),      // 21: mendlog.v1.AcceptArchiveLoss
-	(*Restored)(nil),               // 22: mendlog.v1.Restored
-	(*GaveUp)(nil),                 // 23: mendlog.v1.GaveUp
-	(*Open)(nil),                   // 24: mendlog.v1.Open
-	(*SetIdWindow)(nil),            // 25: mendlog.v1.SetIdWindow
-	(*MoveHorizon)(nil),            // 26: mendlog.v1.MoveHorizon
-	(*AllowDates)(nil),             // 27: mendlog.v1.AllowDates
-	(*DropStore)(nil),              // 28: mendlog.v1.DropStore
-	(*AcceptDisks)(nil),            // 29: mendlog.v1.AcceptDisks
-	(*RecordStore)(nil),            // 30: mendlog.v1.RecordStore
-	(*StoreRecord)(nil),            // 31: mendlog.v1.StoreRecord
-	(*SetAccess)(nil),              // 32: mendlog.v1.SetAccess
-	(*SetLimit)(nil),               // 33: mendlog.v1.SetLimit
-	(*CreateAccountsRequest)(nil),  // 34: mendlog.v1.CreateAccountsRequest
-	(*CreateTransfersRequest)(nil), // 35: mendlog.v1.CreateTransfersRequest
-	(*ApplyControlsRequest)(nil),   // 36: mendlog.v1.ApplyControlsRequest
-	(*WriteResponse)(nil),          // 37: mendlog.v1.WriteResponse
-	(*Entry)(nil),                  // 38: mendlog.v1.Entry
-	(*GetAccountsRequest)(nil),     // 39: mendlog.v1.GetAccountsRequest
-	(*GetAccountsResponse)(nil),    // 40: mendlog.v1.GetAccountsResponse
-	(*GetTransfersRequest)(nil),    // 41: mendlog.v1.GetTransfersRequest
-	(*GetTransfersResponse)(nil),   // 42: mendlog.v1.GetTransfersResponse
-	(*ForgottenIds)(nil),           // 43: mendlog.v1.ForgottenIds
-	(*Hold)(nil),                   // 44: mendlog.v1.Hold
-	(*GetHoldsRequest)(nil),        // 45: mendlog.v1.GetHoldsRequest
-	(*GetHoldsResponse)(nil),       // 46: mendlog.v1.GetHoldsResponse
-	(*ListOpenHoldsRequest)(nil),   // 47: mendlog.v1.ListOpenHoldsRequest
-	(*ListOpenHoldsResponse)(nil),  // 48: mendlog.v1.ListOpenHoldsResponse
-	(*ListAccountsRequest)(nil),    // 49: mendlog.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),   // 50: mendlog.v1.ListAccountsResponse
-	(*GetLogPositionRequest)(nil),  // 51: mendlog.v1.GetLogPositionRequest
-	(*GetLogPositionResponse)(nil), // 52: mendlog.v1.GetLogPositionResponse
-	(*GetStatementRequest)(nil),    // 53: mendlog.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),   // 54: mendlog.v1.GetStatementResponse
-	(*GetLimitsRequest)(nil),       // 55: mendlog.v1.GetLimitsRequest
-	(*GetLimitsResponse)(nil),      // 56: mendlog.v1.GetLimitsResponse
-	(*BankLimits)(nil),             // 57: mendlog.v1.BankLimits
-	(*LimitValue)(nil),             // 58: mendlog.v1.LimitValue
-	(*Totals)(nil),                 // 59: mendlog.v1.Totals
-	(*GetPositionsRequest)(nil),    // 60: mendlog.v1.GetPositionsRequest
-	(*GetPositionsResponse)(nil),   // 61: mendlog.v1.GetPositionsResponse
-	(*BankState)(nil),              // 62: mendlog.v1.BankState
-	(*BankPosition)(nil),           // 63: mendlog.v1.BankPosition
-	(*GetCycleRequest)(nil),        // 64: mendlog.v1.GetCycleRequest
-	(*GetCycleResponse)(nil),       // 65: mendlog.v1.GetCycleResponse
-	(*GetReturnableRequest)(nil),   // 66: mendlog.v1.GetReturnableRequest
-	(*GetReturnableResponse)(nil),  // 67: mendlog.v1.GetReturnableResponse
-	(*ReadLogRequest)(nil),         // 68: mendlog.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),        // 69: mendlog.v1.ReadLogResponse
-	(*GetReceiptRequest)(nil),      // 70: mendlog.v1.GetReceiptRequest
-	(*GetReceiptResponse)(nil),     // 71: mendlog.v1.GetReceiptResponse
-	(*GetConsistencyRequest)(nil),  // 72: mendlog.v1.GetConsistencyRequest
-	(*GetConsistencyResponse)(nil), // 73: mendlog.v1.GetConsistencyResponse
-	(*GetStatusRequest)(nil),       // 74: mendlog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 75: mendlog.v1.GetStatusResponse
-	(*ArchiveStatus)(nil),          // 76: mendlog.v1.ArchiveStatus
-	(*StoreStatus)(nil),            // 77: mendlog.v1.StoreStatus
-	(*CatchUp)(nil),                // 78: mendlog.v1.CatchUp
-	(*PeerStatus)(nil),             // 79: mendlog.v1.PeerStatus
-	(*GetStateHashRequest)(nil),    // 80: mendlog.v1.GetStateHashRequest
-	(*GetStateHashResponse)(nil),   // 81: mendlog.v1.GetStateHashResponse
-	(*Wait)(nil),                   // 82: mendlog.v1.Wait
-	(*EndWaitRequest)(nil),         // 83: mendlog.v1.EndWaitRequest
-	(*EndWaitResponse)(nil),        // 84: mendlog.v1.EndWaitResponse
-	(*ScrubRequest)(nil),           // 85: mendlog.v1.ScrubRequest
-	(*ScrubResponse)(nil),          // 86: mendlog.v1.ScrubResponse
+	(*SetReceiving)(nil),           // 16: mendlog.v1.SetReceiving
+	(*SetNetDebitCap)(nil),         // 17: mendlog.v1.SetNetDebitCap
+	(*SetAccountRange)(nil),        // 18: mendlog.v1.SetAccountRange
+	(*CloseCycle)(nil),             // 19: mendlog.v1.CloseCycle
+	(*RaiseLevel)(nil),             // 20: mendlog.v1.RaiseLevel
+	(*Archived)(nil),               // 21: mendlog.v1.Archived
+	(*AcceptArchiveLoss)(nil),      // 22: mendlog.v1.AcceptArchiveLoss
+	(*Restored)(nil),               // 23: mendlog.v1.Restored
+	(*GaveUp)(nil),                 // 24: mendlog.v1.GaveUp
+	(*Open)(nil),                   // 25: mendlog.v1.Open
+	(*SetIdWindow)(nil),            // 26: mendlog.v1.SetIdWindow
+	(*MoveHorizon)(nil),            // 27: mendlog.v1.MoveHorizon
+	(*AllowDates)(nil),             // 28: mendlog.v1.AllowDates
+	(*DropStore)(nil),              // 29: mendlog.v1.DropStore
+	(*Members)(nil),                // 30: mendlog.v1.Members
+	(*Place)(nil),                  // 31: mendlog.v1.Place
+	(*MemberAddress)(nil),          // 32: mendlog.v1.MemberAddress
+	(*MemberKey)(nil),              // 33: mendlog.v1.MemberKey
+	(*AcceptDisks)(nil),            // 34: mendlog.v1.AcceptDisks
+	(*RecordStore)(nil),            // 35: mendlog.v1.RecordStore
+	(*StoreRecord)(nil),            // 36: mendlog.v1.StoreRecord
+	(*SetAccess)(nil),              // 37: mendlog.v1.SetAccess
+	(*SetLimit)(nil),               // 38: mendlog.v1.SetLimit
+	(*CreateAccountsRequest)(nil),  // 39: mendlog.v1.CreateAccountsRequest
+	(*CreateTransfersRequest)(nil), // 40: mendlog.v1.CreateTransfersRequest
+	(*ApplyControlsRequest)(nil),   // 41: mendlog.v1.ApplyControlsRequest
+	(*WriteResponse)(nil),          // 42: mendlog.v1.WriteResponse
+	(*Entry)(nil),                  // 43: mendlog.v1.Entry
+	(*GetAccountsRequest)(nil),     // 44: mendlog.v1.GetAccountsRequest
+	(*GetAccountsResponse)(nil),    // 45: mendlog.v1.GetAccountsResponse
+	(*GetTransfersRequest)(nil),    // 46: mendlog.v1.GetTransfersRequest
+	(*GetTransfersResponse)(nil),   // 47: mendlog.v1.GetTransfersResponse
+	(*ForgottenIds)(nil),           // 48: mendlog.v1.ForgottenIds
+	(*Hold)(nil),                   // 49: mendlog.v1.Hold
+	(*GetHoldsRequest)(nil),        // 50: mendlog.v1.GetHoldsRequest
+	(*GetHoldsResponse)(nil),       // 51: mendlog.v1.GetHoldsResponse
+	(*ListOpenHoldsRequest)(nil),   // 52: mendlog.v1.ListOpenHoldsRequest
+	(*ListOpenHoldsResponse)(nil),  // 53: mendlog.v1.ListOpenHoldsResponse
+	(*ListAccountsRequest)(nil),    // 54: mendlog.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),   // 55: mendlog.v1.ListAccountsResponse
+	(*GetLogPositionRequest)(nil),  // 56: mendlog.v1.GetLogPositionRequest
+	(*GetLogPositionResponse)(nil), // 57: mendlog.v1.GetLogPositionResponse
+	(*GetStatementRequest)(nil),    // 58: mendlog.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),   // 59: mendlog.v1.GetStatementResponse
+	(*GetLimitsRequest)(nil),       // 60: mendlog.v1.GetLimitsRequest
+	(*GetLimitsResponse)(nil),      // 61: mendlog.v1.GetLimitsResponse
+	(*BankLimits)(nil),             // 62: mendlog.v1.BankLimits
+	(*LimitValue)(nil),             // 63: mendlog.v1.LimitValue
+	(*Totals)(nil),                 // 64: mendlog.v1.Totals
+	(*GetPositionsRequest)(nil),    // 65: mendlog.v1.GetPositionsRequest
+	(*GetPositionsResponse)(nil),   // 66: mendlog.v1.GetPositionsResponse
+	(*BankState)(nil),              // 67: mendlog.v1.BankState
+	(*BankPosition)(nil),           // 68: mendlog.v1.BankPosition
+	(*GetCycleRequest)(nil),        // 69: mendlog.v1.GetCycleRequest
+	(*GetCycleResponse)(nil),       // 70: mendlog.v1.GetCycleResponse
+	(*GetReturnableRequest)(nil),   // 71: mendlog.v1.GetReturnableRequest
+	(*GetReturnableResponse)(nil),  // 72: mendlog.v1.GetReturnableResponse
+	(*ReadLogRequest)(nil),         // 73: mendlog.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),        // 74: mendlog.v1.ReadLogResponse
+	(*GetReceiptRequest)(nil),      // 75: mendlog.v1.GetReceiptRequest
+	(*GetReceiptResponse)(nil),     // 76: mendlog.v1.GetReceiptResponse
+	(*GetConsistencyRequest)(nil),  // 77: mendlog.v1.GetConsistencyRequest
+	(*GetConsistencyResponse)(nil), // 78: mendlog.v1.GetConsistencyResponse
+	(*GetStatusRequest)(nil),       // 79: mendlog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),      // 80: mendlog.v1.GetStatusResponse
+	(*ArchiveStatus)(nil),          // 81: mendlog.v1.ArchiveStatus
+	(*StoreStatus)(nil),            // 82: mendlog.v1.StoreStatus
+	(*CatchUp)(nil),                // 83: mendlog.v1.CatchUp
+	(*PeerStatus)(nil),             // 84: mendlog.v1.PeerStatus
+	(*GetStateHashRequest)(nil),    // 85: mendlog.v1.GetStateHashRequest
+	(*GetStateHashResponse)(nil),   // 86: mendlog.v1.GetStateHashResponse
+	(*Wait)(nil),                   // 87: mendlog.v1.Wait
+	(*EndWaitRequest)(nil),         // 88: mendlog.v1.EndWaitRequest
+	(*EndWaitResponse)(nil),        // 89: mendlog.v1.EndWaitResponse
+	(*HandOverRequest)(nil),        // 90: mendlog.v1.HandOverRequest
+	(*HandOverResponse)(nil),       // 91: mendlog.v1.HandOverResponse
+	(*ScrubRequest)(nil),           // 92: mendlog.v1.ScrubRequest
+	(*ScrubResponse)(nil),          // 93: mendlog.v1.ScrubResponse
 }
 var file_mendlog_v1_ledger_proto_depIdxs = []int32{
 	7,  // 0: mendlog.v1.AccountState.account:type_name -> mendlog.v1.Account
 	0,  // 1: mendlog.v1.Transfer.kind:type_name -> mendlog.v1.TransferKind
 	10, // 2: mendlog.v1.Transfer.original:type_name -> mendlog.v1.Original
-	33, // 3: mendlog.v1.Control.set_limit:type_name -> mendlog.v1.SetLimit
-	25, // 4: mendlog.v1.Control.set_id_window:type_name -> mendlog.v1.SetIdWindow
-	26, // 5: mendlog.v1.Control.move_horizon:type_name -> mendlog.v1.MoveHorizon
-	20, // 6: mendlog.v1.Control.archived:type_name -> mendlog.v1.Archived
-	21, // 7: mendlog.v1.Control.accept_archive_loss:type_name -> mendlog.v1.AcceptArchiveLoss
-	22, // 8: mendlog.v1.Control.restored:type_name -> mendlog.v1.Restored
-	23, // 9: mendlog.v1.Control.gave_up:type_name -> mendlog.v1.GaveUp
-	24, // 10: mendlog.v1.Control.open:type_name -> mendlog.v1.Open
+	38, // 3: mendlog.v1.Control.set_limit:type_name -> mendlog.v1.SetLimit
+	26, // 4: mendlog.v1.Control.set_id_window:type_name -> mendlog.v1.SetIdWindow
+	27, // 5: mendlog.v1.Control.move_horizon:type_name -> mendlog.v1.MoveHorizon
+	21, // 6: mendlog.v1.Control.archived:type_name -> mendlog.v1.Archived
+	22, // 7: mendlog.v1.Control.accept_archive_loss:type_name -> mendlog.v1.AcceptArchiveLoss
+	23, // 8: mendlog.v1.Control.restored:type_name -> mendlog.v1.Restored
+	24, // 9: mendlog.v1.Control.gave_up:type_name -> mendlog.v1.GaveUp
+	25, // 10: mendlog.v1.Control.open:type_name -> mendlog.v1.Open
 	12, // 11: mendlog.v1.Control.freeze_account:type_name -> mendlog.v1.FreezeAccount
 	13, // 12: mendlog.v1.Control.close_account:type_name -> mendlog.v1.CloseAccount
 	14, // 13: mendlog.v1.Control.set_overdraft_limit:type_name -> mendlog.v1.SetOverdraftLimit
 	15, // 14: mendlog.v1.Control.set_bank_status:type_name -> mendlog.v1.SetBankStatus
-	16, // 15: mendlog.v1.Control.set_net_debit_cap:type_name -> mendlog.v1.SetNetDebitCap
-	18, // 16: mendlog.v1.Control.close_cycle:type_name -> mendlog.v1.CloseCycle
-	19, // 17: mendlog.v1.Control.raise_level:type_name -> mendlog.v1.RaiseLevel
-	17, // 18: mendlog.v1.Control.set_account_range:type_name -> mendlog.v1.SetAccountRange
-	27, // 19: mendlog.v1.Control.allow_dates:type_name -> mendlog.v1.AllowDates
-	30, // 20: mendlog.v1.Control.record_store:type_name -> mendlog.v1.RecordStore
-	28, // 21: mendlog.v1.Control.drop_store:type_name -> mendlog.v1.DropStore
-	29, // 22: mendlog.v1.Control.accept_disks:type_name -> mendlog.v1.AcceptDisks
-	32, // 23: mendlog.v1.Control.set_access:type_name -> mendlog.v1.SetAccess
-	1,  // 24: mendlog.v1.SetBankStatus.status:type_name -> mendlog.v1.BankStatus
-	31, // 25: mendlog.v1.RecordStore.record:type_name -> mendlog.v1.StoreRecord
-	2,  // 26: mendlog.v1.StoreRecord.state:type_name -> mendlog.v1.StoreState
-	3,  // 27: mendlog.v1.SetLimit.limit:type_name -> mendlog.v1.Limit
-	7,  // 28: mendlog.v1.CreateAccountsRequest.accounts:type_name -> mendlog.v1.Account
-	9,  // 29: mendlog.v1.CreateTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
-	11, // 30: mendlog.v1.ApplyControlsRequest.controls:type_name -> mendlog.v1.Control
-	4,  // 31: mendlog.v1.WriteResponse.outcomes:type_name -> mendlog.v1.Outcome
-	4,  // 32: mendlog.v1.Entry.outcome:type_name -> mendlog.v1.Outcome
-	7,  // 33: mendlog.v1.Entry.account:type_name -> mendlog.v1.Account
-	9,  // 34: mendlog.v1.Entry.transfer:type_name -> mendlog.v1.Transfer
-	11, // 35: mendlog.v1.Entry.control:type_name -> mendlog.v1.Control
-	8,  // 36: mendlog.v1.GetAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
-	38, // 37: mendlog.v1.GetTransfersResponse.entries:type_name -> mendlog.v1.Entry
-	43, // 38: mendlog.v1.GetTransfersResponse.forgotten:type_name -> mendlog.v1.ForgottenIds
-	5,  // 39: mendlog.v1.Hold.state:type_name -> mendlog.v1.HoldState
-	38, // 40: mendlog.v1.Hold.closed_by:type_name -> mendlog.v1.Entry
-	44, // 41: mendlog.v1.GetHoldsResponse.holds:type_name -> mendlog.v1.Hold
-	44, // 42: mendlog.v1.ListOpenHoldsResponse.holds:type_name -> mendlog.v1.Hold
-	8,  // 43: mendlog.v1.ListAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
-	8,  // 44: mendlog.v1.GetStatementResponse.account:type_name -> mendlog.v1.AccountState
-	38, // 45: mendlog.v1.GetStatementResponse.entries:type_name -> mendlog.v1.Entry
-	57, // 46: mendlog.v1.GetLimitsResponse.banks:type_name -> mendlog.v1.BankLimits
-	58, // 47: mendlog.v1.BankLimits.limits:type_name -> mendlog.v1.LimitValue
-	3,  // 48: mendlog.v1.LimitValue.limit:type_name -> mendlog.v1.Limit
-	62, // 49: mendlog.v1.GetPositionsResponse.banks:type_name -> mendlog.v1.BankState
-	1,  // 50: mendlog.v1.BankState.status:type_name -> mendlog.v1.BankStatus
-	63, // 51: mendlog.v1.BankState.positions:type_name -> mendlog.v1.BankPosition
-	59, // 52: mendlog.v1.BankPosition.totals:type_name -> mendlog.v1.Totals
-	59, // 53: mendlog.v1.GetCycleResponse.totals:type_name -> mendlog.v1.Totals
-	10, // 54: mendlog.v1.GetReturnableResponse.original:type_name -> mendlog.v1.Original
-	38, // 55: mendlog.v1.ReadLogResponse.entries:type_name -> mendlog.v1.Entry
-	38, // 56: mendlog.v1.GetReceiptResponse.entry:type_name -> mendlog.v1.Entry
-	6,  // 57: mendlog.v1.GetStatusResponse.role:type_name -> mendlog.v1.Role
-	78, // 58: mendlog.v1.GetStatusResponse.catch_up:type_name -> mendlog.v1.CatchUp
-	79, // 59: mendlog.v1.GetStatusResponse.peers:type_name -> mendlog.v1.PeerStatus
-	76, // 60: mendlog.v1.GetStatusResponse.archive:type_name -> mendlog.v1.ArchiveStatus
-	82, // 61: mendlog.v1.GetStatusResponse.wait:type_name -> mendlog.v1.Wait
-	77, // 62: mendlog.v1.ArchiveStatus.stores:type_name -> mendlog.v1.StoreStatus
-	6,  // 63: mendlog.v1.PeerStatus.role:type_name -> mendlog.v1.Role
-	34, // 64: mendlog.v1.LedgerService.CreateAccounts:input_type -> mendlog.v1.CreateAccountsRequest
-	35, // 65: mendlog.v1.LedgerService.CreateTransfers:input_type -> mendlog.v1.CreateTransfersRequest
-	35, // 66: mendlog.v1.LedgerService.StreamTransfers:input_type -> mendlog.v1.CreateTransfersRequest
-	36, // 67: mendlog.v1.LedgerService.ApplyControls:input_type -> mendlog.v1.ApplyControlsRequest
-	39, // 68: mendlog.v1.LedgerService.GetAccounts:input_type -> mendlog.v1.GetAccountsRequest
-	41, // 69: mendlog.v1.LedgerService.GetTransfers:input_type -> mendlog.v1.GetTransfersRequest
-	45, // 70: mendlog.v1.LedgerService.GetHolds:input_type -> mendlog.v1.GetHoldsRequest
-	47, // 71: mendlog.v1.LedgerService.ListOpenHolds:input_type -> mendlog.v1.ListOpenHoldsRequest
-	49, // 72: mendlog.v1.LedgerService.ListAccounts:input_type -> mendlog.v1.ListAccountsRequest
-	51, // 73: mendlog.v1.LedgerService.GetLogPosition:input_type -> mendlog.v1.GetLogPositionRequest
-	53, // 74: mendlog.v1.LedgerService.GetStatement:input_type -> mendlog.v1.GetStatementRequest
-	55, // 75: mendlog.v1.LedgerService.GetLimits:input_type -> mendlog.v1.GetLimitsRequest
-	60, // 76: mendlog.v1.LedgerService.GetPositions:input_type -> mendlog.v1.GetPositionsRequest
-	64, // 77: mendlog.v1.LedgerService.GetCycle:input_type -> mendlog.v1.GetCycleRequest
-	66, // 78: mendlog.v1.LedgerService.GetReturnable:input_type -> mendlog.v1.GetReturnableRequest
-	68, // 79: mendlog.v1.LedgerService.ReadLog:input_type -> mendlog.v1.ReadLogRequest
-	70, // 80: mendlog.v1.LedgerService.GetReceipt:input_type -> mendlog.v1.GetReceiptRequest
-	72, // 81: mendlog.v1.LedgerService.GetConsistency:input_type -> mendlog.v1.GetConsistencyRequest
-	74, // 82: mendlog.v1.ReplicaService.GetStatus:input_type -> mendlog.v1.GetStatusRequest
-	80, // 83: mendlog.v1.ReplicaService.GetStateHash:input_type -> mendlog.v1.GetStateHashRequest
-	85, // 84: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
-	83, // 85: mendlog.v1.ReplicaService.EndWait:input_type -> mendlog.v1.EndWaitRequest
-	37, // 86: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
-	37, // 87: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
-	37, // 88: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
-	37, // 89: mendlog.v1.LedgerService.ApplyControls:output_type -> mendlog.v1.WriteResponse
-	40, // 90: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
-	42, // 91: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
-	46, // 92: mendlog.v1.LedgerService.GetHolds:output_type -> mendlog.v1.GetHoldsResponse
-	48, // 93: mendlog.v1.LedgerService.ListOpenHolds:output_type -> mendlog.v1.ListOpenHoldsResponse
-	50, // 94: mendlog.v1.LedgerService.ListAccounts:output_type -> mendlog.v1.ListAccountsResponse
-	52, // 95: mendlog.v1.LedgerService.GetLogPosition:output_type -> mendlog.v1.GetLogPositionResponse
-	54, // 96: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
-	56, // 97: mendlog.v1.LedgerService.GetLimits:output_type -> mendlog.v1.GetLimitsResponse
-	61, // 98: mendlog.v1.LedgerService.GetPositions:output_type -> mendlog.v1.GetPositionsResponse
-	65, // 99: mendlog.v1.LedgerService.GetCycle:output_type -> mendlog.v1.GetCycleResponse
-	67, // 100: mendlog.v1.LedgerService.GetReturnable:output_type -> mendlog.v1.GetReturnableResponse
-	69, // 101: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
-	71, // 102: mendlog.v1.LedgerService.GetReceipt:output_type -> mendlog.v1.GetReceiptResponse
-	73, // 103: mendlog.v1.LedgerService.GetConsistency:output_type -> mendlog.v1.GetConsistencyResponse
-	75, // 104: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
-	81, // 105: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
-	86, // 106: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
-	84, // 107: mendlog.v1.ReplicaService.EndWait:output_type -> mendlog.v1.EndWaitResponse
-	86, // [86:108] is the sub-list for method output_type
-	64, // [64:86] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	17, // 15: mendlog.v1.Control.set_net_debit_cap:type_name -> mendlog.v1.SetNetDebitCap
+	19, // 16: mendlog.v1.Control.close_cycle:type_name -> mendlog.v1.CloseCycle
+	20, // 17: mendlog.v1.Control.raise_level:type_name -> mendlog.v1.RaiseLevel
+	18, // 18: mendlog.v1.Control.set_account_range:type_name -> mendlog.v1.SetAccountRange
+	28, // 19: mendlog.v1.Control.allow_dates:type_name -> mendlog.v1.AllowDates
+	16, // 20: mendlog.v1.Control.set_receiving:type_name -> mendlog.v1.SetReceiving
+	35, // 21: mendlog.v1.Control.record_store:type_name -> mendlog.v1.RecordStore
+	29, // 22: mendlog.v1.Control.drop_store:type_name -> mendlog.v1.DropStore
+	34, // 23: mendlog.v1.Control.accept_disks:type_name -> mendlog.v1.AcceptDisks
+	30, // 24: mendlog.v1.Control.members:type_name -> mendlog.v1.Members
+	32, // 25: mendlog.v1.Control.member_address:type_name -> mendlog.v1.MemberAddress
+	33, // 26: mendlog.v1.Control.member_key:type_name -> mendlog.v1.MemberKey
+	37, // 27: mendlog.v1.Control.set_access:type_name -> mendlog.v1.SetAccess
+	1,  // 28: mendlog.v1.SetBankStatus.status:type_name -> mendlog.v1.BankStatus
+	31, // 29: mendlog.v1.Members.places:type_name -> mendlog.v1.Place
+	36, // 30: mendlog.v1.RecordStore.record:type_name -> mendlog.v1.StoreRecord
+	2,  // 31: mendlog.v1.StoreRecord.state:type_name -> mendlog.v1.StoreState
+	3,  // 32: mendlog.v1.SetLimit.limit:type_name -> mendlog.v1.Limit
+	7,  // 33: mendlog.v1.CreateAccountsRequest.accounts:type_name -> mendlog.v1.Account
+	9,  // 34: mendlog.v1.CreateTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
+	11, // 35: mendlog.v1.ApplyControlsRequest.controls:type_name -> mendlog.v1.Control
+	4,  // 36: mendlog.v1.WriteResponse.outcomes:type_name -> mendlog.v1.Outcome
+	4,  // 37: mendlog.v1.Entry.outcome:type_name -> mendlog.v1.Outcome
+	7,  // 38: mendlog.v1.Entry.account:type_name -> mendlog.v1.Account
+	9,  // 39: mendlog.v1.Entry.transfer:type_name -> mendlog.v1.Transfer
+	11, // 40: mendlog.v1.Entry.control:type_name -> mendlog.v1.Control
+	9,  // 41: mendlog.v1.Entry.note:type_name -> mendlog.v1.Transfer
+	8,  // 42: mendlog.v1.GetAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
+	43, // 43: mendlog.v1.GetTransfersResponse.entries:type_name -> mendlog.v1.Entry
+	48, // 44: mendlog.v1.GetTransfersResponse.forgotten:type_name -> mendlog.v1.ForgottenIds
+	5,  // 45: mendlog.v1.Hold.state:type_name -> mendlog.v1.HoldState
+	43, // 46: mendlog.v1.Hold.closed_by:type_name -> mendlog.v1.Entry
+	49, // 47: mendlog.v1.GetHoldsResponse.holds:type_name -> mendlog.v1.Hold
+	49, // 48: mendlog.v1.ListOpenHoldsResponse.holds:type_name -> mendlog.v1.Hold
+	8,  // 49: mendlog.v1.ListAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
+	8,  // 50: mendlog.v1.GetStatementResponse.account:type_name -> mendlog.v1.AccountState
+	43, // 51: mendlog.v1.GetStatementResponse.entries:type_name -> mendlog.v1.Entry
+	62, // 52: mendlog.v1.GetLimitsResponse.banks:type_name -> mendlog.v1.BankLimits
+	63, // 53: mendlog.v1.BankLimits.limits:type_name -> mendlog.v1.LimitValue
+	3,  // 54: mendlog.v1.LimitValue.limit:type_name -> mendlog.v1.Limit
+	67, // 55: mendlog.v1.GetPositionsResponse.banks:type_name -> mendlog.v1.BankState
+	1,  // 56: mendlog.v1.BankState.status:type_name -> mendlog.v1.BankStatus
+	68, // 57: mendlog.v1.BankState.positions:type_name -> mendlog.v1.BankPosition
+	64, // 58: mendlog.v1.BankPosition.totals:type_name -> mendlog.v1.Totals
+	64, // 59: mendlog.v1.GetCycleResponse.totals:type_name -> mendlog.v1.Totals
+	10, // 60: mendlog.v1.GetReturnableResponse.original:type_name -> mendlog.v1.Original
+	43, // 61: mendlog.v1.GetReturnableResponse.returns:type_name -> mendlog.v1.Entry
+	43, // 62: mendlog.v1.ReadLogResponse.entries:type_name -> mendlog.v1.Entry
+	43, // 63: mendlog.v1.GetReceiptResponse.entry:type_name -> mendlog.v1.Entry
+	6,  // 64: mendlog.v1.GetStatusResponse.role:type_name -> mendlog.v1.Role
+	83, // 65: mendlog.v1.GetStatusResponse.catch_up:type_name -> mendlog.v1.CatchUp
+	84, // 66: mendlog.v1.GetStatusResponse.peers:type_name -> mendlog.v1.PeerStatus
+	81, // 67: mendlog.v1.GetStatusResponse.archive:type_name -> mendlog.v1.ArchiveStatus
+	87, // 68: mendlog.v1.GetStatusResponse.wait:type_name -> mendlog.v1.Wait
+	82, // 69: mendlog.v1.ArchiveStatus.stores:type_name -> mendlog.v1.StoreStatus
+	36, // 70: mendlog.v1.ArchiveStatus.recorded_stores:type_name -> mendlog.v1.StoreRecord
+	6,  // 71: mendlog.v1.PeerStatus.role:type_name -> mendlog.v1.Role
+	39, // 72: mendlog.v1.LedgerService.CreateAccounts:input_type -> mendlog.v1.CreateAccountsRequest
+	40, // 73: mendlog.v1.LedgerService.CreateTransfers:input_type -> mendlog.v1.CreateTransfersRequest
+	40, // 74: mendlog.v1.LedgerService.StreamTransfers:input_type -> mendlog.v1.CreateTransfersRequest
+	41, // 75: mendlog.v1.LedgerService.ApplyControls:input_type -> mendlog.v1.ApplyControlsRequest
+	44, // 76: mendlog.v1.LedgerService.GetAccounts:input_type -> mendlog.v1.GetAccountsRequest
+	46, // 77: mendlog.v1.LedgerService.GetTransfers:input_type -> mendlog.v1.GetTransfersRequest
+	50, // 78: mendlog.v1.LedgerService.GetHolds:input_type -> mendlog.v1.GetHoldsRequest
+	52, // 79: mendlog.v1.LedgerService.ListOpenHolds:input_type -> mendlog.v1.ListOpenHoldsRequest
+	54, // 80: mendlog.v1.LedgerService.ListAccounts:input_type -> mendlog.v1.ListAccountsRequest
+	56, // 81: mendlog.v1.LedgerService.GetLogPosition:input_type -> mendlog.v1.GetLogPositionRequest
+	58, // 82: mendlog.v1.LedgerService.GetStatement:input_type -> mendlog.v1.GetStatementRequest
+	60, // 83: mendlog.v1.LedgerService.GetLimits:input_type -> mendlog.v1.GetLimitsRequest
+	65, // 84: mendlog.v1.LedgerService.GetPositions:input_type -> mendlog.v1.GetPositionsRequest
+	69, // 85: mendlog.v1.LedgerService.GetCycle:input_type -> mendlog.v1.GetCycleRequest
+	71, // 86: mendlog.v1.LedgerService.GetReturnable:input_type -> mendlog.v1.GetReturnableRequest
+	73, // 87: mendlog.v1.LedgerService.ReadLog:input_type -> mendlog.v1.ReadLogRequest
+	75, // 88: mendlog.v1.LedgerService.GetReceipt:input_type -> mendlog.v1.GetReceiptRequest
+	77, // 89: mendlog.v1.LedgerService.GetConsistency:input_type -> mendlog.v1.GetConsistencyRequest
+	79, // 90: mendlog.v1.ReplicaService.GetStatus:input_type -> mendlog.v1.GetStatusRequest
+	85, // 91: mendlog.v1.ReplicaService.GetStateHash:input_type -> mendlog.v1.GetStateHashRequest
+	92, // 92: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
+	88, // 93: mendlog.v1.ReplicaService.EndWait:input_type -> mendlog.v1.EndWaitRequest
+	90, // 94: mendlog.v1.ReplicaService.HandOver:input_type -> mendlog.v1.HandOverRequest
+	42, // 95: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
+	42, // 96: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
+	42, // 97: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
+	42, // 98: mendlog.v1.LedgerService.ApplyControls:output_type -> mendlog.v1.WriteResponse
+	45, // 99: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
+	47, // 100: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
+	51, // 101: mendlog.v1.LedgerService.GetHolds:output_type -> mendlog.v1.GetHoldsResponse
+	53, // 102: mendlog.v1.LedgerService.ListOpenHolds:output_type -> mendlog.v1.ListOpenHoldsResponse
+	55, // 103: mendlog.v1.LedgerService.ListAccounts:output_type -> mendlog.v1.ListAccountsResponse
+	57, // 104: mendlog.v1.LedgerService.GetLogPosition:output_type -> mendlog.v1.GetLogPositionResponse
+	59, // 105: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
+	61, // 106: mendlog.v1.LedgerService.GetLimits:output_type -> mendlog.v1.GetLimitsResponse
+	66, // 107: mendlog.v1.LedgerService.GetPositions:output_type -> mendlog.v1.GetPositionsResponse
+	70, // 108: mendlog.v1.LedgerService.GetCycle:output_type -> mendlog.v1.GetCycleResponse
+	72, // 109: mendlog.v1.LedgerService.GetReturnable:output_type -> mendlog.v1.GetReturnableResponse
+	74, // 110: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
+	76, // 111: mendlog.v1.LedgerService.GetReceipt:output_type -> mendlog.v1.GetReceiptResponse
+	78, // 112: mendlog.v1.LedgerService.GetConsistency:output_type -> mendlog.v1.GetConsistencyResponse
+	80, // 113: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
+	86, // 114: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
+	93, // 115: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
+	89, // 116: mendlog.v1.ReplicaService.EndWait:output_type -> mendlog.v1.EndWaitResponse
+	91, // 117: mendlog.v1.ReplicaService.HandOver:output_type -> mendlog.v1.HandOverResponse
+	95, // [95:118] is the sub-list for method output_type
+	72, // [72:95] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_mendlog_v1_ledger_proto_init() }
@@ -7283,39 +7994,47 @@ func file_mendlog_v1_ledger_proto_init() {
 		(*Control_RaiseLevel)(nil),
 		(*Control_SetAccountRange)(nil),
 		(*Control_AllowDates)(nil),
+		(*Control_SetReceiving)(nil),
 		(*Control_RecordStore)(nil),
 		(*Control_DropStore)(nil),
 		(*Control_AcceptDisks)(nil),
+		(*Control_Members)(nil),
+		(*Control_MemberAddress)(nil),
+		(*Control_MemberKey)(nil),
 		(*Control_SetAccess)(nil),
 	}
 	file_mendlog_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[31].OneofWrappers = []any{
+	file_mendlog_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[31].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[36].OneofWrappers = []any{
 		(*Entry_Account)(nil),
 		(*Entry_Transfer)(nil),
 		(*Entry_Control)(nil),
+		(*Entry_Note)(nil),
 	}
-	file_mendlog_v1_ledger_proto_msgTypes[34].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[36].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[40].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[42].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[46].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[48].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[50].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[39].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[41].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[45].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[47].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[51].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[53].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[56].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[57].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[55].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[58].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[61].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[63].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[62].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[66].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[68].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[71].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[73].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[76].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[83].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[84].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mendlog_v1_ledger_proto_rawDesc), len(file_mendlog_v1_ledger_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   80,
+			NumMessages:   87,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
