@@ -25,6 +25,7 @@ mod import_again;
 mod limits;
 mod load;
 mod local;
+mod members;
 mod metrics;
 mod mistakes;
 mod moves;

@@ -205,11 +205,12 @@ impl Members {
     /// Weighs the peers' claims, sets the roster that is in effect, and sends this member's claim if
     /// it is due.
     pub fn poll(&mut self, cx: &mut Context, facts: &Facts) {
-        if cx.founding.is_some() && self.founding != cx.founding {
-            self.founding = cx.founding;
-            self.sure = KnownRoster::on_disk(self.sure.seats(), cx.founding, None).roster;
+        let known = cx.founding.or(self.founding);
+        let founding = known.or_else(|| self.claims.running_founding(cx));
+        if founding != self.founding {
+            self.founding = founding;
+            self.sure = KnownRoster::on_disk(self.sure.seats(), founding, None).roster;
         }
-        self.founding = self.founding.or_else(|| self.claims.running_founding(cx));
         let verdict = self.claims.weigh(cx, self.sure(), facts);
         self.sure = verdict.sure;
         self.doubted = verdict.doubted;

@@ -1,0 +1,422 @@
+//! Tests of standbys and `mendlog member`, on real processes with TLS and an archive.
+
+use std::fs;
+use std::ops::Range;
+
+use mendlog_client::api::Role;
+use mendlog_client::{AccountId, Transfer};
+use serde_json::{Value, json};
+
+use crate::cluster::{Cluster, Ran, eventually};
+use crate::curl;
+use crate::load::{Load, open_accounts};
+use crate::metrics::scrape;
+use crate::roles::run_as;
+
+/// Six founders, with certificates and addresses for `members` in all.
+async fn founded(members: usize) -> Cluster {
+    let mut cluster = Cluster::formatted(6);
+    cluster.make_room_for(members);
+    cluster.certify();
+    cluster.add_flags([archive(&cluster)]);
+    cluster.start(0..6).settle().await;
+    cluster
+}
+
+fn archive(cluster: &Cluster) -> String {
+    format!("--archive=file://{}/store", cluster.root().display())
+}
+
+fn operate(cluster: &Cluster, line: &str) -> Ran {
+    run_as(cluster, "operator", line)
+}
+
+fn add(cluster: &mut Cluster, members: Range<usize>) {
+    for member in members {
+        let address = cluster.peer_address(member);
+        operate(cluster, &format!("member add {member} {address}")).assert_ok();
+        cluster.start([member]);
+    }
+}
+
+/// Waits until the members that have this place are exactly these, and each is in one of `states`.
+async fn expect(cluster: &Cluster, place: &str, members: &[u64], states: &[&str]) {
+    eventually(async || {
+        let text = operate(cluster, "member list --json").stdout;
+        let listing: Value = serde_json::from_str(&text).map_err(|it| it.to_string())?;
+        let rows = listing["members"].as_array().unwrap().iter();
+        let mut rows = rows.filter(|it| it["place"] == place);
+        let mut found: Vec<_> = rows
+            .clone()
+            .filter_map(|it| it["member"].as_u64())
+            .collect();
+        found.sort();
+        let is_so =
+            found == members && rows.all(|it| states.iter().any(|state| it["state"] == *state));
+        is_so.then_some(()).ok_or(text)
+    })
+    .await;
+}
+
+const SERVING: &[&str] = &["primary", "backup"];
+
+async fn pay(cluster: &Cluster) -> u64 {
+    let paid = cluster
+        .client()
+        .submit(vec![Transfer::new(AccountId(1), AccountId(2), 5)])
+        .await
+        .unwrap();
+    paid.iter().next().unwrap().position
+}
+
+async fn balance(cluster: &Cluster) -> i64 {
+    cluster
+        .client()
+        .account(AccountId(2))
+        .await
+        .unwrap()
+        .unwrap()
+        .balance
+}
+
+/// A cluster in which 6 and 7 have replaced 4 and 5, which are down and do not know. Two payments
+/// have been made, one on each side of that.
+async fn after_a_lost_site(members: usize) -> Cluster {
+    let mut cluster = founded(members).await;
+    open_accounts(&cluster.client()).await;
+    pay(&cluster).await;
+    add(&mut cluster, 6..8);
+    cluster.kill([4, 5]);
+    operate(&cluster, "member replace 4=6 5=7").assert_ok();
+    pay(&cluster).await;
+    cluster.assert_converges().await;
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn standbys_take_a_lost_sites_seats_and_its_return_does_no_harm() {
+    let mut cluster = founded(8).await;
+    let load = Load::start(&cluster).await;
+    add(&mut cluster, 6..8);
+    expect(&cluster, "standby", &[6, 7], &["whole"]).await;
+
+    cluster.kill([4, 5]);
+    operate(&cluster, "member replace 4=6 5=7").assert_ok();
+    for pair in [[0, 1], [2, 6]] {
+        cluster.kill(pair);
+        load.assert_goes_on().await;
+        cluster.start(pair).settle().await;
+    }
+
+    cluster.start([4, 5]);
+    expect(&cluster, "retired", &[4, 5], &["whole"]).await;
+    cluster.kill(0..8).start(0..8);
+    load.assert_goes_on().await;
+    expect(&cluster, "seat", &[0, 1, 2, 3, 6, 7], SERVING).await;
+    load.assert_nothing_lost(&mut cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn all_six_members_move_under_load_and_receipts_verify_from_the_first_keys() {
+    let mut cluster = founded(12).await;
+    let load = Load::start(&cluster).await;
+    let keys = eventually(async || {
+        match operate(
+            &cluster,
+            &format!(
+                "receipt keys --addresses {}",
+                cluster.addresses()[..6].join(",")
+            ),
+        ) {
+            ran if ran.code == Some(0) => Ok(ran.stdout),
+            ran => Err(ran.stderr),
+        }
+    })
+    .await;
+    fs::write(cluster.root().join("keys"), keys).unwrap();
+    let mut feed = cluster.client().read_log(0);
+    let position = loop {
+        let page = feed.next().await.unwrap().unwrap();
+        if let Some(entry) = page.iter().find(|it| it.payment().is_some()) {
+            break entry.position;
+        }
+    };
+    operate(
+        &cluster,
+        &format!("receipt get --position {position} -o before"),
+    )
+    .assert_ok();
+
+    add(&mut cluster, 6..12);
+    let replace = "member replace 0=11 1=10 2=9 3=8 4=7 5=6 --proofs proofs";
+    operate(&cluster, replace).assert_ok();
+    operate(&cluster, "member remove 0 1 2 3 4 5").assert_ok();
+    for old in 0..6 {
+        assert_eq!(cluster.wait_for_exit(old).await.code(), Some(2));
+        assert!(cluster.log(old).contains("has been removed"));
+    }
+    load.assert_goes_on().await;
+    operate(&cluster, replace).assert_ok();
+
+    operate(
+        &cluster,
+        &format!("receipt get --position {position} -o after"),
+    )
+    .assert_ok();
+    cluster
+        .run("receipt verify after --keys keys")
+        .assert_fails(1, "needs the signatures of 4");
+    let proofs: Vec<_> = (6..12)
+        .map(|it| format!("proofs/member-{it}.tlog-proof"))
+        .collect();
+    cluster
+        .run(&format!(
+            "receipt add-keys {} --keys keys -o keys",
+            proofs.join(" ")
+        ))
+        .assert_ok();
+    cluster
+        .run("receipt add-keys before --keys keys -o keys")
+        .assert_fails(1, "gives no member a key");
+    cluster.run("receipt verify before --keys keys").assert_ok();
+    cluster.run("receipt verify after --keys keys").assert_ok();
+    let extended = fs::read_to_string(cluster.root().join("keys")).unwrap();
+    let fetched = operate(
+        &cluster,
+        &format!(
+            "receipt keys --addresses {}",
+            cluster.addresses()[6..].join(",")
+        ),
+    )
+    .assert_ok();
+    assert_eq!(
+        fetched.lines().filter(|it| extended.contains(it)).count(),
+        6
+    );
+
+    // Each --peers still names only the founders, and one disk is empty.
+    let remembered = cluster.root().join("certs/replica-6.founding.peers");
+    eventually(
+        async || match fs::read_to_string(&remembered).unwrap_or_default() {
+            text if text.contains("11=") => Ok(()),
+            text => Err(text),
+        },
+    )
+    .await;
+    cluster.kill(6..12);
+    fs::remove_dir_all(cluster.data(6)).unwrap();
+    cluster.start(6..12);
+    load.assert_goes_on().await;
+    expect(&cluster, "seat", &[6, 7, 8, 9, 10, 11], SERVING).await;
+    load.assert_nothing_lost(&mut cluster).await;
+}
+
+#[tokio::test]
+async fn a_standby_serves_clients_and_is_shown_apart_from_the_voters() {
+    let mut cluster = founded(7).await;
+    open_accounts(&cluster.client()).await;
+    add(&mut cluster, 6..7);
+    expect(&cluster, "standby", &[6], &["whole"]).await;
+
+    let standby = cluster.client_of(6);
+    crate::load::pay_all(&standby, vec![Transfer::new(AccountId(1), AccountId(2), 3)]).await;
+    pay(&cluster).await;
+    assert_eq!(
+        standby
+            .account(AccountId(2))
+            .await
+            .unwrap()
+            .unwrap()
+            .balance,
+        8
+    );
+
+    let status = operate(&cluster, "status --wait 60s").assert_ok();
+    assert!(
+        status.contains("members: 6 is replica 6 (standby)"),
+        "{status}"
+    );
+    let gauge = |member, name: &str| {
+        let page = scrape(&cluster, member);
+        let line = page
+            .lines()
+            .find(|it| it.starts_with(&format!("mendlog_{name}{{")));
+        line.unwrap()
+            .rsplit_once(' ')
+            .unwrap()
+            .1
+            .parse::<f64>()
+            .unwrap()
+    };
+    eventually(async || {
+        let console = curl::get(&format!("http://{}/console.json", cluster.http_address(0)))?.1;
+        let console: Value = serde_json::from_str(&console).unwrap();
+        let found = json!([
+            [
+                gauge(0, "seated"),
+                gauge(6, "seated"),
+                gauge(0, "whole_standbys")
+            ],
+            [gauge(0, "replicas_in_touch"), gauge(6, "replicas_in_touch")],
+            [
+                console["seats"],
+                console["holders"][6]["member"],
+                console["replicas"][6]["sample"]["ready"]
+            ],
+            operate(&cluster, "receipt keys").stdout.lines().count(),
+        ]);
+        let wanted = json!([[1.0, 0.0, 1.0], [6.0, 6.0], [6, 6, true], 6]);
+        (found == wanted).then_some(()).ok_or(found.to_string())
+    })
+    .await;
+
+    let seen_by_bank = run_as(&cluster, "bank-1", "status --json").assert_ok();
+    assert!(!seen_by_bank.contains(&cluster.peer_address(6)));
+    let denied = run_as(&cluster, "bank-1", "member remove 6");
+    assert!(
+        denied.code != Some(0) && denied.stderr.contains("only the operator"),
+        "{denied:?}"
+    );
+}
+
+#[tokio::test]
+async fn impossible_or_risky_changes_are_refused() {
+    let mut cluster = founded(8).await;
+    let (six, seven) = (cluster.peer_address(6), cluster.peer_address(7));
+    operate(&cluster, &format!("member add 6 {seven}")).assert_ok();
+    add(&mut cluster, 6..7);
+    for (line, code, saying) in [
+        (
+            format!("add 8 {seven}").as_str(),
+            3,
+            "the next member's number is 7",
+        ),
+        (
+            &format!("add 3 {seven}"),
+            3,
+            "the next member's number is 7",
+        ),
+        (&format!("add 7 {six}"), 3, "member 6 is already at"),
+        (
+            &format!("add 7 {}:1", "x".repeat(100)),
+            3,
+            "at most 100 bytes",
+        ),
+        ("add 128 g:1", 2, "from 0 to 127"),
+        ("remove 2", 3, "has a seat"),
+        ("remove 7", 3, "there is no member 7"),
+        ("replace 0=6 1=7", 3, "there is no member 7"),
+        ("replace 0=1", 3, "member 1 has a seat"),
+        ("replace 0=6 1=6", 2, "named twice"),
+        ("replace 0", 2, "such as 4=6"),
+    ] {
+        operate(&cluster, &format!("member {line}")).assert_fails(code, saying);
+    }
+    expect(&cluster, "standby", &[6], &["whole"]).await;
+
+    cluster.kill([5]);
+    eventually(async || {
+        let primary = cluster.settle().await;
+        let status = cluster.replica(primary).status().await.unwrap();
+        let is_missed = status.role == Role::Primary && !status.members[5].in_touch;
+        is_missed.then_some(()).ok_or(format!("{status:?}"))
+    })
+    .await;
+    operate(&cluster, "member replace 4=6").assert_fails(3, "would be serving");
+    operate(&cluster, "member replace 4=6 --force").assert_ok();
+    operate(&cluster, "member replace 5=4").assert_fails(3, "can never have a seat again");
+}
+
+#[tokio::test]
+async fn a_member_whose_number_is_beyond_every_place_takes_a_seat() {
+    let mut cluster = founded(7).await;
+    cluster.make_room_for(18);
+    for member in 6..17 {
+        operate(
+            &cluster,
+            &format!("member add {member} {}", cluster.peer_address(member)),
+        )
+        .assert_ok();
+        operate(&cluster, &format!("member remove {member}")).assert_ok();
+    }
+    cluster.certs("--dir certs --issue replica-17");
+    add(&mut cluster, 17..18);
+    open_accounts(&cluster.client()).await;
+    operate(&cluster, "member replace 2=17").assert_ok();
+    cluster.kill([0, 1]);
+    pay(&cluster).await;
+
+    cluster.kill([2, 3, 4, 5, 17]);
+    let plan = plan(&cluster, "recover --data 3 4 5 17");
+    assert_eq!(plan["witnesses"], json!([2, 3, 4, 5]));
+}
+
+fn plan(cluster: &Cluster, line: &str) -> Value {
+    let text = cluster
+        .run(&format!("{line} {} --json", archive(cluster)))
+        .assert_ok();
+    serde_json::from_str(text.lines().next().unwrap()).unwrap()
+}
+
+fn confirm(cluster: &Cluster, line: &str) -> Ran {
+    let plan = plan(cluster, line);
+    let token = plan["token"].as_str().unwrap();
+    cluster.run(&format!("{line} {} --confirm {token}", archive(cluster)))
+}
+
+#[tokio::test]
+async fn a_recovery_keeps_the_members_and_gives_no_seat_to_a_retired_disk() {
+    let mut cluster = after_a_lost_site(9).await;
+    cluster.kill(0..8);
+    for member in [0, 7] {
+        for file in ["superblock", "superblock-spare"] {
+            fs::remove_file(cluster.data(member).join(file)).unwrap();
+        }
+    }
+    cluster
+        .run(&format!("recover --data 1 2 3 4 5 {}", archive(&cluster)))
+        .assert_fails(1, "member 4 has no seat");
+
+    let recover = "recover --data 0 1 2 3 6 7 --replica 0,1,2,3,6,7";
+    assert_eq!(plan(&cluster, recover)["witnesses"], json!([1, 2, 3, 4]));
+    confirm(&cluster, recover).assert_ok();
+    cluster.start([0, 1, 2, 3, 6, 7]);
+    expect(&cluster, "seat", &[0, 1, 2, 3, 6, 7], SERVING).await;
+    assert_eq!(balance(&cluster).await, 10);
+
+    add(&mut cluster, 8..9);
+    operate(&cluster, "member replace 0=8").assert_ok();
+    cluster.kill([0, 1, 2]);
+    pay(&cluster).await;
+    assert_eq!(balance(&cluster).await, 15);
+}
+
+#[tokio::test]
+async fn a_restore_takes_no_retired_disk_for_a_stopped_replica_and_begins_with_founders() {
+    let mut cluster = after_a_lost_site(8).await;
+    cluster.kill(0..8);
+    let restore = "restore --data new0 new1 new2 new3 new4 new5 --salvage";
+    let refused = confirm(&cluster, &format!("{restore} 0 1 4 5"));
+    assert!(
+        refused.code != Some(0) && refused.stderr.contains("--gone"),
+        "{refused:?}"
+    );
+    confirm(&cluster, &format!("{restore} 0 1 4 5 6 7")).assert_ok();
+
+    for member in 0..7 {
+        fs::remove_dir_all(cluster.data(member)).unwrap();
+    }
+    for member in 0..6 {
+        fs::rename(
+            cluster.root().join(format!("new{member}")),
+            cluster.data(member),
+        )
+        .unwrap();
+    }
+    cluster.start(0..6);
+    expect(&cluster, "seat", &[0, 1, 2, 3, 4, 5], SERVING).await;
+    assert_eq!(balance(&cluster).await, 10);
+    operate(&cluster, "open").assert_ok();
+    add(&mut cluster, 6..7);
+    operate(&cluster, "member replace 1=6").assert_ok();
+}
