@@ -30,11 +30,13 @@ class Replica:
     def __init__(self, cluster, number):
         self.cluster, self.number, self.process = cluster, number, None
         self.data = cluster.home_of(number) / str(number) / "data"
-        self.address = f"{cluster.host}:740{number}"
+        self.address = f"{cluster.host}:{7400 + number}"
+        self.peer_address = f"{cluster.host}:{7500 + number}"
 
     def start(self):
-        peers = ",".join(f"{self.cluster.host}:750{each.number}" for each in self.cluster.replicas)
+        peers = ",".join(each.peer_address for each in self.cluster.founders)
         flags = ["--peers", peers, "--listen", self.address, *self.cluster.start_flags]
+        flags += [] if self in self.cluster.founders else ["--peer-address", self.peer_address]
         flags += as_words(self.cluster.tls(f"replica-{self.number}")) or ["--insecure"]
         with open(self.cluster.root / f"{self.number}.log", "a") as log:
             confine = ["taskset", "--cpu-list", f"0-{self.cluster.cores - 1}"] if self.cluster.cores else []
@@ -97,6 +99,7 @@ class Cluster:
         self.cores, self.on_disk = cores, replicas - in_memory
         self.host = f"127.201.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
         self.replicas = [Replica(self, number) for number in range(replicas)]
+        self.founders = list(self.replicas)
         self.accounts, self.loads = accounts, []
         self.banks, self.certs = banks, self.root / "certs"
 

@@ -85,6 +85,31 @@ tests:
           - {labels: '{alertname="MendlogNoReplicaToSpare"}', value: 1}
           - {labels: '{alertname="MendlogArchiveLagging"}', value: 1}
 
+  - name: A standby is no spare voter, while a seat is vacant and another standby is down
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
+      - {series: 'mendlog_ready{cluster="h",replica="0"}', values: 1x30}
+      - {series: 'mendlog_ready{cluster="h",replica="1"}', values: 1x30}
+      - {series: 'mendlog_ready{cluster="h",replica="2"}', values: 1x30}
+      - {series: 'mendlog_ready{cluster="h",replica="3"}', values: 1x30}
+      - {series: 'mendlog_ready{cluster="h",replica="6"}', values: 1x30}
+      - {series: 'mendlog_seated{cluster="h",replica="0"}', values: 1x30}
+      - {series: 'mendlog_seated{cluster="h",replica="6"}', values: 0x30}
+      - {series: 'mendlog_replicas{cluster="h",replica="0"}', values: 6x30}
+      - {series: 'mendlog_replicas_in_touch{cluster="h",replica="0"}', values: 4x30}
+      - {series: 'mendlog_members_serial{cluster="h",replica="0"}', values: 3x30}
+      - {series: 'mendlog_vacant_seats{cluster="h",replica="0"}', values: 1x30}
+      - {series: 'mendlog_standbys{cluster="h",replica="0"}', values: 2x30}
+      - {series: 'mendlog_whole_standbys{cluster="h",replica="0"}', values: 1x30}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="MendlogNoReplicaToSpare"}', value: 1}
+          - {labels: '{alertname="MendlogSeatVacant"}', value: 1}
+          - {labels: '{alertname="MendlogStandbyNotWhole"}', value: 1}
+
   - name: Three of six refuse writes
     interval: 1m
     input_series:

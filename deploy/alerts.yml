@@ -4,7 +4,7 @@ groups:
   - name: mendlog
     rules:
       - alert: MendlogWritesRefused
-        expr: max by (cluster) (mendlog_ready) == 0
+        expr: max by (cluster) (mendlog_ready unless mendlog_seated == 0) == 0
         for: 10s
         labels: {severity: page}
         annotations:
@@ -35,12 +35,28 @@ groups:
           runbook: docs/operations.md#an-entry-with-no-intact-copy
 
       - alert: MendlogNoReplicaToSpare
-        expr: (sum by (cluster) (mendlog_ready) > 0) <= floor(max by (cluster) (mendlog_replicas > 2) / 2) + 1
+        expr: (sum by (cluster) (mendlog_ready unless mendlog_seated == 0) > 0) <= floor(max by (cluster) (mendlog_replicas > 2) / 2) + 1
         for: 2m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.cluster }} has no ready replica to spare. One more failure will stop it, if it has not stopped."
           runbook: docs/operations.md#a-lost-site
+
+      - alert: MendlogSeatVacant
+        expr: max by (cluster) (mendlog_vacant_seats and mendlog_members_serial == on (cluster) group_left max by (cluster) (mendlog_members_serial)) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "A replacement in {{ $labels.cluster }} has stopped half way. It goes on once a majority of the seats are up."
+          runbook: docs/members.md#if-a-replacement-is-interrupted
+
+      - alert: MendlogStandbyNotWhole
+        expr: min by (cluster) ((mendlog_standbys - mendlog_whole_standbys) and mendlog_seated == 1 and mendlog_ready == 1) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A standby of {{ $labels.cluster }} could not take a seat now. `mendlog member list` says which."
+          runbook: docs/members.md#adding-a-standby
 
       - alert: MendlogReplicaDown
         expr: up{job="mendlog"} == 0
@@ -59,7 +75,7 @@ groups:
           runbook: docs/operations.md#when-writes-are-refused
 
       - alert: MendlogReplicaCutOff
-        expr: mendlog_replicas_in_touch < on (cluster) group_left count by (cluster) (mendlog_ready)
+        expr: mendlog_replicas_in_touch < on (cluster) group_left count by (cluster) (mendlog_ready unless mendlog_seated == 0)
         for: 2m
         labels: {severity: ticket}
         annotations:

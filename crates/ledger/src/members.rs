@@ -55,9 +55,9 @@ pub struct MemberKey {
 pub struct Members {
     /// The last roster that was logged.
     pub roster: Option<Roster>,
-    /// Where the members listen.
+    /// Where the members listen. They outlast a restore, because a recovery keeps its members.
     pub addresses: Arc<Addresses>,
-    /// The entry that has each member's [`MemberKey`].
+    /// The entry that has each seated successor's [`MemberKey`].
     pub key_entries: BTreeMap<MemberId, Position>,
 }
 
@@ -72,6 +72,8 @@ impl Members {
         let is_new = !self.roster.is_some_and(is_stale);
         if is_new {
             self.roster = Some(roster);
+            let is_seated = |member| roster.place_of(member).is_some_and(|it| roster.is_seat(it));
+            self.key_entries.retain(|&member, _| is_seated(member));
         }
         is_new
     }
@@ -100,15 +102,6 @@ impl Members {
             self.key_entries.insert(key.member, position);
         }
         is_new
-    }
-
-    /// Forgets the members of a cluster that a restore has replaced.
-    pub(crate) fn clear(&mut self) {
-        if *self != Self::default() {
-            let revision = self.addresses.revision + 1;
-            *self = Self::default();
-            Arc::make_mut(&mut self.addresses).revision = revision;
-        }
     }
 
     /// Appends a header, and then one record for each member that has an address or a key.
@@ -145,5 +138,62 @@ impl Members {
         addresses.extend(address.map(|it| (member, it)));
         self.key_entries.extend(key_entry.map(|it| (member, it)));
         (member.0 < Roster::MEMBER_LIMIT).then_some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn key(member: u8, replica: u8, incarnation: u64) -> MemberKey {
+        MemberKey {
+            member: ReplicaId(member),
+            replica: ReplicaId(replica),
+            incarnation,
+            key: [1; 32],
+        }
+    }
+
+    /// Member 6 has replaced member 2.
+    fn replaced() -> Members {
+        let roster = Roster::founders(6, 0).with_standby().unwrap();
+        let vacated = roster.vacated(&[(ReplicaId(2), ReplicaId(6))]).unwrap();
+        let mut members = Members::default();
+        assert!(members.set_roster(vacated.seated().unwrap()) && !members.set_roster(vacated));
+        members
+    }
+
+    #[test]
+    fn only_a_successor_gets_a_key_and_only_once() {
+        let mut members = replaced();
+        let keys = [
+            key(1, 1, 0),
+            key(2, 7, 0),
+            key(6, 3, 0),
+            key(6, 2, 9),
+            key(6, 2, 0),
+            key(6, 2, 0),
+        ];
+        assert_eq!(
+            keys.map(|it| members.add_key(Position(5), it)),
+            [false, false, false, false, true, false]
+        );
+        assert!(members.set_roster(Roster::founders(6, 9).with_standby().unwrap()));
+        assert!(members.key_entries.is_empty());
+    }
+
+    #[test]
+    fn a_snapshot_keeps_the_members() {
+        let mut members = replaced();
+        members.add_key(Position(5), key(6, 2, 0));
+        members.set_address(ReplicaId(127), MemberAddress::new("g:7500").unwrap());
+        let mut bytes = Vec::new();
+        members.encode(&mut bytes);
+
+        let (mut read, mut rest) = (Members::default(), &bytes[..]);
+        for _ in 0..read.take_header(&mut rest).unwrap() {
+            read.take_record(&mut rest).unwrap();
+        }
+        assert_eq!((read, rest.len()), (members, 0));
     }
 }

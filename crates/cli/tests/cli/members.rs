@@ -220,7 +220,9 @@ async fn a_standby_serves_clients_and_is_shown_apart_from_the_voters() {
 
     let standby = cluster.client_of(6);
     crate::load::pay_all(&standby, vec![Transfer::new(AccountId(1), AccountId(2), 3)]).await;
-    pay(&cluster).await;
+    let query = mendlog_client::ReceiptQuery::position(pay(&cluster).await);
+    let receipt = standby.signed_receipt(&query).await.unwrap();
+    assert!(receipt.matches("/replica-").count() >= 4, "{receipt}");
     assert_eq!(
         standby
             .account(AccountId(2))

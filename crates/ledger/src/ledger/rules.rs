@@ -73,9 +73,6 @@ impl Ledger {
                 is_allowed,
             } => Arc::make_mut(&mut self.denials).set_access(subject, is_allowed),
             Control::Restored(restored) => {
-                if !restored.cursors.is_recovery {
-                    Arc::make_mut(&mut self.members).clear();
-                }
                 Arc::make_mut(&mut self.restores).restore(context.position, restored)
             }
             Control::Members(roster) => {

@@ -92,7 +92,7 @@ impl Followers {
                 in_order: true,
                 ..args.options_of(bank)?
             };
-            starting.push((bank, args.addresses_for(nth as usize), options));
+            starting.push((bank, args.read_addresses_for(nth as usize), options));
         }
         let runtime = runtime::Builder::new_multi_thread()
             .worker_threads(threads)

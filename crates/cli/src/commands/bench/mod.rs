@@ -12,6 +12,7 @@
 mod driver;
 mod expected_balances;
 mod followers;
+mod readers;
 mod report;
 mod tally;
 mod workload;
@@ -106,6 +107,12 @@ pub struct Args {
     /// --rate
     #[arg(long, requires_all = ["followers", "holds"])]
     payee_posts: bool,
+    /// Callers that each read a random account's last entry, as fast as they are answered
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    readers: u16,
+    /// Where the --followers and the --readers connect, such as to standbys [default: --addresses]
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    read_addresses: Vec<String>,
     /// Threads that make the load [default: half the cores, and at most 8]
     #[arg(long, value_parser = value_parser!(u16).range(1..))]
     threads: Option<u16>,
@@ -148,11 +155,23 @@ impl Args {
     /// that runs load the replicas equally and can be compared. The rest are shuffled, or all
     /// clients of a failed replica would move to the same one.
     fn addresses_for(&self, client: usize) -> Vec<String> {
-        let mut addresses = self.cluster.addresses.clone();
-        addresses.rotate_left(client % self.cluster.addresses.len());
-        addresses[1..].shuffle(&mut rand::rng());
-        addresses
+        in_turn(&self.cluster.addresses, client)
     }
+
+    /// Like [`Self::addresses_for`], for a follower or a reader.
+    fn read_addresses_for(&self, client: usize) -> Vec<String> {
+        match &self.read_addresses[..] {
+            [] => self.addresses_for(client),
+            given => in_turn(given, client),
+        }
+    }
+}
+
+fn in_turn(all: &[String], client: usize) -> Vec<String> {
+    let mut addresses = all.to_vec();
+    addresses.rotate_left(client % all.len());
+    addresses[1..].shuffle(&mut rand::rng());
+    addresses
 }
 
 fn parse_span(text: &str) -> Result<Duration, String> {
@@ -202,7 +221,9 @@ pub async fn run(args: Args) -> Result {
     // Close this client, which would otherwise sit idle for the whole run. The load threads have
     // their own clients, and a new client is made afterwards for the checks.
     drop(client);
+    let readers = readers::Readers::start(&args, &expected)?;
     let mut tally = driver::run(&args, &expected)?;
+    readers.finish(&mut tally).await;
     let mut feeds = None;
     if let Some(followers) = followers {
         let stall_timeout = args.cluster.deadline + args.followers_away.unwrap_or_default();

@@ -41,6 +41,8 @@ pub struct Report {
     feeds: Option<Feeds>,
     checked: bool,
     looked_up: usize,
+    /// How many answers the `--readers` had.
+    reads: u64,
     wrong: u64,
     timeline: Vec<Point>,
 }
@@ -209,6 +211,7 @@ impl Report {
             feeds: feeds.map(Feeds::of),
             checked,
             looked_up: tally.sample.len(),
+            reads: tally.reads,
             wrong: tally.wrong,
             timeline: (0..).zip(timed).map(point).collect(),
         }
@@ -312,6 +315,9 @@ impl fmt::Display for Report {
             "own load       its busiest thread worked {}% of the time{advice}",
             self.own_busy_percent
         )?;
+        if self.reads > 0 {
+            writeln!(f, "The readers had {} answers.", HumanCount(self.reads))?;
+        }
         if let Some(feeds) = &self.feeds {
             write!(f, "{feeds}")?;
         }

@@ -44,6 +44,8 @@ const EMPTY_MILLISECOND: Millisecond = Millisecond {
 
 /// One thread's measurements, or the merged measurements of several.
 pub struct Tally {
+    /// How many answers the `--readers` had.
+    pub reads: u64,
     /// The length of each interval of the timeline.
     pub interval: Duration,
     /// The results of each interval of the run, in order.
@@ -86,6 +88,7 @@ impl Tally {
     /// An empty tally whose timeline has intervals of `interval`.
     pub fn new(interval: Duration) -> Self {
         Self {
+            reads: 0,
             interval,
             steps: Vec::new(),
             by_millisecond: Vec::new(),

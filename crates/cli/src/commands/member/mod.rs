@@ -110,13 +110,13 @@ async fn add(args: Add) -> Result {
         )));
     }
     session
-        .change(&request, |it| find(it, member).is_some())
-        .await?;
-    session
         .control(Control::MemberAddress {
             member,
             address: address.clone(),
         })
+        .await?;
+    session
+        .change(&request, |it| find(it, member).is_some())
         .await?;
     eprintln!(
         "Start member {member} on an empty directory, with --replica {member} --peer-address {address} and the --peers below."
