@@ -267,10 +267,12 @@ def steady_load(to: list[Replica], rate: float, seconds: float) -> Callable[[], 
 
 
 def rebuild(options: argparse.Namespace) -> None:
-    """A backup gets an empty disk under a steady load."""
-    with ledger(options, options.replicas) as ([*others, replica], _):
+    """A backup gets an empty disk under a steady load. With --new-disk, it does not share the others' device."""
+    new_disk = tempfile.TemporaryDirectory(dir=options.new_disk)
+    with new_disk, ledger(options, options.replicas) as ([*others, replica], _):
         replica.kill()
         shutil.rmtree(replica.data)
+        replica.data.symlink_to(new_disk.name)
         os.sync()
         timeline = steady_load(others, options.rate, 8 + options.seconds)
         time.sleep(8)
@@ -326,6 +328,7 @@ def main() -> None:
     parser.add_argument("case", choices=cases)
     for name, usual in {"accounts": 40e6, "holds": 0, "transfers": 20e6, "seconds": 10, "rate": 150e3}.items():
         parser.add_argument(f"--{name}", type=float, default=usual)
+    parser.add_argument("--new-disk", metavar="DIR", default=DATA)
     parser.add_argument("--rounds", type=int, default=1)
     parser.add_argument("--replicas", type=int, default=3)
     options = parser.parse_args()

@@ -7,6 +7,7 @@ MENDLOG names another binary, and DATA where the data goes. Each result is a lin
 
 import argparse
 import json
+import os
 import statistics
 import subprocess
 import tempfile
@@ -81,22 +82,23 @@ def bytes_read(replica: Replica) -> int:
 
 
 def storm(replica: Replica, options: argparse.Namespace, reads: list[str], case: str) -> None:
-    """A case is `none`, `look-ups` or `statements`. It is a flood unless it has a rate, as in `statements:2500`."""
+    """A case is `none`, `look-ups` or `statements`. A rate may follow, or 0 for a flood, and a number of readers: `statements:0:4000`."""
     kind, *rate = case.split(":")
     result = payments(replica, options.rate, options.seconds, "--threads=2", "--accounts=1000")
-    before = bytes_read(replica)
+    before, refused = bytes_read(replica), metric("refusals_total")
     figures = {}
     if kind != "none":
-        answered = int(subprocess.check_output([*reads, kind, f"{options.seconds:.0f}", *rate]))
+        as_bank = os.environ | tls_settings(replica, "bank-1")
+        answered = int(subprocess.check_output([*reads, kind, f"{options.seconds:.0f}", *rate], env=as_bank))
         figures = {"rate": answered, "kb": round((bytes_read(replica) - before) / answered / options.seconds / 1e3)}
+        figures["refused"] = round((metric("refusals_total") - refused) / options.seconds)
     report(case, **figures, **waits(result()))
 
 
 def reads(options: argparse.Namespace) -> None:
-    """Look-ups of random old IDs, or statements of 100 lines, 256 at a time."""
+    """One bank's look-ups of random old IDs, or statements of 100 lines, 256 at a time."""
     with one_replica() as replica:
-        replica.start(f"--http={HTTP}", *([f"--statement-index={options.index}"] if options.index else []))
-        timed(replica.is_primary)
+        start_with_tls(replica, 1, f"--http={HTTP}", *([f"--statement-index={options.index}"] if options.index else []))
         command = [READ_STORM, replica.address, f"{options.accounts:.0f}", f"{options.transfers:.0f}"]
         subprocess.run([*command, "fill"], check=True)
         if options.index:
@@ -118,19 +120,27 @@ def banks(options: argparse.Namespace) -> None:
     cases = options.cases or ["150", "1500"]
     for count in cases:
         with one_replica() as replica:
+            start_with_tls(replica, int(count))
             certs = replica.data.parent / "certs"
-            flags = f"certs --dir={certs} --cluster=scale --replicas=1 --hosts=127.0.0.1 --banks=1-{count}"
-            subprocess.run([MENDLOG, *flags.split()], check=True, capture_output=True)
-            replica.start(security=tls_flags(certs, "replica-0"))
             flags = f"--bank-certs={certs} --banks={count} --clients={count} --followers={count} --accounts=900000"
             flags += " --account-skew=0 --deadline=30s"
-            result = payments(replica, options.rate, options.seconds, *flags.split(), *tls_flags(certs, "operator"))()
+            result = payments(replica, options.rate, options.seconds, *flags.split())()
             lag, late = result["feeds"]["lag_ms"]["p99"], result["own_delay_ms"]["p99"]
             report(f"{count} banks", **waits(result), lag_p99=lag, load_late_p99=late, mib=replica.peak_mib())
 
 
-def tls_flags(certs: Path, holder: str) -> list[str]:
-    return [f"--tls-ca={certs}/ca.pem", f"--tls-cert={certs}/{holder}.pem", f"--tls-key={certs}/{holder}.key"]
+def tls_settings(replica: Replica, holder: str) -> dict[str, str]:
+    files = {"CA": "ca.pem", "CERT": f"{holder}.pem", "KEY": f"{holder}.key"}
+    return {f"MENDLOG_TLS_{kind}": str(replica.data.parent / "certs" / name) for kind, name in files.items()}
+
+
+def start_with_tls(replica: Replica, bank_count: int, *flags: str) -> None:
+    """Commands that are run after this call as the operator."""
+    certs = f"certs --dir={replica.data.parent}/certs --cluster=scale --replicas=1 --hosts=127.0.0.1"
+    subprocess.run([MENDLOG, *certs.split(), f"--banks=1-{bank_count}"], check=True, capture_output=True)
+    os.environ.update(tls_settings(replica, "replica-0"))
+    replica.start(*flags, security=())
+    os.environ.update(tls_settings(replica, "operator"))
 
 
 def main() -> None:

@@ -1,13 +1,16 @@
 //! Fills a new cluster with transfers that can be worked out from their numbers, or floods it with
 //! reads of them and checks every answer. `testing/scale/storms.py` runs it.
 //!
-//! `read_storm ADDRESS ACCOUNTS TRANSFERS fill`, or `… look-ups|statements SECONDS [RATE]`. Without a
-//! rate, each caller asks again as soon as it has an answer.
+//! `read_storm ADDRESS ACCOUNTS TRANSFERS fill`, or `… look-ups|statements SECONDS [RATE [READERS]]`.
+//! Without a rate, or with 0, each caller asks again as soon as it has an answer. `MENDLOG_TLS_CA`,
+//! `MENDLOG_TLS_CERT` and `MENDLOG_TLS_KEY` say who calls.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use mendlog_client::{Account, AccountId, Client, Entry, Operation, Options, Outcome, Transfer};
+use mendlog_client::{
+    Account, AccountId, Client, Entry, Operation, Options, Outcome, Sender, Tls, Transfer,
+};
 
 const THREADS: u64 = 4;
 const READERS: u64 = 256;
@@ -35,8 +38,9 @@ fn main() {
 
     let began = Instant::now();
     let duration = Duration::from_secs(number(4).unwrap());
-    let rate = number(5);
-    let answers = repeat(address, READERS, async |client, nth| {
+    let rate = number(5).filter(|&rate| rate > 0);
+    let readers = number(6).unwrap_or(READERS);
+    let answers = repeat(address, readers, async |client, nth| {
         if let Some(rate) = rate {
             let due = began + Duration::from_secs(nth) / rate as u32;
             tokio::time::sleep_until(due.min(began + duration).into()).await;
@@ -99,7 +103,11 @@ impl Ledger {
 
     async fn check_look_up(&self, client: &Client) {
         let id = self.transfer(fastrand::u64(1..=self.transfers)).id;
-        let entry = client.transfer(id).await.unwrap().unwrap();
+        let entry = client
+            .transfers_from(Sender::Operator, &[id])
+            .await
+            .unwrap()
+            .remove(0);
         assert_eq!(self.check(&entry).id, id);
     }
 
@@ -135,10 +143,12 @@ fn accepted(outcomes: &[Outcome]) -> bool {
 /// returned true.
 fn repeat(address: &str, callers: u64, call: impl AsyncFn(&Client, u64) -> bool + Sync) -> u64 {
     let next = AtomicU64::new(0);
+    let file = |kind| std::env::var(format!("MENDLOG_TLS_{kind}")).unwrap();
     let thread = async || {
         let options = Options {
             attempt_timeout: Duration::from_secs(5),
             deadline: Duration::from_secs(60),
+            tls: Some(Tls::from_files(file("CA"), file("CERT"), file("KEY")).unwrap()),
             ..Options::default()
         };
         let client = Client::new([address], options).unwrap();
