@@ -44,7 +44,15 @@ pub trait BlockSource: Send + Sync {
 
 /// A handle to one replica's blocks. Clones share the disk and the caches.
 #[derive(Clone)]
-pub struct Store(Arc<Shared>, Option<Interrupt>);
+pub struct Store(Arc<Shared>, Option<Interrupt>, Hints);
+
+/// Whether a handle tells the disk of reads before it makes them.
+#[derive(Clone, Copy, PartialEq)]
+enum Hints {
+    Always,
+    /// Only if that lets several reads run at once.
+    ToOverlap,
+}
 
 /// A flag with which one thread stops another's reads of a [`BlockSource`]. Clones share the flag.
 #[derive(Clone, Default)]
@@ -132,7 +140,20 @@ impl Store {
     /// source once `interrupt` is raised, and reports [`Flaw::Unreachable`] instead. It caches every
     /// block that it fetches, so that an interrupted reader gets further the next time.
     pub fn interruptible(&self, interrupt: Interrupt) -> Self {
-        Self(self.0.clone(), Some(interrupt))
+        Self(self.0.clone(), Some(interrupt), self.2)
+    }
+
+    /// Returns a handle for reads whose neighbors nobody is likely to want. A hint may make the disk
+    /// fetch those too, so this handle gives none for a read that is made by itself.
+    pub fn for_lone_reads(&self) -> Self {
+        Self(self.0.clone(), self.1.clone(), Hints::ToOverlap)
+    }
+
+    /// Tells the disk of the blocks that are about to be read.
+    fn hint(&self, names: &[BlockRef]) {
+        if names.len() > 1 || self.2 == Hints::Always {
+            names.iter().for_each(|name| self.prefetch(name.address));
+        }
     }
 
     fn is_interrupted(&self) -> bool {
@@ -176,7 +197,7 @@ impl Store {
             floor: Mutex::default(),
             unknown_log: Mutex::default(),
         };
-        Self(Arc::new(shared), None)
+        Self(Arc::new(shared), None, Hints::Always)
     }
 
     /// A store on the same disk for a replica that has just learned its ledger ID. Its cache starts
@@ -261,7 +282,7 @@ impl Store {
         if let Some(block) = self.cached(name) {
             return Ok(block);
         }
-        self.prefetch(name.address);
+        self.hint(&[name]);
         let block = self.read_prefetched(name)?;
         self.cache_for(name.address).insert(block.clone());
         Ok(block)
@@ -272,7 +293,7 @@ impl Store {
         if let Some(block) = self.cached(name) {
             return Ok(block);
         }
-        self.prefetch(name.address);
+        self.hint(&[name]);
         let block = self.read_prefetched(name)?;
         self.0.directories.insert(block.clone());
         Ok(block)
@@ -289,7 +310,7 @@ impl Store {
         };
         for names in names.chunks(at_once) {
             let found = self.read_each_with(names, |missing| {
-                missing.iter().for_each(|name| self.prefetch(name.address));
+                self.hint(missing);
                 let buffered = missing
                     .iter()
                     .map(|&name| self.read_buffered(name))

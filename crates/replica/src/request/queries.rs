@@ -389,7 +389,10 @@ impl QueryScheduler {
                     continue;
                 }
                 *queue.jobs(size) += 1;
-                let state_machine = state_machine.clone();
+                let state_machine = match kind {
+                    Kind::Entries => state_machine.reading_through(cx.store.for_lone_reads()),
+                    Kind::Point | Kind::Scan => state_machine.clone(),
+                };
                 let began = StepId::next(cx);
                 cx.run(Lane::Read, "look up", move |_| {
                     let run = |waiting: Waiting| {

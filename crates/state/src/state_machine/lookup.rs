@@ -113,6 +113,26 @@ impl StateMachine {
         ))
     }
 
+    /// Like [`entries_at`], but reads no outcome that the statement index has in memory.
+    fn found_entries(
+        &self,
+        reader: &LogReader,
+        positions: &[Position],
+    ) -> Result<Vec<Entry>, Damage> {
+        let index = &self.shared.statement_index;
+        let (accepted, others): (Vec<_>, Vec<_>) =
+            positions.iter().partition(|&&it| index.shows_accepted(it));
+        let records = reader.scattered_records(&others)?;
+        let others = others
+            .into_iter()
+            .zip(records)
+            .map(|(it, record)| (it, record.outcome()));
+        let accepted = accepted.into_iter().map(|it| (it, Some(Outcome::Accepted)));
+        let mut wanted = Vec::from_iter(accepted.chain(others));
+        wanted.sort_by_key(|&(position, _)| position);
+        reader.entries(&wanted)
+    }
+
     /// Reads the entries at the `candidates` positions, and returns those that `caller` may see.
     pub(super) fn visible_at(
         &self,
@@ -127,7 +147,7 @@ impl StateMachine {
         let mut visible = Vec::new();
         // Filter in chunks, to bound memory: there can be a candidate for every ID at every bank.
         for candidates in candidates.chunks(MAX_ITEMS) {
-            let entries = self.read(position, |reader| entries_at(reader, candidates))?;
+            let entries = self.read(position, |reader| self.found_entries(reader, candidates))?;
             // Always show the caller its own entries, even if they name none of its accounts, so
             // that it can learn the outcome for each of its IDs.
             let (mut own, mut others): (Vec<_>, Vec<_>) = entries

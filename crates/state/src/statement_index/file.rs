@@ -2,7 +2,8 @@
 //!
 //! A file is a row of pages. Page 0 has the number of pages of lines, and is written last. Those
 //! pages follow, and then pages of *fences*: the first key of each page of lines. The fences stay in
-//! memory, so finding an account's lines takes one read.
+//! memory, so finding an account's lines takes one read. So does a bitmap of the entries that have
+//! lines, which comes last. Those were accepted, so a look-up of one need not read its outcome.
 //!
 //! Each page carries its own hash, its number, and the *seal* of its span. The seal depends on the
 //! whole log up to the span's end, so a page that passes these checks holds only facts of this log.
@@ -13,13 +14,14 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::{Buf, BufMut, Bytes};
 use mendlog_base::{Hash, Position};
+use mendlog_ledger::PackedLink;
 use mendlog_store::{BLOCK_SIZE, FileName, Store};
 
 use super::line::{Line, LineKey};
 use crate::catalog::Catalog;
 
 /// Part of every seal. Change it with the layout, and older files are built again.
-const LAYOUT: u8 = 1;
+const LAYOUT: u8 = 2;
 /// A device reads four blocks almost as quickly as one, and the fences take a quarter of the memory.
 const PAGE_BLOCKS: usize = 4;
 /// The size of a page in bytes.
@@ -27,7 +29,6 @@ pub(super) const PAGE_SIZE: usize = PAGE_BLOCKS * BLOCK_SIZE;
 /// The bytes of a page that follow its hash, its seal, its number and the length of its body.
 const BODY_SIZE: usize = PAGE_SIZE - 2 * Hash::SIZE - 8 - 2;
 const FENCE_SIZE: usize = 16;
-const FENCES_PER_PAGE: usize = BODY_SIZE / FENCE_SIZE;
 /// About how many lines a page holds, for guessing how many pages a statement needs.
 const USUAL_LINES_PER_PAGE: usize = 150;
 /// The most pages in one read.
@@ -60,6 +61,28 @@ impl Span {
             first: self.segments.start,
             end: self.segments.end,
         }
+    }
+
+    fn bitmap_bytes(&self) -> usize {
+        (self.positions.end - self.positions.start).div_ceil(8) as usize
+    }
+
+    /// The index of an entry's byte in the bitmap, and its bit there.
+    fn bit_of(&self, position: Position) -> (usize, u8) {
+        let offset = position - self.positions.start;
+        ((offset / 8) as usize, 1 << (offset % 8))
+    }
+
+    /// Reads `length` bytes that were stored from page `first` on.
+    fn read_array(&self, store: &Store, first: usize, length: usize) -> Option<Vec<u8>> {
+        let end = first + length.div_ceil(BODY_SIZE);
+        let mut bytes = Vec::with_capacity(length);
+        for page in (first..end).step_by(MAX_READ_PAGES) {
+            for body in self.read(store, page..end.min(page + MAX_READ_PAGES))? {
+                bytes.extend_from_slice(&body);
+            }
+        }
+        (bytes.len() == length).then_some(bytes)
     }
 
     /// The blocks of a page.
@@ -108,6 +131,7 @@ impl Span {
 pub(super) struct IndexFile {
     pub span: Span,
     fences: Vec<LineKey>,
+    bitmap: Vec<u8>,
     is_damaged: AtomicBool,
 }
 
@@ -116,24 +140,21 @@ impl IndexFile {
     /// made from another log.
     pub fn open(store: &Store, span: Span) -> Option<Self> {
         let count = span.read(store, 0..1)?[0].try_get_u64_le().ok()? as usize;
-        let end = 1 + count + count.div_ceil(FENCES_PER_PAGE);
-        let mut fences = Vec::new();
-        for first in (1 + count..end).step_by(MAX_READ_PAGES) {
-            for body in span.read(store, first..end.min(first + MAX_READ_PAGES))? {
-                fences.extend(body.chunks_exact(FENCE_SIZE).map(|mut fence| LineKey {
-                    account: fence.get_u64_le(),
-                    link: fence.get_u64_le(),
-                }));
-            }
-        }
-        Some(Self::new(span, fences))
+        let fences = span.read_array(store, 1 + count, count * FENCE_SIZE)?;
+        let fences = fences.chunks_exact(FENCE_SIZE).map(|mut fence| LineKey {
+            account: fence.get_u64_le(),
+            link: fence.get_u64_le(),
+        });
+        let bitmap = span.read_array(store, first_bitmap_page(count), span.bitmap_bytes())?;
+        Some(Self::new(span, fences.collect(), bitmap))
     }
 
-    fn new(span: Span, mut fences: Vec<LineKey>) -> Self {
+    fn new(span: Span, mut fences: Vec<LineKey>, bitmap: Vec<u8>) -> Self {
         fences.shrink_to_fit();
         Self {
             span,
             fences,
+            bitmap,
             is_damaged: AtomicBool::new(false),
         }
     }
@@ -145,7 +166,14 @@ impl IndexFile {
 
     /// The file's size.
     pub fn bytes(&self) -> u64 {
-        ((1 + self.pages() + self.pages().div_ceil(FENCES_PER_PAGE)) * PAGE_SIZE) as u64
+        let pages = first_bitmap_page(self.pages()) + self.bitmap.len().div_ceil(BODY_SIZE);
+        (pages * PAGE_SIZE) as u64
+    }
+
+    /// Whether an entry of the span has lines.
+    pub fn has(&self, position: Position) -> bool {
+        let (byte, bit) = self.span.bit_of(position);
+        self.bitmap[byte] & bit != 0
     }
 
     /// Whether any read of the file has failed.
@@ -190,10 +218,15 @@ impl IndexFile {
     }
 }
 
+fn first_bitmap_page(pages_of_lines: usize) -> usize {
+    1 + pages_of_lines + (pages_of_lines * FENCE_SIZE).div_ceil(BODY_SIZE)
+}
+
 /// Writes a file from lines that are given in order.
 pub(super) struct FileWriter {
     span: Span,
     fences: Vec<LineKey>,
+    bitmap: Vec<u8>,
     /// The lines of the page that is being filled.
     body: Vec<u8>,
     /// The number of that page.
@@ -206,6 +239,7 @@ impl FileWriter {
     /// Starts the file of `span`.
     pub fn new(span: Span) -> Self {
         Self {
+            bitmap: vec![0; span.bitmap_bytes()],
             span,
             fences: Vec::new(),
             body: Vec::new(),
@@ -241,6 +275,8 @@ impl FileWriter {
             self.fences.push(key);
         }
         self.body.extend_from_slice(line);
+        let (byte, bit) = self.span.bit_of(PackedLink(key.link).position());
+        self.bitmap[byte] |= bit;
     }
 
     fn end_page(&mut self) {
@@ -272,16 +308,19 @@ impl FileWriter {
             self.end_page();
         }
         let fences = std::mem::take(&mut self.fences);
-        for page in fences.chunks(FENCES_PER_PAGE) {
-            for fence in page {
-                self.body.put_u64_le(fence.account);
-                self.body.put_u64_le(fence.link);
-            }
+        let bitmap = std::mem::take(&mut self.bitmap);
+        let words = fences.iter().flat_map(|fence| [fence.account, fence.link]);
+        let fence_bytes = Vec::from_iter(words.flat_map(u64::to_le_bytes));
+        for body in fence_bytes
+            .chunks(BODY_SIZE)
+            .chain(bitmap.chunks(BODY_SIZE))
+        {
+            self.body.extend_from_slice(body);
             self.end_page();
         }
         self.drain(store)?;
         let header = self.span.seal_page(0, &(fences.len() as u64).to_le_bytes());
         self.write(store, 0, &Vec::from_iter(header))?;
-        Ok(IndexFile::new(self.span.clone(), fences))
+        Ok(IndexFile::new(self.span.clone(), fences, bitmap))
     }
 }

@@ -193,5 +193,5 @@ impl StatementIndexer {
 fn most_bytes(segment: &SegmentIndex) -> u64 {
     let log = (segment.end.blocks - segment.start.blocks) * BLOCK_SIZE as u64;
     let entries = segment.end.position - segment.start.position;
-    2 * (log + 50 * entries) + 3 * PAGE_SIZE as u64
+    2 * (log + 50 * entries) + 4 * PAGE_SIZE as u64
 }

@@ -34,6 +34,12 @@ use crate::Entry;
 pub(crate) struct StatementIndex(Mutex<Vec<Arc<IndexFile>>>);
 
 impl StatementIndex {
+    /// Returns true if the entry is known to be an accepted transfer. It reads nothing.
+    pub fn shows_accepted(&self, position: Position) -> bool {
+        self.file_at(position)
+            .is_some_and(|file| file.has(position))
+    }
+
     fn file_at(&self, position: Position) -> Option<Arc<IndexFile>> {
         let files = self.0.lock();
         let file = files.get(files.partition_point(|it| it.span.positions.end <= position))?;

@@ -1,7 +1,7 @@
 //! The statement index saves reads, and no state of its files changes an answer.
 
 use mendlog_base::Position;
-use mendlog_ledger::{AccountId, Caller};
+use mendlog_ledger::{AccountId, Caller, TransferId};
 use mendlog_state::{Query, StatementIndexer};
 use mendlog_store::{BLOCK_SIZE, Disk, FileName, Geometry};
 
@@ -35,7 +35,7 @@ fn busy_ledger(seed: u64) -> Rig {
         let pay = |nth| {
             let debit = rng.u64(1..ACCOUNTS);
             let credit = if nth % 2 == 0 { ACCOUNTS } else { debit + 1 };
-            payment(rng.u128(..), debit, credit)
+            payment(u128::from(number) * 1000 + nth, debit, credit)
         };
         rig.commit(&[request(1, number, (0..250).map(pay))]);
         rig.finish_maintenance();
@@ -77,8 +77,18 @@ fn indexed_statements_need_none_of_the_old_log() {
 }
 
 #[test]
+fn a_look_up_of_an_indexed_transfer_reads_no_outcome() {
+    let rig = busy_ledger(1);
+    let query = Query::Transfers(vec![TransferId(5000)]);
+    let reads = || rig.reads_during(|| rig.check_query(Caller::Operator, &query).unwrap());
+    let before = reads();
+    index(&rig, &mut StatementIndexer::default(), u64::MAX);
+    assert!(reads() < before, "{before}");
+}
+
+#[test]
 fn every_answer_matches_the_model_while_the_index_is_built_and_trimmed() {
-    for (seed, limit) in [(1, u64::MAX), (2, 700_000)] {
+    for (seed, limit) in [(1, u64::MAX), (2, 900_000)] {
         let mut traffic = Traffic::new(seed);
         let mut rig = Rig::after(&mut traffic, 20);
         let mut indexer = StatementIndexer::default();
