@@ -13,8 +13,6 @@ use std::time::Duration;
 
 /// How many reports the median is taken over.
 const MEDIAN_REPORTS: usize = 5;
-/// The factor by which the limit is multiplied after each report of high latency.
-const DECREASE_FACTOR: f64 = 0.75;
 
 /// The controller's settings.
 #[derive(Clone, Copy)]
@@ -25,6 +23,8 @@ pub(crate) struct AimdConfig {
     pub ceiling: f64,
     /// What is added to the limit after each report of normal latency.
     pub step: f64,
+    /// The factor by which the limit is multiplied after each report of high latency.
+    pub decrease: f64,
     /// The fraction of the limit that is added as well, for a limit with no known ceiling.
     pub growth: f64,
     /// Latency counts as high only if it exceeds the baseline by more than this fraction.
@@ -61,6 +61,7 @@ impl Aimd {
             floor,
             ceiling,
             step,
+            decrease,
             growth,
             tolerance,
             headroom,
@@ -76,7 +77,7 @@ impl Aimd {
             *baseline += (median - *baseline).min(*baseline) / 32;
         }
         self.limit = (if is_congested {
-            self.limit * DECREASE_FACTOR
+            self.limit * decrease
         } else {
             self.limit * (1.0 + growth) + step
         })
@@ -108,6 +109,7 @@ mod tests {
         floor: 10.0,
         ceiling: 100.0,
         step: 5.0,
+        decrease: 0.75,
         growth: 0.0,
         tolerance: 0.5,
         headroom: Duration::from_millis(2),

@@ -23,12 +23,14 @@ use crate::config::{
 use crate::context::Context;
 
 /// The settings for look-ups of entries, in jobs. Each job has one read on the device at a time. They
-/// give way sooner than other work, so that a storm of status checks does not slow payments.
+/// give way sooner than other work, so that a storm of status checks does not slow payments. The steps
+/// are small, because reports show the effect of a change only several periods later.
 const LOOK_UPS: AimdConfig = AimdConfig {
     floor: 4.0,
     ceiling: 32.0,
-    step: 1.0,
-    headroom: Duration::from_millis(1),
+    step: 0.25,
+    decrease: 0.92,
+    headroom: Duration::from_micros(500),
     growth: 0.0,
     tolerance: 0.2,
 };
@@ -39,6 +41,7 @@ const SHARE: AimdConfig = AimdConfig {
     floor: 0.05,
     ceiling: 1.0,
     step: 0.05,
+    decrease: 0.75,
     growth: 0.0,
     tolerance: 0.5,
     headroom: Duration::from_millis(3),
@@ -51,6 +54,7 @@ const SWEEPS: AimdConfig = AimdConfig {
     ceiling: f64::MAX,
     step: MIN_SWEEP_RATE / 4.0,
     growth: 0.12,
+    decrease: 0.75,
     tolerance: 0.3,
     headroom: Duration::from_millis(2),
 };
@@ -59,6 +63,13 @@ const SWEEPS: AimdConfig = AimdConfig {
 const INDEXING_BYTES_PER_ENTRY: f64 = 1600.0;
 /// The least and the most bytes a second that it gets, before the share of scans is applied.
 const INDEXING_RATES: (f64, f64) = (64e6, 320e6);
+
+/// How many jobs of look-ups may run in the next period, given the most that ran at once in the last.
+fn next_look_up_jobs(aimd: &mut Aimd, latency: Duration, used: f64) -> f64 {
+    aimd.adjust(latency, used);
+    // A storm must not find a high limit that was reached while nothing used it.
+    aimd.cap(used + 2.0)
+}
 
 /// What sweeps are doing, and how much the cluster can bear.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -213,7 +224,8 @@ impl Budget {
 
     /// How many scan jobs may run at once. It is at least one.
     pub fn scan_jobs(&self) -> usize {
-        (self.share() * MAX_SCAN_JOBS as f64).ceil() as usize
+        // A storm of statements gives way as soon as one of look-ups would.
+        ((self.share() * MAX_SCAN_JOBS as f64).ceil() as usize).min(self.look_up_jobs())
     }
 
     /// How many jobs may look entries up at once.
@@ -223,7 +235,7 @@ impl Budget {
 
     /// Records how many jobs of scans and of look-ups are running.
     pub fn observe_scans(&mut self, jobs: usize, look_ups: usize) {
-        self.look_ups_used = self.look_ups_used.max(look_ups);
+        self.look_ups_used = self.look_ups_used.max(look_ups).max(jobs);
         self.scans_used = self.scans_used.max(jobs);
     }
 
@@ -255,7 +267,7 @@ impl Budget {
         let limited = cx.tuning.throttles_background_work && !latency.is_zero();
         let look_ups = std::mem::take(&mut self.look_ups_used) as f64;
         self.look_up_jobs = if limited {
-            self.look_up_aimd.adjust(latency, look_ups)
+            next_look_up_jobs(&mut self.look_up_aimd, latency, look_ups)
         } else {
             LOOK_UPS.ceiling
         };
@@ -325,15 +337,19 @@ mod tests {
     fn look_ups_use_a_deep_queue_only_while_commits_are_under_a_quarter_slower() {
         let settles_at = |slowdown_per_job: f64| {
             let mut aimd = Aimd::new(LOOK_UPS);
+            for _ in 0..100 {
+                let idle = next_look_up_jobs(&mut aimd, Duration::from_millis(6), 0.0);
+                assert_eq!(idle, LOOK_UPS.floor);
+            }
             let mut jobs = 0.0;
             let limits = (0..1000).map(|_| {
                 let latency = Duration::from_millis(6).mul_f64(1.0 + jobs * slowdown_per_job);
-                jobs = aimd.adjust(latency, jobs);
+                jobs = next_look_up_jobs(&mut aimd, latency, jobs);
                 jobs
             });
             limits.skip(900).sum::<f64>() / 100.0
         };
         assert_eq!(settles_at(0.001), LOOK_UPS.ceiling);
-        assert!((settles_at(0.03) - LOOK_UPS.floor) * 0.03 < 0.25);
+        assert!((0.15..0.25).contains(&(settles_at(0.03) * 0.03)));
     }
 }
