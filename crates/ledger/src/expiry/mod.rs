@@ -11,7 +11,7 @@
 mod queue;
 mod tournament;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use mendlog_base::hash_table::Slot;
 use mendlog_base::{Position, Timestamp};
@@ -20,6 +20,9 @@ use crate::bank_map::BankMap;
 use crate::{BankId, Caller};
 use queue::{Key, Queues};
 use tournament::Tournament;
+
+/// How many holds a queue with a backlog contributes in one turn.
+const LONG_TURN: usize = 64;
 
 /// Identifies an expiry queue. Each bank has up to two queues: one for the holds that the bank
 /// opens, and one for the holds that the operator opens on the bank's accounts. The operator's
@@ -280,6 +283,9 @@ impl ExpiryQueues {
     /// more than `limit` holds are due, the queues take turns to contribute one hold each, starting
     /// with the queue that has been overdue longest. Only `wanted` queues take part, and only their
     /// holds after `cursor`, which is moved past those that are returned.
+    ///
+    /// A queue that the cursor has passed before has a backlog. Its turns are longer, and its holds
+    /// are left together, which makes both finding and closing them cheaper.
     pub fn due(
         &self,
         now: Timestamp,
@@ -294,33 +300,39 @@ impl ExpiryQueues {
             let id = self.ids[number];
             (cursor.of(id).searches, deadline, id)
         });
-        let queues = overdue.into_iter().filter_map(|(_, number)| {
+        let mut unvisited = overdue.into_iter().map(|(_, number)| {
             let id = self.ids[number];
             let progress = cursor.of(id);
             let is_due = move |&((deadline, _), _): &(Key, Slot)| self.due_at(id, deadline) <= now;
-            let mut holds = self
-                .queues
-                .after(number, progress.last)
-                .take_while(is_due)
-                .fuse()
-                .peekable();
-            holds.peek().is_some().then_some((id, progress, holds))
+            let holds = self.queues.after(number, progress.last).take_while(is_due);
+            (id, progress, Box::new(holds))
         });
-        let mut queues: Vec<_> = queues.take(limit).collect();
+        let mut waiting = VecDeque::new();
+        let mut emptied = Vec::new();
         let mut chosen = Vec::<(Key, Slot)>::new();
-        while !queues.is_empty() {
-            queues.retain_mut(|(id, progress, holds)| {
-                if let Some((key, slot)) = holds.next().filter(|_| chosen.len() < limit) {
-                    chosen.push((key, slot));
-                    progress.last = key;
-                    return true;
-                }
-                progress.searches += 1;
-                cursor.0.insert(*id, *progress);
-                false
-            });
+        let mut has_long_turns = false;
+        while chosen.len() < limit
+            && let Some((id, mut progress, mut holds)) =
+                unvisited.next().or_else(|| waiting.pop_front())
+        {
+            has_long_turns |= progress.searches > 0;
+            let turn = if progress.searches > 0 { LONG_TURN } else { 1 };
+            let end = limit.min(chosen.len() + turn);
+            let taken = holds.by_ref().take(end - chosen.len());
+            chosen.extend(taken.inspect(|&(key, _)| progress.last = key));
+            if chosen.len() == end {
+                waiting.push_back((id, progress, holds));
+            } else if progress.last != cursor.of(id).last {
+                emptied.push((id, progress));
+            }
         }
-        chosen.sort_unstable();
+        for (id, mut progress) in waiting.into_iter().map(|it| (it.0, it.1)).chain(emptied) {
+            progress.searches += 1;
+            cursor.0.insert(id, progress);
+        }
+        if !has_long_turns {
+            chosen.sort_unstable();
+        }
         chosen.into_iter().map(|(_, slot)| slot).collect()
     }
 

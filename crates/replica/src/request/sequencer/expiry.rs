@@ -27,6 +27,9 @@ const LOT_INTERVAL: Duration = Duration::from_micros(1500);
 const MAX_SEARCH_LOTS: usize = 4;
 /// A lot is slow if it takes this much more than twice as long as the quickest.
 const LOT_SLACK: Duration = Duration::from_millis(10);
+/// While most of a backlog is one bank's, a lot is slow if it takes this many times as long as the
+/// quickest. Any bank can make such a backlog, so it must add less to the other banks' waits.
+const ONE_BANK_SLOWDOWN: f64 = 1.25;
 
 /// The primary's search for expired holds.
 #[derive(Default)]
@@ -55,18 +58,26 @@ pub(super) struct Expiry {
 struct Backlog {
     allowed_lots: usize,
     quickest: Duration,
+    /// Whether most of what the last search found was in one queue.
+    is_one_banks: bool,
 }
 
 impl Backlog {
     const NEW: Self = Self {
         allowed_lots: 1,
         quickest: Duration::MAX,
+        is_one_banks: false,
     };
 
     /// Takes account of a lot that was applied `latency` after it was sealed.
     fn on_applied(&mut self, latency: Duration, lots_in_flight: usize) {
         self.quickest = self.quickest.min(latency);
-        self.allowed_lots = if latency <= self.quickest * 2 + LOT_SLACK {
+        let limit = if self.is_one_banks {
+            self.quickest.mul_f64(ONE_BANK_SLOWDOWN)
+        } else {
+            self.quickest * 2 + LOT_SLACK
+        };
+        self.allowed_lots = if latency <= limit {
             // Allow little more than is in use, or slow lots would take long to have any effect.
             self.allowed_lots.min(lots_in_flight + 2 * MAX_SEARCH_LOTS) + 1
         } else {
@@ -162,7 +173,9 @@ impl Expiry {
             unreachable!("only a search that has begun has a result");
         };
         if found.len() == lots * MAX_EXPIRIES {
-            self.backlog.get_or_insert(Backlog::NEW);
+            let (sample, _) = found[found.len() / 2];
+            let alike = found.iter().filter(|(queue, _)| *queue == sample).count();
+            self.backlog.get_or_insert(Backlog::NEW).is_one_banks = alike > found.len() / 2;
             self.search = Search::NotBefore(since + LOT_INTERVAL * lots as u32);
         } else {
             self.backlog = None;
@@ -217,5 +230,27 @@ impl Expiry {
             .iter()
             .filter(|(_, count)| **count > share);
         over.map(|(queue, _)| *queue).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_banks_backlog_lengthens_commits_by_less_than_many_banks_do() {
+        let slowest = |is_one_banks| {
+            let mut backlog = Backlog {
+                is_one_banks,
+                ..Backlog::NEW
+            };
+            let commits = (0..200).map(|_| {
+                let millis = 8 + 2 * backlog.allowed_lots as u64;
+                backlog.on_applied(Duration::from_millis(millis), backlog.allowed_lots);
+                millis
+            });
+            commits.max().unwrap()
+        };
+        assert_eq!([true, false].map(slowest), [14, 32]);
     }
 }
