@@ -571,6 +571,16 @@ cases:
       - apply_controls: [{kind: set_net_debit_cap, bank: 1, currency: GBP}]
       - {positions: {bank: 1}, expect: {cycle: 2, banks: [{positions: [{sent: 0, held: 30, net_debit_cap: null}]}]}}
 
+  - name: funding is the operator's, and stays out of positions and caps
+    steps:
+      - apply_controls: [{kind: set_net_debit_cap, bank: 1, currency: GBP, cap: 10}]
+      - submit: [&funds {id: $id-a, debit: 1, credit: 2, amount: 60, funding: true}]
+        expect: [accepted]
+      - {submit: [*funds], expect: [{outcome: accepted, earlier: true}]}
+      - {submit: [{id: $id-a, debit: 1, credit: 2, amount: 60}], expect: [duplicate_id]}
+      - {as: bank-1, submit: [*funds], expect: [not_permitted]}
+      - {positions: {bank: 1}, expect: {banks: [{positions: [{sent: 0, net: 0}]}]}}
+
   - name: totals can exceed 64 bits
     steps:
       - apply_controls: [{kind: set_overdraft_limit, account: 1, overdraft_limit: 9223372036854775807}]

@@ -90,6 +90,8 @@ def transfer(client: Client, given: Json) -> api.Transfer:
     if "hold_seconds" in options:
         make = mendlog.firm_hold if options.pop("firm", False) else mendlog.hold
         return make(timeout_seconds=options.pop("hold_seconds"), **options)
+    if options.pop("funding", False):
+        return mendlog.funding(**options)
     return mendlog.transfer(**options)
 
 

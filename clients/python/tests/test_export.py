@@ -14,7 +14,6 @@ import duckdb
 import mendlog
 from cluster import Cluster
 from mendlog import Client
-from mendlog.v1 import ledger_pb2 as api
 
 CURRENCIES = ["GBP", "EUR"]
 # Many pages of a list, and more than the rows from which DuckDB guesses a CSV file's types and quoting.
@@ -128,9 +127,9 @@ class ExportTest(unittest.TestCase):
         client.pay(hold := mendlog.hold(2, 4, 100, timeout_seconds=600))
         client.pay(mendlog.post(hold, 60))
         client.pay(mendlog.pay_back(client.returnable(paid[0]), 3, reason="AC04"))
-        note = mendlog.transfer(2, 4, 0)
-        note.kind, note.attachment = api.TRANSFER_KIND_NOTE, ATTACHMENT
-        client.pay(note)
+        client.pay(mendlog.note(2, 4, ATTACHMENT))
+        client.pay(mendlog.funding(2, 4, 900))
+        client.pay(mendlog.firm_hold(2, 4, 11, timeout_seconds=600))
         client.pay(mendlog.transfer(2, 8, 7))
         client.submit([mendlog.transfer(2, 3, 1)])
         last = close_cycle(client, 2)
@@ -150,10 +149,13 @@ class ExportTest(unittest.TestCase):
                 ("post", "accepted", 3, 2, "GBP", 60, 60, True, None, None),
                 ("return", "accepted", 2, 3, "GBP", 3, 3, True, reason, None),
                 ("note", "accepted", 3, 2, "GBP", 0, 0, False, None, attachment),
+                ("fund", "accepted", 3, 2, "GBP", 900, 900, False, None, None),
+                ("hold", "accepted", 3, 2, "GBP", 11, 0, False, None, None),
                 ("pay", "accepted", 3, 3, "GBP", 7, 7, False, None, None),
                 ("pay", "currency_mismatch", 0, 0, None, 1, 0, False, None, None),
             ]
             self.assertEqual(found, expected)
+            self.assertEqual(rows(f"select amount from {entries} where firm"), [(11,)])
             self.assertEqual(rows(f"select hold_id::varchar from {entries} where kind = 'post'"), [(hold.id,)])
 
     def test_a_follower_that_is_killed_again_and_again_writes_each_entry_once(self) -> None:

@@ -509,6 +509,9 @@ fn refusal(transfer: &Transfer, result: WriteResult, why_not_open: Option<NotOpe
             format!("`mendlog statement {debit}` shows the earlier returns; give a lower --amount")
         }
         (Outcome::ReturnTooLate, _) => "pay it back with `mendlog pay`".to_owned(),
+        (Outcome::NotPermitted, _) if transfer.funding => {
+            "only the operator may send funding".to_owned()
+        }
         (Outcome::NotPermitted, _) => {
             "--tls-cert must be the certificate of the account's bank".to_owned()
         }

@@ -226,6 +226,7 @@ fn local_transfer(with: &Value) -> Transfer {
                 Transfer::firm_hold(debit, credit, amount, Duration::from_secs(seconds))
             }
             Some(seconds) => Transfer::hold(debit, credit, amount, Duration::from_secs(seconds)),
+            None if with["funding"] == true => Transfer::funding(debit, credit, amount),
             None => Transfer::new(debit, credit, amount),
         }
     };

@@ -32,7 +32,18 @@ from mendlog._errors import (
 from mendlog._idempotency import Receipt
 from mendlog._receipts import Checkpoint, ReceiptKeys, VerifiedReceipt
 from mendlog._tls import Tls
-from mendlog._transfers import firm_hold, hold, new_transfer_id, note, pay_back, payment_in, post, transfer, void
+from mendlog._transfers import (
+    firm_hold,
+    funding,
+    hold,
+    new_transfer_id,
+    note,
+    pay_back,
+    payment_in,
+    post,
+    transfer,
+    void,
+)
 from mendlog.v1.ledger_pb2 import (
     Account,
     AccountState,
@@ -83,6 +94,7 @@ __all__ = [
     "close_account",
     "close_cycle",
     "firm_hold",
+    "funding",
     "freeze_account",
     "hold",
     "open_ledger",

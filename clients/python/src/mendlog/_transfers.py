@@ -77,6 +77,25 @@ def transfer(
     )
 
 
+def funding(
+    debit: int,
+    credit: int,
+    amount: int,
+    *,
+    id: Id | None = None,
+    created_at: Time | None = None,
+    reference: str = "",
+    linked: bool = False,
+) -> api.Transfer:
+    """A transfer that counts in no bank's net figure or cap, such as an opening balance or a top-up.
+
+    Only the operator may send it, and it needs level 4.
+    """
+    made = transfer(debit, credit, amount, id=id, created_at=created_at, reference=reference, linked=linked)
+    made.funding = True
+    return made
+
+
 def hold(
     debit: int,
     credit: int,

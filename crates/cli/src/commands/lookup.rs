@@ -258,7 +258,7 @@ fn describe_state(hold: &Hold) -> String {
 /// Formats a transfer with one line for each field. Returns `None` if the entry is not a transfer.
 pub fn card(entry: &Entry, hold: Option<&Hold>) -> Option<String> {
     let transfer = entry.transfer()?;
-    let name = output::kind(transfer.kind);
+    let name = output::kind_of(transfer);
     let mut kind = match transfer.kind {
         TransferKind::Hold { timeout_seconds } if transfer.firm => {
             format!("firm {name} for {timeout_seconds} s")

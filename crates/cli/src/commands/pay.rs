@@ -14,6 +14,10 @@ Examples:
 pub struct Args {
     #[command(flatten)]
     movement: Movement,
+    /// Keep it out of the banks' net figures and caps, as for an opening balance or a top-up. Only the
+    /// operator may
+    #[arg(long)]
+    funding: bool,
     #[command(flatten)]
     sending: Sending,
 }
@@ -22,7 +26,9 @@ pub struct Args {
 pub async fn run(args: Args) -> Result {
     let Movement { from, to, amount } = args.movement;
     let client = args.sending.cluster.client()?;
-    args.sending
-        .send(&client, Transfer::new(from, to, amount))
-        .await
+    let transfer = Transfer {
+        funding: args.funding,
+        ..Transfer::new(from, to, amount)
+    };
+    args.sending.send(&client, transfer).await
 }

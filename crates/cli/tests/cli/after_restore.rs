@@ -14,7 +14,7 @@ use crate::payments::{balance, json_of};
 use crate::restore::declaring_gone;
 
 /// One replica with an archive. Accounts 1 and 3 may be overdrawn, and account 2 may not.
-async fn archiving() -> Cluster {
+pub async fn archiving() -> Cluster {
     let cluster = without_accounts().await;
     for flags in ["1 3 --overdraft-limit 1000000", "2"] {
         let line = format!("account create {flags} --bank 1 --currency GBP");
@@ -36,7 +36,7 @@ fn archive_flag(cluster: &Cluster) -> String {
 }
 
 /// Waits until the archive has the whole log, loses the disk, restores to `target`, and opens.
-async fn restore(cluster: &mut Cluster, target: &str) {
+pub async fn restore(cluster: &mut Cluster, target: &str) {
     eventually(async || {
         let status = cluster.replica(0).status().await.unwrap();
         match status.archive.stores[0].uploaded_position >= status.commit_position {

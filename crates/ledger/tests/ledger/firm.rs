@@ -235,3 +235,33 @@ fn incoming_holds_are_listed_exactly_however_holds_change_during_and_between_lis
     }
     assert_eq!(searches, 3, "only a long silence costs another search");
 }
+
+#[test]
+fn funding_passes_a_cap_and_a_sign_off_and_changes_no_position_even_if_it_is_undone() {
+    let mut world = at_level_4();
+    let cap = Control::SetNetDebitCap {
+        bank: BankId(1),
+        currency: Currency(*b"GBP"),
+        cap: Some(1),
+    };
+    world.apply(&[Operation::Control(cap)]);
+    assert_eq!(world.request([pay(1, 2, 2)]), [NetDebitCapExceeded]);
+    choose(&mut world, Some(true), Some(true));
+    let before = world.ledger.bank_states();
+    let fund = |linked| Transfer {
+        kind: TransferKind::Funding,
+        linked,
+        ..pay(1, 2, 500)
+    };
+
+    let outcomes = world.request([fund(false), fund(true), pay(1, 99, 1)]);
+
+    assert_eq!(outcomes, [Accepted, ChainFailed, AccountNotFound]);
+    assert_eq!(world.as_bank(1).request([fund(false)]), [NotPermitted]);
+    reload(&mut world);
+    assert_eq!(world.ledger.bank_states(), before);
+    assert_eq!(
+        world.ledger.account(AccountId(2)).unwrap().state.balance,
+        500
+    );
+}

@@ -158,6 +158,7 @@ pub fn scrape(monitor: &Monitor, status: &Status, banks: BankLabels) -> String {
     connections(&mut page, monitor);
     callers(&mut page, monitor, banks);
     holds_by_bank(&mut page, status, banks);
+    headroom(&mut page, status, banks);
     undated_ids(&mut page, status, banks);
     monitor.metrics.calls.register(&mut page.0);
     monitor.metrics.feeds.register(&mut page.0);
@@ -910,5 +911,32 @@ fn holds_by_bank(page: &mut Page, status: &Status, banks: BankLabels) {
         "bank_open_holds",
         "Open holds that a bank has sent; absent if it has none",
         family,
+    );
+}
+
+/// A sum over the banks would mean nothing, and would show amounts to anyone, so there is none.
+fn headroom(page: &mut Page, status: &Status, banks: BankLabels) {
+    let positions = status.capped_positions.iter();
+    let shown = positions
+        .filter(|_| matches!(banks, BankLabels::Each))
+        .map(|it| {
+            let labels = [
+                ("bank", it.totals.bank.0.to_string()),
+                (
+                    "currency",
+                    String::from_utf8_lossy(&it.totals.currency.0).into_owned(),
+                ),
+            ];
+            (labels, it)
+        });
+    page.gauges(
+        "bank_headroom",
+        "Minor units that a bank may still pay to other banks under its net debit cap; absent if it has no cap",
+        shown.clone().filter_map(|(labels, it)| Some((labels, it.headroom()? as f64))),
+    );
+    page.gauges(
+        "bank_net_debit_cap",
+        "A bank's net debit cap, in minor units",
+        shown.filter_map(|(labels, it)| Some((labels, it.cap? as f64))),
     );
 }

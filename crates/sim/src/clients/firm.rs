@@ -111,7 +111,12 @@ impl FirmTraffic {
                     transfers[0].linked = true;
                     transfers.push(self.transfer(now).1);
                 }
-                let caller = self.usually(bank);
+                let caller = match self.usually(bank) {
+                    Caller::Bank(own) if own == bank && first.kind == TransferKind::Funding => {
+                        Caller::Operator
+                    }
+                    other => other,
+                };
                 self.write(
                     caller,
                     transfers.into_iter().map(Operation::Transfer).collect(),
@@ -174,6 +179,7 @@ impl FirmTraffic {
         let age = self.rng.of(&[0, 0, 500_000_000, 1_500_000_000]);
         Transfer {
             kind: match self.rng.below(6) {
+                0 if age > 0 => TransferKind::Funding,
                 0 => TransferKind::Immediate,
                 1 => TransferKind::Hold { timeout_seconds },
                 _ => TransferKind::FirmHold { timeout_seconds },

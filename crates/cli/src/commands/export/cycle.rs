@@ -35,6 +35,8 @@ struct Balance {
     owner: Owner,
     /// The position at which the account was listed.
     listed_at: u64,
+    /// Whether it had been opened by the end of the cycle.
+    existed: bool,
     closing: i64,
     /// What the cycle has added to the balance.
     change: i64,
@@ -78,24 +80,28 @@ impl Part {
         format: Option<FileFormat>,
     ) -> Result<Self> {
         let mut part = Self::default();
-        let mut rows = Vec::with_capacity(entries.len());
-        for entry in entries {
+        let index_of = |id| owners.get(id).map(|it| it.index);
+        // An account that was opened after the cycle may not have been listed.
+        for entry in &entries {
             let position = entry.position;
-            let row = owners.row(cycle, entry)?;
-            let opened = row.opened().and_then(|it| owners.get(it.id));
-            part.opened.extend(opened.map(|it| it.index));
-            if let Some(moved) = row.movement() {
-                let amount = moved.amount.cast_signed();
-                let sides = [(moved.debit.index, -amount), (moved.credit.index, amount)];
-                part.changes.extend(sides.map(|(index, amount)| Change {
-                    position,
-                    index,
-                    amount,
-                }));
+            part.opened
+                .extend(entries::opened(entry).and_then(|it| index_of(it.id)));
+            if let Some(payment) = entry.payment() {
+                let amount = payment.amount.cast_signed();
+                for (id, amount) in [(payment.debit, -amount), (payment.credit, amount)] {
+                    part.changes.extend(index_of(id).map(|index| Change {
+                        position,
+                        index,
+                        amount,
+                    }));
+                }
             }
-            rows.extend(format.map(|_| row));
         }
         if let Some(format) = format {
+            let mut rows = Vec::with_capacity(entries.len());
+            for entry in entries {
+                rows.push(owners.row(cycle, entry)?);
+            }
             let mut sums = Sums::default();
             rows.iter().for_each(|it| sums.add(it));
             part.exported = Some((sums, Encoded::new(format, entries::COLUMNS, &rows)?));
@@ -184,20 +190,25 @@ impl Export<'_> {
                 account: state.account.id.0,
                 owner: owners.add(&state.account),
                 listed_at,
+                existed: true,
                 closing: state.balance,
                 change: 0,
             });
         });
-        let end = listing.await?;
+        listing.await?;
+        let end = balances.iter().map(|it| it.listed_at).max().unwrap_or(0);
 
+        let goes_back = end.saturating_sub(cycle.last_position) < cycle.first_position;
+        balances.iter_mut().for_each(|it| it.existed = goes_back);
         let owners = Arc::new(owners);
 
         let mut table = self.table("entries", entries::COLUMNS)?;
         let mut sums = Sums::default();
-        let mut opened_within = 0;
         let within = cycle.first_position..=cycle.last_position;
         let export = |part: Part| {
-            opened_within += part.opened.len();
+            for index in part.opened {
+                balances[index as usize].existed = true;
+            }
             for change in part.changes {
                 let balance = &mut balances[change.index as usize];
                 balance.change = balance.change.wrapping_add(change.amount);
@@ -211,12 +222,13 @@ impl Export<'_> {
         table.finish()?;
         sums.check(cycle)?;
 
-        if end.saturating_sub(cycle.last_position) < cycle.first_position {
+        if goes_back {
             self.undo_later_entries(&owners, &mut balances, end).await?;
         } else {
-            let opened_before = self.add_earlier_entries(&owners, &mut balances).await?;
-            balances.truncate(opened_before + opened_within);
+            self.add_earlier_entries(&owners, &mut balances).await?;
         }
+        balances.retain(|it| it.existed);
+        balances.sort_unstable_by_key(|it| it.account);
         expect_zero_sums(&balances)?;
         let mut table = self.table("balances", BALANCES)?;
         balances
@@ -232,17 +244,18 @@ impl Export<'_> {
         Ok(balances.len())
     }
 
-    /// Turns the listed balances into closing ones, and drops the accounts that were opened later.
+    /// Turns the listed balances into closing ones, and marks the accounts that were opened later.
     async fn undo_later_entries(
         &self,
         owners: &Arc<Owners>,
-        balances: &mut Vec<Balance>,
+        balances: &mut [Balance],
         end: u64,
     ) -> Result {
-        let mut first_later = None;
         let later = self.cycle.last_position + 1..=end;
         let undo = |part: Part| {
-            first_later = first_later.or(part.opened.first().copied());
+            for index in part.opened {
+                balances[index as usize].existed = false;
+            }
             for change in part.changes {
                 let balance = &mut balances[change.index as usize];
                 if change.position <= balance.listed_at {
@@ -251,31 +264,24 @@ impl Export<'_> {
             }
             Ok(())
         };
-        self.read(owners, later, None, undo).await?;
-        balances.truncate(first_later.map_or(usize::MAX, |it| it as usize));
-        Ok(())
+        self.read(owners, later, None, undo).await
     }
 
-    /// Works out the closing balances from the start of the log. Returns how many accounts were opened
-    /// before the cycle.
-    async fn add_earlier_entries(
-        &self,
-        owners: &Arc<Owners>,
-        balances: &mut [Balance],
-    ) -> Result<usize> {
+    /// Works out the closing balances from the start of the log.
+    async fn add_earlier_entries(&self, owners: &Arc<Owners>, balances: &mut [Balance]) -> Result {
         balances.iter_mut().for_each(|it| it.closing = it.change);
-        let mut opened = 0;
         let earlier = 1..=self.cycle.first_position - 1;
         let add = |part: Part| {
-            opened += part.opened.len();
+            for index in part.opened {
+                balances[index as usize].existed = true;
+            }
             for change in part.changes {
                 let balance = &mut balances[change.index as usize];
                 balance.closing = balance.closing.wrapping_add(change.amount);
             }
             Ok(())
         };
-        self.read(owners, earlier, None, add).await?;
-        Ok(opened)
+        self.read(owners, earlier, None, add).await
     }
 
     /// Calls `visit` with each part of some positions, in order. With a `format`, they are exported.

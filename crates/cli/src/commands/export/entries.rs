@@ -15,7 +15,7 @@ use crate::output;
 /// What never changes about an account.
 #[derive(Clone, Copy)]
 pub struct Owner {
-    /// The account's place in the order of opening.
+    /// How many accounts were added before this one.
     pub index: u32,
     pub bank: u32,
     pub currency: Currency,
@@ -112,27 +112,6 @@ impl Row {
         })
     }
 
-    /// The account that the entry has opened, if any.
-    pub fn opened(&self) -> Option<&Account> {
-        match self.accepted()? {
-            Operation::Account(account) => Some(account),
-            _ => None,
-        }
-    }
-
-    /// Whether the entry is the last of its cycle.
-    pub fn closes_cycle(&self) -> bool {
-        matches!(
-            self.accepted(),
-            Some(Operation::Control(Control::CloseCycle { .. }))
-        )
-    }
-
-    fn accepted(&self) -> Option<&Operation> {
-        let is_accepted = self.entry.outcome == Some(Outcome::Accepted);
-        self.entry.operation.as_ref().filter(|_| is_accepted)
-    }
-
     /// A field of the entry's transfer, or its type's default if there is no transfer.
     fn transfer<'a, T: Default>(&'a self, get: impl FnOnce(&'a Transfer) -> T) -> T {
         self.entry.transfer().map(get).unwrap_or_default()
@@ -166,6 +145,29 @@ impl Row {
         };
         json.expect("it has no map").into()
     }
+}
+
+/// The account that an entry has opened, if any.
+pub fn opened(entry: &Entry) -> Option<&Account> {
+    match accepted(entry)? {
+        Operation::Account(account) => Some(account),
+        _ => None,
+    }
+}
+
+/// Whether an entry is the last of its cycle.
+pub fn closes_cycle(entry: &Entry) -> bool {
+    matches!(
+        accepted(entry),
+        Some(Operation::Control(Control::CloseCycle { .. }))
+    )
+}
+
+fn accepted(entry: &Entry) -> Option<&Operation> {
+    entry
+        .operation
+        .as_ref()
+        .filter(|_| entry.outcome == Some(Outcome::Accepted))
 }
 
 /// The table's columns. `docs/export.md` describes each.

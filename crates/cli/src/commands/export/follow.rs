@@ -177,13 +177,13 @@ impl Follower<'_> {
     async fn add(&mut self, entry: Entry) -> Result {
         let cursor = &mut self.cursor;
         let row = self.owners.row(cursor.cycle, entry)?;
-        if let Some(account) = row.opened() {
+        if let Some(account) = entries::opened(&row.entry) {
             self.owners.add(account);
         }
         cursor.position = row.entry.position;
         cursor.time = row.entry.time;
         cursor.sums.add(&row);
-        let closes_cycle = row.closes_cycle();
+        let closes_cycle = entries::closes_cycle(&row.entry);
         if closes_cycle {
             let cycle = self.source.client().cycle(Some(cursor.cycle), None).await?;
             take(&mut cursor.sums).check(&cycle)?;

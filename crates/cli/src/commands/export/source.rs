@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures::future::join_all;
-use futures::{Stream, StreamExt, stream};
+use futures::stream::FuturesUnordered;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use mendlog_client::{AccountState, Client, Entry, MAX_LIST_ITEMS, Period, api};
 use tokio::sync::Semaphore;
 
@@ -14,8 +15,8 @@ use crate::error::{Error, Result};
 
 /// How many parts of the log are worked on at once.
 pub const WORKERS: usize = 8;
-/// How many of them are being read from the cluster.
-const READERS: usize = 3;
+/// How many calls are made at once, which is one for each backup of six replicas.
+const READERS: usize = 5;
 /// The entries in one part, which becomes one row group.
 pub const PART_ENTRIES: usize = 32_768;
 /// How long a replica has to say that it is a backup.
@@ -73,24 +74,33 @@ impl Source {
         Ok(feed.incarnation())
     }
 
-    /// Calls `visit` with every account, in the order of opening, and the position at which it was read.
-    /// Returns the position as of which the list is whole.
-    pub async fn each_account(&self, mut visit: impl FnMut(u64, AccountState)) -> Result<u64> {
-        let mut after = None;
-        loop {
-            let (position, accounts) = self
-                .client()
-                .list_accounts_at(None, after, MAX_LIST_ITEMS)
-                .await?;
-            let is_last = accounts.len() < MAX_LIST_ITEMS as usize;
-            for state in accounts {
-                after = Some(state.account.id);
-                visit(position, state);
-            }
-            if is_last {
-                return Ok(position);
-            }
+    /// Calls `visit` with every account that had been opened before this call, and with the position at
+    /// which it was read.
+    pub async fn each_account(&self, mut visit: impl FnMut(u64, AccountState)) -> Result {
+        let read = |client: &Client, bank, after| {
+            let client = client.clone();
+            tokio::spawn(async move {
+                let page = client
+                    .list_accounts_at(Some(bank), after, MAX_LIST_ITEMS)
+                    .await;
+                (client, bank, page)
+            })
+        };
+        let banks = self.client().positions(None).await?.banks;
+        let mut banks = banks.iter().map(|it| it.bank);
+        let first = self.clients.iter().cycle().take(READERS).zip(&mut banks);
+        let mut reads =
+            FuturesUnordered::from_iter(first.map(|(client, bank)| read(client, bank, None)));
+        while let Some((client, bank, page)) = reads.try_next().await? {
+            let (position, accounts) = page?;
+            let next = match accounts.get(MAX_LIST_ITEMS as usize - 1) {
+                Some(last) => Some((bank, Some(last.account.id))),
+                None => banks.next().map(|it| (it, None)),
+            };
+            reads.extend(next.map(|(bank, after)| read(&client, bank, after)));
+            accounts.into_iter().for_each(|it| visit(position, it));
         }
+        Ok(())
     }
 
     /// Has the workers run `work` on the entries at some positions, a part each. The results are in order.

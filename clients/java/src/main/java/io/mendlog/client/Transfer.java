@@ -25,6 +25,7 @@ import java.util.UUID;
  * @param holdId the hold that a post, a void or an expiry closes
  * @param timeout how long a hold stays open, from one second to 30 days
  * @param firm whether a hold is {@linkplain #firmHold firm}
+ * @param funding whether an immediate transfer is {@linkplain #funding(long, long, long) funding}
  * @param original the payment that a return pays back
  * @param linked whether it is chained to the next transfer of the same call
  * @param reference the sender's own text, at most 35 characters
@@ -41,6 +42,7 @@ public record Transfer(
     Optional<UUID> holdId,
     Optional<Duration> timeout,
     boolean firm,
+    boolean funding,
     Optional<Returnable.Original> original,
     boolean linked,
     String reference,
@@ -85,6 +87,15 @@ public record Transfer(
   }
 
   /**
+   * An immediate transfer that counts in no bank's net figure or cap, such as an opening balance or
+   * a top-up. Only the operator may send it, and it needs level 4.
+   */
+  public static Transfer funding(long debitAccount, long creditAccount, long amount) {
+    return create(
+        Kind.IMMEDIATE, debitAccount, creditAccount, amount, null, null, null, false, true);
+  }
+
+  /**
    * A hold that reserves {@code amount} for {@code timeout}, which is rounded up to whole seconds.
    */
   public static Transfer hold(
@@ -110,7 +121,7 @@ public record Transfer(
   public static Transfer firmHold(
       long debitAccount, long creditAccount, long amount, Duration timeout) {
     Duration whole = Duration.ofSeconds(timeout.plusNanos(999_999_999).getSeconds());
-    return create(Kind.HOLD, debitAccount, creditAccount, amount, null, whole, null, true);
+    return create(Kind.HOLD, debitAccount, creditAccount, amount, null, whole, null, true, false);
   }
 
   /** The transfer that settles all of this hold. It has the hold's reference. */
@@ -197,7 +208,7 @@ public record Transfer(
       UUID holdId,
       Duration timeout,
       Returnable.Original original) {
-    return create(kind, debit, credit, amount, holdId, timeout, original, false);
+    return create(kind, debit, credit, amount, holdId, timeout, original, false, false);
   }
 
   private static Transfer create(
@@ -208,7 +219,8 @@ public record Transfer(
       UUID holdId,
       Duration timeout,
       Returnable.Original original,
-      boolean firm) {
+      boolean firm,
+      boolean funding) {
     return new Transfer(
         newId(),
         kind,
@@ -218,6 +230,7 @@ public record Transfer(
         Optional.ofNullable(holdId),
         Optional.ofNullable(timeout),
         firm,
+        funding,
         Optional.ofNullable(original),
         false,
         "",
@@ -247,6 +260,7 @@ public record Transfer(
         holdId,
         timeout,
         firm,
+        funding,
         original,
         linked,
         Objects.requireNonNull(reference, "reference"),

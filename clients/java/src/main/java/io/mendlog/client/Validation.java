@@ -100,6 +100,9 @@ final class Validation {
         "a hold's timeout must be from 1 s to 30 days");
     require(!transfer.firm() || kind == Transfer.Kind.HOLD, "only a hold can be firm");
     require(
+        !transfer.funding() || kind == Transfer.Kind.IMMEDIATE,
+        "only an immediate transfer can be funding");
+    require(
         !transfer.firm() || transfer.createdAt().isPresent(),
         "a firm hold needs a date, from which its deadline runs");
     require(

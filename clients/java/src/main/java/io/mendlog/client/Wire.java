@@ -138,6 +138,7 @@ final class Wire {
             .setAmount(transfer.amount())
             .setLinked(transfer.linked())
             .setFirm(transfer.firm())
+            .setFunding(transfer.funding())
             .setAttachment(transfer.attachment())
             .setReference(transfer.reference())
             .setReason(transfer.reason());
@@ -236,6 +237,7 @@ final class Wire {
         optionalId(wire.getHoldId()),
         when(wire.getTimeoutSeconds() != 0, () -> Duration.ofSeconds(wire.getTimeoutSeconds())),
         wire.getFirm(),
+        wire.getFunding(),
         when(wire.hasOriginal(), () -> decode(wire.getOriginal())),
         wire.getLinked(),
         wire.getReference(),

@@ -306,6 +306,9 @@ public final class ConformanceRunner {
     }
     long debit = with.get("debit").number();
     long credit = with.get("credit").number();
+    if (with.flag("funding")) {
+      return Transfer.funding(debit, credit, amount);
+    }
     if (with.flag("firm")) {
       Duration timeout = Duration.ofSeconds(with.get("hold_seconds").number());
       return Transfer.firmHold(debit, credit, amount, timeout);
