@@ -114,7 +114,9 @@ def move_all(rate: int = 150_000, accounts: int = 1_000_000, clients: int = 300,
 def reads(rate: int = 150_000, accounts: int = 1_000_000, clients: int = 300, in_memory: int = 1) -> None:
     """Payments alone, beside feeds and a flood of reads on two standbys, and beside the same on the voters."""
     with cluster_with(2, accounts, in_memory) as cluster:
-        voters, standbys = (",".join(it.address for it in some) for some in (cluster.founders, cluster.replicas[SEATS:]))
+        voters, standbys = (
+            ",".join(it.address for it in some) for some in (cluster.founders, cluster.replicas[SEATS:])
+        )
         flood = {"followers": BANKS, "readers": 128}
         loads: dict[str, Json] = {"none": {}, "standbys": {**flood, "read_addresses": standbys}, "voters": flood}
         for name in ("none", "standbys", "none", "voters"):
