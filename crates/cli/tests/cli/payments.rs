@@ -1,6 +1,8 @@
 //! Tests of the everyday commands: their output, their exit codes, and that rerunning one never
 //! pays twice.
 
+mod firm_holds;
+
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 

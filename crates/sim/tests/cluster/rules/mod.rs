@@ -10,6 +10,7 @@ mod committing;
 pub mod divergence;
 mod durability;
 mod environments;
+mod firm_holds;
 mod first_commits;
 mod founding;
 mod levels;
