@@ -44,7 +44,10 @@ unreadable superblock already used. It reloads its state machine, but acks befor
 | 1 | A scrub that was open on a member when it was removed got no answer |
 | 1 | A late `Sent`, meant for its seat, kept a retired member from ever pulling again |
 | 1 | The leaver alone had recorded its own retirement at a power cut. The others would not count until they had stored that roster, and could not commit it until they counted |
+| 1 | The same, with an old disk that skipped storing the roster before that one |
 | 1 | A member abstained over its own old roster, although it was already using a later one |
 
 With five voters, 4 of the first 30 seeds stalled with a vacant or unknown seat beside an empty disk: a bare majority starts only if every seat answers. That is now a stated limit, and those runs keep
 four sound disks. Letting an empty successor take its seat on any peer's word would fix it, but could spread a copy's roster.
+
+One seed put foreign disks on two voters and two removed members, which then served the foreign ledger. That is the existing limit for replicas with no founding file. The nemesis had stopped counting removed machines, and now counts them again.

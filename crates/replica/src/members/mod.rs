@@ -31,6 +31,8 @@ pub(crate) struct Members {
     sure: Roster,
     /// The founding that `sure` belongs to, once one is known.
     founding: Option<Founding>,
+    /// The last roster in the applied log, which may be earlier than `sure`.
+    logged: Option<Roster>,
     to_store: Option<Roster>,
     addresses: Arc<Addresses>,
     claims: Claims,
@@ -87,6 +89,7 @@ impl Members {
         Self {
             sure: known.roster,
             founding: known.founding,
+            logged: None,
             to_store: Some(stored).filter(|it| it.serial > 0),
             addresses,
             claims: Claims::default(),
@@ -194,6 +197,7 @@ impl Members {
 
     /// Takes what the applied log says.
     pub fn on_applied(&mut self, roster: Option<Roster>, addresses: &Arc<Addresses>) {
+        self.logged = roster;
         if let Some(roster) = roster.filter(|it| claims::is_later(it, &self.sure)) {
             self.sure = roster;
         }
@@ -223,8 +227,14 @@ impl Members {
             self.addresses = Arc::new(addresses.clone());
         }
         // A roster that moves this member is stored only after the move, with the mark of rule 2.
-        if facts.held >= Some(self.sure.since) && self.sure.holder(cx.me) == Some(cx.member) {
-            self.to_store = Some(self.sure).filter(|it| it.serial > 0);
+        for roster in self.logged.into_iter().chain([self.sure]) {
+            let stored = KnownRoster::on_disk(self.sure.seats(), cx.founding, self.to_store);
+            if claims::is_later(&roster, &stored.roster)
+                && facts.held >= Some(roster.since)
+                && roster.holder(cx.me) == Some(cx.member)
+            {
+                self.to_store = Some(roster);
+            }
         }
         self.tell(cx, facts);
     }

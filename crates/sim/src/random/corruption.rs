@@ -356,7 +356,8 @@ impl World {
     /// exceeding the number of such disks that the guarantees tolerate.
     pub(super) fn may_put_in_condition(&self, victim: ReplicaId, condition: DiskCondition) -> bool {
         let replicas = usize::from(self.setup.replicas);
-        let standbys = self.setup.everyone().minus(self.possible_voters());
+        // Four disks of another ledger would serve that ledger, whichever machines they were on.
+        let standbys = self.those(|it| !it.foreign).minus(self.possible_voters());
         let quorum = self.setup.quorum();
         let old = self.those(|machine| machine.condition.old).with(victim);
         let empty = self
