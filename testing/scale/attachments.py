@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times payments with attachments through each interface, on a new cluster of three for each size.
+"""Times payments with attachments through each interface, on a new cluster of one for each size.
 
 First run `make python java` and `cargo build --release --workspace --bin mendlog --example attachments`.
 Then run this with target/python/bin/python. One caller makes 200 single payments, and then 9,000 in requests of 300.
@@ -132,7 +132,7 @@ def main() -> None:
     print("interface  bytes   one, ms   send, ms   feed, ms  look-up, ms")
     for name, measure in {"rust": rust, "java": java, "python": python, "json": over_json, "command": command}.items():
         for size in 0, 100, 4096:
-            with cluster(3) as addresses:
+            with cluster(1) as addresses:
                 for number in 1, 2:
                     terms = f"--bank={number} --currency=XTS --overdraft-limit=1000000 --addresses={addresses}"
                     output(MENDLOG, "account", "create", number, *terms.split())
