@@ -246,7 +246,7 @@ groups:
 
       # Without --bank-metrics, the banks share the label `all`, and the operator's console says which it is.
       - alert: MendlogBankAtLimit
-        expr: sum by (cluster, bank, reason) (rate(mendlog_refusals_total{reason=~"open_hold_limit|transfer_rate_limit|new_client_limit|id_window_full"}[5m])) > 0
+        expr: sum by (cluster, bank, reason) (rate(mendlog_refusals_total{reason=~"open_hold_limit|transfer_rate_limit|attachment_rate_limit|new_client_limit|id_window_full"}[5m])) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:

@@ -244,7 +244,7 @@ class Client:
         """The account and its accepted transfers, newest first. For more, pass the last one's position.
 
         The answer's `balances` has the balance just after each. `since` and `until` are both included.
-        A page has 256 attachments at most, and then gives only each one's size, as `omitted_attachment`.
+        A page has 1 MiB of attachments at most, and then gives only each one's size, as `omitted_attachment`.
         """
         request = api.GetStatementRequest(
             account=account, before_position=before, limit=limit, since=_bound(since), until=_bound(until)

@@ -1,4 +1,4 @@
-"""Looks transfers up, with all their attachments. One answer has only the first 256."""
+"""Looks transfers up, with all their attachments. One answer has only 1 MiB of them, or 256 of the longest."""
 
 from mendlog._errors import Unavailable
 from mendlog._route import ITEMS_PER_ENTRY, Attempts, Route

@@ -3,6 +3,7 @@
 mod after_restore;
 mod api;
 mod archive;
+mod attachments;
 mod attacks;
 mod bench;
 mod certificates;

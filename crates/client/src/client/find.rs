@@ -26,8 +26,11 @@ const ALLOWED_LEAD_NANOS: u64 = 24 * MAX_DATE_LEAD_NANOS;
 /// look-ups together, in up to eight round trips, so this allows 100 ms for a round trip.
 const TIME_PER_EPOCH: Duration = Duration::from_millis(25);
 
-/// The most attachments in one answer.
+/// How many of the longest attachments one answer can have.
 const ANSWER_ATTACHMENTS: usize = 256;
+
+/// How many calls for the attachments that an answer left out are made at once.
+const PARALLEL_CALLS: usize = 4;
 
 /// What one call to `GetTransfers` searches.
 #[derive(Clone, Copy)]
@@ -281,10 +284,14 @@ impl Client {
                 return Err(Error::Unavailable(why.to_owned()));
             }
             let mut whole = HashMap::new();
-            for ids in Vec::from_iter(ids).chunks(at_once) {
-                let again = self.get_transfers(sender, scope, ids).await?.found.entries;
+            for ids in Vec::from_iter(ids).chunks(PARALLEL_CALLS * at_once) {
+                let calls = ids
+                    .chunks(at_once)
+                    .map(|ids| self.get_transfers(sender, scope, ids));
+                let again = futures::future::try_join_all(calls).await?;
                 let again = again
                     .into_iter()
+                    .flat_map(|it| it.found.entries)
                     .filter(|it| it.omitted_attachment.is_none());
                 whole.extend(again.map(|it| (it.position, it)));
             }

@@ -12,9 +12,9 @@ use mendlog_store::Damage;
 use crate::reader::Caching;
 use crate::{Answer, Entry, Found, StateMachine};
 
-/// The most attachments in the answer to a look-up or in a page of a statement. They take at most
-/// 1 MiB, which keeps the longest answer under gRPC's usual limit.
-pub(crate) const MAX_ANSWER_ATTACHMENTS: usize = 256;
+/// The most bytes of attachments in the answer to a look-up or in a page of a statement. This keeps
+/// an answer of 10,000 entries under gRPC's usual limit.
+pub(crate) const ANSWER_ATTACHMENT_BYTES: usize = 1 << 20;
 
 impl Found {
     /// The entries of a look-up or a statement that have attachments, whether left out or not.
@@ -36,15 +36,28 @@ pub(crate) fn attached<'a>(
     entries: impl IntoIterator<Item = &'a mut Entry>,
 ) -> impl Iterator<Item = &'a mut Entry> {
     let entries = entries.into_iter();
-    entries.filter(|it| it.annex.omitted() + it.attachment().len() > 0)
+    entries.filter(|it| attachment_size(it) > 0)
+}
+
+/// Takes the size of an entry's attachment from `room`, and returns whether it fitted. Once one has
+/// not, no other does.
+pub(crate) fn take_room(room: &mut usize, entry: &Entry) -> bool {
+    let left = room.checked_sub(attachment_size(entry));
+    *room = left.unwrap_or(0);
+    left.is_some()
 }
 
 impl StateMachine {
-    /// Completes an answer: its first [`MAX_ANSWER_ATTACHMENTS`] attachments are read, and any
+    /// Completes an answer: its first [`ANSWER_ATTACHMENT_BYTES`] of attachments are read, and any
     /// others are left out.
     pub(crate) fn answer(&self, position: Position, mut found: Found) -> Result<Answer, Damage> {
         let mut entries = found.attached_entries();
-        let rest = entries.split_off(entries.len().min(MAX_ANSWER_ATTACHMENTS));
+        let mut room = ANSWER_ATTACHMENT_BYTES;
+        let fitting = entries
+            .iter()
+            .take_while(|it| take_room(&mut room, it))
+            .count();
+        let rest = entries.split_off(fitting);
         rest.into_iter().for_each(Entry::omit_attachment);
         self.attach(position, entries)?;
         Ok(Answer { position, found })
@@ -65,4 +78,8 @@ impl StateMachine {
             reader.attach(entries.iter_mut().map(|it| &mut **it), Caching::PageCache)
         })
     }
+}
+
+fn attachment_size(entry: &Entry) -> usize {
+    entry.annex.omitted() + entry.attachment().len()
 }

@@ -19,7 +19,7 @@ use mendlog_base::{Hash, Position, Timestamp};
 use mendlog_ledger::{Caller, MAX_ITEMS, TransferId};
 use mendlog_store::Damage;
 
-use super::attachments::{MAX_ANSWER_ATTACHMENTS, attached};
+use super::attachments::{ANSWER_ATTACHMENT_BYTES, attached, take_room};
 use super::lookup::{
     candidates_in, epochs_during, in_order_asked, is_during, prefetch_candidates, searched_times,
 };
@@ -52,8 +52,8 @@ pub struct SearchProgress {
     /// window moves, since it only loses old entries and gains later ones.
     window_read: Position,
     found: Arc<BTreeMap<Position, Entry>>,
-    /// How many of `found` have their attachments, and the memory that all its annexes take.
-    attachments: usize,
+    /// The bytes of attachments in `found`, and the memory that all its annexes take.
+    attachment_bytes: usize,
     annex_bytes: usize,
     memo: Option<Arc<Memo>>,
     /// The memo's size when the last step was recorded. Running steps may have added to it since.
@@ -100,7 +100,7 @@ impl SearchProgress {
         if has_probed || has_read {
             for entry in step.found {
                 if !self.found.contains_key(&entry.position) {
-                    self.attachments += usize::from(!entry.attachment().is_empty());
+                    self.attachment_bytes += entry.attachment().len();
                     self.annex_bytes += entry.annex.bytes();
                     Arc::make_mut(&mut self.found).insert(entry.position, entry);
                 }
@@ -230,12 +230,12 @@ impl StateMachine {
             })
         };
         // Attachments are read with their entries, so that this work too is kept between steps.
-        let mut room = MAX_ANSWER_ATTACHMENTS.saturating_sub(progress.attachments);
+        let mut room = ANSWER_ATTACHMENT_BYTES.saturating_sub(progress.attachment_bytes);
         let mut matches = |candidates: Vec<Position>| {
             let mut found = self.visible_at(position, search.caller, search.sender, candidates)?;
             found.retain(|entry| is_during(entry, search.times));
-            let entries = Vec::from_iter(attached(&mut found).take(room));
-            room -= entries.len();
+            let entries =
+                Vec::from_iter(attached(&mut found).take_while(|it| take_room(&mut room, it)));
             self.attach(position, entries)?;
             Ok::<_, Damage>(found)
         };

@@ -86,6 +86,9 @@ pub struct Args {
     /// The share of payments, from 0 to 1, that are a hold and then its post or void
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = up_to(1.0))]
     holds: f64,
+    /// Give every transfer an attachment of this many bytes
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u16).range(..=4096))]
+    attachment_bytes: u16,
     /// How many banks own the accounts [default: as many as --followers, or 1]
     #[arg(long, value_parser = value_parser!(u32).range(1..=1_000_000))]
     banks: Option<u32>,

@@ -31,6 +31,7 @@ pub struct Workload<'a> {
     holds: f64,
     payee_posts: bool,
     random_ids: bool,
+    attachment: Vec<u8>,
 }
 
 impl<'a> Workload<'a> {
@@ -46,6 +47,9 @@ impl<'a> Workload<'a> {
             holds: args.holds,
             payee_posts: args.payee_posts,
             random_ids: args.random_ids,
+            attachment: rand::random_iter()
+                .take(args.attachment_bytes.into())
+                .collect(),
         }
     }
 
@@ -65,6 +69,11 @@ impl<'a> Workload<'a> {
             None => self.payment(bank, due),
         };
         let mut transfers: Vec<Transfer> = (0..size).map(next).collect();
+        if !self.attachment.is_empty() {
+            for transfer in &mut transfers {
+                transfer.attachment = self.attachment.clone();
+            }
+        }
         if self.random_ids {
             for transfer in &mut transfers {
                 transfer.id = uuid::Builder::from_random_bytes(self.random.random()).into_uuid();

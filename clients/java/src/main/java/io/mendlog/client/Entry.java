@@ -25,7 +25,7 @@ import java.util.UUID;
  * @param certificateSerial on a control that was sent over TLS, the serial number of the
  *     certificate, in hex
  * @param omittedAttachment the size of the transfer's attachment, if that is left out; a page of a
- *     statement, or a list of holds, has only its first 256 attachments
+ *     statement, or a list of holds, has only its first 1 MiB of attachments
  */
 public record Entry(
     long position,

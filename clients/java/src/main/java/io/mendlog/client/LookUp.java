@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * One look-up of transfers, with all their attachments. An answer has only the first 256, so this
+ * One look-up of transfers, with all their attachments. An answer has only 1 MiB of them, so this
  * asks again for the rest.
  */
 final class LookUp {
