@@ -233,6 +233,16 @@ pub enum Control {
         /// Whether it may make calls.
         allowed: bool,
     },
+    /// Brings the two-person rule into force, or lifts it. See [`Client::propose`](crate::Client::propose).
+    RequireApproval {
+        /// Whether the rule is in force from now on.
+        required: bool,
+    },
+    /// Closes a proposal without running it.
+    WithdrawProposal {
+        /// The position of the proposal's first entry.
+        proposal: u64,
+    },
     /// A control that is newer than this client. No control moves money, so a reader of the log
     /// can go on past it. It cannot be sent.
     Unknown,
@@ -508,6 +518,16 @@ impl Control {
                 ..Default::default()
             }
             .into(),
+            Self::RequireApproval { required } => api::RequireApproval {
+                required,
+                ..Default::default()
+            }
+            .into(),
+            Self::WithdrawProposal { proposal } => api::WithdrawProposal {
+                position: proposal,
+                ..Default::default()
+            }
+            .into(),
             Self::Unknown => None,
         };
         api::Control {
@@ -618,6 +638,12 @@ impl Control {
                     .filter(|it| !it.is_empty()),
                 holder: Some(it.holder.to_owned()).filter(|it| !it.is_empty()),
                 allowed: it.allowed,
+            },
+            api::control::KindView::RequireApproval(it) => Self::RequireApproval {
+                required: it.required,
+            },
+            api::control::KindView::WithdrawProposal(it) => Self::WithdrawProposal {
+                proposal: it.position,
             },
             api::control::KindView::RaiseLevel(raise) => Self::RaiseLevel { level: raise.level },
             api::control::KindView::CloseCycle(close) => Self::CloseCycle {

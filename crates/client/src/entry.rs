@@ -52,6 +52,12 @@ pub enum Outcome {
     /// The transfer has no date, and the sender has reached its limit of undated IDs. This is not
     /// final: the ID is still unused, so send the transfer again with the same ID and a date.
     TooManyUndatedIds,
+    /// The item is part of a proposal. It has not run, and has not used its transfer ID.
+    Proposed,
+    /// The two-person rule is in force, and the operator acted alone.
+    NeedsApproval,
+    /// The proposal has been approved or withdrawn, or has lapsed.
+    ProposalNotOpen,
     DeadlinePassed,
     PayeeSignedOff,
     /// A refusal that is newer than this client. Only an [`Entry`] has this outcome.
@@ -93,6 +99,9 @@ impl fmt::Display for Outcome {
             }
             Self::DeadlinePassed => "the firm hold's deadline has passed",
             Self::PayeeSignedOff => "the payee's bank has signed off",
+            Self::Proposed => "proposed",
+            Self::NeedsApproval => "this needs a second person's approval",
+            Self::ProposalNotOpen => "the proposal has been approved or withdrawn, or has lapsed",
             Self::Unknown => "a reason that is newer than this client",
         })
     }
@@ -128,6 +137,9 @@ impl Outcome {
             api::Outcome::AccountNotEmpty => Self::AccountNotEmpty,
             api::Outcome::ReleaseInProgress => Self::ReleaseInProgress,
             api::Outcome::TooManyUndatedIds => Self::TooManyUndatedIds,
+            api::Outcome::Proposed => Self::Proposed,
+            api::Outcome::NeedsApproval => Self::NeedsApproval,
+            api::Outcome::ProposalNotOpen => Self::ProposalNotOpen,
             api::Outcome::DeadlinePassed => Self::DeadlinePassed,
             api::Outcome::PayeeSignedOff => Self::PayeeSignedOff,
         })
@@ -272,10 +284,19 @@ pub struct Entry {
     pub client_id: Uuid,
     /// The number of the client's request. It is 0 whenever `client_id` is nil.
     pub request_number: u64,
-    /// On a control that was sent over TLS, the serial number of the operator's certificate, in
-    /// hex. Otherwise empty.
+    /// On an entry that an operator sent over TLS, the serial number of its certificate, in hex.
+    /// Otherwise empty. Below level 4, only controls have it.
     #[serde(skip_serializing_if = "String::is_empty")]
     pub certificate_serial: String,
+    /// The name in that certificate, if it has one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub operator_name: Option<String>,
+    /// If that operator approved a proposal, the position of the proposal's first entry.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub proposal_position: Option<u64>,
+    /// The name of the operator who made that proposal.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub proposed_by: Option<String>,
     /// The entry's outcome. This and `operation` are `None` for a placeholder, which is a retry
     /// that was logged a second time and had no effect.
     pub outcome: Option<Outcome>,
@@ -323,6 +344,7 @@ impl Entry {
                 Some(Operation::Control(control))
             }
         };
+        let name = |text: &str| (!text.is_empty()).then(|| text.to_owned());
         let outcome = wire.outcome.as_known();
         Some(Self {
             position: wire.position,
@@ -331,6 +353,9 @@ impl Entry {
             client_id: id_from_wire(wire.client_id)?,
             request_number: wire.request_number,
             certificate_serial: wire.certificate_serial.to_owned(),
+            operator_name: name(wire.operator_name),
+            proposal_position: Some(wire.proposal_position).filter(|&it| it != 0),
+            proposed_by: name(wire.proposed_by),
             outcome: outcome.map_or(Some(Outcome::Unknown), Outcome::from_wire),
             operation,
             omitted_attachment: Some(wire.omitted_attachment).filter(|&size| size > 0),

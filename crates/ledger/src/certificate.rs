@@ -1,4 +1,4 @@
-//! How the log names a TLS certificate: as the sender of controls, and in denials.
+//! How the log names a TLS certificate: as the author of entries, and in denials.
 
 use std::fmt;
 use std::str::FromStr;
@@ -14,7 +14,9 @@ pub struct CertificateSerial(pub [u8; 20]);
 /// contain this text, so it must not change.
 impl fmt::Display for CertificateSerial {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let digits: String = self.0.iter().map(|byte| format!("{byte:02X}")).collect();
+        let hex = |digit: u8| b"0123456789ABCDEF"[usize::from(digit)];
+        let digits = self.0.map(|byte| [hex(byte >> 4), hex(byte & 15)]);
+        let digits = str::from_utf8(digits.as_flattened()).expect("digits are ASCII");
         write!(f, "{:0>1}", digits.trim_start_matches('0'))
     }
 }

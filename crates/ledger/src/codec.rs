@@ -64,6 +64,8 @@ const MEMBERS: u8 = 36;
 const MEMBER_ADDRESS: u8 = 37;
 const MEMBER_KEY: u8 = 38;
 const SET_ACCESS: u8 = 40;
+const REQUIRE_APPROVAL: u8 = 41;
+const WITHDRAW_PROPOSAL: u8 = 42;
 
 /// A step in the life of a hold whose result depends on its entry's time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -244,6 +246,13 @@ impl Operation {
                 out.extend_from_slice(&[CONTROL, SET_ACCESS, (*is_allowed).into()]);
                 subject.encode(out);
             }
+            Self::Control(Control::RequireApproval { is_required }) => {
+                out.extend_from_slice(&[CONTROL, REQUIRE_APPROVAL, (*is_required).into()]);
+            }
+            Self::Control(Control::WithdrawProposal(position)) => {
+                out.extend_from_slice(&[CONTROL, WITHDRAW_PROPOSAL]);
+                varint::put(out, position.0);
+            }
             Self::Control(Control::RaiseLevel(level)) => {
                 out.extend_from_slice(&[CONTROL, RAISE_LEVEL, level.0]);
             }
@@ -280,7 +289,7 @@ impl Operation {
             [CONTROL, RECORD_STORE | DROP_STORE | ACCEPT_DISKS, ..] => false,
             [CONTROL, MEMBERS..=MEMBER_KEY, ..] => false,
             [CONTROL, GAVE_UP, ..] => false,
-            [CONTROL, SET_ACCESS, ..] => false,
+            [CONTROL, SET_ACCESS..=WITHDRAW_PROPOSAL, ..] => false,
             [CONTROL, RAISE_LEVEL, level] => Level(level) > Level::NEWEST,
             [CONTROL, RAISE_LEVEL, ..] => false,
             [flags, ..] => !matches!(
@@ -376,6 +385,10 @@ impl Control {
                 is_allowed: take_flag(bytes)?,
                 subject: Subject::take(bytes)?,
             }),
+            REQUIRE_APPROVAL => Some(Self::RequireApproval {
+                is_required: take_flag(bytes)?,
+            }),
+            WITHDRAW_PROPOSAL => Some(Self::WithdrawProposal(Position(varint::take(bytes)?))),
             RAISE_LEVEL => Some(Self::RaiseLevel(Level(*bytes.split_off_first()?))),
             _ => None,
         }

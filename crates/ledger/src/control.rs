@@ -87,6 +87,13 @@ pub enum Control {
         /// Whether it may make calls.
         is_allowed: bool,
     },
+    /// Brings the two-person rule into force, or lifts it.
+    RequireApproval {
+        /// Whether the rule is in force from now on.
+        is_required: bool,
+    },
+    /// Closes the proposal at this position without running it.
+    WithdrawProposal(Position),
     /// Freezes or unfreezes each side of an account.
     FreezeAccount {
         /// The account.
@@ -169,6 +176,7 @@ impl Control {
             Self::RecordStore(_) | Self::DropStore { .. } => Level::FINALITY,
             Self::SetLimit(it) if it.limit >= Limit::UndatedIds => Level::FINALITY,
             Self::SetAccess { .. } | Self::SetReceiving { .. } => Level::FINALITY,
+            Self::RequireApproval { .. } | Self::WithdrawProposal(_) => Level::FINALITY,
             Self::AcceptDisks { .. } => Level::FINALITY,
             _ => Level::FIRST,
         }

@@ -14,6 +14,9 @@
 mod account_index;
 mod accounts;
 mod annex;
+mod approvals;
+mod author;
+mod author_wire;
 mod bank_accounts;
 mod bank_map;
 mod banks;
@@ -47,6 +50,8 @@ mod window_shares;
 
 pub use account_index::AccountIndex;
 pub use annex::{Annex, MAX_ATTACHMENT};
+pub use approvals::{Approvals, MAX_PROPOSALS, PROPOSAL_LIFE, Proposal};
+pub use author::{Author, Step};
 pub use banks::{BankPosition, BankState, Cycle, CycleStart, Receiving, Totals};
 pub use certificate::CertificateSerial;
 pub use chunks::BadSnapshot;
@@ -59,8 +64,8 @@ pub use holder::{Holder, Name};
 pub use ids::{AccountId, BankId, Caller, Currency, TransferId};
 pub use incarnation::IncarnationFlags;
 pub use ledger::{
-    Applied, EntryContext, Ledger, Lookahead, PlacedHold, ScanId, SnapshotLoader, UndatedIds,
-    account_table_page, parts,
+    Applied, EntryContext, JointRequest, Ledger, Lookahead, PlacedHold, ScanId, SnapshotLoader,
+    UndatedIds, account_table_page, parts,
 };
 pub use limits::{Limit, Limits, SetLimit};
 pub use members::{MemberAddress, MemberKey, Members};

@@ -395,6 +395,12 @@ pub enum Outcome {
     DeadlinePassed = 29,
     /// A firm hold is for a bank that has signed off.
     PayeeSignedOff = 30,
+    /// The operation is part of a proposal. It has not run, and has not used its transfer ID.
+    Proposed = 40,
+    /// The two-person rule is in force, and the operator acted alone.
+    NeedsApproval = 41,
+    /// The proposal has been approved or withdrawn, or has lapsed.
+    ProposalNotOpen = 42,
 }
 
 impl Outcome {
@@ -419,6 +425,7 @@ impl Outcome {
             | Self::OriginalNotFound
             | Self::ReturnExceedsOriginal
             | Self::AccountNotEmpty
+            | Self::Proposed
             | Self::ReleaseInProgress => self,
             _ => Self::CounterpartyUnavailable,
         }
@@ -469,6 +476,9 @@ impl Outcome {
             28 => Self::TooManyUndatedIds,
             29 => Self::DeadlinePassed,
             30 => Self::PayeeSignedOff,
+            40 => Self::Proposed,
+            41 => Self::NeedsApproval,
+            42 => Self::ProposalNotOpen,
             _ => return None,
         })
     }

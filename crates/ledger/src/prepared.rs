@@ -18,7 +18,8 @@ pub struct PreparedBatch {
     pub(crate) operations: Vec<Prepared>,
     pub(crate) controls: Vec<Control>,
     pub(crate) originals: Vec<Original>,
-    has_accounts: bool,
+    /// Whether any operation opens an account, or is only proposed.
+    has_others: bool,
 }
 
 /// One operation of a [`PreparedBatch`].
@@ -30,6 +31,8 @@ pub enum Prepared {
     Transfer(PreparedTransfer),
     /// Carry out the batch's control with this index.
     Control(usize),
+    /// Do nothing, because the operation is only proposed. It does not use its transfer ID.
+    Proposed,
 }
 
 const _: () = assert!(size_of::<Prepared>() == 80);
@@ -134,7 +137,7 @@ impl PreparedBatch {
     /// Whether every operation is a transfer.
     #[inline]
     pub fn has_only_transfers(&self) -> bool {
-        !self.has_accounts && self.controls.is_empty()
+        !self.has_others && self.controls.is_empty()
     }
 
     /// Appends an operation, which must be well-formed.
@@ -143,7 +146,7 @@ impl PreparedBatch {
         match operation {
             Operation::Transfer(transfer) => self.push_transfer(transfer),
             Operation::Account(account) => {
-                self.has_accounts = true;
+                self.has_others = true;
                 self.operations.push(Prepared::Account(*account));
             }
             Operation::Control(control) => {
@@ -151,6 +154,12 @@ impl PreparedBatch {
                 self.controls.push(*control);
             }
         }
+    }
+
+    /// Appends an operation of a proposal.
+    pub fn push_proposed(&mut self) {
+        self.has_others = true;
+        self.operations.push(Prepared::Proposed);
     }
 
     #[inline]

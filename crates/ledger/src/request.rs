@@ -6,7 +6,9 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Few, Level};
 
-use crate::{Annex, Caller, CertificateSerial, Control, Operation, Transfer, TransferKind};
+use crate::{
+    Annex, Author, Caller, CertificateSerial, Control, Operation, Step, Transfer, TransferKind,
+};
 
 /// The most items in one request or look-up.
 pub const MAX_ITEMS: usize = 10_000;
@@ -57,9 +59,9 @@ pub struct Request {
     bulk: Bulk,
     /// Each operation's encoding, after any annex and a byte that gives the encoding's length.
     items: Few<u8, ONE_ITEM>,
-    /// The serial number of the sender's certificate. It is boxed to keep other requests small,
-    /// since only requests of controls have one.
-    certificate: Option<Box<CertificateSerial>>,
+    /// It is boxed to keep banks' requests small, since they have none.
+    #[borsh(serialize_with = "crate::author_wire::serialize")]
+    author: Option<Box<Author>>,
 }
 
 /// What a request carries besides its payments. It is worked out like `first_hold_step`.
@@ -156,23 +158,67 @@ impl Request {
             first_hold_step: first_hold_step(&items),
             bulk: sizes.bulk,
             items: items.into(),
-            certificate: None,
+            author: None,
         })
     }
 
-    /// Records the sender's certificate, if the request consists of controls. The certificate is
-    /// logged, but is not compared when a retry is matched with its original, so a retry may use
-    /// another certificate.
+    /// Records that the request was sent with a certificate that has no name, if it is the operator's.
     pub fn with_certificate(self, certificate: Option<CertificateSerial>) -> Self {
+        let certificate = certificate.filter(|_| self.id.caller == Caller::Operator);
         Self {
-            certificate: certificate.filter(|_| self.has_controls()).map(Box::new),
+            author: certificate.map(Author::unnamed).map(Box::new),
             ..self
         }
     }
 
-    /// Returns the certificate that the request was sent with, if that was recorded.
-    pub fn certificate(&self) -> Option<&CertificateSerial> {
-        self.certificate.as_deref()
+    /// Records the author of an operator's request. Only the author's step is compared when a retry
+    /// is matched with its original, so a retry may use another certificate.
+    pub fn with_author(self, author: Author) -> Result<Self, Invalid> {
+        let request = Self {
+            author: Some(Box::new(author)),
+            ..self
+        };
+        request.check_author()?;
+        Ok(request)
+    }
+
+    /// Returns the request's author, if that was recorded.
+    #[inline]
+    pub fn author(&self) -> Option<&Author> {
+        self.author.as_deref()
+    }
+
+    /// Whether the request proposes or approves.
+    #[inline]
+    pub fn step(&self) -> Step {
+        self.author().map_or(Step::Alone, |it| it.step)
+    }
+
+    /// Leaves out what a ledger below level 4 cannot record: the certificate of anything but controls.
+    pub fn omit_level_4_author(&mut self) {
+        if self.author().is_some_and(|it| it.name.is_none()) && !self.has_controls() {
+            self.author = None;
+        }
+    }
+
+    fn check_author(&self) -> Result<(), Invalid> {
+        let flaw = match self.author() {
+            None => return Ok(()),
+            Some(_) if self.id.caller != Caller::Operator => {
+                "a bank's request has no author".into()
+            }
+            Some(Author {
+                step: Step::Alone, ..
+            }) => return Ok(()),
+            Some(Author { name: None, .. }) => "proposing and approving need a name".into(),
+            Some(_) => match self.controls().position(|it| !it.needs_approval()) {
+                Some(index) => format!(
+                    "controls[{index}] needs no second person, so it cannot be proposed; apply it instead"
+                ),
+                None => return Ok(()),
+            },
+        };
+        Err(Invalid(flaw))
     }
 
     /// The level that the request raises the ledger to, if it is a [`Control::RaiseLevel`].
@@ -185,6 +231,9 @@ impl Request {
 
     /// The lowest level at which the request may be logged.
     pub fn level(&self) -> Level {
+        if self.author().is_some_and(|it| it.name.is_some()) {
+            return Level::FINALITY;
+        }
         if self.bulk.needs_level_4 {
             return Level::FINALITY;
         }
@@ -218,7 +267,8 @@ impl Request {
         })
     }
 
-    fn has_controls(&self) -> bool {
+    /// Whether the request consists of controls.
+    pub fn has_controls(&self) -> bool {
         matches!(self.operations().next(), Some(Operation::Control(_)))
     }
 
@@ -296,10 +346,8 @@ impl Request {
         }
         if !rest.is_empty() {
             Err(Invalid("there are bytes after the last item".into()))
-        } else if self.certificate.is_some() && !self.has_controls() {
-            Err(Invalid("only controls have a certificate".into()))
         } else {
-            Ok(sizes.bulk)
+            self.check_author().map(|()| sizes.bulk)
         }
     }
 }
@@ -307,7 +355,7 @@ impl Request {
 /// Validates the request again, because a peer that forwards it is trusted no more than a client.
 impl BorshDeserialize for Request {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (id, count, items, certificate): (_, _, Few<u8, ONE_ITEM>, _) =
+        let (id, count, items): (_, _, Few<u8, ONE_ITEM>) =
             BorshDeserialize::deserialize_reader(reader)?;
         let mut request = Self {
             id,
@@ -315,7 +363,7 @@ impl BorshDeserialize for Request {
             first_hold_step: first_hold_step(&items),
             bulk: Bulk::default(),
             items,
-            certificate,
+            author: crate::author_wire::deserialize(reader)?,
         };
         request.bulk = request
             .check()

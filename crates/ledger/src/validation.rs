@@ -62,6 +62,7 @@ impl Operation {
             Self::Control(Control::MemberAddress { address, .. }) => (!address.is_well_formed())
                 .then_some("member_address.address must be HOST:PORT, or empty"),
             Self::Control(Control::MemberKey(_)) => None,
+            Self::Control(Control::RequireApproval { .. } | Control::WithdrawProposal(_)) => None,
             Self::Control(Control::AcceptDisks { .. }) => None,
             Self::Control(Control::RaiseLevel(level)) => {
                 (level.0 == 0).then_some("raise_level.level must not be 0")

@@ -16,10 +16,10 @@ use mendlog_datadir::Membership;
 use mendlog_datadir::RecordedLevels;
 use mendlog_datadir::superblock::{Critical, Gap, Loss, State, Superblock};
 use mendlog_ledger::{
-    Account, AccountId, AccountRange, Annex, BankId, BankStatus, Caller, CertificateSerial,
-    ClientId, Control, Currency, Horizon, IdWindow, KeySeed, Limit, Operation, Original, Outcome,
-    Reason, RecordStore, Reference, Request, RequestId, Restored, SetLimit, StoreName, StoreRecord,
-    StoreState, Subject, Transfer, TransferId, TransferKind,
+    Account, AccountId, AccountRange, Annex, Author, BankId, BankStatus, Caller, CertificateSerial,
+    ClientId, Control, Currency, Horizon, IdWindow, KeySeed, Limit, Name, Operation, Original,
+    Outcome, Reason, RecordStore, Reference, Request, RequestId, Restored, SetLimit, Step,
+    StoreName, StoreRecord, StoreState, Subject, Transfer, TransferId, TransferKind,
 };
 use mendlog_offline::restore::Target;
 use mendlog_state::{Checkpoint, Receipt, seal_control, seal_with_seed};
@@ -270,6 +270,36 @@ impl Samples {
         let own = seal_control(FOUNDING.ledger, head(1), VIEW, Timestamp(0x99), control);
         self.add("batch/cluster-written", &own);
         self.add("batch/requests", &batch());
+        self.add_authors();
+    }
+
+    /// Adds a request for each step of an author who has a name, and a batch of them.
+    fn add_authors(&mut self) {
+        let name = |text: &str| Name::new(text.as_bytes()).unwrap();
+        let approves = Step::Approves {
+            proposal: Position(0x87),
+            proposer: name("bob"),
+        };
+        let authored = [Step::Alone, Step::Proposes, approves].map(|step| {
+            let author = Author {
+                certificate: CertificateSerial([0x85; 20]),
+                name: Some(name("alice")),
+                step,
+            };
+            let [_, control] = requests();
+            control.with_author(author).unwrap()
+        });
+        self.add("requests/authored", &authored);
+        let batch = seal_with_seed(
+            FOUNDING.ledger,
+            head(1),
+            VIEW,
+            Timestamp(0x99),
+            &authored,
+            &[],
+            None,
+        );
+        self.add("batch/authored", &batch);
 
         let note = Transfer {
             amount: 0,
@@ -534,6 +564,21 @@ fn operations() -> Vec<(&'static str, Operation)> {
             }),
         ),
         ("open", Control::Open { incarnation: 1 }),
+        (
+            "require-approval",
+            Control::RequireApproval { is_required: true },
+        ),
+        (
+            "withdraw-proposal",
+            Control::WithdrawProposal(Position(0x87)),
+        ),
+        (
+            "deny-holder",
+            Control::SetAccess {
+                subject: "operator-alice".parse().unwrap(),
+                is_allowed: false,
+            },
+        ),
         (
             "freeze-account",
             Control::FreezeAccount {

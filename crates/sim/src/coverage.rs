@@ -447,7 +447,7 @@ impl Mark {
 pub struct Coverage {
     faults: [u64; Fault::COUNT],
     marks: [u64; Mark::COUNT],
-    outcomes: [u64; Outcome::PayeeSignedOff as usize],
+    outcomes: [u64; Outcome::ProposalNotOpen as usize],
 }
 
 impl Default for Coverage {

@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use mendlog_base::{Position, Timestamp};
-use mendlog_ledger::{
-    AccountId, Annex, Caller, CertificateSerial, ClientId, Operation, Outcome, RequestId,
-};
+use mendlog_ledger::{AccountId, Annex, Author, Caller, ClientId, Operation, Outcome, RequestId};
 
 use crate::payload::Payload;
 
@@ -22,8 +20,8 @@ pub struct Entry {
     /// The entry's operation and outcome. `None` for a placeholder, such as an entry of a repeated
     /// request.
     pub result: Option<(Operation, Outcome)>,
-    /// The operator's certificate, on a control that was sent over TLS.
-    pub certificate: Option<CertificateSerial>,
+    /// Who made the entry, if an operator sent it over TLS. Below level 4, only controls have this.
+    pub author: Option<Box<Author>>,
     /// What a transfer has besides its operation. See [`Self::reference`] and [`Self::attachment`].
     pub annex: EntryAnnex,
 }
@@ -101,7 +99,10 @@ impl Entry {
                 None => EntryAnnex::default(),
             },
             request: payload.label.map(|label| label.request),
-            certificate: payload.certificate.copied().map(CertificateSerial),
+            author: match payload.author {
+                [] => None,
+                bytes => Author::decode(bytes).map(Box::new),
+            },
             result: outcome
                 .and_then(|outcome| Some((Operation::decode(payload.operation)?, outcome))),
         }

@@ -8,8 +8,8 @@
 
 use mendlog_base::{Position, Timestamp, varint};
 use mendlog_ledger::{
-    Account, AccountRange, Caller, Control, Operation, Outcome, Subject, Transfer, TransferId,
-    TransferKind,
+    Account, AccountRange, Author, Caller, Control, Operation, Outcome, Step, Subject, Transfer,
+    TransferId, TransferKind,
 };
 use mendlog_receipt::{Opening, TreeHash, hash_leaves, leaf_hash, start_leaf};
 
@@ -209,8 +209,20 @@ impl Message<'_> {
         {
             self.nested(10, |m| m.transfer(note, entry));
         }
-        if let Some(serial) = entry.certificate {
-            self.text(15, serial.to_string().as_bytes());
+        if let Some(author) = &entry.author {
+            self.author(author);
+        }
+    }
+
+    #[inline(never)]
+    fn author(&mut self, author: &Author) {
+        self.text(15, author.certificate.to_string().as_bytes());
+        if let Some(name) = author.name {
+            self.text(16, name.as_str().as_bytes());
+        }
+        if let Step::Approves { proposal, proposer } = author.step {
+            self.number(17, proposal.0);
+            self.text(18, proposer.as_str().as_bytes());
         }
     }
 
@@ -393,6 +405,10 @@ impl Message<'_> {
                     m.text(4, holder.to_string().as_bytes());
                 }
             }),
+            Control::RequireApproval { is_required } => {
+                self.nested(41, |m| m.number(1, is_required))
+            }
+            Control::WithdrawProposal(position) => self.nested(42, |m| m.number(1, position.0)),
             Control::RaiseLevel(level) => self.nested(16, |m| m.number(1, level.0)),
         }
     }
@@ -482,7 +498,7 @@ mod tests {
             position: Position(position),
             time: Timestamp(position / 50),
             request: None,
-            certificate: None,
+            author: None,
             result: None,
             annex: Default::default(),
         };

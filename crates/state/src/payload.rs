@@ -6,7 +6,10 @@
 
 use mendlog_base::memory::prefetch_all;
 use mendlog_base::{Head, Level, Position, Timestamp, View, varint};
-use mendlog_ledger::{Caller, ClientId, Control, KeySeed, Operation, Request, RequestId, Transfer};
+use mendlog_ledger::{
+    Author, Caller, CertificateSerial, ClientId, Control, KeySeed, Operation, Request, RequestId,
+    Transfer,
+};
 use mendlog_store::{Batch, BatchWriter, LedgerId, LogBlock, Piece};
 
 /// The tag of an entry that is the next item of the same request as the previous entry.
@@ -15,12 +18,15 @@ const FOLLOWING: u8 = 0;
 const NAMED: u8 = 1;
 /// The tag of an entry that the cluster wrote itself, such as an expiry.
 const OWN: u8 = 2;
-/// The tag of a control entry that begins with the serial number of its sender's certificate,
+/// The tag of an entry that begins with the serial number of its sender's certificate,
 /// followed by a [`Label`].
 const CERTIFIED: u8 = 3;
 /// The tag of an entry that begins with a [`KeySeed`]. The rest of the entry is an ordinary
 /// payload, with its own tag.
 const SEEDED: u8 = 4;
+/// The tag of an entry that begins with the length and the encoding of an [`Author`] who has a name,
+/// followed by a [`Label`].
+const AUTHORED: u8 = 5;
 /// The tag of an entry that begins with the length and the text of a transfer's
 /// [long reference](mendlog_ledger::Annex). The rest of the entry is a payload with another tag.
 const LONG_REFERENCE: u8 = 8;
@@ -38,8 +44,37 @@ pub const MAX_EXPIRIES: usize = 2_000;
 /// overhead.
 pub fn weight(request: &Request) -> usize {
     let wide = if request.has_annexes() { 9 } else { 0 };
-    let certified = request.certificate().map_or(0, |_| CERTIFIED_SIZE);
-    request.size() + (8 + wide + certified) * request.count() + 40
+    let authors = match request.author() {
+        None => 0,
+        Some(_) if labels_every_entry(request) => CERTIFIED_SIZE * request.count(),
+        Some(_) => 1 + Author::MAX_SIZE,
+    };
+    request.size() + (8 + wide) * request.count() + authors + 40
+}
+
+/// Whether the request consists of controls whose author has no name. Below level 4, an entry does
+/// not inherit its author from the one before.
+#[inline]
+fn labels_every_entry(request: &Request) -> bool {
+    request.author().is_some_and(|it| it.name.is_none()) && request.has_controls()
+}
+
+/// Appends the tag that comes before a [`Label`], with the author if there is one.
+#[inline]
+fn put_author(out: &mut Vec<u8>, author: Option<&Author>) {
+    match author {
+        None => out.push(NAMED),
+        Some(author) if author.name.is_none() => {
+            out.push(CERTIFIED);
+            author.encode(out);
+        }
+        Some(author) => {
+            out.extend_from_slice(&[AUTHORED, 0]);
+            let start = out.len();
+            author.encode(out);
+            out[start - 1] = (out.len() - start) as u8;
+        }
+    }
 }
 
 /// Builds a batch from `requests`, in order, followed by one entry for each expiry. There must be
@@ -70,28 +105,19 @@ pub fn seal_with_seed(
     let mut writer = BatchWriter::new(ledger, parent, view, now, entries);
     let mut bytes = Vec::new();
     for request in requests {
+        let labels_all = labels_every_entry(request);
         for ((item, annex), index) in request.annexed_items().zip(0..) {
             let reference = annex.long_reference.as_bytes();
             let reference_tag = [LONG_REFERENCE, reference.len() as u8];
             let reference_tag = &reference_tag[..if reference.is_empty() { 0 } else { 2 }];
             let size = reference_tag.len() + reference.len() + 1 + item.len();
-            let certificate = request.certificate();
-            if index == 0
-                || certificate.is_some()
-                || writer.would_start_block(size, annex.attachment.len())
-            {
+            if index == 0 || labels_all || writer.would_start_block(size, annex.attachment.len()) {
                 bytes.clear();
                 if let Some(seed) = seed.take_if(|_| request.id().caller == Caller::Operator) {
                     bytes.push(SEEDED);
                     bytes.extend_from_slice(&seed.0);
                 }
-                match certificate {
-                    Some(serial) => {
-                        bytes.push(CERTIFIED);
-                        bytes.extend_from_slice(&serial.0);
-                    }
-                    None => bytes.push(NAMED),
-                }
+                put_author(&mut bytes, request.author());
                 Label {
                     request: request.id(),
                     index,
@@ -233,8 +259,8 @@ pub(crate) struct Payload<'a> {
     pub label: Option<Label>,
     /// The encoded operation. It is empty only if the payload is malformed.
     pub operation: &'a [u8],
-    /// The serial number of the certificate that a control was sent with.
-    pub certificate: Option<&'a [u8; 20]>,
+    /// The encoding of the request's [`Author`], or nothing if it has none.
+    pub author: &'a [u8],
     /// The bytes of the [`KeySeed`] that the primary logged with this entry's request.
     pub key_seed: Option<&'a [u8; 32]>,
     /// See [`Annex::long_reference`](mendlog_ledger::Annex).
@@ -276,11 +302,22 @@ pub(crate) fn visit_whole(blocks: &[LogBlock], mut visit: impl FnMut(&Payload, V
     }
 }
 
+/// Removes the encoding of the author that follows `tag` from the front of `bytes`.
+#[inline]
+fn take_author<'a>(tag: u8, bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = match tag {
+        CERTIFIED => size_of::<CertificateSerial>(),
+        _ => usize::from(*bytes.split_off_first()?),
+    };
+    bytes.split_off(..length)
+}
+
 /// Parses the entries of a block, in order.
 #[inline]
 pub(crate) fn payloads(block: &LogBlock) -> impl Iterator<Item = Payload<'_>> {
     let time = block.stamp().time;
     let mut before = None::<Label>;
+    let mut author: &[u8] = &[];
     block.entries().map(
         #[inline(always)]
         move |entry| {
@@ -302,15 +339,18 @@ pub(crate) fn payloads(block: &LogBlock) -> impl Iterator<Item = Payload<'_>> {
                 rest = after_seed;
             }
             let mark = rest.split_off_first().copied();
-            let mut certificate = None;
+            if mark != Some(FOLLOWING) {
+                author = &[];
+            }
             let label = match mark {
                 Some(FOLLOWING) => before.and_then(Label::next),
                 Some(NAMED) => Label::take(&mut rest),
-                Some(CERTIFIED) => rest.split_first_chunk().and_then(|(serial, after)| {
-                    certificate = Some(serial);
-                    rest = after;
-                    Label::take(&mut rest)
-                }),
+                Some(tag @ (CERTIFIED | AUTHORED)) => {
+                    take_author(tag, &mut rest).and_then(|bytes| {
+                        author = bytes;
+                        Label::take(&mut rest)
+                    })
+                }
                 _ => None,
             };
             before = label;
@@ -324,11 +364,11 @@ pub(crate) fn payloads(block: &LogBlock) -> impl Iterator<Item = Payload<'_>> {
                 time,
                 label,
                 operation,
-                certificate,
+                author,
                 key_seed,
                 long_reference,
                 piece: entry.piece,
-                has_unknown_mark: mark > Some(SEEDED),
+                has_unknown_mark: mark > Some(AUTHORED),
             }
         },
     )

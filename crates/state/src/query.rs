@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{
-    AccountId, AccountState, BankId, BankState, Caller, Cycle, CycleStart, Horizon, Limit,
-    Original, PlacedHold, Restores, TransferId,
+    AccountId, AccountState, Approvals, BankId, BankState, Caller, Cycle, CycleStart, Horizon,
+    Limit, Original, PlacedHold, Restores, TransferId,
 };
 use mendlog_receipt::{Consistency, Receipt};
 
@@ -148,6 +148,8 @@ pub enum Query {
     /// The history of restores from the archive. It is used to check that a feed's cursor is still
     /// valid.
     Restores,
+    /// The state of the two-person rule. A bank is told nothing.
+    Approvals,
     /// An entry, with the proof that it is in a tree that a majority of the replicas has signed.
     Receipt {
         /// The entry for which a receipt is wanted.
@@ -221,7 +223,7 @@ impl Query {
             | Self::Log { limit, .. } => *limit,
             Self::PositionAt(_) | Self::FeedStart { .. } => SEEK_ITEMS,
             Self::Receipt { .. } | Self::Consistency { .. } => PROOF_ITEMS,
-            Self::Limits(_) | Self::Restores => 1,
+            Self::Limits(_) | Self::Restores | Self::Approvals => 1,
             Self::Positions(_) | Self::Cycle { .. } | Self::Returnable(_) => 1,
         }
     }
@@ -293,6 +295,8 @@ pub enum Found {
     Returnable(Option<Returnable>),
     /// The answer to [`Query::Returns`].
     Returns(Option<Returnable>, Vec<Entry>),
+    /// The answer to [`Query::Approvals`], and the incarnation of the log.
+    Approvals(Approvals, u64),
     /// The answer to [`Query::Restores`].
     Restores(Arc<Restores>),
     /// The answer to [`Query::Receipt`]: the entry as the caller may see it, and its receipt.

@@ -218,6 +218,9 @@ pub fn describe(control: &Control) -> String {
             let subject = holder.as_ref().unwrap_or(&subject);
             format!("{subject} {}", if allowed { "allowed" } else { "denied" })
         }
+        Control::RequireApproval { required: true } => "the two-person rule in force".to_owned(),
+        Control::RequireApproval { required: false } => "the two-person rule lifted".to_owned(),
+        Control::WithdrawProposal { proposal } => format!("proposal {proposal} withdrawn"),
         Control::Unknown => "something that only a newer mendlog can show".to_owned(),
     }
 }

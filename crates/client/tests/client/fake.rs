@@ -311,6 +311,9 @@ macro_rules! empty_answer {
 impl LedgerService for Replica {
     empty_answer! {
         create_accounts(CreateAccountsRequest) -> WriteResponse;
+        propose(ProposeRequest) -> WriteResponse;
+        approve(ApproveRequest) -> WriteResponse;
+        list_proposals(ListProposalsRequest) -> ListProposalsResponse;
         get_accounts(GetAccountsRequest) -> GetAccountsResponse;
         get_positions(GetPositionsRequest) -> GetPositionsResponse;
         get_cycle(GetCycleRequest) -> GetCycleResponse;

@@ -3,6 +3,7 @@
 mod firm;
 mod lists;
 mod lookahead;
+mod review;
 mod rules;
 mod scheme;
 mod snapshot;
@@ -16,6 +17,7 @@ use mendlog_base::{Level, Position, Timestamp};
 
 pub use self::lists::PlacedHold;
 pub use self::lookahead::Lookahead;
+pub use self::review::JointRequest;
 pub use self::rules::EntryContext;
 use self::snapshot::Scans;
 pub use self::snapshot::{ScanId, SnapshotLoader, account_table_page, parts};
@@ -29,9 +31,9 @@ use crate::id_use::IdUse;
 use crate::returns::Returns;
 use crate::window_shares::WindowShares;
 use crate::{
-    AccountHead, AccountId, AccountIndex, BankId, Caller, Control, Denials, Limits, Members,
-    Operation, Outcome, Posting, Prepared, PreparedBatch, PreparedTransfer, Reference, Restores,
-    Transfer, TransferId, TransferKind, WindowState,
+    AccountHead, AccountId, AccountIndex, Approvals, BankId, Caller, Control, Denials, Limits,
+    Members, Operation, Outcome, Posting, Prepared, PreparedBatch, PreparedTransfer, Reference,
+    Restores, Transfer, TransferId, TransferKind, WindowState,
 };
 
 /// How many overdue holds are read together, so that their cache misses overlap.
@@ -64,6 +66,7 @@ pub struct Ledger {
     /// The denied banks and certificates. They are copied on write, so that the replica can share them.
     pub(crate) denials: Arc<Denials>,
     pub(crate) members: Arc<Members>,
+    pub(crate) approvals: Approvals,
     pub(crate) window: WindowState,
     pub(crate) window_shares: WindowShares,
     pub(crate) id_use: IdUse,
@@ -91,6 +94,7 @@ impl Ledger {
             restores: Arc::default(),
             denials: Arc::default(),
             members: Arc::default(),
+            approvals: Approvals::default(),
             window: WindowState::default(),
             window_shares: WindowShares::default(),
             id_use: IdUse::default(),
@@ -122,7 +126,8 @@ impl Ledger {
     /// from the same caller, in this request or another, already uses the transfer's ID. For
     /// [`Control::MoveHorizon`], true means that the older history is still needed, so the control
     /// is refused. For a control of the stores, it means that the [`StoreSet`](crate::StoreSet) has
-    /// refused it. Other operations ignore the flag.
+    /// refused it, and for one that [needs approval](Control::needs_approval), that it has none. Other
+    /// operations ignore the flag.
     pub fn apply(
         &mut self,
         caller: Caller,
@@ -192,6 +197,7 @@ impl Ledger {
                 Prepared::Account(account) => {
                     outcome_of(self.open_account(first.caller, *account)).into()
                 }
+                Prepared::Proposed => Outcome::Proposed.into(),
                 &Prepared::Control(index) => match batch.prepared.controls[index] {
                     Control::MoveHorizon(_)
                     | Control::RecordStore(_)
@@ -199,6 +205,9 @@ impl Ledger {
                         if taken[nth] =>
                     {
                         Outcome::NotPermitted.into()
+                    }
+                    control if taken[nth] && control.needs_approval() => {
+                        Outcome::NeedsApproval.into()
                     }
                     control => self.run_control(context, control).into(),
                 },
@@ -235,7 +244,7 @@ impl Ledger {
                 owner(it.id, self.accounts.records.len().wrapping_sub(1)),
                 None,
             ],
-            Prepared::Control(_) => [None; 2],
+            Prepared::Control(_) | Prepared::Proposed => [None; 2],
         }
     }
 

@@ -71,8 +71,21 @@ impl Ledger {
             Control::SetAccess {
                 subject,
                 is_allowed,
-            } => Arc::make_mut(&mut self.denials).set_access(subject, is_allowed),
+            } => {
+                Arc::make_mut(&mut self.denials).set_access(subject, is_allowed);
+                if !is_allowed {
+                    self.approvals.withdraw_all_of(subject);
+                }
+            }
+            Control::RequireApproval { is_required } => self.approvals.is_required = is_required,
+            Control::WithdrawProposal(position) => {
+                if !self.approvals.close(position, context.time, |_| true) {
+                    return Outcome::ProposalNotOpen;
+                }
+            }
             Control::Restored(restored) => {
+                // A proposal may have been withdrawn in the entries that were lost.
+                self.approvals.proposals.clear();
                 Arc::make_mut(&mut self.restores).restore(context.position, restored)
             }
             Control::Members(roster) => {

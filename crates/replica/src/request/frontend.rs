@@ -546,6 +546,11 @@ fn send(
     upper_bound: Option<Timestamp>,
     mut requests: Vec<(CallId, Request)>,
 ) {
+    if cx.levels.in_force() < Level::FINALITY {
+        requests
+            .iter_mut()
+            .for_each(|(_, request)| request.omit_level_4_author());
+    }
     while !requests.is_empty() {
         let mut total = 0;
         let fit = requests.iter().take_while(|(_, request)| {

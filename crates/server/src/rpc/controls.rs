@@ -75,6 +75,12 @@ pub fn decode(caller: Caller, control: &api::ControlView) -> Result<Operation, &
             subject: decode_subject(it)?,
             is_allowed: it.allowed,
         },
+        api::control::KindView::RequireApproval(it) => Control::RequireApproval {
+            is_required: it.required,
+        },
+        api::control::KindView::WithdrawProposal(it) => {
+            Control::WithdrawProposal(mendlog_base::Position(it.position))
+        }
         api::control::KindView::Restored(_) => {
             return Err(".restored must not be sent, as only `mendlog restore` logs it");
         }
@@ -253,6 +259,16 @@ pub fn encode(control: Control) -> api::Control {
             }
             access.into()
         }
+        Control::RequireApproval { is_required } => api::RequireApproval {
+            required: is_required,
+            ..Default::default()
+        }
+        .into(),
+        Control::WithdrawProposal(position) => api::WithdrawProposal {
+            position: position.0,
+            ..Default::default()
+        }
+        .into(),
         Control::Restored(restored) => api::Restored {
             incarnation: restored.incarnation,
             parent_incarnation: restored.parent,

@@ -33,13 +33,39 @@ pub fn accounts(caller: Caller, request: &api::CreateAccountsRequestView) -> Res
 /// Decodes a `CreateTransfers` request, or one message of `StreamTransfers`.
 pub fn transfers(caller: Caller, request: &api::CreateTransfersRequestView) -> Result<Request> {
     let id = request_id(caller, request.client_id, request.request_number)?;
-    let operations = list("transfers", &request.transfers, transfer)?;
-    let annexes = request
-        .transfers
+    write_transfers(id, &request.transfers)
+}
+
+#[inline]
+fn write_transfers(id: RequestId, transfers: &[api::TransferView]) -> Result<Request> {
+    let operations = list("transfers", transfers, transfer)?;
+    let annexes = transfers
         .iter()
         .map(|it| Annex::new(it.reference, it.attachment));
     Request::with_annexes(id, &operations, annexes)
         .map_err(|invalid| ConnectError::invalid_argument(invalid.0))
+}
+
+/// Decodes the items of a `Propose` request.
+pub fn proposal(request: &api::ProposeRequestView) -> Result<Request> {
+    let id = request_id(Caller::Operator, request.client_id, request.request_number)?;
+    match (
+        &request.accounts[..],
+        &request.transfers[..],
+        &request.controls[..],
+    ) {
+        (accounts @ [_, ..], [], []) => write(id, &list("accounts", accounts, account)?),
+        ([], transfers @ [_, ..], []) => write_transfers(id, transfers),
+        ([], [], controls @ [_, ..]) => write(
+            id,
+            &list("controls", controls, |it| {
+                super::controls::decode(Caller::Operator, it)
+            })?,
+        ),
+        _ => Err(ConnectError::invalid_argument(
+            "a proposal must have one of accounts, transfers and controls",
+        )),
+    }
 }
 
 /// Decodes an `ApplyControls` request.
@@ -153,7 +179,8 @@ fn write(id: RequestId, operations: &[Operation]) -> Result<Request> {
     Request::new(id, operations).map_err(|invalid| ConnectError::invalid_argument(invalid.0))
 }
 
-fn request_id(caller: Caller, client: &str, number: u64) -> Result<RequestId> {
+/// Decodes the ID of a write.
+pub fn request_id(caller: Caller, client: &str, number: u64) -> Result<RequestId> {
     let client = api::id::parse(client).ok_or_else(|| {
         ConnectError::invalid_argument("client_id must be a UUID, with its hyphens")
     })?;

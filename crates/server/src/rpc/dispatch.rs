@@ -10,7 +10,9 @@ use std::mem::{swap, take};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use mendlog_ledger::{AccountState, Credentials, PlacedHold, RequestId};
+use mendlog_ledger::{
+    AccountState, Author, Credentials, Holder, MAX_PROPOSALS, PlacedHold, Proposal, RequestId,
+};
 use mendlog_replica::{Call, CallToken, Overload, Rejection, Reply, Unavailability};
 use mendlog_state::{Answer, BankLimits, Entry, HoldStatus, Query};
 
@@ -183,7 +185,8 @@ impl Dispatcher {
             .reply
     }
 
-    /// Charges a call to its caller's memory quota, or rejects it if there is no room.
+    /// Charges a call to its caller's memory quota, or rejects it if there is no room. An operator's
+    /// write gets its author here, so that no handler can leave that out.
     pub(super) fn accept(
         &self,
         caller_context: &CallerContext,
@@ -197,6 +200,21 @@ impl Dispatcher {
                 &Err(Rejection::Overloaded(Overload::Memory)),
             );
             return Err(Rejection::Overloaded(Overload::Memory));
+        };
+        let call = match (call, &caller_context.holder, &caller_context.certificate) {
+            (Call::Write(request), &Holder::Operator(name), &Some(certificate)) => {
+                let author = Author {
+                    certificate,
+                    name,
+                    step: request.step(),
+                };
+                Call::Write(
+                    request
+                        .with_author(author)
+                        .expect("a step is checked where it is set"),
+                )
+            }
+            (call, ..) => call,
         };
         Ok(Accepted {
             call,
@@ -334,6 +352,7 @@ fn kind_and_size(call: &Call) -> (CallKind, usize) {
         }
         Call::Read(_, Query::Log { limit, .. }) => (CallKind::Feed, entries(*limit)),
         Call::Read(_, Query::Returns { limit, .. }) => (CallKind::Read, entries(1 + limit)),
+        Call::Read(_, Query::Approvals) => (CallKind::Read, MAX_PROPOSALS * size_of::<Proposal>()),
         Call::Read(_, Query::Limits(_)) => (CallKind::Read, size_of::<BankLimits>()),
         Call::Read(_, Query::Positions(_) | Query::Cycle { .. } | Query::Returnable(_)) => {
             (CallKind::Read, entries(1))

@@ -7,8 +7,8 @@ use connectrpc::{ConnectError, ErrorCode};
 use mendlog_api as api;
 use mendlog_base::Position;
 use mendlog_ledger::{
-    Account, AccountState, Caller, Horizon, Operation, Original, Outcome, RequestId, Transfer,
-    TransferId, TransferKind,
+    Account, AccountState, Caller, Horizon, Operation, Original, Outcome, RequestId, Step,
+    Transfer, TransferId, TransferKind,
 };
 use mendlog_replica::{Rejection, Reply};
 use mendlog_state::Entry;
@@ -120,8 +120,13 @@ pub fn entry(entry: Entry) -> api::Entry {
             message.sender_bank = bank.0;
         }
     }
-    if let Some(serial) = entry.certificate {
-        message.certificate_serial = serial.to_string();
+    if let Some(author) = &entry.author {
+        message.certificate_serial = author.certificate.to_string();
+        message.operator_name = author.name.map(|it| it.to_string()).unwrap_or_default();
+        if let Step::Approves { proposal, proposer } = author.step {
+            message.proposal_position = proposal.0;
+            message.proposed_by = proposer.to_string();
+        }
     }
     if let Some((operation, result)) = entry.result {
         message.outcome = outcome(result);

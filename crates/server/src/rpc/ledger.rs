@@ -15,7 +15,7 @@ use connectrpc::{
 use futures::StreamExt;
 use mendlog_api as api;
 use mendlog_base::Timestamp;
-use mendlog_ledger::{ClientId, Operation, Request, RequestId};
+use mendlog_ledger::{ClientId, Operation, Request, RequestId, Step};
 use mendlog_replica::{Call, Reply};
 use mendlog_state::{Answer, Found, Query};
 
@@ -26,7 +26,9 @@ use super::page_pacer::PagePacer;
 use super::pipeline::TransferStream;
 use super::request_body::BodyAccount;
 use super::subscribers::Subscribers;
-use super::{CallerContext, Shared, controls, decode, encode, enquiries, receipts, settlement};
+use super::{
+    CallerContext, Shared, approvals, controls, decode, encode, enquiries, receipts, settlement,
+};
 use crate::config::OFFLOAD_ITEMS;
 
 /// One client thread's instance of `LedgerService`.
@@ -72,7 +74,6 @@ impl Ledger {
         };
         let operations = Vec::from_iter(record.into_iter().map(Operation::Control));
         let request = Request::new(id, &operations).map_err(|it| ConnectError::internal(it.0))?;
-        let request = request.with_certificate(caller_context.certificate);
         self.write(caller_context, request).await.map(drop)
     }
 
@@ -182,15 +183,46 @@ impl api::LedgerService for Ledger {
         }
         let request = decode::controls(caller_context.caller, message)?;
         for control in message.controls.iter() {
+            // A cluster that has no named operators could never lift the rule.
+            if let Some(api::control::KindView::RequireApproval(_)) = &control.kind {
+                approvals::named_author(caller_context, Step::Alone)?;
+            }
             if let Some(api::control::KindView::Open(open)) = &control.kind {
                 self.admit_open(caller_context, open).await?;
             }
         }
-        self.write(
-            caller_context,
-            request.with_certificate(caller_context.certificate),
-        )
-        .await
+        self.write(caller_context, request).await
+    }
+
+    async fn propose(
+        &self,
+        context: RequestContext,
+        request: ServiceRequest<'_, api::ProposeRequest>,
+    ) -> ServiceResult<api::WriteResponse> {
+        let caller_context = CallerContext::of(&context)?;
+        let request = approvals::proposal(caller_context, request.view())?;
+        self.write(caller_context, request).await
+    }
+
+    async fn approve(
+        &self,
+        context: RequestContext,
+        request: ServiceRequest<'_, api::ApproveRequest>,
+    ) -> ServiceResult<api::WriteResponse> {
+        let caller_context = CallerContext::of(&context)?;
+        let read = |query| read(&self.dispatcher, caller_context, query);
+        let request = approvals::approval(caller_context, request.view(), read).await?;
+        self.write(caller_context, request).await
+    }
+
+    async fn list_proposals(
+        &self,
+        context: RequestContext,
+        _: ServiceRequest<'_, api::ListProposalsRequest>,
+    ) -> ServiceResult<api::ListProposalsResponse> {
+        Response::ok(approvals::list(
+            self.read(&context, Query::Approvals).await?,
+        )?)
     }
 
     async fn get_limits(

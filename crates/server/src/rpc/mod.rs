@@ -9,6 +9,7 @@
 //! and the memory quota ([`crate::quota`]). `docs/design/caller-limits.md` explains both.
 
 mod answer_queue;
+mod approvals;
 mod coalesce;
 mod connections;
 mod controls;

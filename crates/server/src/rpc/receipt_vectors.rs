@@ -188,7 +188,11 @@ fn entry((operation, index): (Option<Operation>, u64)) -> Entry {
             number: 40 + index,
         }),
         result: operation.map(|operation| (operation, outcome)),
-        certificate: (caller == Some(Caller::Operator)).then_some(CertificateSerial([0x0b; 20])),
+        author: (caller == Some(Caller::Operator)).then(|| {
+            Box::new(mendlog_ledger::Author::unnamed(CertificateSerial(
+                [0x0b; 20],
+            )))
+        }),
     }
 }
 

@@ -18,6 +18,8 @@ const ROUTES: &[(&str, Right)] = &[
     ("/mendlog.v1.LedgerService/StreamTransfers", Right::Write),
     ("/mendlog.v1.LedgerService/CreateAccounts", Right::Write),
     ("/mendlog.v1.LedgerService/ApplyControls", Right::Write), // A bank may send only its own `SetReceiving`.
+    ("/mendlog.v1.LedgerService/Propose", Right::Operate),
+    ("/mendlog.v1.LedgerService/Approve", Right::Operate),
 
     ("/mendlog.v1.LedgerService/GetAccounts", Right::Read),
     ("/mendlog.v1.LedgerService/GetTransfers", Right::Read),
@@ -33,6 +35,7 @@ const ROUTES: &[(&str, Right)] = &[
     ("/mendlog.v1.LedgerService/ReadLog", Right::Read),
     ("/mendlog.v1.LedgerService/GetReceipt", Right::Read),
     ("/mendlog.v1.LedgerService/GetConsistency", Right::Read),
+    ("/mendlog.v1.LedgerService/ListProposals", Right::Audit),
 
     ("/mendlog.v1.ReplicaService/GetStatus", Right::Connect),
     ("/mendlog.v1.ReplicaService/GetStateHash", Right::Audit),

@@ -467,7 +467,11 @@ impl Replay<'_> {
         );
         let entries = rest.iter().take_while(|entry| entry.request == Some(id));
         let operations: Vec<Operation> = entries.map_while(|entry| Some(entry.result?.0)).collect();
-        let mut sent = self
+        let step = rest[0]
+            .author
+            .as_ref()
+            .map_or(mendlog_ledger::Step::Alone, |it| it.step);
+        let sent = self
             .history
             .writes
             .get(&id)
@@ -491,15 +495,26 @@ impl Replay<'_> {
         {
             coverage.reach(Mark::AttachmentSpannedBlocks);
         }
-        let sent = sent.find(|(request, _)| {
-            request.operations().eq(operations.iter().copied())
-                && request.annexed_items().map(|it| it.1).eq(annexes.clone())
-        });
+        let sent = sent
+            .filter(|(request, _)| request.step() == step)
+            .find(|(request, _)| {
+                request.operations().eq(operations.iter().copied())
+                    && request.annexed_items().map(|it| it.1).eq(annexes.clone())
+            });
         let Some(request) = sent.map(|it| &it.0).or(own_raise.as_ref()) else {
             Guarantee::Verified.broken(format_args!(
                 "no client sent the request at position {first}"
             ));
         };
+        let records_author = self.model.level() >= Level::FINALITY || request.has_controls();
+        let author = request.author().filter(|_| records_author);
+        ensure!(
+            rest[..operations.len()]
+                .iter()
+                .all(|it| it.author.as_deref() == author),
+            Guarantee::Verified,
+            "the request at position {first} is not all by {author:?}"
+        );
         self.model.note_request(id, rest[0].time);
         let outcomes = self.run(id.caller, &operations, coverage);
         if outcomes.contains(&Outcome::ChainFailed) {
@@ -555,9 +570,7 @@ impl Replay<'_> {
             "{:?} was logged while the ledger was closed",
             entries[0]
         );
-        let outcomes = self
-            .model
-            .run(caller, (entries[0].position, entries[0].time), operations);
+        let outcomes = self.model.run(caller, &entries[0], operations);
         for (entry, operation) in entries.iter().zip(operations) {
             let Some(transfer) = operation.as_transfer() else {
                 continue;

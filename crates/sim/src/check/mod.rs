@@ -8,6 +8,7 @@
 //!
 //! A violation is a panic that names the broken [`Guarantee`].
 
+mod approvals;
 mod brief;
 mod caps;
 mod history;

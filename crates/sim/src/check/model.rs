@@ -16,6 +16,7 @@ use mendlog_ledger::{
 };
 use mendlog_state::{BankLimits, Entry, LimitValue, Returnable};
 
+use super::approvals::ApprovalsModel;
 use super::id_window::WindowModel;
 use super::scheme::SchemeModel;
 use crate::{KEY_SEED, seconds};
@@ -25,6 +26,7 @@ use crate::{KEY_SEED, seconds};
 pub(crate) struct Model {
     money: Money,
     pub(crate) window: WindowModel,
+    pub(crate) approvals: ApprovalsModel,
     /// For each transfer ID except the nil ID, the sender and position of every entry that used the
     /// ID and came to own it, oldest first.
     owners: BTreeMap<TransferId, Vec<(Caller, Position)>>,
@@ -357,6 +359,11 @@ impl Model {
         control: Control,
     ) -> Outcome {
         let start = self.open_cycle();
+        if caller == Caller::Operator
+            && let Err(refusal) = self.approvals.control(control, time)
+        {
+            return refusal;
+        }
         let outcome = self.money.control(caller, time, control);
         match control {
             _ if outcome != Outcome::Accepted => {}
@@ -389,14 +396,23 @@ impl Model {
         outcome
     }
 
-    /// Runs one request, or one expiry, whose entries start at position `first`. Returns their
-    /// outcomes.
+    /// Runs one request, or one expiry, whose entries start with `entry`. Returns their outcomes.
     pub(crate) fn run(
         &mut self,
         caller: Caller,
-        (first, time): (Position, Timestamp),
+        entry: &Entry,
         operations: &[Operation],
     ) -> Vec<Outcome> {
+        let first = entry.position;
+        let time = entry.time;
+        let author = entry.author.as_deref().copied();
+        let withheld = match entry.sender() {
+            Some(Caller::Operator) => self.approvals.review(author, (first, time), operations),
+            _ => vec![None; operations.len()],
+        };
+        if withheld[0] == Some(Outcome::Proposed) {
+            return vec![Outcome::Proposed; operations.len()];
+        }
         let is_linked =
             |operation: &Operation| matches!(operation, Operation::Transfer(t) if t.linked);
         let ids = operations
@@ -428,6 +444,10 @@ impl Model {
                     let position = first + outcomes.len() as u64;
                     self.claim(caller, transfer, (position, time), refuses_undated)
                 });
+                if let Some(refusal) = withheld[outcomes.len()] {
+                    outcomes.push(id_refusal.unwrap_or(refusal));
+                    continue;
+                }
                 let outcome = match *operation {
                     Operation::Account(account) => {
                         let outcome = self.money.open(caller, account);
@@ -684,6 +704,8 @@ impl Money {
             ),
             Control::Open { incarnation } if incarnation == self.incarnation => self.closed = false,
             Control::SetAccess { .. }
+            | Control::RequireApproval { .. }
+            | Control::WithdrawProposal(_)
             | Control::MemberAddress { .. }
             | Control::AcceptArchiveLoss { .. }
             | Control::CloseCycle { .. } => {}

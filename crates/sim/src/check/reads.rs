@@ -188,6 +188,9 @@ pub(crate) fn is_right(
                 NoProof::LevelTooLow | NoProof::NoTree | NoProof::BeyondTree(_)
             )
         }
+        (Query::Approvals, Found::Approvals(found, _)) => model
+            .approvals
+            .agrees_with(found, log.last().map_or(Timestamp(0), |it| it.time)),
         (Query::Restores, Found::Restores(restores)) => restores.is_closed() == model.is_closed(),
         _ => false,
     }
@@ -437,6 +440,7 @@ fn is_accepted_transfer(entry: &Entry) -> bool {
 
 fn names(entry: &Entry, wanted: impl Fn(AccountId) -> bool) -> bool {
     match entry.result {
+        Some((_, Outcome::Proposed)) => false,
         Some((Operation::Account(account), _)) => wanted(account.id),
         Some((Operation::Transfer(transfer), _)) => {
             wanted(transfer.debit) || wanted(transfer.credit)

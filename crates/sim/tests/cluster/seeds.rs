@@ -77,6 +77,7 @@ fn clusters_of_six_keep_every_guarantee_through_every_kind_of_fault() {
     let unseen: Vec<_> = coverage
         .outcomes()
         .filter(|&(_, count)| count == 0)
+        .filter(|(outcome, _)| !crate::approvals::OUTCOMES.contains(outcome))
         .collect();
     assert!(unseen.is_empty(), "never came up: {unseen:?}");
 }

@@ -320,6 +320,16 @@ impl Writer {
                 time,
                 position: group.first,
             };
+            if caller == Caller::Operator && group.request.is_some() {
+                let joint = decoded.joint.get(&group.first);
+                let range = group.operations.clone();
+                if let Some(outcome) = ledger.review(&decoded.prepared, range, first, joint, taken)
+                {
+                    ledger.withhold(operations, first, taken, outcome, |it| results.add(it));
+                    results.answer(group);
+                    continue;
+                }
+            }
             ledger.apply_from(batch, group.operations.start, first, taken, |applied| {
                 results.add(applied)
             });

@@ -48,6 +48,7 @@ impl ChangeTrackers {
                 match operation {
                     Prepared::Account(account) => named.push(account.id),
                     Prepared::Transfer(transfer) => named.extend([transfer.debit, transfer.credit]),
+                    Prepared::Proposed => {}
                     Prepared::Control(_) => {
                         named.extend(batch.control(operation).and_then(|it| it.account()))
                     }

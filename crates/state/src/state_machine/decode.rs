@@ -1,14 +1,16 @@
 //! Decodes a batch into its requests and their operations.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use mendlog_base::{Level, Position};
 use mendlog_ledger::{
-    AccountIndex, Caller, KeySeed, Operation, PreparedBatch, RequestId, Transfer, TransferId,
+    AccountIndex, Author, Caller, JointRequest, KeySeed, Operation, PreparedBatch, RequestId,
+    Transfer, TransferId,
 };
 use mendlog_store::Batch;
 
-use crate::payload::{Label, payloads, prefetched};
+use crate::payload::{Label, Payload, payloads, prefetched};
 
 /// A batch, decoded into requests and operations.
 pub(crate) struct Decoded {
@@ -20,6 +22,8 @@ pub(crate) struct Decoded {
     pub unknown_entry: Option<Position>,
     /// The first seed for the ledger's secret key that is logged in the batch, if any.
     pub key_seed: Option<KeySeed>,
+    /// The requests that propose or approve, by their first positions.
+    pub joint: BTreeMap<Position, JointRequest>,
 }
 
 /// A group of operations that are applied together: one client request, or one entry that the
@@ -42,6 +46,7 @@ impl Decoded {
         let mut expected = None::<Label>;
         let mut unknown_entry = None;
         let mut key_seed = None;
+        let mut joint = BTreeMap::new();
         prefetched(batch.blocks())
             .flat_map(payloads)
             .for_each(|payload| {
@@ -71,7 +76,14 @@ impl Decoded {
                     (Some(group), Some(operation))
                         if is_cluster_written(operation) == label.is_none() =>
                     {
-                        prepared.push(operation);
+                        if !payload.author.is_empty()
+                            && add_joint(&mut joint, group, &payload)
+                                .is_some_and(JointRequest::is_proposal)
+                        {
+                            prepared.push_proposed();
+                        } else {
+                            prepared.push(operation);
+                        }
                         group.operations.end += 1;
                     }
                     _ => {
@@ -91,6 +103,7 @@ impl Decoded {
             prepared,
             unknown_entry,
             key_seed,
+            joint,
         }
     }
 
@@ -134,6 +147,24 @@ impl Decoded {
     pub fn offset(&self, position: Position) -> usize {
         (position - self.batch.stamp().first) as usize
     }
+}
+
+/// Adds an entry to its request and returns that, if the request proposes or approves.
+#[inline(never)]
+fn add_joint<'a>(
+    joint: &'a mut BTreeMap<Position, JointRequest>,
+    group: &Group,
+    payload: &Payload,
+) -> Option<&'a JointRequest> {
+    if payload.position == group.first {
+        joint.insert(
+            group.first,
+            JointRequest::of(Author::decode(payload.author)?)?,
+        );
+    }
+    let request = joint.get_mut(&group.first)?;
+    request.push(payload.operation);
+    Some(request)
 }
 
 /// Whether an operation is logged outside any request: an expiry, or one of the cluster's own

@@ -130,6 +130,7 @@ impl StateMachine {
             } => self.returns(caller, payment, after, limit)?,
             Query::Receipt { of, with_request } => self.receipt(caller, of, with_request)?,
             Query::Consistency { old_size, through } => self.consistency(old_size, through)?,
+            Query::Approvals => self.approvals(caller)?,
             Query::Restores => {
                 self.with_ledger(|ledger| Found::Restores(ledger.restores().clone()))
             }

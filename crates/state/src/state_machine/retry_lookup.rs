@@ -12,7 +12,7 @@
 use std::ops::Range;
 
 use mendlog_base::Position;
-use mendlog_ledger::{Annex, Request, Seen};
+use mendlog_ledger::{Annex, Author, Request, Seen, Step};
 use mendlog_store::{Damage, MAX_BATCH_BLOCKS};
 
 use super::resolve::claim_of;
@@ -123,6 +123,7 @@ fn compare(
         named |=
             payload.position == first && payload.label.is_some_and(|it| it.request == request.id());
         same &= payload.label == expected && Some((payload.operation, annex)) == items.next();
+        same &= Author::decode(payload.author).map_or(Step::Alone, |it| it.step) == request.step();
         expected = expected.and_then(Label::next);
     });
     if !same || expected.is_some() {

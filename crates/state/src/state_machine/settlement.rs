@@ -8,6 +8,24 @@ use mendlog_store::Damage;
 use crate::{Found, StateMachine};
 
 impl StateMachine {
+    /// Answers [`Query::Approvals`](crate::Query::Approvals).
+    pub(crate) fn approvals(&self, caller: Caller) -> Result<(Position, Found), Damage> {
+        let (position, (mut approvals, incarnation)) = self.with_ledger(|ledger| match caller {
+            Caller::Operator => (ledger.approvals().clone(), ledger.restores().incarnation()),
+            Caller::Bank(_) => Default::default(),
+        });
+        if approvals.proposals().next().is_some()
+            && let Some(last) = self
+                .read(position, |reader| {
+                    super::lookup::entries_at(reader, &[position])
+                })?
+                .pop()
+        {
+            approvals.drop_lapsed(last.time);
+        }
+        Ok((position, Found::Approvals(approvals, incarnation)))
+    }
+
     /// Answers [`Query::Positions`](crate::Query::Positions).
     pub(crate) fn positions(&self, caller: Caller, asked: Option<BankId>) -> (Position, Found) {
         self.with_ledger(|ledger| {

@@ -2,7 +2,7 @@
 
 use mendlog_base::{Position, Timestamp, varint};
 use mendlog_ledger::{
-    AccountId, Caller, ClientId, Link, Operation, Outcome, PackedLink, RequestId,
+    AccountId, Author, Caller, ClientId, Link, Operation, Outcome, PackedLink, RequestId,
 };
 
 use crate::Entry;
@@ -82,6 +82,10 @@ pub(super) fn encode_entry(payload: &Payload, out: &mut Vec<u8>) -> Option<Entry
         out.extend_from_slice(&request.client.0.to_le_bytes());
         varint::put(out, request.number);
     }
+    if is_operators(request) {
+        out.push(payload.author.len() as u8);
+        out.extend_from_slice(payload.author);
+    }
     out.extend_from_slice(payload.operation);
 
     let entry = Some(Entry::new(payload, Some(Outcome::Accepted)));
@@ -90,6 +94,10 @@ pub(super) fn encode_entry(payload: &Payload, out: &mut Vec<u8>) -> Option<Entry
         return None;
     }
     entry
+}
+
+fn is_operators(request: Option<RequestId>) -> bool {
+    request.is_some_and(|it| it.caller == Caller::Operator)
 }
 
 fn decode_entry(position: Position, mut bytes: &[u8]) -> Option<Entry> {
@@ -102,12 +110,17 @@ fn decode_entry(position: Position, mut bytes: &[u8]) -> Option<Entry> {
             number: varint::take(&mut bytes)?,
         }),
     };
+    let mut author = None;
+    if is_operators(request) {
+        let length = usize::from(*bytes.split_off_first()?);
+        author = Author::decode(bytes.split_off(..length)?).map(Box::new);
+    }
     Some(Entry {
         position,
         time,
         request,
         result: Some((Operation::decode(bytes)?, Outcome::Accepted)),
-        certificate: None,
+        author,
         annex: Default::default(),
     })
 }

@@ -144,7 +144,7 @@ impl Model {
             time,
             request,
             result,
-            certificate: None,
+            author: None,
         });
     }
 
@@ -234,6 +234,7 @@ impl Model {
             Query::Receipt { .. } | Query::Consistency { .. } => {
                 unreachable!("the simulator checks proofs, which need signatures")
             }
+            Query::Approvals => Found::Approvals(Default::default(), 0),
             Query::Restores => Found::Restores(Default::default()),
             Query::Accounts(ref ids) => {
                 Found::Accounts(ids.iter().copied().filter_map(account).collect())

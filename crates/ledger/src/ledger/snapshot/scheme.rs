@@ -1,6 +1,6 @@
 //! The part of a snapshot that follows the holds: the open settlement cycle, the key that
 //! authenticates returnable payments, banks' shares of the ID window, their statuses and settlement
-//! positions, amended accounts, the denials, and the totals of returned payments.
+//! positions, amended accounts, the denials, the proposals, and the totals of returned payments.
 //!
 //! Two things are left out: each bank's total on hold, and whether it has an account in a currency.
 //! The loader recomputes both from the holds and the accounts.
@@ -16,12 +16,14 @@ use crate::accounts::Amendment;
 use crate::banks::{Standing, take_count};
 use crate::chunked_map::ChunkedMap;
 use crate::chunks::{BadSnapshot, require};
-use crate::codec::{put_account_range, put_optional, take_array, take_optional, take_u32};
+use crate::codec::{
+    put_account_range, put_optional, take_array, take_flag, take_optional, take_u32,
+};
 use crate::id_use::IdUse;
 use crate::returns::{PaymentKey, Returned};
 use crate::{
-    AccountRange, AccountStatus, BankId, BankStatus, Caller, Currency, CycleStart, Ledger,
-    MAX_AMOUNT, MacKey, Receiving, Subject, Totals,
+    AccountRange, AccountStatus, Approvals, BankId, BankStatus, Caller, Currency, CycleStart,
+    Ledger, MAX_AMOUNT, MacKey, Proposal, Receiving, Subject, Totals,
 };
 
 /// The typical size of the record of an amendment or of a returned payment, in bytes.
@@ -45,6 +47,8 @@ const HAS_MEMBERS: u8 = 64;
 const HAS_DENIALS: u8 = 8;
 /// The header's flag which says that the senders' use of transfer IDs follows, from level 4.
 const HAS_ID_USE: u8 = 4;
+/// The header's flag which says that the state of the two-person rule follows, from level 4.
+const HAS_APPROVALS: u8 = 128;
 /// The header's flag which says that a time follows, before which no payment can be returned. There
 /// is none until the period for returns has been changed, from level 4.
 const HAS_RETURNS_CLOSED: u8 = 16;
@@ -76,6 +80,12 @@ impl SchemeScan {
         let shares = ledger.window_shares.rows().count();
         let denials = &ledger.denials;
         let has_denials = if denials.revision > 0 { HAS_DENIALS } else { 0 };
+        let approvals = &ledger.approvals;
+        let has_approvals = if *approvals == Approvals::default() {
+            0
+        } else {
+            HAS_APPROVALS
+        };
         let has_key = ledger.returns.key.map_or(0, |_| HAS_KEY);
         let has_id_use = ledger.id_use != IdUse::default();
         let has_members = if ledger.members == Arc::default() {
@@ -85,7 +95,7 @@ impl SchemeScan {
         };
         let flags = has_key | has_members | has_denials | if has_id_use { HAS_ID_USE } else { 0 };
         let closed_before = Some(ledger.returns.closed_before.0).filter(|&time| time > 0);
-        let flags = flags | closed_before.map_or(0, |_| HAS_RETURNS_CLOSED);
+        let flags = flags | has_approvals | closed_before.map_or(0, |_| HAS_RETURNS_CLOSED);
         header.push(flags | if shares > 0 { HAS_SHARES } else { 0 });
         header.extend(ledger.returns.key.iter().flat_map(|key| key.0));
         if let Some(time) = closed_before {
@@ -94,6 +104,10 @@ impl SchemeScan {
         if has_denials != 0 {
             varint::put(&mut header, denials.revision);
             varint::put(&mut header, denials.subjects.len() as u64);
+        }
+        if has_approvals != 0 {
+            header.push(approvals.is_required.into());
+            varint::put(&mut header, approvals.proposals.len() as u64);
         }
         for count in [
             banks.standings.len(),
@@ -134,6 +148,9 @@ impl SchemeScan {
         }
         if has_members != 0 {
             ledger.members.encode(&mut header);
+        }
+        for proposal in approvals.proposals.values() {
+            proposal.encode(&mut header);
         }
         Self {
             header,
@@ -177,6 +194,7 @@ struct Left {
     standings: u32,
     positions: u32,
     denials: u32,
+    proposals: u32,
     /// It is `None` until the members' own header has been read.
     members: Option<u8>,
     amendments: u32,
@@ -195,6 +213,7 @@ pub(super) struct SchemeReader {
     last_bank: Option<BankId>,
     last_position: Option<(BankId, Currency)>,
     last_denial: Option<Subject>,
+    last_proposal: Option<Position>,
     last_amendment: Option<Slot>,
     last_return: Option<PaymentKey>,
 }
@@ -210,6 +229,7 @@ impl SchemeReader {
                     standings: 0,
                     positions: 0,
                     denials: 0,
+                    proposals: 0,
                     members: Some(0),
                     amendments: 0,
                     returns: 0
@@ -252,6 +272,13 @@ impl SchemeReader {
             }) => {
                 *left -= 1;
                 self.read_denial(ledger, bytes)
+            }
+            Some(Left {
+                proposals: left @ 1..,
+                ..
+            }) => {
+                *left -= 1;
+                self.read_proposal(ledger, bytes)
             }
             Some(Left {
                 members: left @ None,
@@ -304,6 +331,7 @@ impl SchemeReader {
                     | HAS_SHARES
                     | HAS_ID_USE
                     | HAS_DENIALS
+                    | HAS_APPROVALS
                     | HAS_RETURNS_CLOSED)
                 == 0
         })?;
@@ -319,7 +347,13 @@ impl SchemeReader {
             Arc::make_mut(&mut ledger.denials).revision = take_count(bytes).filter(|&it| it > 0)?;
             denials = take_u32(bytes)?;
         }
+        let mut proposals = 0;
+        if flags & HAS_APPROVALS != 0 {
+            ledger.approvals.is_required = take_flag(bytes)?;
+            proposals = take_u32(bytes).filter(|&it| it > 0 || ledger.approvals.is_required)?;
+        }
         self.left = Some(Left {
+            proposals,
             denials,
             members: (flags & HAS_MEMBERS == 0).then_some(0),
             standings: take_u32(bytes)?,
@@ -379,6 +413,12 @@ impl SchemeReader {
         let subject = Subject::take(bytes)?;
         Arc::make_mut(&mut ledger.denials).subjects.insert(subject);
         advance(&mut self.last_denial, subject)
+    }
+
+    fn read_proposal(&mut self, ledger: &mut Ledger, bytes: &mut &[u8]) -> Option<()> {
+        let proposal = Proposal::take(bytes)?;
+        ledger.approvals.add(proposal);
+        advance(&mut self.last_proposal, proposal.position)
     }
 
     fn read_amendment(&mut self, ledger: &mut Ledger, bytes: &mut &[u8]) -> Option<()> {
