@@ -57,6 +57,10 @@ func (r *Replay) checkCap(entry *api.Entry) {
 		}
 	}
 	t := entry.GetTransfer()
+	if t.GetFunding() {
+		r.Count("log: funding accepted", 1)
+		return
+	}
 	from, to := r.model.accounts[t.GetDebitAccount()], r.model.accounts[t.GetCreditAccount()]
 	if t == nil || from == nil || to == nil || from.Owner() == to.Owner() {
 		return

@@ -37,7 +37,7 @@ func judgeArrival(entry *api.Entry, from, to *Account) api.Outcome {
 	switch {
 	case t.Firm && entry.Time >= deadlineOf(entry):
 		return api.Outcome_OUTCOME_DEADLINE_PASSED
-	case !isNew || from.bank == to.bank:
+	case !isNew || t.Funding || from.bank == to.bank:
 	case t.Firm && to.bank.signedOff:
 		return api.Outcome_OUTCOME_PAYEE_SIGNED_OFF
 	case !t.Firm && (to.bank.signedOff || to.bank.firmOnly):

@@ -108,6 +108,7 @@ func (l *Load) Run(cluster *Cluster) error {
 			clients.Go(l.newWriter().denyAndAllow)
 		}
 	}
+	clients.Go(l.fund)
 	for i := range uint32(firmPayers) {
 		clients.Go(func() { l.payFirmly(1 + i%memberBanks) })
 	}

@@ -66,6 +66,9 @@ func digest(e *api.Entry) uint64 {
 	if t.GetFirm() {
 		bytes = append(bytes, 2)
 	}
+	if t.GetFunding() {
+		bytes = append(bytes, 3)
+	}
 	return uint64(crc32.Checksum(bytes, castagnoli))
 }
 
@@ -224,6 +227,9 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 	if sender != operator && sender != from.Account.Bank && (t.HoldId == "" || sender != to.Account.Bank) {
 		return api.Outcome_OUTCOME_NOT_PERMITTED
 	}
+	if t.Funding && sender != operator {
+		return api.Outcome_OUTCOME_NOT_PERMITTED
+	}
 	if from.Account.Currency != to.Account.Currency {
 		return api.Outcome_OUTCOME_CURRENCY_MISMATCH
 	}
@@ -288,7 +294,7 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 	if holds && m.holds[holdName(t)] != nil {
 		return api.Outcome_OUTCOME_HOLD_ID_IN_USE
 	}
-	if closed == nil && exceedsCap(from, to, t.Amount) || holds && m.level >= safeguardsLevel && holdsExceedCap(from, to, t.Amount) {
+	if closed == nil && !t.Funding && exceedsCap(from, to, t.Amount) || holds && m.level >= safeguardsLevel && holdsExceedCap(from, to, t.Amount) {
 		return api.Outcome_OUTCOME_NET_DEBIT_CAP_EXCEEDED
 	}
 	if returns && m.scheme.returned[t.Original.Position] == 0 && m.limits.refusesReturn(sender) {
@@ -296,12 +302,12 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 	}
 
 	if moves {
-		m.move(from, to, t.Amount, 1)
-		m.undo = append(m.undo, func() { m.move(from, to, t.Amount, -1) })
+		m.move(from, to, t, 1)
+		m.undo = append(m.undo, func() { m.move(from, to, t, -1) })
 	}
 	if returns {
 		m.noteReturn(entry)
-	} else if moves {
+	} else if moves && !t.Funding {
 		m.notePayment(entry)
 	}
 	if holds {
@@ -333,11 +339,13 @@ func available(state *Account) uint64 {
 	return uint64(free) + state.Account.OverdraftLimit
 }
 
-// move pays an amount, or with a sign of -1 undoes that.
-func (m *Model) move(from, to *Account, amount uint64, sign int64) {
-	from.Balance -= sign * int64(amount)
-	to.Balance += sign * int64(amount)
-	countPayment(from, to, amount, sign)
+// move pays a transfer's amount, or with a sign of -1 undoes that.
+func (m *Model) move(from, to *Account, t *api.Transfer, sign int64) {
+	from.Balance -= sign * int64(t.Amount)
+	to.Balance += sign * int64(t.Amount)
+	if !t.Funding {
+		countPayment(from, to, t.Amount, sign)
+	}
 }
 
 func (m *Model) notePayment(entry *api.Entry) {

@@ -314,6 +314,9 @@ func (e *Evidence) checkMutations() error {
 	if slices.ContainsFunc(e.log, signsOff) {
 		mutations = slices.Concat(mutations, firmMutations)
 	}
+	if slices.ContainsFunc(e.log, funds) {
+		mutations = slices.Concat(mutations, fundingMutations)
+	}
 	if slices.ContainsFunc(e.log, denies) {
 		mutations = slices.Concat(mutations, denialMutations)
 	}

@@ -783,7 +783,11 @@ type Transfer struct {
 	// From level 4. The sender's opaque message, at most 4,096 bytes, which is logged for good. If the transfer is
 	// accepted, both banks are shown it, and it is in the receipt. If not, only the sender and the operator are, and it
 	// is not in the receipt. See LIMIT_ATTACHMENT_BYTES_PER_SECOND, and Entry's `omitted_attachment`.
-	Attachment    []byte `protobuf:"bytes,15,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	Attachment []byte `protobuf:"bytes,15,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	// From level 4, and only on an immediate transfer. Marks money that is settled outside the cycles, such as an opening
+	// balance or a top-up. It changes the two balances, but no bank's Totals, so no cap or SetReceiving refuses it and
+	// it frees no cap. It cannot be returned. From a bank it gets OUTCOME_NOT_PERMITTED.
+	Funding       bool `protobuf:"varint,18,opt,name=funding,proto3" json:"funding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -914,6 +918,13 @@ func (x *Transfer) GetAttachment() []byte {
 		return x.Attachment
 	}
 	return nil
+}
+
+func (x *Transfer) GetFunding() bool {
+	if x != nil {
+		return x.Funding
+	}
+	return false
 }
 
 // The payment that a return pays back: an accepted immediate transfer or post.
@@ -4820,7 +4831,7 @@ func (x *LimitValue) GetIsSet() bool {
 }
 
 // What one bank has paid to other banks, and been paid by them, in one currency and one cycle: the accepted
-// immediate transfers, posts and returns. Payments between a bank's own accounts are left out. The sums are
+// immediate transfers, posts and returns. Funding, and payments within one bank, are left out. The sums are
 // decimal integers in minor units. They are strings because they can exceed 64 bits.
 type Totals struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -5351,8 +5362,8 @@ func (x *GetCycleResponse) GetTotals() []*Totals {
 type GetReturnableRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The position of an accepted immediate transfer or post, or of a hold that has been posted, that names an
-	// account of the caller's. Anything else is NOT_FOUND. GetTransfers gives the position for an ID. Prefer a hold
-	// to its post: the return then carries the ID that the payer gave the payment.
+	// account of the caller's. Anything else is NOT_FOUND, as is funding. GetTransfers gives the position for an ID.
+	// Prefer a hold to its post: the return then carries the ID that the payer gave the payment.
 	PaymentPosition uint64 `protobuf:"varint,1,opt,name=payment_position,json=paymentPosition,proto3" json:"payment_position,omitempty"`
 	// The most `returns` to list, at most 100. For a payment that is too old to return, listing them may read an
 	// index of every archived epoch since.
@@ -6021,7 +6032,15 @@ type GetStatusResponse struct {
 	// Set while this replica serves nothing because something is in doubt. Only the operator sees it.
 	Wait *Wait `protobuf:"bytes,80,opt,name=wait,proto3" json:"wait,omitempty"`
 	// What this replica refuses, by the log or by its `--deny-list`, such as `bank-17`. Only the operator is told.
-	Denied        []string `protobuf:"bytes,90,rep,name=denied,proto3" json:"denied,omitempty"`
+	Denied []string `protobuf:"bytes,90,rep,name=denied,proto3" json:"denied,omitempty"`
+	// The number in this replica's certificate and data directory. A founder's is the same as `replica`.
+	Member uint32 `protobuf:"varint,100,opt,name=member,proto3" json:"member,omitempty"`
+	// The cluster's members, as far as this one knows, in order of their replica numbers.
+	Members []*MemberStatus `protobuf:"bytes,101,rep,name=members,proto3" json:"members,omitempty"`
+	// How many changes of members that includes.
+	MembersSerial uint32 `protobuf:"varint,102,opt,name=members_serial,json=membersSerial,proto3" json:"members_serial,omitempty"`
+	// The number that the next member must have.
+	NextMember    uint32 `protobuf:"varint,103,opt,name=next_member,json=nextMember,proto3" json:"next_member,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6355,6 +6374,34 @@ func (x *GetStatusResponse) GetDenied() []string {
 		return x.Denied
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetMembers() []*MemberStatus {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetMembersSerial() uint32 {
+	if x != nil {
+		return x.MembersSerial
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetNextMember() uint32 {
+	if x != nil {
+		return x.NextMember
+	}
+	return 0
 }
 
 type ArchiveStatus struct {
@@ -6938,6 +6985,275 @@ func (x *EndWaitResponse) GetAccepted() bool {
 	return false
 }
 
+// Set exactly one of `add`, `remove` and `replace`.
+type ChangeMembersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Adds a standby, whose number must be the status's `next_member`. Send its MemberAddress first.
+	Add *uint32 `protobuf:"varint,1,opt,name=add,proto3,oneof" json:"add,omitempty"`
+	// Removes a standby, which may be a retired member.
+	Remove *uint32 `protobuf:"varint,2,opt,name=remove,proto3,oneof" json:"remove,omitempty"`
+	// Gives one or two seats to standbys that hold the whole ledger.
+	Replace []*Replacement `protobuf:"bytes,3,rep,name=replace,proto3" json:"replace,omitempty"`
+	// Replaces a serving member although no replica is to spare meanwhile.
+	Force         bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeMembersRequest) Reset() {
+	*x = ChangeMembersRequest{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[83]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeMembersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeMembersRequest) ProtoMessage() {}
+
+func (x *ChangeMembersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[83]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeMembersRequest.ProtoReflect.Descriptor instead.
+func (*ChangeMembersRequest) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{83}
+}
+
+func (x *ChangeMembersRequest) GetAdd() uint32 {
+	if x != nil && x.Add != nil {
+		return *x.Add
+	}
+	return 0
+}
+
+func (x *ChangeMembersRequest) GetRemove() uint32 {
+	if x != nil && x.Remove != nil {
+		return *x.Remove
+	}
+	return 0
+}
+
+func (x *ChangeMembersRequest) GetReplace() []*Replacement {
+	if x != nil {
+		return x.Replace
+	}
+	return nil
+}
+
+func (x *ChangeMembersRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+type Replacement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The member that has the seat. It must not be the primary.
+	Leaver        uint32 `protobuf:"varint,1,opt,name=leaver,proto3" json:"leaver,omitempty"`
+	Successor     uint32 `protobuf:"varint,2,opt,name=successor,proto3" json:"successor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replacement) Reset() {
+	*x = Replacement{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replacement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replacement) ProtoMessage() {}
+
+func (x *Replacement) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
+func (*Replacement) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{84}
+}
+
+func (x *Replacement) GetLeaver() uint32 {
+	if x != nil {
+		return x.Leaver
+	}
+	return 0
+}
+
+func (x *Replacement) GetSuccessor() uint32 {
+	if x != nil {
+		return x.Successor
+	}
+	return 0
+}
+
+type ChangeMembersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The status's `members_serial` once the change is in force. A replacement takes one more step.
+	Serial        uint32 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeMembersResponse) Reset() {
+	*x = ChangeMembersResponse{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeMembersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeMembersResponse) ProtoMessage() {}
+
+func (x *ChangeMembersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeMembersResponse.ProtoReflect.Descriptor instead.
+func (*ChangeMembersResponse) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{85}
+}
+
+func (x *ChangeMembersResponse) GetSerial() uint32 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+type MemberStatus struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	// The replica that it acts as. If that is below the cluster's size, it has a seat, and votes.
+	Replica uint32 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	// Whether it is a standby that once had a seat.
+	Retired bool `protobuf:"varint,3,opt,name=retired,proto3" json:"retired,omitempty"`
+	// Where this replica dials it. A bank is not told.
+	PeerAddress string `protobuf:"bytes,4,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	// Whether it is a standby that is in touch, holds the whole ledger and keeps up with it.
+	Whole bool `protobuf:"varint,5,opt,name=whole,proto3" json:"whole,omitempty"`
+	// The position of its MemberKey, or 0.
+	KeyPosition uint64 `protobuf:"varint,6,opt,name=key_position,json=keyPosition,proto3" json:"key_position,omitempty"`
+	// Whether this replica has heard from it lately, or is that member.
+	InTouch       bool `protobuf:"varint,7,opt,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberStatus) Reset() {
+	*x = MemberStatus{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberStatus) ProtoMessage() {}
+
+func (x *MemberStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
+func (*MemberStatus) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{86}
+}
+
+func (x *MemberStatus) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *MemberStatus) GetReplica() uint32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *MemberStatus) GetRetired() bool {
+	if x != nil {
+		return x.Retired
+	}
+	return false
+}
+
+func (x *MemberStatus) GetPeerAddress() string {
+	if x != nil {
+		return x.PeerAddress
+	}
+	return ""
+}
+
+func (x *MemberStatus) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *MemberStatus) GetKeyPosition() uint64 {
+	if x != nil {
+		return x.KeyPosition
+	}
+	return 0
+}
+
+func (x *MemberStatus) GetInTouch() bool {
+	if x != nil {
+		return x.InTouch
+	}
+	return false
+}
+
 type HandOverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The backup that should lead. By default it is the best placed one.
@@ -6948,7 +7264,7 @@ type HandOverRequest struct {
 
 func (x *HandOverRequest) Reset() {
 	*x = HandOverRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[83]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6960,7 +7276,7 @@ func (x *HandOverRequest) String() string {
 func (*HandOverRequest) ProtoMessage() {}
 
 func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[83]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6973,7 +7289,7 @@ func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
 func (*HandOverRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{83}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *HandOverRequest) GetReplica() uint32 {
@@ -6994,7 +7310,7 @@ type HandOverResponse struct {
 
 func (x *HandOverResponse) Reset() {
 	*x = HandOverResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7006,7 +7322,7 @@ func (x *HandOverResponse) String() string {
 func (*HandOverResponse) ProtoMessage() {}
 
 func (x *HandOverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7019,7 +7335,7 @@ func (x *HandOverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverResponse.ProtoReflect.Descriptor instead.
 func (*HandOverResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{84}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *HandOverResponse) GetSuccessor() uint32 {
@@ -7037,7 +7353,7 @@ type ScrubRequest struct {
 
 func (x *ScrubRequest) Reset() {
 	*x = ScrubRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7049,7 +7365,7 @@ func (x *ScrubRequest) String() string {
 func (*ScrubRequest) ProtoMessage() {}
 
 func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7062,7 +7378,7 @@ func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubRequest.ProtoReflect.Descriptor instead.
 func (*ScrubRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{85}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{89}
 }
 
 type ScrubResponse struct {
@@ -7077,7 +7393,7 @@ type ScrubResponse struct {
 
 func (x *ScrubResponse) Reset() {
 	*x = ScrubResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7089,7 +7405,7 @@ func (x *ScrubResponse) String() string {
 func (*ScrubResponse) ProtoMessage() {}
 
 func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7102,7 +7418,7 @@ func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubResponse.ProtoReflect.Descriptor instead.
 func (*ScrubResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{86}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ScrubResponse) GetCheckedBlocks() uint64 {
@@ -7143,7 +7459,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x01(\x04R\x04held\x12#\n" +
 	"\rdebits_frozen\x18\x04 \x01(\bR\fdebitsFrozen\x12%\n" +
 	"\x0ecredits_frozen\x18\x05 \x01(\bR\rcreditsFrozen\x12\x16\n" +
-	"\x06closed\x18\x06 \x01(\bR\x06closed\"\xc1\x03\n" +
+	"\x06closed\x18\x06 \x01(\bR\x06closed\"\xdb\x03\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12,\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x18.mendlog.v1.TransferKindR\x04kind\x12#\n" +
@@ -7162,7 +7478,8 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x04firm\x18\x0e \x01(\bR\x04firm\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x0f \x01(\fR\n" +
-	"attachment\"v\n" +
+	"attachment\x12\x18\n" +
+	"\afunding\x18\x12 \x01(\bR\afunding\"v\n" +
 	"\bOriginal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
@@ -7529,7 +7846,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\bold_size\x18\x01 \x01(\x04R\aoldSize\".\n" +
 	"\x16GetConsistencyResponse\x12\x14\n" +
 	"\x05proof\x18\x01 \x01(\tR\x05proof\"\x12\n" +
-	"\x10GetStatusRequest\"\xf3\f\n" +
+	"\x10GetStatusRequest\"\x87\x0e\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x12\n" +
@@ -7576,7 +7893,12 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x16first_receipt_position\x184 \x01(\x04R\x14firstReceiptPosition\x12'\n" +
 	"\x0fsigned_position\x185 \x01(\x04R\x0esignedPosition\x12$\n" +
 	"\x04wait\x18P \x01(\v2\x10.mendlog.v1.WaitR\x04wait\x12\x16\n" +
-	"\x06denied\x18Z \x03(\tR\x06deniedB\x14\n" +
+	"\x06denied\x18Z \x03(\tR\x06denied\x12\x16\n" +
+	"\x06member\x18d \x01(\rR\x06member\x122\n" +
+	"\amembers\x18e \x03(\v2\x18.mendlog.v1.MemberStatusR\amembers\x12%\n" +
+	"\x0emembers_serial\x18f \x01(\rR\rmembersSerial\x12\x1f\n" +
+	"\vnext_member\x18g \x01(\rR\n" +
+	"nextMemberB\x14\n" +
 	"\x12_disk_seconds_left\"\x83\x02\n" +
 	"\rArchiveStatus\x12)\n" +
 	"\x10lag_milliseconds\x18\x01 \x01(\x04R\x0flagMilliseconds\x12+\n" +
@@ -7617,7 +7939,27 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\"-\n" +
 	"\x0fEndWaitResponse\x12\x1a\n" +
-	"\baccepted\x18\x01 \x01(\bR\baccepted\"<\n" +
+	"\baccepted\x18\x01 \x01(\bR\baccepted\"\xa6\x01\n" +
+	"\x14ChangeMembersRequest\x12\x15\n" +
+	"\x03add\x18\x01 \x01(\rH\x00R\x03add\x88\x01\x01\x12\x1b\n" +
+	"\x06remove\x18\x02 \x01(\rH\x01R\x06remove\x88\x01\x01\x121\n" +
+	"\areplace\x18\x03 \x03(\v2\x17.mendlog.v1.ReplacementR\areplace\x12\x14\n" +
+	"\x05force\x18\x04 \x01(\bR\x05forceB\x06\n" +
+	"\x04_addB\t\n" +
+	"\a_remove\"C\n" +
+	"\vReplacement\x12\x16\n" +
+	"\x06leaver\x18\x01 \x01(\rR\x06leaver\x12\x1c\n" +
+	"\tsuccessor\x18\x02 \x01(\rR\tsuccessor\"/\n" +
+	"\x15ChangeMembersResponse\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\rR\x06serial\"\xd1\x01\n" +
+	"\fMemberStatus\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12\x18\n" +
+	"\areplica\x18\x02 \x01(\rR\areplica\x12\x18\n" +
+	"\aretired\x18\x03 \x01(\bR\aretired\x12!\n" +
+	"\fpeer_address\x18\x04 \x01(\tR\vpeerAddress\x12\x14\n" +
+	"\x05whole\x18\x05 \x01(\bR\x05whole\x12!\n" +
+	"\fkey_position\x18\x06 \x01(\x04R\vkeyPosition\x12\x19\n" +
+	"\bin_touch\x18\a \x01(\bR\ainTouch\"<\n" +
 	"\x0fHandOverRequest\x12\x1d\n" +
 	"\areplica\x18\x01 \x01(\rH\x00R\areplica\x88\x01\x01B\n" +
 	"\n" +
@@ -7726,13 +8068,14 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\aReadLog\x12\x1a.mendlog.v1.ReadLogRequest\x1a\x1b.mendlog.v1.ReadLogResponse0\x01\x12K\n" +
 	"\n" +
 	"GetReceipt\x12\x1d.mendlog.v1.GetReceiptRequest\x1a\x1e.mendlog.v1.GetReceiptResponse\x12W\n" +
-	"\x0eGetConsistency\x12!.mendlog.v1.GetConsistencyRequest\x1a\".mendlog.v1.GetConsistencyResponse2\xf6\x02\n" +
+	"\x0eGetConsistency\x12!.mendlog.v1.GetConsistencyRequest\x1a\".mendlog.v1.GetConsistencyResponse2\xcc\x03\n" +
 	"\x0eReplicaService\x12H\n" +
 	"\tGetStatus\x12\x1c.mendlog.v1.GetStatusRequest\x1a\x1d.mendlog.v1.GetStatusResponse\x12Q\n" +
 	"\fGetStateHash\x12\x1f.mendlog.v1.GetStateHashRequest\x1a .mendlog.v1.GetStateHashResponse\x12<\n" +
 	"\x05Scrub\x12\x18.mendlog.v1.ScrubRequest\x1a\x19.mendlog.v1.ScrubResponse\x12B\n" +
 	"\aEndWait\x12\x1a.mendlog.v1.EndWaitRequest\x1a\x1b.mendlog.v1.EndWaitResponse\x12E\n" +
-	"\bHandOver\x12\x1b.mendlog.v1.HandOverRequest\x1a\x1c.mendlog.v1.HandOverResponseB'\n" +
+	"\bHandOver\x12\x1b.mendlog.v1.HandOverRequest\x1a\x1c.mendlog.v1.HandOverResponse\x12T\n" +
+	"\rChangeMembers\x12 .mendlog.v1.ChangeMembersRequest\x1a!.mendlog.v1.ChangeMembersResponseB'\n" +
 	"\rio.mendlog.v1P\x01Z\x14mendlog/v1;mendlogv1b\x06proto3"
 
 var (
@@ -7748,7 +8091,7 @@ func file_mendlog_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_mendlog_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
+var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 91)
 var file_mendlog_v1_ledger_proto_goTypes = []any{
 	(TransferKind)(0),              // 0: mendlog.v1.TransferKind
 	(BankStatus)(0),                // 1: mendlog.v1.BankStatus
@@ -7840,10 +8183,14 @@ var file_mendlog_v1_ledger_proto_goTypes = []any{
 	(*Wait)(nil),                   // 87: mendlog.v1.Wait
 	(*EndWaitRequest)(nil),         // 88: mendlog.v1.EndWaitRequest
 	(*EndWaitResponse)(nil),        // 89: mendlog.v1.EndWaitResponse
-	(*HandOverRequest)(nil),        // 90: mendlog.v1.HandOverRequest
-	(*HandOverResponse)(nil),       // 91: mendlog.v1.HandOverResponse
-	(*ScrubRequest)(nil),           // 92: mendlog.v1.ScrubRequest
-	(*ScrubResponse)(nil),          // 93: mendlog.v1.ScrubResponse
+	(*ChangeMembersRequest)(nil),   // 90: mendlog.v1.ChangeMembersRequest
+	(*Replacement)(nil),            // 91: mendlog.v1.Replacement
+	(*ChangeMembersResponse)(nil),  // 92: mendlog.v1.ChangeMembersResponse
+	(*MemberStatus)(nil),           // 93: mendlog.v1.MemberStatus
+	(*HandOverRequest)(nil),        // 94: mendlog.v1.HandOverRequest
+	(*HandOverResponse)(nil),       // 95: mendlog.v1.HandOverResponse
+	(*ScrubRequest)(nil),           // 96: mendlog.v1.ScrubRequest
+	(*ScrubResponse)(nil),          // 97: mendlog.v1.ScrubResponse
 }
 var file_mendlog_v1_ledger_proto_depIdxs = []int32{
 	7,  // 0: mendlog.v1.AccountState.account:type_name -> mendlog.v1.Account
@@ -7915,60 +8262,64 @@ var file_mendlog_v1_ledger_proto_depIdxs = []int32{
 	84, // 66: mendlog.v1.GetStatusResponse.peers:type_name -> mendlog.v1.PeerStatus
 	81, // 67: mendlog.v1.GetStatusResponse.archive:type_name -> mendlog.v1.ArchiveStatus
 	87, // 68: mendlog.v1.GetStatusResponse.wait:type_name -> mendlog.v1.Wait
-	82, // 69: mendlog.v1.ArchiveStatus.stores:type_name -> mendlog.v1.StoreStatus
-	36, // 70: mendlog.v1.ArchiveStatus.recorded_stores:type_name -> mendlog.v1.StoreRecord
-	6,  // 71: mendlog.v1.PeerStatus.role:type_name -> mendlog.v1.Role
-	39, // 72: mendlog.v1.LedgerService.CreateAccounts:input_type -> mendlog.v1.CreateAccountsRequest
-	40, // 73: mendlog.v1.LedgerService.CreateTransfers:input_type -> mendlog.v1.CreateTransfersRequest
-	40, // 74: mendlog.v1.LedgerService.StreamTransfers:input_type -> mendlog.v1.CreateTransfersRequest
-	41, // 75: mendlog.v1.LedgerService.ApplyControls:input_type -> mendlog.v1.ApplyControlsRequest
-	44, // 76: mendlog.v1.LedgerService.GetAccounts:input_type -> mendlog.v1.GetAccountsRequest
-	46, // 77: mendlog.v1.LedgerService.GetTransfers:input_type -> mendlog.v1.GetTransfersRequest
-	50, // 78: mendlog.v1.LedgerService.GetHolds:input_type -> mendlog.v1.GetHoldsRequest
-	52, // 79: mendlog.v1.LedgerService.ListOpenHolds:input_type -> mendlog.v1.ListOpenHoldsRequest
-	54, // 80: mendlog.v1.LedgerService.ListAccounts:input_type -> mendlog.v1.ListAccountsRequest
-	56, // 81: mendlog.v1.LedgerService.GetLogPosition:input_type -> mendlog.v1.GetLogPositionRequest
-	58, // 82: mendlog.v1.LedgerService.GetStatement:input_type -> mendlog.v1.GetStatementRequest
-	60, // 83: mendlog.v1.LedgerService.GetLimits:input_type -> mendlog.v1.GetLimitsRequest
-	65, // 84: mendlog.v1.LedgerService.GetPositions:input_type -> mendlog.v1.GetPositionsRequest
-	69, // 85: mendlog.v1.LedgerService.GetCycle:input_type -> mendlog.v1.GetCycleRequest
-	71, // 86: mendlog.v1.LedgerService.GetReturnable:input_type -> mendlog.v1.GetReturnableRequest
-	73, // 87: mendlog.v1.LedgerService.ReadLog:input_type -> mendlog.v1.ReadLogRequest
-	75, // 88: mendlog.v1.LedgerService.GetReceipt:input_type -> mendlog.v1.GetReceiptRequest
-	77, // 89: mendlog.v1.LedgerService.GetConsistency:input_type -> mendlog.v1.GetConsistencyRequest
-	79, // 90: mendlog.v1.ReplicaService.GetStatus:input_type -> mendlog.v1.GetStatusRequest
-	85, // 91: mendlog.v1.ReplicaService.GetStateHash:input_type -> mendlog.v1.GetStateHashRequest
-	92, // 92: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
-	88, // 93: mendlog.v1.ReplicaService.EndWait:input_type -> mendlog.v1.EndWaitRequest
-	90, // 94: mendlog.v1.ReplicaService.HandOver:input_type -> mendlog.v1.HandOverRequest
-	42, // 95: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
-	42, // 96: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
-	42, // 97: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
-	42, // 98: mendlog.v1.LedgerService.ApplyControls:output_type -> mendlog.v1.WriteResponse
-	45, // 99: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
-	47, // 100: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
-	51, // 101: mendlog.v1.LedgerService.GetHolds:output_type -> mendlog.v1.GetHoldsResponse
-	53, // 102: mendlog.v1.LedgerService.ListOpenHolds:output_type -> mendlog.v1.ListOpenHoldsResponse
-	55, // 103: mendlog.v1.LedgerService.ListAccounts:output_type -> mendlog.v1.ListAccountsResponse
-	57, // 104: mendlog.v1.LedgerService.GetLogPosition:output_type -> mendlog.v1.GetLogPositionResponse
-	59, // 105: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
-	61, // 106: mendlog.v1.LedgerService.GetLimits:output_type -> mendlog.v1.GetLimitsResponse
-	66, // 107: mendlog.v1.LedgerService.GetPositions:output_type -> mendlog.v1.GetPositionsResponse
-	70, // 108: mendlog.v1.LedgerService.GetCycle:output_type -> mendlog.v1.GetCycleResponse
-	72, // 109: mendlog.v1.LedgerService.GetReturnable:output_type -> mendlog.v1.GetReturnableResponse
-	74, // 110: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
-	76, // 111: mendlog.v1.LedgerService.GetReceipt:output_type -> mendlog.v1.GetReceiptResponse
-	78, // 112: mendlog.v1.LedgerService.GetConsistency:output_type -> mendlog.v1.GetConsistencyResponse
-	80, // 113: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
-	86, // 114: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
-	93, // 115: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
-	89, // 116: mendlog.v1.ReplicaService.EndWait:output_type -> mendlog.v1.EndWaitResponse
-	91, // 117: mendlog.v1.ReplicaService.HandOver:output_type -> mendlog.v1.HandOverResponse
-	95, // [95:118] is the sub-list for method output_type
-	72, // [72:95] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	93, // 69: mendlog.v1.GetStatusResponse.members:type_name -> mendlog.v1.MemberStatus
+	82, // 70: mendlog.v1.ArchiveStatus.stores:type_name -> mendlog.v1.StoreStatus
+	36, // 71: mendlog.v1.ArchiveStatus.recorded_stores:type_name -> mendlog.v1.StoreRecord
+	6,  // 72: mendlog.v1.PeerStatus.role:type_name -> mendlog.v1.Role
+	91, // 73: mendlog.v1.ChangeMembersRequest.replace:type_name -> mendlog.v1.Replacement
+	39, // 74: mendlog.v1.LedgerService.CreateAccounts:input_type -> mendlog.v1.CreateAccountsRequest
+	40, // 75: mendlog.v1.LedgerService.CreateTransfers:input_type -> mendlog.v1.CreateTransfersRequest
+	40, // 76: mendlog.v1.LedgerService.StreamTransfers:input_type -> mendlog.v1.CreateTransfersRequest
+	41, // 77: mendlog.v1.LedgerService.ApplyControls:input_type -> mendlog.v1.ApplyControlsRequest
+	44, // 78: mendlog.v1.LedgerService.GetAccounts:input_type -> mendlog.v1.GetAccountsRequest
+	46, // 79: mendlog.v1.LedgerService.GetTransfers:input_type -> mendlog.v1.GetTransfersRequest
+	50, // 80: mendlog.v1.LedgerService.GetHolds:input_type -> mendlog.v1.GetHoldsRequest
+	52, // 81: mendlog.v1.LedgerService.ListOpenHolds:input_type -> mendlog.v1.ListOpenHoldsRequest
+	54, // 82: mendlog.v1.LedgerService.ListAccounts:input_type -> mendlog.v1.ListAccountsRequest
+	56, // 83: mendlog.v1.LedgerService.GetLogPosition:input_type -> mendlog.v1.GetLogPositionRequest
+	58, // 84: mendlog.v1.LedgerService.GetStatement:input_type -> mendlog.v1.GetStatementRequest
+	60, // 85: mendlog.v1.LedgerService.GetLimits:input_type -> mendlog.v1.GetLimitsRequest
+	65, // 86: mendlog.v1.LedgerService.GetPositions:input_type -> mendlog.v1.GetPositionsRequest
+	69, // 87: mendlog.v1.LedgerService.GetCycle:input_type -> mendlog.v1.GetCycleRequest
+	71, // 88: mendlog.v1.LedgerService.GetReturnable:input_type -> mendlog.v1.GetReturnableRequest
+	73, // 89: mendlog.v1.LedgerService.ReadLog:input_type -> mendlog.v1.ReadLogRequest
+	75, // 90: mendlog.v1.LedgerService.GetReceipt:input_type -> mendlog.v1.GetReceiptRequest
+	77, // 91: mendlog.v1.LedgerService.GetConsistency:input_type -> mendlog.v1.GetConsistencyRequest
+	79, // 92: mendlog.v1.ReplicaService.GetStatus:input_type -> mendlog.v1.GetStatusRequest
+	85, // 93: mendlog.v1.ReplicaService.GetStateHash:input_type -> mendlog.v1.GetStateHashRequest
+	96, // 94: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
+	88, // 95: mendlog.v1.ReplicaService.EndWait:input_type -> mendlog.v1.EndWaitRequest
+	94, // 96: mendlog.v1.ReplicaService.HandOver:input_type -> mendlog.v1.HandOverRequest
+	90, // 97: mendlog.v1.ReplicaService.ChangeMembers:input_type -> mendlog.v1.ChangeMembersRequest
+	42, // 98: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
+	42, // 99: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
+	42, // 100: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
+	42, // 101: mendlog.v1.LedgerService.ApplyControls:output_type -> mendlog.v1.WriteResponse
+	45, // 102: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
+	47, // 103: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
+	51, // 104: mendlog.v1.LedgerService.GetHolds:output_type -> mendlog.v1.GetHoldsResponse
+	53, // 105: mendlog.v1.LedgerService.ListOpenHolds:output_type -> mendlog.v1.ListOpenHoldsResponse
+	55, // 106: mendlog.v1.LedgerService.ListAccounts:output_type -> mendlog.v1.ListAccountsResponse
+	57, // 107: mendlog.v1.LedgerService.GetLogPosition:output_type -> mendlog.v1.GetLogPositionResponse
+	59, // 108: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
+	61, // 109: mendlog.v1.LedgerService.GetLimits:output_type -> mendlog.v1.GetLimitsResponse
+	66, // 110: mendlog.v1.LedgerService.GetPositions:output_type -> mendlog.v1.GetPositionsResponse
+	70, // 111: mendlog.v1.LedgerService.GetCycle:output_type -> mendlog.v1.GetCycleResponse
+	72, // 112: mendlog.v1.LedgerService.GetReturnable:output_type -> mendlog.v1.GetReturnableResponse
+	74, // 113: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
+	76, // 114: mendlog.v1.LedgerService.GetReceipt:output_type -> mendlog.v1.GetReceiptResponse
+	78, // 115: mendlog.v1.LedgerService.GetConsistency:output_type -> mendlog.v1.GetConsistencyResponse
+	80, // 116: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
+	86, // 117: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
+	97, // 118: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
+	89, // 119: mendlog.v1.ReplicaService.EndWait:output_type -> mendlog.v1.EndWaitResponse
+	95, // 120: mendlog.v1.ReplicaService.HandOver:output_type -> mendlog.v1.HandOverResponse
+	92, // 121: mendlog.v1.ReplicaService.ChangeMembers:output_type -> mendlog.v1.ChangeMembersResponse
+	98, // [98:122] is the sub-list for method output_type
+	74, // [74:98] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_mendlog_v1_ledger_proto_init() }
@@ -8027,14 +8378,15 @@ func file_mendlog_v1_ledger_proto_init() {
 	file_mendlog_v1_ledger_proto_msgTypes[73].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[76].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[83].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[84].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[87].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[88].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mendlog_v1_ledger_proto_rawDesc), len(file_mendlog_v1_ledger_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   87,
+			NumMessages:   91,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -55,10 +55,12 @@ s.delay = 0
 
 def restore(name, *more, n=6):
     d = Cluster(name, n=n, geometry="tiny", flags=[] if "--rehearsal" in more else c.flags)
-    args = ["restore", "--archive", s.url, "--replicas", n, "--gone", "0,1,2,3,4,5", "--data", *d.data, *more]
+    args = ["restore", "--archive", s.url, "--replicas", n, "--data", *d.data, *more]
     code, text = d.cli(*args)
     token = re.search(r"TOKEN: (\w+)", text)
     assert token, text
+    for incarnation in set(re.findall(r"(?:from|of) incarnation (\d+)", text)):
+        args += ["--gone", ",".join(f"{i}@{incarnation}" for i in ALL)]
     for wait in (0.02, 0.1, 0.2):
         try:
             d.cli(*args, "--confirm", token[1], timeout=wait)
