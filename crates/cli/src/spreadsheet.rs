@@ -18,6 +18,7 @@ pub fn no_formula(text: &str) -> String {
 pub fn always_text(text: &str) -> String {
     match text {
         "" => String::new(),
+        _ if text.bytes().all(|it| matches!(it, b' '..=b'~')) => one_cell("'", text),
         _ => one_cell("'", &output::printable(text)),
     }
 }

@@ -57,6 +57,8 @@ pub struct Args {
 
 /// Runs `mendlog export`.
 pub fn run(args: Args) -> Result {
+    // Give way to any replica on this machine. The threads inherit this.
+    rustix::process::nice(10).ok();
     // The workers read the log and encode it, while this thread writes the files.
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(source::WORKERS)

@@ -15,8 +15,8 @@ use crate::error::{Error, Result};
 
 /// How many parts of the log are worked on at once.
 pub const WORKERS: usize = 8;
-/// How many calls are made at once, which is one for each backup of six replicas.
-const READERS: usize = 5;
+/// How many calls are made at once.
+const READERS: usize = 6;
 /// The entries in one part, which becomes one row group.
 pub const PART_ENTRIES: usize = 32_768;
 /// How long a replica has to say that it is a backup.
@@ -36,7 +36,10 @@ impl Source {
         let statuses = join_all(replicas.iter().map(ask)).await;
         let mut clients = Vec::new();
         for (nth, status) in statuses.iter().enumerate() {
-            if matches!(status, Ok(Ok(it)) if it.role == api::Role::ROLE_BACKUP) {
+            let Ok(Ok(status)) = status else { continue };
+            // A majority is left alone, so that no commit has to wait for a replica that is being read.
+            let spare = (status.replicas as usize).saturating_sub(1) / 2;
+            if status.role == api::Role::ROLE_BACKUP && clients.len() < spare {
                 let mut addresses = cluster.addresses.clone();
                 addresses.rotate_left(nth);
                 let mut options = cluster.options()?;
