@@ -685,10 +685,10 @@ cases:
     short_window: true
     steps:
       - as: bank-1
-        pay: &first {id: $id-a, created_at: $now, debit: 1, credit: 2, amount: 500, hold_seconds: 600, firm: true}
+        pay: &first_firm {id: $id-a, created_at: $now, debit: 1, credit: 2, amount: 500, hold_seconds: 600, firm: true}
         save: held
       - {as: bank-2, returnable_by_id: {id: $id-a, sender: 1, date: $now}, expect: {error: not_found}}
-      - {as: bank-2, pay: {post: *first, amount: 500}, save: posted}
+      - {as: bank-2, pay: {post: *first_firm, amount: 500}, save: posted}
       - {as: bank-2, pay: {return: $held.position, amount: 60, reason: AC04, id: $id-b, created_at: $now}}
       - forget: $id-b
       - as: bank-2
