@@ -29,7 +29,7 @@ read of several MiB. So a round went from 3.5 ms to 20, for a tenth of the time.
 ## The options
 
 Each ran twice, on a 32-core virtual machine that ran nothing else, with 9 s at the peak and without the audit's checks. Times are inside the replicas.
-**The host took cores or stalled the disk in eleven of the eighteen runs,** which are in brackets, so the ranking is rough. Both runs of the old code were among them.
+**The host took cores or stalled the disk in ten of the eighteen runs,** which are in brackets, so the ranking is rough. Both runs of the old code were among them.
 
 | p50 / p99, ms | First | Second |
 |---|---|---|
@@ -53,6 +53,6 @@ I/O priority was no better, works with only some schedulers, and lets a storm of
 One request of 128 KiB at a time is only 128 MB/s on a disk that takes a millisecond. So a task takes turns only for four steps after it last had to wait for its allowance.
 If turns make it too slow, it stops waiting, and so stops taking them. That is reasoned, and was not measured on such a disk. State transfer, loading and the offline tools never take turns.
 
-The allowances used to double at a million entries a second, to keep full batches from stalling. They now grow with the cube of the load, and pass the old ones at about 3.3 million.
+The allowances used to double at a million entries a second, to keep full batches from stalling. They now grow with the cube of the load, and pass the old ones at 4 to 5 million.
 
 **The price** is that a checkpoint is finished later, so a restart at a million a second may replay about half a million more entries (calculated). At 150,000 a second the lowest rate applies, much as before.
