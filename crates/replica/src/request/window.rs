@@ -36,6 +36,7 @@ use crate::Tuning;
 const WHOLE: Span = Span {
     round_trips: 3,
     flushes: 4,
+    late_round_trips: 10,
     processing: Duration::from_millis(30),
 };
 /// The span of time from which one bank's share of the window for large requests is computed. The
@@ -44,6 +45,7 @@ const WHOLE: Span = Span {
 const ONE_BANK: Span = Span {
     round_trips: 2,
     flushes: 3,
+    late_round_trips: 0,
     processing: Duration::from_millis(10),
 };
 /// The primary's disk has enough to write once its unflushed transfers would take this long at the
@@ -54,6 +56,7 @@ const ONE_BANK: Span = Span {
 const DISK_BACKLOG: Span = Span {
     round_trips: 1,
     flushes: 3,
+    late_round_trips: 5,
     processing: Duration::from_millis(10),
 };
 /// A bank with fewer transfers than this in the fair queue counts as having no backlog. A bank that
@@ -62,6 +65,10 @@ const DISK_BACKLOG: Span = Span {
 const NO_BACKLOG: usize = 1024;
 /// The time of a superblock's write is averaged over about this many writes.
 const FLUSH_SMOOTHING: u32 = 16;
+/// The heartbeats' lateness is averaged over about this many of them.
+const LATENESS_SMOOTHING: u32 = 8;
+/// The most lateness that counts. On a narrow line the window's own queue delays heartbeats too.
+const MAX_LATENESS: Duration = Duration::from_millis(12);
 /// The minimum time for which the lowest measured round trip is remembered. It must be longer than
 /// a burst that fills the links, so that queueing on the links does not enlarge the window.
 const ROUND_TRIP_MEMORY: Duration = Duration::from_secs(10);
@@ -83,6 +90,10 @@ pub(super) struct ReplicationWindow {
     /// How many such writes had finished at the last look, and their total time.
     flushes: (u64, Duration),
     round_trip: RecentMinimum,
+    /// A moving average of how much longer than `round_trip` heartbeats take.
+    lateness: Duration,
+    /// The last round trip that was added to that average.
+    last_round_trip: Duration,
     /// The peers that were in reach when `round_trip` was measured.
     reachable: ReplicaSet,
 }
@@ -93,6 +104,10 @@ struct Span {
     round_trips: u32,
     /// How many writes of the superblock are allowed for. Their cost does not depend on the load.
     flushes: u32,
+    /// How many times the heartbeats' lateness is allowed for. On machines that are short of processor
+    /// time, every hand-over between threads waits, and a batch has many more of those than a heartbeat.
+    /// A smaller window would not shorten these waits, and would only lower the throughput.
+    late_round_trips: u32,
     /// The time allowed for writing and applying a batch, in addition to the round trips.
     processing: Duration,
 }
@@ -141,7 +156,10 @@ impl ReplicationWindow {
     }
 
     fn duration(&self, span: Span) -> Duration {
-        self.round_trip.get() * span.round_trips + self.flush_time * span.flushes + span.processing
+        self.round_trip.get() * span.round_trips
+            + self.lateness * span.late_round_trips
+            + self.flush_time * span.flushes
+            + span.processing
     }
 
     /// Forgets the round trip if the peers in reach have changed, since the nearest majority may now
@@ -268,6 +286,12 @@ impl ReplicationWindow {
     /// Records how long a majority took to answer the last timed heartbeat.
     pub fn on_round_trip(&mut self, now: Instant, round_trip: Duration) {
         self.round_trip.observe(now, round_trip);
+        if std::mem::replace(&mut self.last_round_trip, round_trip) != round_trip {
+            let late = round_trip
+                .saturating_sub(self.round_trip.get())
+                .min(MAX_LATENESS);
+            self.lateness = (self.lateness * (LATENESS_SMOOTHING - 1) + late) / LATENESS_SMOOTHING;
+        }
     }
 }
 
@@ -294,5 +318,25 @@ impl RecentMinimum {
             .chain(self.previous)
             .min()
             .unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn late_heartbeats_lengthen_the_whole_span_within_a_bound_and_never_one_banks() {
+        let mut window = ReplicationWindow::default();
+        let mut spans_after = |millis: u64| {
+            for nth in 0..100 {
+                window.on_round_trip(Instant(0), Duration::from_micros(millis * 1000 + nth % 2));
+            }
+            [WHOLE, ONE_BANK].map(|span| (window.duration(span).as_micros() + 500) / 1000)
+        };
+        assert_eq!(spans_after(20), [90, 50]);
+        assert_eq!(spans_after(28), [170, 50]);
+        assert_eq!(spans_after(2000), [210, 50]);
+        assert_eq!(spans_after(20), [90, 50]);
     }
 }
