@@ -167,7 +167,7 @@ impl Handles {
             .map_or(store.ledger().founding_level(), |manifest| manifest.level);
         ledger.set_level(level);
         if !snapshot.tables.is_empty() {
-            ledger.swap_changes(Default::default());
+            ledger.swap_changes();
         }
         let tree = manifest.as_ref().and_then(|it| it.tree.as_deref().cloned());
         let (epochs, segments, account_tables, client_tables) = manifest

@@ -84,8 +84,7 @@ impl Shared {
             return None;
         }
 
-        let spare = self.maintenance.lock().snapshots.take_spare();
-        let changes = state.ledger.swap_changes(spare);
+        let changes = state.ledger.swap_changes();
         let cut = begins.then(|| Cut {
             accounts: state.ledger.account_count() as u32,
             rest: state.ledger.rest(),

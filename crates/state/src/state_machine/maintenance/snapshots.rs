@@ -40,8 +40,6 @@ pub(crate) struct Snapshots {
     is_writing: bool,
     /// Work that merges parts ahead of the writer, until it is handed out.
     merging: Option<BoxedWork<()>>,
-    /// Memory for the next segment's changes, so that applying touches no new page.
-    spare: Changes,
 }
 
 impl Snapshots {
@@ -51,11 +49,6 @@ impl Snapshots {
             newest: Arc::new(snapshot),
             ..Self::default()
         }
-    }
-
-    /// Returns an empty record of changes.
-    pub fn take_spare(&mut self) -> Changes {
-        std::mem::take(&mut self.spare)
     }
 
     /// Queues the changes of the segment that has just ended, and its snapshot if one is due.
@@ -72,17 +65,12 @@ impl Maintainer {
         let (segments, unpacked) = maintenance.snapshots.unpacked.pop_front()?;
         let size = maintenance.geometry.account_table_accounts;
         let packing = match unpacked {
-            Unpacked::Everything(scan) => work::map(scan.pack(size), |it| (it, Changes::default())),
-            Unpacked::Changes(mut changes) => work::steps(move || {
-                let delta = changes.pack(size);
-                Ok(Some((delta, std::mem::take(&mut *changes))))
-            }),
+            Unpacked::Everything(scan) => scan.pack(size),
+            Unpacked::Changes(mut changes) => work::steps(move || Ok(Some(changes.pack(size)))),
         };
-        let install = move |maintainer: &Self, (delta, mut spare)| {
+        let install = move |maintainer: &Self, delta| {
             let mut maintenance = maintainer.shared.maintenance.lock();
             maintenance.snapshots.deltas.insert(segments, Some(delta));
-            std::mem::swap(&mut maintenance.snapshots.spare, &mut spare);
-            drop(maintenance);
             None
         };
         Some(self.task(MaintenanceKind::Packing, packing, install))

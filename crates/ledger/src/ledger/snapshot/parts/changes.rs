@@ -5,6 +5,7 @@
 //! and applying cannot starve a checkpoint.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use mendlog_base::hash_table::Slot;
 use mendlog_base::memory::prefetch_beyond;
@@ -20,11 +21,13 @@ use crate::holds::Hold;
 /// How many items a chunk of a [`Journal`] has.
 const CHUNK: usize = 1 << 14;
 
-/// A list that never moves much memory to grow, and keeps its memory when it is cleared.
+/// A list that never moves much memory to grow, and hands its memory on when it is cleared.
 struct Journal<T> {
     full: Vec<Vec<T>>,
     last: Vec<T>,
-    spare: Vec<Vec<T>>,
+    /// Empty chunks, shared with the journals that follow this one. So applying touches no new
+    /// page, and little more than one journal's memory is ever in use.
+    spare: Arc<Mutex<Vec<Vec<T>>>>,
 }
 
 impl<T> Default for Journal<T> {
@@ -32,12 +35,24 @@ impl<T> Default for Journal<T> {
         Self {
             full: Vec::new(),
             last: Vec::new(),
-            spare: Vec::new(),
+            spare: Arc::default(),
         }
     }
 }
 
 impl<T: Copy> Journal<T> {
+    fn successor(&self) -> Self {
+        Self {
+            full: Vec::new(),
+            last: self.spare().pop().unwrap_or_default(),
+            spare: self.spare.clone(),
+        }
+    }
+
+    fn spare(&self) -> MutexGuard<'_, Vec<Vec<T>>> {
+        self.spare.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     #[inline(always)]
     fn push(&mut self, item: T) {
         if self.last.len() == CHUNK {
@@ -49,7 +64,7 @@ impl<T: Copy> Journal<T> {
 
     #[cold]
     fn begin_chunk(&mut self) {
-        let next = self.spare.pop();
+        let next = self.spare().pop();
         let next = next.unwrap_or_else(|| Vec::with_capacity(CHUNK));
         self.full.push(std::mem::replace(&mut self.last, next));
     }
@@ -67,11 +82,12 @@ impl<T: Copy> Journal<T> {
         self.full.iter().flatten().chain(&self.last).copied()
     }
 
-    /// Empties the list, and frees the chunks that it did not need this time.
+    /// Empties the list. Its chunks replace the spare ones, which it did not need.
     fn clear(&mut self) {
-        self.spare = std::mem::take(&mut self.full);
-        self.spare.iter_mut().for_each(Vec::clear);
-        self.last.clear();
+        let mut chunks = std::mem::take(&mut self.full);
+        chunks.push(std::mem::take(&mut self.last));
+        chunks.iter_mut().for_each(Vec::clear);
+        std::mem::swap(&mut *self.spare(), &mut chunks);
     }
 }
 
@@ -92,10 +108,16 @@ impl Ledger {
         self.changes.is_some()
     }
 
-    /// Returns the changes since the last call, and records later ones in `next`. Nothing is
-    /// recorded before the first call.
-    pub fn swap_changes(&mut self, next: Changes) -> Option<Changes> {
-        self.changes.replace(next)
+    /// Returns the changes since the last call, and records later ones anew. Nothing is recorded
+    /// before the first call.
+    pub fn swap_changes(&mut self) -> Option<Changes> {
+        let next = self.changes.as_ref().map(|it| Changes {
+            balances: it.balances.successor(),
+            opened: it.opened.successor(),
+            closed: it.closed.successor(),
+            digest: 0,
+        });
+        self.changes.replace(next.unwrap_or_default())
     }
 }
 
@@ -125,7 +147,7 @@ impl Changes {
     }
 
     /// Sorts and encodes the changes, for parts of `size` accounts. That leaves this value empty,
-    /// with its memory ready to record more.
+    /// and gives its memory back to the ledger.
     pub fn pack(&mut self, size: u32) -> Delta {
         let mut delta = Delta {
             balances: self.pack_balances(size),
@@ -133,10 +155,10 @@ impl Changes {
             opened: Vec::with_capacity(self.opened.len()),
             closed: self.closed.iter().collect(),
         };
+        self.balances.clear();
         delta.opened.extend(self.opened.iter());
         delta.closed.sort_unstable();
         cancel(&mut delta.opened, &mut delta.closed);
-        self.balances.clear();
         self.opened.clear();
         self.closed.clear();
         delta
