@@ -16,6 +16,44 @@ pub fn put(out: &mut Vec<u8>, mut number: u64) {
     out.push(number as u8);
 }
 
+/// The top bit of each byte of a word.
+const TOP_BITS: u64 = 0x8080_8080_8080_8080;
+
+/// Appends the same bytes as [`put`], with no branch on their count. That is quicker for numbers
+/// whose sizes vary at random. It may reserve seven bytes more than it uses.
+#[inline(always)]
+pub fn put_branchless(out: &mut Vec<u8>, number: u64) {
+    if number >> 56 != 0 {
+        return put(out, number);
+    }
+    let last = (number | 1).ilog2() as usize / 7;
+    let mut word = number & 0x0fff_ffff | (number >> 28) << 32;
+    word = word & 0x0000_3fff_0000_3fff | (word & 0x0fff_c000_0fff_c000) << 2;
+    word = word & 0x007f_007f_007f_007f | (word & 0x3f80_3f80_3f80_3f80) << 1;
+    word |= TOP_BITS & ((1 << (8 * last)) - 1);
+    let end = out.len() + last + 1;
+    out.extend_from_slice(&word.to_le_bytes());
+    out.truncate(end);
+}
+
+/// Does the same as [`take`], with no branch on the count of bytes.
+#[inline(always)]
+pub fn take_branchless(bytes: &mut &[u8]) -> Option<u64> {
+    let word = bytes.first_chunk().copied().map(u64::from_le_bytes);
+    let Some(word) = word.filter(|it| !it & TOP_BITS != 0) else {
+        return take(bytes);
+    };
+    let ends = !word & TOP_BITS;
+    let last = ends.trailing_zeros() as usize / 8;
+    let mut number = word & (ends ^ (ends - 1));
+    number = number & 0x007f_007f_007f_007f | (number & 0x7f00_7f00_7f00_7f00) >> 1;
+    number = number & 0x0000_3fff_0000_3fff | (number & 0x3fff_0000_3fff_0000) >> 2;
+    number = number & 0x0fff_ffff | (number >> 32) << 28;
+    *bytes = &bytes[last + 1..];
+    let is_shortest = (number | 1) >> (7 * last) != 0;
+    is_shortest.then_some(number)
+}
+
 /// Decodes a number from the front of `bytes`, and advances past it. Returns `None` if the encoding
 /// is truncated, longer than necessary, or exceeds 64 bits.
 #[inline]
@@ -35,15 +73,15 @@ pub fn take(bytes: &mut &[u8]) -> Option<u64> {
 
 /// Appends a signed number in zigzag encoding (0, -1, 1, -2 become 0, 1, 2, 3), so that small
 /// negative numbers are short too.
-#[inline]
+#[inline(always)]
 pub fn put_signed(out: &mut Vec<u8>, number: i64) {
-    put(out, ((number << 1) ^ (number >> 63)) as u64);
+    put_branchless(out, ((number << 1) ^ (number >> 63)) as u64);
 }
 
 /// Decodes a number that was written by [`put_signed`].
-#[inline]
+#[inline(always)]
 pub fn take_signed(bytes: &mut &[u8]) -> Option<i64> {
-    take(bytes).map(|folded| (folded >> 1) as i64 ^ -((folded & 1) as i64))
+    take_branchless(bytes).map(|folded| (folded >> 1) as i64 ^ -((folded & 1) as i64))
 }
 
 #[cfg(test)]
@@ -62,6 +100,30 @@ mod tests {
                 (Some(number), Some(number as i64))
             );
             assert!(bytes.is_empty());
+        }
+    }
+
+    #[test]
+    fn the_branchless_forms_agree_with_the_plain_ones_on_good_and_bad_bytes() {
+        let patterns = [u64::MAX, 1 << 63, 0x9e37_79b9_7f4a_7c15, 0];
+        for number in (0..64).flat_map(|shift| patterns.map(|it| it >> shift)) {
+            let (mut plain, mut branchless) = (Vec::new(), Vec::new());
+            for _ in 0..3 {
+                put(&mut plain, number);
+                put_branchless(&mut branchless, number);
+            }
+            assert_eq!(plain, branchless);
+            for place in 0..plain.len() {
+                for byte in [0, 1, 0x7f, 0x80, 0xff] {
+                    let mut changed = [&plain[..], &[byte; 8]].concat();
+                    changed[place] = byte;
+                    for length in 0..=changed.len() {
+                        let (mut one, mut other) = (&changed[..length], &changed[..length]);
+                        assert_eq!(take(&mut one), take_branchless(&mut other));
+                        assert_eq!(one, other);
+                    }
+                }
+            }
         }
     }
 

@@ -64,7 +64,7 @@ impl<T> Slab<T> {
     #[inline]
     pub fn push(&mut self, value: T) -> Slot {
         let slot = self.len;
-        self.len = slot
+        let len = slot
             .checked_add(1)
             .expect("a table holds fewer than 2^32 records");
         let lead = (slot as usize / 4).min(LEAD / size_of::<T>());
@@ -72,6 +72,7 @@ impl<T> Slab<T> {
             self.prepare();
         }
         self.chunks[locate(slot as usize).0].push(value);
+        self.len = len;
         slot
     }
 
@@ -106,15 +107,23 @@ impl<T> ops::Index<Slot> for Slab<T> {
 
     #[inline]
     fn index(&self, slot: Slot) -> &T {
+        assert!(slot < self.len);
         let (chunk, offset) = locate(slot as usize);
-        &self.chunks[chunk][offset]
+        // SAFETY: Every slot below `len` has an element where `locate` says.
+        unsafe { self.chunks.get_unchecked(chunk).get_unchecked(offset) }
     }
 }
 
 impl<T> ops::IndexMut<Slot> for Slab<T> {
     #[inline]
     fn index_mut(&mut self, slot: Slot) -> &mut T {
+        assert!(slot < self.len);
         let (chunk, offset) = locate(slot as usize);
-        &mut self.chunks[chunk][offset]
+        // SAFETY: As in `index`.
+        unsafe {
+            self.chunks
+                .get_unchecked_mut(chunk)
+                .get_unchecked_mut(offset)
+        }
     }
 }

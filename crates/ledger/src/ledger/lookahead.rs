@@ -61,13 +61,11 @@ impl<'a> Lookahead<'a> {
         self.next += WINDOW;
         let records = &ledger.accounts.records;
         Burst::of(|burst| {
-            for slot in newest
-                .iter()
-                .filter_map(Prepared::as_transfer)
-                .flat_map(|it| it.hints)
-            {
-                if slot < records.len() {
-                    burst.add(&records[slot]);
+            for transfer in newest.iter().filter_map(Prepared::as_transfer) {
+                let [debit, credit] = transfer.hints;
+                if debit < records.len() && credit < records.len() {
+                    burst.add(&records[debit]);
+                    burst.add(&records[credit]);
                 }
             }
             for slot in self.holds.drain(..) {
@@ -100,7 +98,7 @@ impl<'a> Lookahead<'a> {
     fn follow_accounts(&mut self, ledger: &Ledger, transfer: &PreparedTransfer, burst: &mut Burst) {
         let records = &ledger.accounts.records;
         let [debit, credit] = transfer.hints;
-        if debit.max(credit) >= records.len() {
+        if debit >= records.len() || credit >= records.len() {
             return;
         }
         let payer = &records[debit];

@@ -68,7 +68,7 @@ pub(super) fn put_balances(out: &mut Vec<u8>, balances: &Balances, previous: &mu
         count,
         newest,
     } = balances;
-    varint::put(
+    varint::put_branchless(
         out,
         (count << 2) | (u64::from(held != 0) * HAS_HELD) | (u64::from(balance != 0) * HAS_BALANCE),
     );
@@ -76,7 +76,7 @@ pub(super) fn put_balances(out: &mut Vec<u8>, balances: &Balances, previous: &mu
         varint::put_signed(out, balance);
     }
     if held != 0 {
-        varint::put(out, held);
+        varint::put_branchless(out, held);
     }
     if count != 0 {
         varint::put_signed(out, newest.0.wrapping_sub(previous.0).cast_signed());
@@ -85,9 +85,9 @@ pub(super) fn put_balances(out: &mut Vec<u8>, balances: &Balances, previous: &mu
 }
 
 /// Decodes what [`put_balances`] wrote.
-#[inline]
+#[inline(always)]
 pub(super) fn take_balances(bytes: &mut &[u8], previous: &mut PackedLink) -> Option<Balances> {
-    let first = varint::take(bytes)?;
+    let first = varint::take_branchless(bytes)?;
     let mut balances = Balances {
         count: first >> 2,
         ..Balances::default()
@@ -96,7 +96,7 @@ pub(super) fn take_balances(bytes: &mut &[u8], previous: &mut PackedLink) -> Opt
         balances.balance = varint::take_signed(bytes).filter(|&balance| balance != 0)?;
     }
     if first & HAS_HELD != 0 {
-        balances.held = varint::take(bytes).filter(|&held| held != 0)?;
+        balances.held = varint::take_branchless(bytes).filter(|&held| held != 0)?;
     }
     if balances.count != 0 {
         previous.0 = previous.0.checked_add_signed(varint::take_signed(bytes)?)?;
