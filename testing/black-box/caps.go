@@ -56,7 +56,7 @@ func (r *Replay) checkCap(entry *api.Entry) {
 			debt.hasOldHolds = debt.hasOldHolds && slices.ContainsFunc(r.model.HoldsDebiting(key.bank), r.isBeforeSafeguards)
 		}
 	}
-	t := entry.GetTransfer()
+	t := entry.TransferOrNote()
 	if t.GetFunding() {
 		r.Count("log: funding accepted", 1)
 		return

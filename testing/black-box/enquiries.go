@@ -41,7 +41,7 @@ var stateAfter = map[api.TransferKind]api.HoldState{
 
 // followHold notes an accepted transfer, if it places or closes a hold that some read asks about.
 func (r *Replay) followHold(entry *api.Entry) {
-	t := entry.GetTransfer()
+	t := entry.TransferOrNote()
 	if _, isAsked := r.askedHolds[entry.Position]; isAsked && t.TimeoutSeconds > 0 {
 		r.askedHolds[entry.Position] = openHold(entry)
 		r.askedOpenHolds[holdName(t)] = r.askedHolds[entry.Position]
@@ -54,7 +54,7 @@ func (r *Replay) followHold(entry *api.Entry) {
 }
 
 func openHold(entry *api.Entry) *api.Hold {
-	t := entry.GetTransfer()
+	t := entry.TransferOrNote()
 	return &api.Hold{
 		Position: entry.Position, Id: t.Id, SenderBank: entry.SenderBank, DebitAccount: t.DebitAccount, CreditAccount: t.CreditAccount,
 		Amount: t.Amount, Deadline: deadlineOf(entry), Firm: t.Firm, State: api.HoldState_HOLD_STATE_OPEN,

@@ -20,11 +20,11 @@ const (
 
 // judgeAnswer applies the rules for closing a firm hold.
 func judgeAnswer(entry, hold *api.Entry, payee *Account) api.Outcome {
-	t := entry.GetTransfer()
+	t := entry.TransferOrNote()
 	if entry.SenderBank != operator && entry.SenderBank != payee.Owner() {
 		return api.Outcome_OUTCOME_NOT_PERMITTED
 	}
-	if t.Amount != hold.GetTransfer().Amount || t.Kind == api.TransferKind_TRANSFER_KIND_VOID && t.Reason == "" {
+	if t.Amount != hold.TransferOrNote().Amount || t.Kind == api.TransferKind_TRANSFER_KIND_VOID && t.Reason == "" {
 		return api.Outcome_OUTCOME_HOLD_MISMATCH
 	}
 	return accepted
@@ -32,7 +32,7 @@ func judgeAnswer(entry, hold *api.Entry, payee *Account) api.Outcome {
 
 // judgeArrival refuses a firm hold that is late, and a transfer that the payee's bank does not take.
 func judgeArrival(entry *api.Entry, from, to *Account) api.Outcome {
-	t := entry.GetTransfer()
+	t := entry.TransferOrNote()
 	isNew := t.Kind == api.TransferKind_TRANSFER_KIND_IMMEDIATE || t.Kind == api.TransferKind_TRANSFER_KIND_HOLD
 	switch {
 	case t.Firm && entry.Time >= deadlineOf(entry):
@@ -88,7 +88,7 @@ func (m *Model) closeOldPayments(now uint64) {
 	m.scheme.closedBefore = m.oldestReturnable(now)
 	clear(m.limits.returnedPayments)
 	for _, returns := range m.scheme.returns {
-		if len(returns) > 0 && returns[0].GetTransfer().Original.Time >= m.scheme.closedBefore {
+		if len(returns) > 0 && returns[0].TransferOrNote().Original.Time >= m.scheme.closedBefore {
 			m.limits.returnedPayments[returns[0].SenderBank]++
 		}
 	}
@@ -107,7 +107,7 @@ func (r *Replay) listReturns(caller uint32, payment *Payment, request *api.GetRe
 			}
 			page = append(page, entry)
 		}
-		earlier += entry.GetTransfer().Amount
+		earlier += entry.TransferOrNote().Amount
 	}
 	r.Count("returns listed", len(page))
 	return page
@@ -116,7 +116,7 @@ func (r *Replay) listReturns(caller uint32, payment *Payment, request *api.GetRe
 // checkFirmDeadline checks, by the recorder's clock and without the model, that no post of a firm hold was accepted
 // although it was first sent after the deadline.
 func (r *Replay) checkFirmDeadline(entry *api.Entry) {
-	t := entry.GetTransfer()
+	t := entry.TransferOrNote()
 	if t.GetFirm() {
 		r.Count("log: firm holds accepted", 1)
 		r.firmDeadlines[holdName(t)] = deadlineOf(entry)
@@ -226,12 +226,12 @@ var firmMutations = []mutation{
 	{"a firm hold is posted in part, or voided with no reason", Rules, func(e *Evidence) {
 		isFirm := map[string]bool{}
 		for _, entry := range e.log {
-			if t := entry.GetTransfer(); t.GetFirm() {
+			if t := entry.TransferOrNote(); t.GetFirm() {
 				isFirm[t.Id] = true
 			}
 		}
 		e.entry(func(entry *api.Entry) bool {
-			return entry.Outcome == api.Outcome_OUTCOME_HOLD_MISMATCH && isFirm[entry.GetTransfer().HoldId]
+			return entry.Outcome == api.Outcome_OUTCOME_HOLD_MISMATCH && isFirm[entry.TransferOrNote().HoldId]
 		}).Outcome = accepted
 	}},
 	misreport("a payment's return is not listed", Ordered, GetReturnable, func(r *api.GetReturnableResponse) bool { return dropFirst(&r.Returns) }),

@@ -36,9 +36,9 @@ func (l *Load) fund() {
 }
 
 func funds(entry *api.Entry) bool {
-	return entry.GetTransfer().GetFunding() && entry.Outcome == accepted
+	return entry.TransferOrNote().GetFunding() && entry.Outcome == accepted
 }
 
 var fundingMutations = []mutation{
-	{"funding is logged as a payment", Durable, func(e *Evidence) { e.entry(funds).GetTransfer().Funding = false }},
+	{"funding is logged as a payment", Durable, func(e *Evidence) { e.entry(funds).TransferOrNote().Funding = false }},
 }

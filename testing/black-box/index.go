@@ -60,7 +60,7 @@ func (x *Index) add(entries []*api.Entry) []Item {
 	inParallel(shards, func(part int) {
 		for i := part * len(items) / shards; i < (part+1)*len(items)/shards; i++ {
 			if items[i] = (Item{Entry: entries[i], digest: digest(entries[i])}); isPayment(entries[i]) {
-				items[i].id = SentID{entries[i].SenderBank, idOf(entries[i].GetTransfer().Id)}
+				items[i].id = SentID{entries[i].SenderBank, idOf(entries[i].TransferOrNote().Id)}
 			}
 		}
 	})
@@ -74,7 +74,7 @@ func (x *Index) add(entries []*api.Entry) []Item {
 			shard.Lock()
 			if item.first = shard.uses[item.id]; item.first.position == 0 {
 				if item.first.position = item.Position; item.Outcome == accepted {
-					item.first.paidDate = item.GetTransfer().CreatedAt
+					item.first.paidDate = item.TransferOrNote().CreatedAt
 				}
 				shard.uses[item.id] = item.first
 			}

@@ -60,7 +60,7 @@ func (b *Writer) memberPayment(bank uint32) *api.Transfer {
 		t.DebitAccount, t.CreditAccount = other.DebitAccount, other.CreditAccount
 		fallthrough
 	case 6:
-		t.Kind, t.TimeoutSeconds, t.HoldId, t.Amount = api.TransferKind_TRANSFER_KIND_POST, 0, other.Id, other.Amount
+		t.Kind, t.TimeoutSeconds, t.HoldId, t.Amount = api.TransferKind_TRANSFER_KIND_POST, 0, other.Id, max(1, other.Amount)
 	case 7:
 		t.DebitAccount, t.Amount = b.unlimitedAccount(bank), math.MaxInt64-1-rand.Uint64N(10_000)
 	case 8:

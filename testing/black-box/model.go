@@ -44,7 +44,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // digest hashes every field of an entry that the API defines.
 func digest(e *api.Entry) uint64 {
-	t, a, bytes := e.GetTransfer(), e.GetAccount(), make([]byte, 0, 256)
+	t, a, bytes := e.TransferOrNote(), e.GetAccount(), make([]byte, 0, 256)
 	for _, number := range [...]uint64{
 		e.Position, e.Time, uint64(e.SenderBank), e.RequestNumber, uint64(e.Outcome), a.GetId(), uint64(a.GetBank()), a.GetOverdraftLimit(),
 		uint64(t.GetKind()), t.GetDebitAccount(), t.GetCreditAccount(), t.GetAmount(), uint64(t.GetTimeoutSeconds()), t.GetCreatedAt(),
@@ -59,6 +59,10 @@ func digest(e *api.Entry) uint64 {
 	}
 	if original := t.GetOriginal(); original != nil {
 		bytes = append(bytes, encode(original)...)
+	}
+	bytes = append(binary.AppendUvarint(bytes, uint64(e.OmittedAttachment)), t.GetAttachment()...)
+	if e.GetNote() != nil {
+		bytes = append(bytes, 2)
 	}
 	if t.GetLinked() {
 		bytes = append(bytes, 1)
@@ -165,7 +169,7 @@ func (m *Model) Run(items []Item) []api.Outcome {
 		if refused < 0 && outcomes[i] != accepted {
 			refused = i
 		}
-		if entry.GetTransfer().GetLinked() {
+		if entry.TransferOrNote().GetLinked() {
 			continue
 		}
 		if refused >= 0 {
@@ -214,11 +218,11 @@ func (m *Model) claim(item Item, refusesUndated bool) api.Outcome {
 }
 
 func isExpiry(entry *api.Entry) bool {
-	return entry.GetTransfer().GetKind() == api.TransferKind_TRANSFER_KIND_EXPIRE
+	return entry.TransferOrNote().GetKind() == api.TransferKind_TRANSFER_KIND_EXPIRE
 }
 
 func (m *Model) transfer(entry *api.Entry) api.Outcome {
-	t := entry.GetTransfer()
+	t := entry.TransferOrNote()
 	from, to := m.accounts[t.DebitAccount], m.accounts[t.CreditAccount]
 	if from == nil || to == nil {
 		return api.Outcome_OUTCOME_ACCOUNT_NOT_FOUND
@@ -232,6 +236,9 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 	}
 	if from.Account.Currency != to.Account.Currency {
 		return api.Outcome_OUTCOME_CURRENCY_MISMATCH
+	}
+	if t.Kind == noteKind {
+		return accepted
 	}
 	holds, posts := t.Kind == api.TransferKind_TRANSFER_KIND_HOLD, t.Kind == api.TransferKind_TRANSFER_KIND_POST
 	moves, returns := movesMoney(t), t.Kind == api.TransferKind_TRANSFER_KIND_RETURN
@@ -252,7 +259,7 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 		if closed == nil || isExpiry(entry) && entry.Time < deadlineOf(closed) && !m.IsReleased(t.DebitAccount) {
 			return api.Outcome_OUTCOME_HOLD_NOT_OPEN
 		}
-		hold := closed.GetTransfer()
+		hold := closed.TransferOrNote()
 		if outcome := judgeAnswer(entry, closed, to); hold.Firm && outcome != accepted {
 			return outcome
 		}
@@ -349,13 +356,13 @@ func (m *Model) move(from, to *Account, t *api.Transfer, sign int64) {
 }
 
 func (m *Model) notePayment(entry *api.Entry) {
-	t, before := entry.GetTransfer(), len(m.scheme.payments)
+	t, before := entry.TransferOrNote(), len(m.scheme.payments)
 	m.scheme.payments = append(m.scheme.payments, Payment{idOf(t.Id), idOf(t.HoldId), entry.Position, entry.Time, t.Amount, t.DebitAccount, t.CreditAccount})
 	m.undo = append(m.undo, func() { m.scheme.payments = m.scheme.payments[:before] })
 }
 
 func (m *Model) noteReturn(entry *api.Entry) {
-	t := entry.GetTransfer()
+	t := entry.TransferOrNote()
 	if m.scheme.returned[t.Original.Position] == 0 {
 		m.limits.returnedPayments[entry.SenderBank]++
 		m.undo = append(m.undo, func() { m.limits.returnedPayments[entry.SenderBank]-- })
@@ -371,7 +378,7 @@ func (m *Model) noteReturn(entry *api.Entry) {
 }
 
 func (m *Model) reserve(hold *api.Entry) {
-	t := hold.GetTransfer()
+	t := hold.TransferOrNote()
 	from := m.accounts[t.DebitAccount]
 	from.Held += t.Amount
 	from.bank.holds[hold.Position] = hold
@@ -382,7 +389,7 @@ func (m *Model) reserve(hold *api.Entry) {
 }
 
 func (m *Model) release(hold *api.Entry) {
-	t := hold.GetTransfer()
+	t := hold.TransferOrNote()
 	from := m.accounts[t.DebitAccount]
 	from.Held -= t.Amount
 	delete(from.bank.holds, hold.Position)

@@ -54,8 +54,8 @@ func (r *Replay) noteReports() {
 
 // keepReported keeps an accepted entry, if it is a transfer that some report is about.
 func (r *Replay) keepReported(entry *api.Entry) {
-	if earlier, isReported := r.reported[entry.GetTransfer().GetReference()]; isReported && !isExpiry(entry) {
-		r.reported[entry.GetTransfer().GetReference()] = append(earlier, entry)
+	if earlier, isReported := r.reported[entry.TransferOrNote().GetReference()]; isReported && !isExpiry(entry) {
+		r.reported[entry.TransferOrNote().GetReference()] = append(earlier, entry)
 	}
 }
 
@@ -66,7 +66,7 @@ func (r *Replay) checkReports() {
 		isRight := len(entries) <= 1
 		switch report.Said {
 		case "accepted":
-			isRight = len(entries) == 1 && entries[0].GetTransfer().Amount == report.Amount && (report.Position == 0 || report.Position == entries[0].Position)
+			isRight = len(entries) == 1 && entries[0].TransferOrNote().Amount == report.Amount && (report.Position == 0 || report.Position == entries[0].Position)
 		case "not run":
 			isRight = len(entries) == 0
 		case "unknown":

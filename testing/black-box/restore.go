@@ -166,7 +166,7 @@ func (r *Restore) checkClosedUntilOpened() {
 		return
 	}
 	for entries, err := range r.Log(r.kept, opened.FirstPosition) {
-		if err != nil || slices.ContainsFunc(entries, func(entry *api.Entry) bool { return entry.GetTransfer() != nil }) {
+		if err != nil || slices.ContainsFunc(entries, func(entry *api.Entry) bool { return entry.TransferOrNote() != nil }) {
 			r.Break(Restored, "the closed ledger logged a transfer, or its log cannot be read: %v", err)
 		}
 	}

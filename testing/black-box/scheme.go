@@ -270,7 +270,7 @@ func (s *Scheme) PaymentAt(position uint64) *Payment {
 
 // judgeReturn applies the rules that only returns have, apart from their period and the limit on their number.
 func (s *Scheme) judgeReturn(entry *api.Entry) api.Outcome {
-	t := entry.GetTransfer()
+	t := entry.TransferOrNote()
 	original := t.Original
 	id, payment := idOf(original.Id), s.PaymentAt(original.Position)
 	if payment == nil || id != payment.id && id != payment.holdID {

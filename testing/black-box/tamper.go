@@ -81,7 +81,7 @@ func rewrite[T any, P interface {
 	call.Reply = encode(reply)
 }
 
-func isPayment(entry *api.Entry) bool { return entry.GetTransfer() != nil && !isExpiry(entry) }
+func isPayment(entry *api.Entry) bool { return entry.TransferOrNote() != nil && !isExpiry(entry) }
 
 func endsHold(entry *api.Entry) bool { return isExpiry(entry) && entry.Outcome == accepted }
 
@@ -136,7 +136,7 @@ var windowMutations = []mutation{
 		horizon, latest := e.entry(movesHorizon).GetControl().GetMoveHorizon(), uint64(0)
 		for _, entry := range e.log[:horizon.Position] {
 			if entry.Outcome == accepted {
-				latest = max(latest, entry.GetTransfer().GetCreatedAt())
+				latest = max(latest, entry.TransferOrNote().GetCreatedAt())
 			}
 		}
 		if latest == 0 {
@@ -149,7 +149,7 @@ var windowMutations = []mutation{
 	}},
 	{"a dated payment is paid again after the window", Rules, func(e *Evidence) {
 		e.entry(func(entry *api.Entry) bool {
-			return entry.Outcome == tooOld && entry.GetTransfer().CreatedAt < entry.Time
+			return entry.Outcome == tooOld && entry.TransferOrNote().CreatedAt < entry.Time
 		}).Outcome = accepted
 	}},
 	{"a forgotten ID is called unused", Ordered, func(e *Evidence) {
@@ -162,7 +162,7 @@ var mutations = []mutation{
 	{"the log loses its end", Durable, func(e *Evidence) { e.log = e.log[:len(e.log)-1] }},
 	{"the log has a gap", Durable, func(e *Evidence) { e.log = slices.Delete(e.log, 9, 10) }},
 	{"an acknowledged transfer gives way to a blank", Durable, func(e *Evidence) { e.entry(isPayment).Operation = nil }},
-	{"a reference changes", Durable, func(e *Evidence) { e.entry(isPayment).GetTransfer().Reference = "rot" }},
+	{"a reference changes", Durable, func(e *Evidence) { e.entry(isPayment).TransferOrNote().Reference = "rot" }},
 	{"an entry appears that nobody sent", Durable, func(e *Evidence) { e.extend(isPayment).RequestNumber += 1e9 }},
 	{"a feed shows another entry", Durable, func(e *Evidence) {
 		e.call(ReadLog, func(c *Call) bool { return c.Excerpt.Count > 0 }).Excerpt.Sum++
@@ -222,8 +222,8 @@ var mutations = []mutation{
 	{"a hold expires early in real time alone", Expiry, func(e *Evidence) {
 		expiry := e.entry(endsHold)
 		name := nameOf(e.entry(func(entry *api.Entry) bool {
-			t := entry.GetTransfer()
-			return entry.Position < expiry.Position && entry.Outcome == accepted && t.GetTimeoutSeconds() > 0 && holdName(t) == holdName(expiry.GetTransfer())
+			t := entry.TransferOrNote()
+			return entry.Position < expiry.Position && entry.Outcome == accepted && t.GetTimeoutSeconds() > 0 && holdName(t) == holdName(expiry.TransferOrNote())
 		}))
 		for i, call := range e.calls {
 			if call.Name == name {
@@ -317,8 +317,11 @@ func (e *Evidence) checkMutations() error {
 	if slices.ContainsFunc(e.log, funds) {
 		mutations = slices.Concat(mutations, fundingMutations)
 	}
+	if slices.ContainsFunc(e.log, hasAttachment) {
+		mutations = slices.Concat(mutations, messageMutations)
+	}
 	if slices.ContainsFunc(e.log, denies) {
-		mutations = slices.Concat(mutations, denialMutations)
+		mutations = slices.Concat(mutations, denialMutations, []mutation{leakedAttachment})
 	}
 	if slices.ContainsFunc(e.log, raisesLevel) {
 		mutations = slices.Concat(mutations, upgradeMutations)

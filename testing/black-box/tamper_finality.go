@@ -24,7 +24,7 @@ func payAgain(description string, hasDateInID bool) mutation {
 	return mutation{description, Once, func(e *Evidence) {
 		e.extend(func(entry *api.Entry) bool {
 			_, isDated := dateInID(entry)
-			return isPayment(entry) && entry.Outcome == accepted && entry.GetTransfer().CreatedAt == 0 && isDated == hasDateInID
+			return isPayment(entry) && entry.Outcome == accepted && entry.TransferOrNote().CreatedAt == 0 && isDated == hasDateInID
 		}).ClientId = newID()
 	}}
 }

@@ -63,11 +63,11 @@ var enquiryMutations = []mutation{
 	letThrough("a payment that never happened is returned", api.Outcome_OUTCOME_ORIGINAL_NOT_FOUND),
 	letThrough("a payment is returned after 30 days", api.Outcome_OUTCOME_RETURN_TOO_LATE),
 	{"a return loses its reason", Durable, func(e *Evidence) {
-		e.entry(func(entry *api.Entry) bool { return entry.GetTransfer().GetReason() != "" }).GetTransfer().Reason = ""
+		e.entry(func(entry *api.Entry) bool { return entry.TransferOrNote().GetReason() != "" }).TransferOrNote().Reason = ""
 	}},
 	{"a dated transfer is paid twice", Once, func(e *Evidence) {
 		entry := e.extend(func(entry *api.Entry) bool {
-			return entry.Outcome == accepted && entry.GetTransfer().GetCreatedAt() != 0
+			return entry.Outcome == accepted && entry.TransferOrNote().GetCreatedAt() != 0
 		})
 		entry.ClientId = newID()
 	}},
@@ -139,7 +139,7 @@ var memberMutations = []mutation{
 		e.entry(func(entry *api.Entry) bool { return entry.GetControl().GetFreezeAccount() != nil }).CertificateSerial = ""
 	}},
 	misreport("a feed skips a transfer", Ordered, ReadFeed, func(r *api.ReadLogResponse) bool {
-		return len(r.Entries) > 0 && r.Entries[0].GetTransfer() != nil && dropFirst(&r.Entries)
+		return len(r.Entries) > 0 && r.Entries[0].TransferOrNote() != nil && dropFirst(&r.Entries)
 	}),
 	misreport("a feed says why another bank is unavailable", Ordered, ReadFeed, func(r *api.ReadLogResponse) bool {
 		isHidden := func(entry *api.Entry) bool { return entry.Outcome == api.Outcome_OUTCOME_COUNTERPARTY_UNAVAILABLE }

@@ -31,9 +31,9 @@ func misinform(description string, times int, report Report) mutation {
 		report.Reference = "misreported"
 		for range times {
 			entry := e.entry(func(entry *api.Entry) bool {
-				return isPayment(entry) && entry.Outcome == accepted && entry.GetTransfer().Reference != report.Reference
+				return isPayment(entry) && entry.Outcome == accepted && entry.TransferOrNote().Reference != report.Reference
 			})
-			entry.GetTransfer().Reference, report.Amount = report.Reference, entry.GetTransfer().Amount
+			entry.TransferOrNote().Reference, report.Amount = report.Reference, entry.TransferOrNote().Amount
 		}
 		e.reports = []Report{report}
 	}}
@@ -61,11 +61,11 @@ var serviceMutations = []mutation{
 		// Pick an early expiry of a hold that nothing else names, so that the hold stays open without it.
 		uses := map[string]int{}
 		for _, entry := range e.log {
-			uses[entry.GetTransfer().GetId()]++
-			uses[entry.GetTransfer().GetHoldId()]++
+			uses[entry.TransferOrNote().GetId()]++
+			uses[entry.TransferOrNote().GetHoldId()]++
 		}
 		expiry := e.entry(func(entry *api.Entry) bool {
-			return entry.Position < uint64(len(e.log)/3) && endsHold(entry) && uses[entry.GetTransfer().HoldId] == 2
+			return entry.Position < uint64(len(e.log)/3) && endsHold(entry) && uses[entry.TransferOrNote().HoldId] == 2
 		})
 		moved := e.extend(func(entry *api.Entry) bool { return entry == expiry })
 		e.log[expiry.Position-1].Operation, moved.Outcome = nil, accepted
@@ -82,8 +82,8 @@ var capMutations = []mutation{
 	{"a post takes a bank past its cap", Caps, func(e *Evidence) {
 		opened := e.entry(func(entry *api.Entry) bool { return entry.GetAccount().GetBank() == cappedBank })
 		e.entry(func(entry *api.Entry) bool {
-			return entry.GetTransfer().GetDebitAccount() == opened.GetAccount().Id && entry.GetTransfer().GetKind() == api.TransferKind_TRANSFER_KIND_POST && entry.Outcome == accepted
-		}).GetTransfer().Amount = 100 * fixedCap
+			return entry.TransferOrNote().GetDebitAccount() == opened.GetAccount().Id && entry.TransferOrNote().GetKind() == api.TransferKind_TRANSFER_KIND_POST && entry.Outcome == accepted
+		}).TransferOrNote().Amount = 100 * fixedCap
 	}},
 }
 

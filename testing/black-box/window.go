@@ -114,11 +114,11 @@ func (w *Window) Note(entries []*api.Entry, level uint32) {
 	request := pastRequest{first.Position, first.RequestNumber, ClientKey{first.SenderBank, idOf(first.ClientId)}, first.Time}
 	for _, entry := range entries {
 		if entry.Outcome != duplicate && entry.Outcome != tooOld {
-			request.latest = max(request.latest, entry.GetTransfer().GetCreatedAt())
+			request.latest = max(request.latest, entry.TransferOrNote().GetCreatedAt())
 			if date, ok := dateInID(entry); ok && level >= finalityLevel && !w.IsUndated(entry) {
 				request.latest = max(request.latest, date)
 			}
-			if date := entry.GetTransfer().GetCreatedAt(); date > entry.Time+furthestAhead {
+			if date := entry.TransferOrNote().GetCreatedAt(); date > entry.Time+furthestAhead {
 				w.allowedDates[entry.Position] = date
 			}
 		}
@@ -157,7 +157,7 @@ func (w *Window) IsTooOld(entry *api.Entry, level uint32) bool {
 	if date, ok := dateInID(entry); ok && level >= finalityLevel && w.horizon.Position > 0 && date <= w.horizon.Time {
 		return true
 	}
-	date := entry.GetTransfer().GetCreatedAt()
+	date := entry.TransferOrNote().GetCreatedAt()
 	return date != 0 && (date <= w.horizon.Time || date > w.latestDate(entry))
 }
 
@@ -166,14 +166,14 @@ func (w *Window) IsUndated(entry *api.Entry) bool {
 	if date, ok := dateInID(entry); ok {
 		return date > w.latestDate(entry)
 	}
-	return entry.GetTransfer().GetCreatedAt() == 0
+	return entry.TransferOrNote().GetCreatedAt() == 0
 }
 
 func (w *Window) latestDate(entry *api.Entry) uint64 { return max(w.allowed, entry.Time+furthestAhead) }
 
 // dateInID returns the date in a transfer's ID, if that is a version 7 UUID.
 func dateInID(entry *api.Entry) (uint64, bool) {
-	id := idOf(entry.GetTransfer().GetId())
+	id := idOf(entry.TransferOrNote().GetId())
 	milliseconds := min(binary.BigEndian.Uint64(id[:])>>16, math.MaxUint64/uint64(time.Millisecond))
 	return milliseconds * uint64(time.Millisecond), id[6]>>4 == 7 && id[8]>>6 == 2
 }

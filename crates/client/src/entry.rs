@@ -304,7 +304,7 @@ pub struct Entry {
     #[serde(flatten)]
     pub operation: Option<Operation>,
     /// The size of the transfer's attachment, if that is left out. A page of a statement, or a list
-    /// of holds, has only its first 256 attachments.
+    /// of holds, has only its first 1 MiB of attachments.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub omitted_attachment: Option<u32>,
 }
