@@ -121,6 +121,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [console-access.md](console-access.md) | Showing the banks to the operator alone, without giving Prometheus a key that moves money |
 | [hostile-callers.md](hostile-callers.md) | Counting all that a bank can make a replica hold or do, and handshakes from strangers |
 | [receipt-format.md](receipt-format.md) | What a receipt's leaf holds, what it hides, and how a verifier knows how many must sign |
+| [attachments.md](attachments.md) | Where 4 KiB goes in a log of 4 KiB blocks, who sees it, and how answers stay small |
 | [java-client.md](java-client.md) | A Java client, and one list of cases for three clients |
 | [client.md](client.md) | When to leave a replica, how to merge requests, and what an error may claim |
 | [import-once.md](import-once.md) | Paying each line of a file once, whoever runs it and however it was saved |
