@@ -40,3 +40,16 @@ The test on real processes also found that a blank standby could never join a re
 
 `member add` takes the number instead of printing one, so that running it twice adds one member, and the certificate can be made first. `replace` asks all addresses at once and takes the first useful answer,
 since waiting for a lost site's status would use up the five seconds. It retries a refusal for two seconds: just after a failure, the primary can take one dead leaver for a serving one.
+
+## Under load
+
+`benchmarks/members.py` has the three scenarios, with TLS and an archive, and `mendlog bench` checks their balances and feeds. **None has been timed at 150,000 transfers a second, or on an idle machine.**
+These are single quick profiles on a shared machine, with the data in memory. No payment failed in any, and no answer was wrong.
+
+| Scenario | Build and rate | Result |
+|---|---|---|
+| `move-all` | Release, 100,000 a second, a million accounts, all twelve members and the load on 20 cores | 6.1 s for all six. The longest pause was 22 ms, the longest wait 346 ms, and the fewest whole copies in any sample 6. The p99 was 67 to 194 ms before the move, up to 241 ms in it, and mostly under 50 ms with six processes left |
+| `lost-site` | Test build, 2,000 a second, load average 89 | Both seated in 4.3 s. The longest pause was 197 ms |
+| `reads` | The same | It ran, but the two runs without reads had p99s of 561 and 70 ms, so it shows nothing |
+
+A successor reloads its state when it takes its seat, and a leaver when it retires. That has not been measured on a large ledger.
