@@ -17,6 +17,15 @@ No deadline fits every read, so closing this needs partial answers, which today'
 **Tried.** The server repeated such a read inside the caller's one call. Statements then took 6 to 9 s in the lab, and one whose store died half way would have failed after 8 s or more.
 A call that cannot be answered must end within 5 s, so that was taken out again. The refusal now says that the read is unfinished.
 
+**Why it stays open.** P49 ends a call within 5 s, and P89 wants an answer whenever a store answers, however slowly. No code can keep both for a read that needs more than 5 s of round trips.
+
+| Looked at | Why not |
+|---|---|
+| Partial answers for callers that ask for them | A short page would do for statements. A search or a hold has no part to give, and other callers would still be refused |
+| A streaming form of each read, since P49 exempts streams | It would close the bug, for four new calls in the server and in three clients. Not built |
+| Reading ahead along an account's outcomes | It might pass the test, whose account is in every entry. It would do nothing for a real account |
+| Archiving the [statement index](../statement-index.md) | A page would take a few round trips, but the archive would more than double, and searches would remain |
+
 **Test.** `a_hold_that_was_open_for_many_archived_epochs_is_found_in_one_call`, `a_resumed_look_up_of_a_hold_that_was_open_for_hundreds_of_epochs_finishes`,
 `a_statement_that_outlasts_its_call_and_the_cache_is_finished_by_asking_again`, `a_statement_finishes_although_no_call_can_read_it_and_the_cache_keeps_nothing`,
 `resumed_statements_and_look_ups_of_holds_give_the_answers_that_whole_ones_would_give_now`, `a_memo_shows_no_bank_more_or_less_than_a_whole_query_would`.
