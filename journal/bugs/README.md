@@ -261,7 +261,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [D25](D25.md) | One bank's one-line statements delay other banks' reads | fixed |
 | [D26](D26.md) | Floods that are in flight together still stall every bank | fixed |
 | [D27](D27.md) | No handshake from an address finishes while that address keeps the queue full | fixed |
-| [D28](D28.md) | The metrics do not name every bank in a flood of idle connections | **open, tried and failed** |
+| [D28](D28.md) | The metrics do not name every bank in a flood of idle connections | fixed |
 
 | Bug | Outages, and what the operator is told | Status |
 |---|---|---|

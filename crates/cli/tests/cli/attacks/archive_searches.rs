@@ -64,6 +64,7 @@ impl History {
         }
         cluster.certify();
         cluster.add_flags([format!("--archive={}", store.own_url()), "--keep=0s".into()]);
+        cluster.add_flags(["--prune-with-one-store".into()]);
         let cluster = start_with_banks(cluster, banks).await;
 
         let transfer =

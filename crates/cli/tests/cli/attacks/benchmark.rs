@@ -318,8 +318,7 @@ async fn all_attacks() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "a benchmark: run it with `make attacks`"]
-#[should_panic(expected = "the row failed")]
-async fn known_bug_d28_the_metrics_name_every_bank_that_floods_with_idle_connections() {
+async fn the_metrics_name_every_bank_that_floods_with_idle_connections() {
     let name = "idle_connections";
     let row = row_of(ALL.iter().find(|it| it.name == name).unwrap(), 8, 10).await;
     assert!(row.passed, "the row failed: {}", row.text);
