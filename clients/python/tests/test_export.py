@@ -78,8 +78,9 @@ class ExportTest(unittest.TestCase):
     def setUp(self) -> None:
         self.cluster = self.enterContext(Cluster(tls=True, replicas=3))
         certs = [os.environ["MENDLOG"], "certs", "--dir", str(self.cluster.home / "certs"), "--cluster", "test"]
-        subprocess.check_output([*certs, "--issue", "auditor"])
-        self.client = self.enterContext(Client(self.cluster.addresses, tls=self.cluster.tls("operator"), deadline=60))
+        subprocess.check_output([*certs, "--issue", "auditor,operator-alice"])
+        alice = self.cluster.tls("operator-alice")
+        self.client = self.enterContext(Client(self.cluster.addresses, tls=alice, deadline=60))
         self.books = self.cluster.home / "books"
         open_accounts(self.client, range(1, ACCOUNTS + 1))
 
@@ -156,6 +157,7 @@ class ExportTest(unittest.TestCase):
             ]
             self.assertEqual(found, expected)
             self.assertEqual(rows(f"select amount from {entries} where firm"), [(11,)])
+            self.assertEqual(rows(f"select ltrim(operator_name, '''') from {entries} where kind = 'fund'"), [("alice",)])
             self.assertEqual(rows(f"select hold_id::varchar from {entries} where kind = 'post'"), [(hold.id,)])
 
     def test_a_follower_that_is_killed_again_and_again_writes_each_entry_once(self) -> None:

@@ -199,6 +199,9 @@ pub const COLUMNS: Columns<Row> = &[
     ("reference", Text(|row| row.transfer(|it| it.reference.as_str().into()))),
     ("attachment", Binary(|row| row.transfer(|it| it.attachment.as_slice()))),
     ("certificate_serial", Text(|row| row.entry.certificate_serial.as_str().into())),
+    ("operator_name", Text(|row| row.entry.operator_name.as_deref().unwrap_or_default().into())),
+    ("proposed_by", Text(|row| row.entry.proposed_by.as_deref().unwrap_or_default().into())),
+    ("proposal_position", Unsigned(|row| row.entry.proposal_position.unwrap_or(0))),
     ("detail", Text(Row::detail)),
 ];
 

@@ -1,5 +1,9 @@
 //! Tests of funding, which stays out of the net figures, and of the metric of each bank's headroom.
 
+use std::process::Command;
+
+use serde_json::json;
+
 use crate::cluster::{Cluster, eventually};
 use crate::metrics::scrape;
 use crate::operating::sample;
@@ -90,4 +94,31 @@ async fn funding_is_refused_below_level_4() {
 
     assert!(ran.stderr.contains("needs level 4"), "{ran:?}");
     assert_eq!(balance(&cluster, 2), 0);
+}
+
+#[tokio::test]
+async fn funding_is_sent_and_read_as_json_and_only_on_an_immediate_transfer() {
+    let cluster = Cluster::of(1).await;
+    crate::load::open_accounts(&cluster.client()).await;
+    let call = |method: &str, request| {
+        let url = format!(
+            "http://{}/mendlog.v1.LedgerService/{method}",
+            cluster.address(0)
+        );
+        crate::curl::call(Command::new("curl"), &url, &request)
+    };
+    let id = mendlog_client::new_transfer_id();
+    let mut transfer =
+        json!({"id": id, "debitAccount": 1, "creditAccount": 2, "amount": 5, "funding": true});
+    let write = |number: u64, transfer| json!({"clientId": id, "requestNumber": number, "transfers": [transfer]});
+
+    call("CreateTransfers", write(1, transfer.clone())).unwrap();
+
+    let found = call("GetTransfers", json!({"ids": [id]})).unwrap();
+    assert_eq!(found["entries"][0]["outcome"], "OUTCOME_ACCEPTED");
+    assert_eq!(found["entries"][0]["transfer"]["funding"], true);
+    transfer["kind"] = json!("TRANSFER_KIND_HOLD");
+    transfer["timeoutSeconds"] = json!(5);
+    let refusal = format!("{:?}", call("CreateTransfers", write(2, transfer)));
+    assert!(refusal.contains("funding must be set only"), "{refusal}");
 }
