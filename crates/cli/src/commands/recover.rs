@@ -45,7 +45,8 @@ Examples:
   With a machine for each replica:
     mendlog recover --config /etc/mendlog/replica.toml --replicas 6 --save 3.survey      # on each
     mendlog recover --survey *.survey                                                    # anywhere
-    mendlog recover --config /etc/mendlog/replica.toml --survey *.survey --confirm TOKEN # on each")]
+    mendlog recover --config /etc/mendlog/replica.toml --survey *.survey --confirm TOKEN \\
+        --gone 0,1,2,3,4,5                                                               # on each")]
 pub struct Args {
     /// The data directories on this machine. A confirmed plan is applied to these
     #[arg(long, value_name = "DIR", env = "MENDLOG_DATA", num_args = 1.., required_unless_present = "survey")]

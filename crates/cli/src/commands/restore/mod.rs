@@ -41,10 +41,10 @@ use planning::{OPEN_FILES_PER_DIRECTORY, Planning};
 #[command(after_help = "\
 Examples:
   With all the directories on one machine:
-    mendlog restore --archive s3://ledger --data new/0 new/1 new/2 new/3 new/4 new/5
+    mendlog restore --archive s3://ledger --gone 0,1,2,3,4,5 --data new/0 new/1 new/2 new/3 new/4 new/5
 
   With a machine for each replica, and three of the old disks mounted on the first:
-    mendlog restore --config /etc/mendlog/replica.toml --salvage /old/0 /old/2 /old/5
+    mendlog restore --config /etc/mendlog/replica.toml --gone 0,1,2,3,4,5 --salvage /old/0 /old/2 /old/5
     mendlog restore --config /etc/mendlog/replica.toml --confirm TOKEN   # on the others
 
   A drill, which leaves the real cluster alone:

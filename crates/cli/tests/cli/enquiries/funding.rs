@@ -119,6 +119,6 @@ async fn funding_is_sent_and_read_as_json_and_only_on_an_immediate_transfer() {
     assert_eq!(found["entries"][0]["transfer"]["funding"], true);
     transfer["kind"] = json!("TRANSFER_KIND_HOLD");
     transfer["timeoutSeconds"] = json!(5);
-    let refusal = format!("{:?}", call("CreateTransfers", write(2, transfer)));
-    assert!(refusal.contains("funding must be set only"), "{refusal}");
+    let refusal = call("CreateTransfers", write(2, transfer));
+    assert_eq!(refusal, Err("invalid_argument".into()));
 }
