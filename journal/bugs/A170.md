@@ -41,10 +41,32 @@ With [cheaper records](../commit-path.md), at e241127d, seeds 9, 15 and 19 pass.
 | 6, 15, 30, 35, 44, 48 | p99 at half the peak: 101, 58, 35, 29, 54 and 104 ms, against 81, 55, 34, 28.6, 43 and 83 | Open |
 | 48 | It kept just under 90% under overload. Seed 44 now passes | Open |
 | 1, 15 | A small bank's p99 beside a flood was 324 and 420 ms, against 245 and 330 | Fixed: 192 and 262. Large batches are written singly while a small one waits for its record. Those floods keep 80% and 91% of their rate |
-| 31 | The backlog did not drain in time. Two replicas that were still replaying turned callers away, and these banks never move | Open, and not caused by records |
+| 31 | The backlog did not drain in time. Two replicas that were still replaying turned callers away, and these banks never move | [Fixed](../left-behind.md), and not caused by records |
 
 Nothing that the primary can do helped the p99. Wider windows changed nothing. Sealing less often gave 97, 58 and 106 ms in seeds 6, 44 and 48, and sealing every 1.5 ms gave 122, 60 and 268.
 Letting the record wait for a queued append gave 95, 51 and 89. By my estimate a payment waits for about three turns of the disk, where the limits allow two and a half, and most of a turn's fixed cost is the superblock's.
+
+**A third attempt** combined two ideas that had each failed alone: a record waits for a queued append of under 80 blocks, and batches are sealed often enough that one is queued.
+These are p99s in ms at f5e54979 or 26cd87b8, with [the switches](../timeline-of-a-payment.patch). Bold ones pass.
+
+| Seed | 6 | 15 | 30 | 35 | 44 | 48 |
+|---|---|---|---|---|---|---|
+| The limit | 80.7 | 55.0 | 33.5 | 28.6 | 43.4 | 83.2 |
+| Unchanged | 101.1 | 57.7 | 35.1 | 29.2 | 54.2 | 103.9 |
+| Sealed every quarter of an append's time | 81.4 | 58.1 | 34.1 | 29.2 | 50.4 | Missed |
+| Every half | 84.5 | 57.5 | **32.1** | **27.8** | 47.6 | 104.1 |
+| Every five eighths | **76.9** | 60.8 | **32.9** | 30.7 | 48.1 | 105.7 |
+| Every three quarters | 83.8 | **53.7** | 35.2 | 29.3 | 51.4 | Missed |
+| Once in each | 95.2 | 56.7 | 34.6 | 29.1 | 48.3 | 107.1 |
+| Every half, even if the disk is free | **73.7** | 64.3 | **33.0** | 33.8 | 46.1 | 109.4 |
+
+None was kept. Which seeds pass looks like chance, the flood of seed 44 then kept only 68% of its rate, and real processes on a fast disk gained nothing.
+A model of the disks' turns (`lab/turns.py` in the patch) ran 15 policies for ten times as long, and none met the limits of more than one seed. With no stamp it met four, but not those of 15 and 48.
+
+The simulator charges each extent and each flush a full delay, one after another, so a superblock costs six delays. On a ring its extents and its flushes overlap, and it costs about two.
+Seeds 6 and 44 have long delays, so they may overstate the real cost. The simulator was left as it is.
+
+At 8eefa592 those six seeds miss with 102, 60, 35, 33, 54 and 110 ms, and the flood of seed 44 keeps 69% where it needs 70. Only they and seed 31 were run.
 
 **Test.** `known_bug_a170_half_the_peak_is_served_promptly_in_small_requests_on_slow_disks`
 

@@ -1,0 +1,16 @@
+# Which calls a replica that lags should refuse
+
+**The problem.** A backup refused every call while two peers had applied a gossip period more than it had. After a restart of the whole cluster, the replicas that were still replaying
+turned payments away, and the backlog of flow control's seed 31 did not drain. When all replicas are short of processor time, some two are always ahead, so up to four refused.
+
+**The rule.** The primary answers a write, so the frontend's state machine hardly matters to it. Writes are now judged by the committed log that the replica holds.
+Reads are still judged by what it has applied, but it takes three better peers of six replicas, so that they can carry the callers who move.
+
+| Option | Verdict |
+|---|---|
+| A longer lag before any refusal | Not tried. It would also delay the refusal on a line that has stalled, which must come within 300 ms |
+| Three better peers for all calls | Not tried. A replaying replica would still refuse payments that it can serve |
+| Serve writes with no state machine loaded | No. The primary drops writes that were checked against old denials, so they would wait for their deadline |
+| **One measure for each kind of call** | Chosen. Seed 31 drains in 2.2 s of the 3.2 allowed |
+
+A replica that has yet to replay a denial still holds writes until it has, or until their deadline. The rule was tested in the simulator, and not on real processes that were starved.
