@@ -103,6 +103,8 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [baseline.md](baseline.md) | The first version that did the main job, and its figures |
 | [peak-latency.md](peak-latency.md) | Where the time goes at the peak, and how long to wait for a batch |
 | [home-cores.md](home-cores.md) | Keeping a commit's threads on a few cores, which has since been removed |
+| [timeline-of-a-payment.md](timeline-of-a-payment.md) | Every stage of a payment at the peak, and why no variant halved its wait |
+| [left-behind.md](left-behind.md) | Which calls a replica that lags should refuse |
 | [the-commit-thread.md](the-commit-thread.md) | Where the driver's time goes, moving the peer links off it, and what did not shorten the wait |
 | [nine-thousand-banks.md](nine-thousand-banks.md) | Threads, memory and connections that follow the machine, and feeds that wait for answers |
 | [wake-ups.md](wake-ups.md) | What a transfer costs in processor time, and which tuning for one machine was removed or kept |
