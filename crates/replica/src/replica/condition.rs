@@ -123,6 +123,7 @@ impl Replica {
             restored_at: ledger.restored_at,
             closed: ledger.closed,
             foreign_peers: self.support.fencing.founder().foreign_peers(&self.cx),
+            neighbours: self.support.cluster.peers().sites.neighbours(&self.cx),
             diverged_peers: self.support.fencing.divergence().peers(&self.cx),
             stopped: self.stage.reason_to_exit(),
         }

@@ -11,7 +11,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpListener;
 
-use super::pages::{Pages, Port};
+use super::pages::Pages;
 use crate::config::{HTTP_MAX_CONNECTIONS, HTTP_MAX_HEAD};
 use crate::net::handshakes::HandshakeQueue;
 
@@ -26,7 +26,7 @@ pub async fn serve(pages: Arc<Pages>, listener: TcpListener) {
             let pages = pages.clone();
             let (head, _) = request.into_parts();
             async move {
-                let response = pages.answer(Port::Open, &head.method, head.uri.path());
+                let response = pages.answer(None, &head.method, head.uri.path());
                 Ok::<_, Infallible>(response.await)
             }
         });

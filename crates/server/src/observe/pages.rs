@@ -1,7 +1,7 @@
 //! The read-only web pages: the console, the metrics and the health probes.
 //!
-//! They are served to anyone on the `--http` port, and to the operator on the client port. No page
-//! shows an account or a payment, and this module decides who may see figures about single banks.
+//! They are served on the `--http` port and on the client port. No page has an account or a payment:
+//! the console asks the API for those. This module decides who may see figures about single banks.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -11,6 +11,7 @@ use futures::FutureExt;
 use http_body_util::Full;
 use hyper::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use hyper::{Method, Response, StatusCode};
+use mendlog_ledger::Holder;
 use mendlog_replica::Status;
 use parking_lot::Mutex;
 use tokio::runtime;
@@ -26,7 +27,7 @@ const JSON: &str = "application/json";
 const TEXT: &str = "text/plain; charset=utf-8";
 
 /// The console's static files: path, content type and body.
-const CONSOLE: [(&str, &str, &str); 4] = [
+const CONSOLE: [(&str, &str, &str); 6] = [
     (
         "/",
         "text/html; charset=utf-8",
@@ -43,6 +44,16 @@ const CONSOLE: [(&str, &str, &str); 4] = [
         include_str!("console/console.js"),
     ),
     (
+        "/draw.js",
+        "text/javascript",
+        include_str!("console/draw.js"),
+    ),
+    (
+        "/ledger.js",
+        "text/javascript",
+        include_str!("console/ledger.js"),
+    ),
+    (
         "/icon.svg",
         "image/svg+xml",
         include_str!("console/icon.svg"),
@@ -51,7 +62,7 @@ const CONSOLE: [(&str, &str, &str); 4] = [
 
 /// Where a request for a page arrived.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Port {
+enum Port {
     /// The `--http` port, which anyone may call.
     Open,
     /// The client port, on a connection whose holder has the right to see the page.
@@ -86,11 +97,11 @@ impl Pages {
     /// are rendered on the monitor's thread, so that they delay no payment.
     pub fn for_operator(self: &Arc<Self>) -> OperatorPages {
         let pages = self.clone();
-        Box::new(move |method, path| {
+        Box::new(move |holder, method, path| {
             let runtime = &pages.runtime;
             let pages = pages.clone();
             runtime
-                .spawn(async move { pages.answer(Port::Operator, &method, &path).await })
+                .spawn(async move { pages.answer(Some(holder), &method, &path).await })
                 .map(|page| page.expect("a panic aborts the process"))
                 .boxed()
         })
@@ -118,13 +129,15 @@ impl Pages {
         page
     }
 
-    /// The response to a request for `path`.
+    /// The response to a request for `path`. A caller on the `--http` port has no `holder`.
     pub(super) async fn answer(
         &self,
-        port: Port,
+        holder: Option<Holder>,
         method: &Method,
         path: &str,
     ) -> Response<Full<Bytes>> {
+        let port = holder.map_or(Port::Open, |_| Port::Operator);
+        let may_audit = holder.is_some_and(|it| Right::Audit.is_held_by(it));
         if method != Method::GET && method != Method::HEAD {
             return page(
                 StatusCode::METHOD_NOT_ALLOWED,
@@ -158,6 +171,7 @@ impl Pages {
         };
         let found = match path {
             "/console.json" => Ok((JSON, self.monitor.console().into())),
+            "/rights.json" => Ok((JSON, format!(r#"{{"may_audit":{may_audit}}}"#).into())),
             "/banks.json" => Ok((JSON, self.monitor.banks().into())),
             "/metrics" => status()
                 .await

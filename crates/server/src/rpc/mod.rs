@@ -103,7 +103,7 @@ use time_slice::TimeSlicer;
 /// Renders a web page, such as the console, given a request's method and path. The caller's
 /// right must have been checked.
 pub type OperatorPages =
-    Box<dyn Fn(Method, String) -> BoxFuture<'static, Response<Full<Bytes>>> + Send + Sync>;
+    Box<dyn Fn(Holder, Method, String) -> BoxFuture<'static, Response<Full<Bytes>>> + Send + Sync>;
 
 /// What all the client threads share.
 pub struct Shared {

@@ -96,7 +96,12 @@ impl Session {
             }
             _ if rights::is_for_page(&request) => {
                 let path = request.uri().path().to_owned();
-                let page = (self.thread.shared.pages)(request.method().clone(), path).await;
+                let page = (self.thread.shared.pages)(
+                    self.caller_context.holder,
+                    request.method().clone(),
+                    path,
+                )
+                .await;
                 page.map(|body| Either::Right(ConnectRpcBody::Full(body)))
             }
             _ if grpc_stream::can_serve(&request) => {

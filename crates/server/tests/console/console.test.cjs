@@ -86,6 +86,7 @@ test("it shows each replica's host and version", async () => {
   const version = mendlog("--version").trim().replace("mendlog ", "");
   await sees(card(4).locator("[data-field=host]"), `${os.hostname()}:7404`);
   await sees(card(4).locator("[data-field=version]"), version);
+  await sees(card(4).locator("[data-field=site]"), /^[0-35](, [0-35])*$/);
   await sees(card(4).locator("[data-field=offers]"), /level \d+ · wire \d+/);
 });
 
@@ -139,6 +140,51 @@ test("a bank's certificate does not open it", async () => {
   const bank = await openAs("bank-1");
   assert.equal((await bank.goto(`https://${host}:7400/`)).status(), 403);
   await bank.close();
+});
+
+test("an auditor looks payments up, and sees positions, caps and proposals, and a monitor does not", async () => {
+  const as = (holder, ...args) => JSON.parse(mendlog(...args, "--json", "--config", path.join(data, `${holder}.toml`)));
+  const markup = "<img src=x onerror=alert(1)>";
+  mendlog("account", "create", "71", "--bank", "7001", "--currency", "EUR", "--overdraft-limit", String(2n ** 62n));
+  mendlog("account", "create", "72", "--bank", "7002", "--currency", "EUR");
+  mendlog("bank", "cap", "7001", "--currency", "EUR", "--amount", "9007199254741003");
+  const hold = as("operator-alice", "hold", "--from", "71", "--to", "72", "--amount", "9007199254740995", "--timeout", "1h", "--reference", markup);
+  const proposal = as("operator-alice", "post", hold.id, "--amount", "9007199254740993", "--propose");
+
+  const auditor = await openAs("auditor");
+  auditor.on("pageerror", (error) => complaints.push(error.message));
+  await auditor.goto(`https://${host}:7400/`);
+  const lookUp = async (id) => {
+    await auditor.locator("#payment input").fill(id);
+    await auditor.keyboard.press("Enter");
+  };
+  await sees(auditor.locator("#proposals tbody tr"), new RegExp(`^${proposal.position}1.*alice$`));
+  await lookUp(` ${hold.id.toUpperCase()} `);
+  await sees(auditor.locator("#payment tbody tr"), `operator alicehold71729,007,199,254,740,995accepted, open${markup}`);
+
+  const post = as("operator-bob", "approval", "grant", String(proposal.position));
+  await lookUp(hold.id);
+  await sees(auditor.locator("#payment tbody tr"), "accepted, posted 9,007,199,254,740,993");
+  await lookUp(mendlog("new-id").trim());
+  await sees(auditor.locator("#payment header"), "no transfer has this ID");
+  await lookUp(post.transfer.id);
+  await sees(auditor.locator("#payment tbody tr"), "alice, approved by bob");
+  await sees(auditor.locator("#positions tbody tr:first-child"), "7001EUR-9,007,199,254,740,99309,007,199,254,741,00310active");
+  await auditor.locator("#proposals tbody tr").waitFor({ state: "detached" });
+  await auditor.screenshot({ path: path.join(OUT, "ledger.png"), fullPage: true });
+  await auditor.close();
+
+  const monitor = await openAs("monitor");
+  await monitor.goto(`https://${host}:7400/`);
+  await sees(monitor.locator("#banks tr"), "auditor");
+  for (const other of [monitor, page]) assert.ok(await other.locator("#ledger").isHidden());
+  await monitor.close();
+});
+
+test("no page can write with the operator's certificate, not even the console", async () => {
+  const request = { method: "POST", headers: { "content-type": "application/json" }, body: "{}" };
+  const status = (request) => fetch("mendlog.v1.LedgerService/CreateTransfers", request).then((it) => it.status);
+  assert.equal(await operator.evaluate(status, request), 403);
 });
 
 test("it shows damage that a peer found and repaired", async () => {

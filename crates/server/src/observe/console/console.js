@@ -1,5 +1,7 @@
 // The web console: fetches console.json and banks.json once a second and draws them.
-// Values are always inserted as text, never as markup.
+
+import { $, drawRows, put } from "./draw.js";
+import { startLedger } from "./ledger.js";
 
 const SILENT_SECONDS = 3;
 const DAY = 86400;
@@ -19,7 +21,6 @@ const ROLES = {
   recovering: ["Recovering", "note"],
 };
 
-const $ = (selector, within = document) => within.querySelector(selector);
 const sum = (items, of) => items.reduce((total, item) => total + of(item), 0);
 const whole = (number) => Math.round(number).toLocaleString("en");
 const counted = (number, one, many = one + "s") => `${whole(number)} ${Math.round(number) === 1 ? one : many}`;
@@ -49,12 +50,6 @@ function diskTone(it) {
   // A disk that is full has stopped growing, so the forecast alone would miss it.
   if (seconds < DISK_URGENT_SECONDS || it.free_bytes < 2 * it.reserve_bytes) return "bad";
   return seconds < DISK_SOON_SECONDS ? "note" : "";
-}
-
-function put(element, text, tone = "") {
-  // Change the text only if it differs: a screen reader announces each change, and a change clears the selection.
-  if (element.textContent !== text) element.textContent = text;
-  element.dataset.tone = tone;
 }
 
 // The most serious problem that the reporting replicas have now, or null.
@@ -126,6 +121,7 @@ function drawReplica(card, replica, number, ownVersion, holder, isSeat) {
   field("host", `${it.host}:${portOf(it)}`);
   field("version", it.version, it.version === ownVersion ? "" : "note");
   field("offers", `level ${it.offered_level} · wire ${[...new Set(it.wire_versions)].join("–")}`, it.offered_level > it.level ? "note" : "");
+  field("site", it.neighbours ? it.neighbours.join(", ") || "no other" : "not known");
   field("uptime", span(it.uptime_seconds));
   field("rate", `${whole(sum(it.latencies, ([, count]) => count))} /s`);
   field("lag", it.lag ? counted(it.lag, "entry", "entries") : "none");
@@ -202,15 +198,6 @@ function drawTroubles(live) {
   const lines = [...troubles].map(([text, by]) => `Replica${by[1] ? "s" : ""} ${by.map((it) => it.number).join(", ")}: ${text}`);
   if (lines.join("") === $("#troubles").textContent) return;
   $("#troubles").replaceChildren(...lines.map((textContent) => Object.assign(document.createElement("li"), { textContent })));
-}
-
-// Fills a table's body. Each row is a list of cells, and each cell is a text and perhaps a tone.
-function drawRows(body, rows) {
-  while (body.rows.length > rows.length) body.deleteRow(-1);
-  rows.forEach((cells, index) => {
-    const row = body.rows[index] ?? body.insertRow();
-    cells.forEach((cell, column) => put(row.cells[column] ?? row.insertCell(), ...cell));
-  });
 }
 
 // Merges events that several replicas report in the same words at about the same time.
@@ -293,11 +280,14 @@ function get(path) {
   return asking.then((response) => response.json()).catch(() => null);
 }
 
+let rights, ledger;
 for (;;) {
   const state = await get("console.json");
   // Over plain HTTP, a cluster with TLS would refuse this.
   const mayAsk = state && (!state.tls || location.protocol === "https:");
   const banks = mayAsk ? await get("banks.json") : null;
+  rights ??= await get("rights.json");
+  if (rights?.may_audit) ledger ??= startLedger();
   document.body.classList.toggle("stale", !state);
   if (state) draw(state, banks);
   else put($("#verdict"), "This replica does not answer; try another's console", "bad");
