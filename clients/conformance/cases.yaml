@@ -257,6 +257,44 @@ cases:
       - apply_controls: [{kind: set_limit, bank: 1, limit: open_holds}]
       - {limits: {bank: 1}, expect: [{limits: {open_holds: {value: 2000000, is_set: false}}}]}
 
+  - name: a holder that only reads is told plainly that its payment did not run
+    steps:
+      - {as: auditor, pay: {debit: 1, credit: 2, amount: 1}, expect: {error: denied}}
+      - {as: bank-1-readonly, pay: {debit: 1, credit: 2, amount: 1}, expect: {error: denied}}
+      - {as: monitor, accounts: [1], expect: {error: denied}}
+      - {as: monitor, feed: {}, expect: {error: denied}}
+      - {as: auditor, accounts: [1, 2], expect: [{balance: 0}, {balance: 0}]}
+      - {as: bank-1-readonly, accounts: [1, 2], expect: [{id: 1}]}
+
+  - name: under the two-person rule, one operator proposes and another approves
+    steps:
+      - {as: operator-alice, apply_controls: [{kind: require_approval, required: true}]}
+      - {submit: [{debit: 1, credit: 2, amount: 1}], expect: [needs_approval]}
+      - as: operator-alice
+        propose: {transfers: [{id: $id-a, debit: 1, credit: 2, amount: 2}, {debit: 1, credit: 99, amount: 4}]}
+        expect: [proposed, proposed]
+        save: payments
+      - {as: operator-alice, propose: {accounts: [{id: 50, bank: 1, currency: GBP}]}, expect: [proposed], save: account}
+      - {as: operator-alice, propose: {controls: [{kind: require_approval, required: false}]}, expect: [proposed]}
+      - {as: operator-carol, propose: {controls: [{kind: close_cycle, cycle: 1}]}, expect: [proposed]}
+      - apply_controls: [{kind: set_access, holder: operator-carol, allowed: false}]
+      - as: auditor
+        proposals:
+        expect:
+          approval_required: true
+          proposals: [{position: $payments.0.position, count: 2, proposed_by: alice}, {count: 1}, {count: 1}]
+      - {as: operator-alice, approve: 0, expect: {error: denied}}
+      - {as: operator-bob, approve: 0, expect: [accepted, account_not_found]}
+      - {as: operator-bob, approve: 0, expect: [duplicate_id, duplicate_id]}
+      - as: bank-2
+        transfers: {ids: [$id-a]}
+        expect: {entries: [{operator_name: bob, proposed_by: alice, proposal_position: $payments.0.position}]}
+      - apply_controls: [{kind: withdraw_proposal, position: $account.0.position}]
+      - {as: operator-bob, approve: 1, expect: [proposal_not_open]}
+      - {as: operator-bob, approve: 2}
+      - pay: {debit: 1, credit: 2, amount: 8}
+      - {accounts: [2], expect: [{balance: 10}]}
+
   - name: a refused certificate is one clear error
     quiet: true
     steps:

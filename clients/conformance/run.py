@@ -211,7 +211,10 @@ class Scenario:
         return {"primary": [self._primary], "backups": backups, "all": list(everyone)}[which]
 
     def do_connect(self, client: str, options: dict[str, Any]) -> None:
-        own = self._cluster.tls(options.get("holder", client))
+        holder = options.get("holder", client)
+        own = self._cluster.tls(holder)
+        if not Path(own.cert).exists():
+            run("certs", "--dir", Path(own.ca).parent, "--cluster", "test", "--issue", holder)
         files = {"ca": str(own.ca), "cert": str(own.cert), "key": str(own.key)}
         if foreign := options.get("foreign"):
             other = Path(tempfile.mkdtemp(dir=self._cluster.home))

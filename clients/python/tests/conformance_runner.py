@@ -139,6 +139,7 @@ class Runner:
         self.clients: dict[str, Client] = {}
         self.followed: Generator[api.Entry, None, None] | None = None
         self.unresolved: mendlog.OutcomeUnknown | None = None
+        self.proposals = api.ListProposalsResponse()
 
     def call(self, name: str, call: str, given: Json) -> Any:
         match call:
@@ -164,6 +165,11 @@ class Runner:
             case "take":
                 assert self.followed
                 return itertools.islice(self.followed, given)
+            case "proposals":
+                self.proposals = self.clients[name].proposals()
+                return self.proposals
+            case "approve":
+                return self.clients[name].approve(self.proposals.proposals[given])
             case "resolve":
                 assert self.unresolved
                 return self.clients[name].resolve(self.unresolved)
@@ -184,6 +190,12 @@ def call_ledger(client: Client, call: str, given: Json) -> Any:
             return client.create_accounts(mendlog.Account(**item) for item in given)
         case "apply_controls":
             return client.apply_controls(map(control, given))
+        case "propose":
+            return client.propose(
+                accounts=[mendlog.Account(**item) for item in given.get("accounts", [])],
+                transfers=[transfer(client, item) for item in given.get("transfers", [])],
+                controls=map(control, given.get("controls", [])),
+            )
         case "transfers":
             return client.search_transfers(**given)
         case "open_holds" if "after" in given:

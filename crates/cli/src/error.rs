@@ -21,7 +21,7 @@ Exit codes:
   4  No such account or transfer
   5  No answer from the cluster, or none could be printed; a write may or may not have run
   6  The ID was used for a different transfer, or is too old to check; money may have moved under it
-  7  The ledger accepted some lines of an import, and refused others";
+  7  The ledger accepted some lines of an import or a proposal, and refused others";
 
 /// The exit code of a failed command. [`EXIT_CODES`] describes each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -19,6 +19,7 @@ mod logging;
 mod once;
 mod output;
 mod payment;
+mod proposing;
 #[cfg(test)]
 mod reference;
 mod settings;

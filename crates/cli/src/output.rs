@@ -202,6 +202,19 @@ pub fn kind_of(transfer: &Transfer) -> &'static str {
     }
 }
 
+/// Who made an entry, if an operator sent it over TLS.
+pub fn author(entry: &mendlog_client::Entry) -> Option<String> {
+    let serial = Some(&entry.certificate_serial).filter(|it| !it.is_empty())?;
+    let mut text = match &entry.operator_name {
+        Some(name) => format!("{name}, serial={serial}"),
+        None => format!("serial={serial}"),
+    };
+    if let Some((proposer, position)) = entry.proposed_by.as_ref().zip(entry.proposal_position) {
+        text += &format!(", as {proposer} proposed at position {position}");
+    }
+    Some(text)
+}
+
 /// The command line's word for a kind of transfer.
 pub fn kind(kind: TransferKind) -> &'static str {
     match kind {

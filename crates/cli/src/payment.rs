@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use mendlog_client::{
-    AccountId, Client, Entry, Found, NotOpen, Outcome, Period, Search, Sender, Transfer,
+    AccountId, Change, Client, Entry, Found, NotOpen, Outcome, Period, Search, Sender, Transfer,
     TransferKind, Uuid,
 };
 use serde::Serialize;
@@ -15,6 +15,7 @@ use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::once::WriteResult;
 use crate::output::{self, Format};
+use crate::proposing::{HOW_TO_PROPOSE, Proposing, propose};
 use crate::times::parse_time;
 
 /// The longest that a hold can stay open, and a day more, since its expiry may be logged late.
@@ -180,6 +181,8 @@ pub struct Sending {
     #[arg(long, value_name = "FILE")]
     attachment: Option<PathBuf>,
     #[command(flatten)]
+    proposing: Proposing,
+    #[command(flatten)]
     format: Format,
     #[command(flatten)]
     pub cluster: Cluster,
@@ -285,6 +288,9 @@ impl Sending {
             transfer.attachment = crate::attachment::read(path)?;
         }
         transfer.check()?;
+        if self.proposing.propose {
+            return propose(client, Change::Transfers(vec![transfer]), self.format).await;
+        }
 
         let date_flag = self
             .created_at
@@ -512,6 +518,7 @@ fn refusal(transfer: &Transfer, result: WriteResult, why_not_open: Option<NotOpe
         (Outcome::NotPermitted, _) if transfer.funding => {
             "only the operator may send funding".to_owned()
         }
+(Outcome::NeedsApproval, _) => format!("{HOW_TO_PROPOSE}; this ID is now used up"),
         (Outcome::NotPermitted, _) => {
             "--tls-cert must be the certificate of the account's bank".to_owned()
         }

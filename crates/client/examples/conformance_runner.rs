@@ -6,9 +6,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::future::join_all;
 use mendlog_client::{
-    Account, AccountId, BankStatus, Client, Control, Entry, Error, Feed, Limit, Options, Period,
-    ReceiptKeys, ReceiptQuery, Receipts, Result, Search, Sender, Tls, Transfer, TransferKind,
-    Unresolved, Uuid, VerifyError,
+    Account, AccountId, BankStatus, Change, Client, Control, Entry, Error, Feed, Limit, Options,
+    Period, Proposal, ReceiptKeys, ReceiptQuery, Receipts, Result, Search, Sender, Tls, Transfer,
+    TransferKind, Unresolved, Uuid, VerifyError,
 };
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -21,6 +21,7 @@ struct Runner {
     /// returned yet.
     followed: Option<(Feed, VecDeque<Entry>)>,
     /// The last write whose outcome was unknown.
+    proposals: Vec<Proposal>,
     unresolved: Option<Unresolved>,
 }
 
@@ -58,6 +59,15 @@ impl Runner {
                 return Ok(encode(verify(with).unwrap_or_else(refusal)));
             }
             "take" => return self.take(number(with) as usize).await.map(encode),
+            "proposals" => {
+                let found = self.clients[name].proposals().await?;
+                self.proposals.clone_from(&found.proposals);
+                return Ok(encode(found));
+            }
+            "approve" => {
+                let approved = self.clients[name].approve(&self.proposals[number(with) as usize]);
+                return approved.await.map(receipts).map(encode);
+            }
             "resolve" => {
                 let write = self.unresolved.as_ref().unwrap();
                 return self.clients[name]
@@ -118,6 +128,14 @@ async fn call_ledger(client: &Client, call: &str, with: &Value) -> Result<Value>
         "apply_controls" => {
             let controls = items(with).map(control).collect();
             receipts(client.apply_controls(controls).await?)
+        }
+        "propose" => {
+            let change = match (with.get("accounts"), with.get("controls")) {
+                (Some(all), _) => Change::Accounts(items(all).map(account).collect()),
+                (_, Some(all)) => Change::Controls(items(all).map(control).collect()),
+                _ => Change::Transfers(items(&with["transfers"]).map(local_transfer).collect()),
+            };
+            receipts(client.propose(change).await?)
         }
         "accounts" => {
             let ids: Vec<_> = items(with).map(account_id).collect();
@@ -305,6 +323,18 @@ fn control(with: &Value) -> Control {
             bank: bank.unwrap(),
             first: number(&with["first"]),
             last: number(&with["last"]),
+        },
+        "require_approval" => Control::RequireApproval {
+            required: with["required"] == true,
+        },
+        "withdraw_proposal" => Control::WithdrawProposal {
+            proposal: number(&with["position"]),
+        },
+        "set_access" => Control::SetAccess {
+            bank: None,
+            certificate_serial: None,
+            holder: Some(text(&with["holder"]).to_owned()),
+            allowed: with["allowed"] == true,
         },
         "close_cycle" => Control::CloseCycle {
             cycle: with["cycle"].as_u64(),

@@ -284,7 +284,7 @@ impl Client {
     }
 
     /// Sends a write as a unary call, bypassing the pipeline.
-    async fn write(&self, items: Items) -> Result<Receipts> {
+    pub(crate) async fn write(&self, items: Items) -> Result<Receipts> {
         let request = self.numbering.request(items);
         self.route
             .write(&request, self.due())

@@ -38,6 +38,7 @@
 
 mod account;
 mod answer_timer;
+mod approvals;
 mod batcher;
 mod client;
 mod control;
@@ -52,6 +53,7 @@ mod link;
 mod options;
 mod outbox;
 mod pipeline;
+mod proposal;
 mod replica;
 mod request;
 mod route;
@@ -74,6 +76,7 @@ pub use mendlog_api::{MAX_ATTACHMENT, MAX_ITEMS};
 /// Why a signed receipt, a consistency proof or a list of keys was refused.
 pub use mendlog_receipt::Error as VerifyError;
 pub use options::{Options, Tls};
+pub use proposal::{Change, Proposal, Proposals};
 pub use replica::Replica;
 pub use route::Stats;
 pub use settlement::{BankPosition, BankState, Cycle, Positions, Returnable, Totals};

@@ -10,7 +10,7 @@ use mendlog_api as api;
 use uuid::Uuid;
 
 use crate::transfer::id_to_wire;
-use crate::{Account, Control, Receipts, Transfer};
+use crate::{Account, Change, Control, Proposal, Receipts, Transfer};
 
 /// Assigns a client's request numbers. The client ID is random, so an ID and number are never
 /// reused, even after a crash.
@@ -56,6 +56,8 @@ pub(crate) enum Items {
     Accounts(Vec<Account>),
     Transfers(Vec<Transfer>),
     Controls(Vec<Control>),
+    Proposal(Change),
+    Approval(Box<Proposal>),
 }
 
 /// A numbered write request.
@@ -69,17 +71,24 @@ impl Request {
     /// The number of items.
     pub fn len(&self) -> usize {
         match &self.items {
-            Items::Accounts(accounts) => accounts.len(),
-            Items::Transfers(transfers) => transfers.len(),
-            Items::Controls(controls) => controls.len(),
+            Items::Accounts(accounts) | Items::Proposal(Change::Accounts(accounts)) => {
+                accounts.len()
+            }
+            Items::Transfers(transfers) | Items::Proposal(Change::Transfers(transfers)) => {
+                transfers.len()
+            }
+            Items::Controls(controls) | Items::Proposal(Change::Controls(controls)) => {
+                controls.len()
+            }
+            Items::Approval(proposal) => proposal.count as usize,
         }
     }
 
     /// The request's transfers. `None` if it holds accounts or controls.
     pub fn transfers(&self) -> Option<&[Transfer]> {
         match &self.items {
-            Items::Accounts(_) | Items::Controls(_) => None,
             Items::Transfers(transfers) => Some(transfers),
+            _ => None,
         }
     }
 

@@ -403,6 +403,18 @@ impl Route {
                         .create_transfers(request.transfers_to_wire())
                         .await?
                 }
+                Items::Proposal(change) => {
+                    services
+                        .ledger
+                        .propose(request.proposal_to_wire(change))
+                        .await?
+                }
+                Items::Approval(proposal) => {
+                    services
+                        .ledger
+                        .approve(request.approval_to_wire(proposal))
+                        .await?
+                }
                 Items::Controls(all) => {
                     services
                         .ledger

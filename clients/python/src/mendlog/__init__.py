@@ -7,6 +7,7 @@ from mendlog._controls import (
     close_cycle,
     freeze_account,
     open_ledger,
+    require_approval,
     set_access,
     set_account_range,
     set_bank_status,
@@ -14,6 +15,7 @@ from mendlog._controls import (
     set_net_debit_cap,
     set_overdraft_limit,
     set_receiving,
+    withdraw_proposal,
 )
 from mendlog._errors import (
     Denied,
@@ -55,6 +57,7 @@ from mendlog.v1.ledger_pb2 import (
     HoldState,
     Limit,
     Outcome,
+    Proposal,
     Transfer,
     TransferKind,
 )
@@ -80,6 +83,7 @@ __all__ = [
     "Outcome",
     "OutcomeUnknown",
     "Precondition",
+    "Proposal",
     "Receipt",
     "ReceiptKeys",
     "Refused",
@@ -103,6 +107,7 @@ __all__ = [
     "pay_back",
     "payment_in",
     "post",
+    "require_approval",
     "set_access",
     "set_account_range",
     "set_bank_status",
@@ -112,4 +117,5 @@ __all__ = [
     "set_receiving",
     "transfer",
     "void",
+    "withdraw_proposal",
 ]

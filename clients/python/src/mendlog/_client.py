@@ -139,6 +139,37 @@ class Client:
         request = api.ApplyControlsRequest(client_id=self._id, request_number=self._next(), controls=controls)
         return self._write(request, sent_before=False)
 
+    def propose(
+        self,
+        *,
+        accounts: Iterable[api.Account] = (),
+        transfers: Iterable[api.Transfer] = (),
+        controls: Iterable[api.Control] = (),
+    ) -> list[Receipt]:
+        """Logs items of one kind, which do not run until an operator with another name approves them.
+
+        The first receipt's position names the proposal. The certificate must have a name, as `operator-alice` does.
+        """
+        request = api.ProposeRequest(
+            client_id=self._id, request_number=self._next(), accounts=accounts, transfers=transfers, controls=controls
+        )
+        return self._write(request, sent_before=False)
+
+    def approve(self, proposal: api.Proposal) -> list[Receipt]:
+        """Runs another operator's proposal, as `proposals` gave it, and returns its items' receipts.
+
+        If it has already been approved, its transfers get `OUTCOME_DUPLICATE_ID`, and other items get
+        `OUTCOME_PROPOSAL_NOT_OPEN`.
+        """
+        request = api.ApproveRequest(
+            client_id=self._id, request_number=self._next(), position=proposal.position, time=proposal.time
+        )
+        return self._write(request, sent_before=False)
+
+    def proposals(self) -> api.ListProposalsResponse:
+        """Whether the two-person rule is in force, and the open proposals. Only operators and auditors may ask."""
+        return Attempts(self._route, 1).call("ListProposals", api.ListProposalsRequest(), api.ListProposalsResponse)
+
     def resolve(self, unknown: OutcomeUnknown) -> list[Receipt]:
         """Resends the identical request. If it ran, this returns its original answer. If not, it runs now.
 
@@ -395,6 +426,11 @@ class Client:
             method, attempts = "CreateAccounts", Attempts(self._route, len(request.accounts))
         elif isinstance(request, api.ApplyControlsRequest):
             method, attempts = "ApplyControls", Attempts(self._route, len(request.controls))
+        elif isinstance(request, api.ProposeRequest):
+            count = len(request.accounts) + len(request.transfers) + len(request.controls)
+            method, attempts = "Propose", Attempts(self._route, count)
+        elif isinstance(request, api.ApproveRequest):
+            method, attempts = "Approve", Attempts(self._route, ITEMS_PER_ENTRY)
         else:
             # An attachment takes about as long as the transfers that have as many bytes.
             items = max(len(request.transfers), request.ByteSize() // 256)

@@ -62,9 +62,25 @@ def set_account_range(bank: int, first: int, last: int) -> api.Control:
     return api.Control(set_account_range=api.SetAccountRange(bank=bank, first=first, last=last))
 
 
-def set_access(*, allowed: bool, bank: int | None = None, certificate_serial: str | None = None) -> api.Control:
-    """Denies a bank, or the certificate with a serial number in hex, access to every replica, or allows it again."""
-    return api.Control(set_access=api.SetAccess(bank=bank, certificate_serial=certificate_serial, allowed=allowed))
+def set_access(
+    *, allowed: bool, bank: int | None = None, certificate_serial: str | None = None, holder: str | None = None
+) -> api.Control:
+    """Denies access to every replica, or allows it again.
+
+    Give a bank, a certificate's serial number in hex, or another holder such as `operator-alice`.
+    """
+    change = api.SetAccess(bank=bank, certificate_serial=certificate_serial, holder=holder, allowed=allowed)
+    return api.Control(set_access=change)
+
+
+def require_approval(required: bool = True) -> api.Control:
+    """Brings the two-person rule into force. To lift it, pass `require_approval(False)` to `Client.propose`."""
+    return api.Control(require_approval=api.RequireApproval(required=required))
+
+
+def withdraw_proposal(position: int) -> api.Control:
+    """Closes a proposal, yours or another operator's, without running it."""
+    return api.Control(withdraw_proposal=api.WithdrawProposal(position=position))
 
 
 def close_cycle(cycle: int) -> api.Control:

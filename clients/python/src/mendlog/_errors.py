@@ -8,7 +8,13 @@ from typing import Literal
 
 from mendlog.v1 import ledger_pb2 as api
 
-Write = api.CreateAccountsRequest | api.CreateTransfersRequest | api.ApplyControlsRequest
+Write = (
+    api.CreateAccountsRequest
+    | api.CreateTransfersRequest
+    | api.ApplyControlsRequest
+    | api.ProposeRequest
+    | api.ApproveRequest
+)
 NotOpen = Literal["posted", "voided", "expired", "never_placed"]
 
 

@@ -1,6 +1,6 @@
 //! `mendlog account`: opens accounts, shows their balances, and freezes, closes and changes them.
 
-use mendlog_client::{Account, AccountId, Control, MAX_LIST_ITEMS, Outcome};
+use mendlog_client::{Account, AccountId, Change, Control, MAX_LIST_ITEMS, Outcome};
 use serde::Serialize;
 
 use super::controls::Controlling;
@@ -9,6 +9,7 @@ use crate::error::{Error, Exit, Result};
 use crate::once::{Item, WriteResult};
 use crate::output::{self, Format};
 use crate::payment::{parse_account, parse_amount};
+use crate::proposing::{Proposing, needs_approval, propose};
 
 /// Open, show, freeze or close accounts
 #[derive(clap::Args)]
@@ -97,6 +98,8 @@ struct Create {
     #[arg(long, value_name = "AMOUNT", default_value_t = 0, value_parser = parse_amount)]
     #[arg(allow_negative_numbers = true)]
     overdraft_limit: u64,
+    #[command(flatten)]
+    proposing: Proposing,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -217,6 +220,14 @@ async fn create(args: Create) -> Result {
     };
     let accounts: Vec<_> = args.ids.iter().map(account).collect();
     accounts.iter().try_for_each(Account::check)?;
+    if args.proposing.propose {
+        return propose(
+            &args.cluster.client()?,
+            Change::Accounts(accounts),
+            args.format,
+        )
+        .await;
+    }
     let results = Account::write(&args.cluster.client()?, &accounts).await?;
 
     let results = accounts
@@ -235,6 +246,7 @@ async fn create(args: Create) -> Result {
         .find(|result| result.result.outcome != Outcome::Accepted)
     {
         None => Ok(()),
+        Some(refused) if refused.result.outcome == Outcome::NeedsApproval => Err(needs_approval()),
         Some(refused) if refused.result.outcome != Outcome::DuplicateId => Err(Error::new(
             "not every account was opened",
         )

@@ -1,16 +1,19 @@
 //! Sends the operator's controls for the commands that freeze accounts, suspend banks and so on, and
 //! reports what became of each.
 
-use mendlog_client::{Control, Limit, Outcome, StoreState};
+use mendlog_client::{Change, Client, Control, Limit, Outcome, StoreState};
 use serde::Serialize;
 
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::output::{self, Format};
+use crate::proposing::{HOW_TO_PROPOSE, Proposing, propose};
 
 /// The output and connection flags of the commands that use [`Controlling::send`].
 #[derive(clap::Args)]
 pub struct Controlling {
+    #[command(flatten)]
+    proposing: Proposing,
     #[command(flatten)]
     format: Format,
     /// The cluster that the controls are sent to.
@@ -27,44 +30,51 @@ struct Applied {
 }
 
 impl Controlling {
-    /// Sends the controls in one request, and prints each one's result. Fails if any was refused.
+    /// [Applies](apply) the controls, or proposes them.
     pub async fn send(self, controls: impl IntoIterator<Item = Control>) -> Result {
-        let controls: Vec<Control> = controls.into_iter().collect();
-        let receipts = self
-            .cluster
-            .client()?
-            .apply_controls(controls.clone())
-            .await?;
-        let applied = controls
-            .into_iter()
-            .zip(receipts.iter())
-            .map(|(control, receipt)| Applied {
-                control,
-                position: receipt.position,
-                outcome: receipt.outcome,
-            });
-        let applied: Vec<_> = applied.collect();
-        self.format.print_written(&applied, |all| {
-            all.iter()
-                .map(Applied::sentence)
-                .collect::<Vec<_>>()
-                .join("\n")
-        })?;
-        let Some(refused) = applied.iter().find(|it| it.outcome != Outcome::Accepted) else {
-            return Ok(());
-        };
-        let help = match refused.outcome {
-            Outcome::AccountNotEmpty => "move its balance out, and void the holds that debit it",
-            Outcome::ReleaseInProgress => "the holds expire within seconds; run this again",
-            _ if matches!(refused.control, Control::SetAccountRange { .. }) => {
-                "the range overlaps another bank's; `mendlog bank show` lists them"
-            }
-            _ => "see `mendlog account show`",
-        };
-        Err(Error::new(format!("refused: {}", refused.outcome))
-            .help(help)
-            .exit(Exit::Refused))
+        let client = self.cluster.client()?;
+        let controls = controls.into_iter().collect();
+        match self.proposing.propose {
+            true => propose(&client, Change::Controls(controls), self.format).await,
+            false => apply(&client, controls, self.format).await,
+        }
     }
+}
+
+/// Sends the controls in one request, and prints each one's result. Fails if any was refused.
+pub async fn apply(client: &Client, controls: Vec<Control>, format: Format) -> Result {
+    let receipts = client.apply_controls(controls.clone()).await?;
+    let applied = controls
+        .into_iter()
+        .zip(receipts.iter())
+        .map(|(control, receipt)| Applied {
+            control,
+            position: receipt.position,
+            outcome: receipt.outcome,
+        });
+    let applied: Vec<_> = applied.collect();
+    format.print_written(&applied, |all| {
+        all.iter()
+            .map(Applied::sentence)
+            .collect::<Vec<_>>()
+            .join("\n")
+    })?;
+    let Some(refused) = applied.iter().find(|it| it.outcome != Outcome::Accepted) else {
+        return Ok(());
+    };
+    let help = match refused.outcome {
+        Outcome::NeedsApproval => HOW_TO_PROPOSE,
+        Outcome::ProposalNotOpen => "see `mendlog approval list`",
+        Outcome::AccountNotEmpty => "move its balance out, and void the holds that debit it",
+        Outcome::ReleaseInProgress => "the holds expire within seconds; run this again",
+        _ if matches!(refused.control, Control::SetAccountRange { .. }) => {
+            "the range overlaps another bank's; `mendlog bank show` lists them"
+        }
+        _ => "see `mendlog account show`",
+    };
+    Err(Error::new(format!("refused: {}", refused.outcome))
+        .help(help)
+        .exit(Exit::Refused))
 }
 
 impl Applied {

@@ -1,12 +1,13 @@
 //! `mendlog cycle`: closes settlement cycles, and shows their totals.
 
-use mendlog_client::{Control, Cycle, Outcome};
+use mendlog_client::{Change, Control, Cycle, Outcome};
 
 use super::account::parse_bank;
 use super::cycle_export;
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::output::{self, Format};
+use crate::proposing::{Proposing, needs_approval, propose};
 
 /// Close a settlement cycle, or read one that has been closed
 #[derive(clap::Args)]
@@ -34,6 +35,8 @@ struct Close {
     /// The number of the cycle to close
     #[arg(value_parser = clap::value_parser!(u64).range(1..))]
     cycle: u64,
+    #[command(flatten)]
+    proposing: Proposing,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -87,6 +90,9 @@ async fn close(args: Close) -> Result {
         let control = Control::CloseCycle {
             cycle: Some(number),
         };
+        if args.proposing.propose {
+            return propose(&client, Change::Controls(vec![control]), args.format).await;
+        }
         let receipts = client
             .apply_controls(vec![control])
             .await
@@ -100,6 +106,9 @@ async fn close(args: Close) -> Result {
                     false => error,
                 }
             })?;
+        if receipts.outcomes == [Outcome::NeedsApproval] {
+            return Err(needs_approval());
+        }
         // The control names the cycle to close, and is refused if that cycle is no longer the open
         // one.
         if receipts.outcomes != [Outcome::Accepted] {

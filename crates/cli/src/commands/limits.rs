@@ -1,6 +1,6 @@
 //! `mendlog limits`: shows and changes the limits on each bank's use of the cluster.
 
-use mendlog_client::{BankLimits, Control, Limit};
+use mendlog_client::{BankLimits, Change, Control, Limit, Outcome};
 use serde::Serialize;
 
 use super::account::parse_bank;
@@ -8,6 +8,7 @@ use super::controls::describe;
 use crate::connect::Cluster;
 use crate::error::Result;
 use crate::output::{self, Format};
+use crate::proposing::{Proposing, needs_approval, propose};
 
 /// Show or change the limits on banks
 #[derive(clap::Args)]
@@ -56,6 +57,8 @@ struct Set {
     target: Target,
     #[command(flatten)]
     values: Values,
+    #[command(flatten)]
+    proposing: Proposing,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -146,6 +149,7 @@ async fn set(
     Set {
         target,
         values,
+        proposing,
         format,
         cluster,
     }: Set,
@@ -173,11 +177,15 @@ async fn set(
         })
     };
     let controls: Vec<Control> = named.into_iter().filter_map(control).collect();
-    let first = cluster
-        .client()?
-        .apply_controls(controls.clone())
-        .await?
-        .all_accepted()?;
+    let client = cluster.client()?;
+    if proposing.propose {
+        return propose(&client, Change::Controls(controls), format).await;
+    }
+    let receipts = client.apply_controls(controls.clone()).await?;
+    if receipts.outcomes.contains(&Outcome::NeedsApproval) {
+        return Err(needs_approval());
+    }
+    let first = receipts.all_accepted()?;
 
     let applied = controls
         .into_iter()

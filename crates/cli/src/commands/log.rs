@@ -135,7 +135,28 @@ pub async fn run(args: Args) -> Result {
 /// Formats an entry as one line. A table is not used, because a stream's column widths are not
 /// known in advance.
 pub fn line(entry: &Entry) -> String {
-    let what = match &entry.operation {
+    let mut what = operation(entry.operation.as_ref());
+    // A serial number alone would double the length of most lines. `--json` and `lookup` have it.
+    let is_notable =
+        entry.operator_name.is_some() || matches!(entry.operation, Some(Operation::Control(_)));
+    if let Some(author) = output::author(entry).filter(|_| is_notable) {
+        what += &format!("  by {author}");
+    }
+    let refusal = match entry.outcome {
+        None | Some(Outcome::Accepted) => String::new(),
+        Some(Outcome::Proposed) => "  PROPOSED".to_owned(),
+        Some(outcome) => format!("  REFUSED: {outcome}"),
+    };
+    format!(
+        "{:>8}  {}  {what}{refusal}",
+        entry.position,
+        output::time(entry.time)
+    )
+}
+
+/// Describes what an entry asked for.
+pub fn operation(operation: Option<&Operation>) -> String {
+    match operation {
         None => "(a placeholder for a retry)".to_owned(),
         Some(Operation::Account(Account {
             id,
@@ -149,24 +170,9 @@ pub fn line(entry: &Entry) -> String {
         }
         Some(Operation::Transfer(transfer)) => describe(transfer),
         Some(Operation::Control(control)) => {
-            let mut text = format!("set     {}", super::controls::describe(control));
-            if !entry.certificate_serial.is_empty() {
-                text += &format!("  by serial={}", entry.certificate_serial);
-            }
-            text
+            format!("set     {}", super::controls::describe(control))
         }
-    };
-    let refusal = entry
-        .outcome
-        .filter(|&outcome| outcome != Outcome::Accepted);
-    let refusal = refusal
-        .map(|outcome| format!("  REFUSED: {outcome}"))
-        .unwrap_or_default();
-    format!(
-        "{:>8}  {}  {what}{refusal}",
-        entry.position,
-        output::time(entry.time)
-    )
+    }
 }
 
 fn describe(transfer: &Transfer) -> String {

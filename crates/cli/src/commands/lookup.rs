@@ -308,6 +308,7 @@ pub fn card(entry: &Entry, hold: Option<&Hold>) -> Option<String> {
                 .map(|bank| format!("bank {bank}"))
                 .unwrap_or_default(),
         ),
+        ("by", output::author(entry).unwrap_or_default()),
         ("outcome", outcome),
         ("state", hold.map(describe_state).unwrap_or_default()),
         ("position", entry.position.to_string()),

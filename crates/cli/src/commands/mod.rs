@@ -2,6 +2,7 @@
 
 mod access;
 mod account;
+mod approval;
 mod archive;
 mod bank;
 mod bench;
@@ -70,6 +71,7 @@ pub enum Command {
     Limits(limits::Args),
     Certs(certs::Args),
     Access(access::Args),
+    Approval(approval::Args),
     Format(format::Args),
     Start(start::Args),
     Status(status::Args),
@@ -118,6 +120,7 @@ impl Command {
             Self::Export(args) => export::run(args),
             Self::Limits(args) => block_on(limits::run(args)),
             Self::Access(args) => block_on(access::run(args)),
+            Self::Approval(args) => block_on(approval::run(args)),
             Self::Certs(args) => certs::run(args),
             Self::Format(args) => format::run(args),
             Self::Start(args) => block_on(start::run(args)),

@@ -2,6 +2,7 @@
 
 mod after_restore;
 mod api;
+mod approvals;
 mod archive;
 mod attachments;
 mod attacks;

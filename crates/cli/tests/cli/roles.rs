@@ -56,6 +56,8 @@ async fn each_holder_may_make_exactly_its_own_calls() {
         ),
         ("Ledger", reads, &[operator, auditor, bank, reader]),
         ("Replica", "Scrub EndWait HandOver", &[operator]),
+        ("Ledger", "Propose Approve", &[operator]),
+        ("Ledger", "ListProposals", &[operator, auditor]),
         ("Replica", "GetStateHash", &[operator, auditor]),
         ("Replica", "GetStatus", &everyone),
     ] {

@@ -6,7 +6,7 @@ use mendlog_ledger::{
     Limit, MAX_ITEMS, MAX_PROPOSALS, Name, Operation, Outcome, Request, SetLimit, Step, Subject,
 };
 use mendlog_replica::{Call, Rejection};
-use mendlog_sim::{Cluster, Rng, Setup, account, hold, transfer};
+use mendlog_sim::{Cluster, Rng, Setup, account, hold, seconds, transfer};
 use mendlog_state::{Query, Receipt};
 
 use crate::fixtures::*;
@@ -176,13 +176,25 @@ fn what_the_rule_covers_runs_only_when_a_second_person_approves_and_only_once() 
 #[test]
 fn an_approval_runs_nothing_but_what_an_open_proposal_says() {
     let cluster = &mut under_the_rule(six());
-    let spoilers: [fn(&mut Cluster, &mut Proposal); 6] = [
+    let spoilers: [fn(&mut Cluster, &mut Proposal); 7] = [
         |_, it| it.operations = vec![pay(1000)],
         |_, it| it.proposer = ("carol", 9),
         |cluster, it| _ = alone(cluster, NOBODY, withdraw(it)),
         |cluster, _| _ = alone(cluster, BOB, access(subjects(ALICE)[0], false)),
         |cluster, _| _ = alone(cluster, BOB, access(subjects(ALICE)[1], false)),
         |cluster, _| (0..MAX_PROPOSALS).for_each(|_| _ = propose(cluster, BOB, &[pay(1)])),
+        |cluster, _| {
+            // Running replicas do not believe a jump, and a stop of over a day needs the operator.
+            for _ in 0..2 {
+                cluster
+                    .stop(ALL)
+                    .jump_clock(ALL, 12 * 3600)
+                    .reboot(ALL)
+                    .settle()
+                    .run_for(seconds(5));
+                alone(cluster, BOB, rule(true));
+            }
+        },
     ];
     for (nth, spoil) in spoilers.into_iter().enumerate() {
         let mut proposal = propose(cluster, ALICE, &[pay(1)]);

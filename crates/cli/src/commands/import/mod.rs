@@ -122,7 +122,7 @@ pub async fn run(args: Args) -> Result {
         Sheet::Accounts(lines) if args.dry_run => report_form(&args, lines.items.len()),
         Sheet::Transfers(lines, _) if args.dry_run => report_form(&args, lines.items.len()),
         Sheet::Accounts(lines) => {
-            let client = args.cluster.client()?;
+            let client = connect(&args).await?;
             let write = async |range: Range<usize>| Item::write(&client, &lines.items[range]).await;
             import(&args, &lines, write, async { Ok(()) }).await
         }
@@ -153,7 +153,7 @@ pub async fn run(args: Args) -> Result {
                 deadline: args.cluster.deadline,
                 started,
             };
-            let client = args.cluster.client()?;
+            let client = connect(&args).await?;
             let senders = match args.cluster.has_tls() {
                 true => Senders::read(&client, &lines.items).await?,
                 false => Senders::default(),
@@ -170,6 +170,20 @@ pub async fn run(args: Args) -> Result {
             import(&args, &lines, write, turns.end()).await
         }
     }
+}
+
+/// Connects, unless the two-person rule would refuse every line and so use up its ID.
+async fn connect(args: &Args) -> Result<Client> {
+    let client = args.cluster.client()?;
+    let is_operator = args.cluster.has_tls() && !senders::is_bank(&client).await?;
+    if is_operator && client.proposals().await?.approval_required {
+        return Err(
+            Error::new("an operator cannot import while the two-person rule is in force")
+                .help("import with the bank's certificate, or first run `mendlog approval lift`")
+                .exit(Exit::Refused),
+        );
+    }
+    Ok(client)
 }
 
 fn report_form(args: &Args, lines: usize) -> Result {

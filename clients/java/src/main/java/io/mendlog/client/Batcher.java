@@ -86,7 +86,8 @@ final class Batcher {
       offset = unknown.offset;
     }
 
-    private Write(List<? extends Message> items, int count, long deadline) {
+    /** A write that shares no request, and gets {@code count} receipts. */
+    Write(List<? extends Message> items, int count, long deadline) {
       this.items = items;
       this.count = count;
       size = Request.size(items);
@@ -325,10 +326,11 @@ final class Batcher {
         && size + queue.peek().size <= Request.MAX_SIZE);
 
     lastNumber++;
-    var batch = new Batch(Request.of(clientId, lastNumber, items));
+    int count = write.offset + write.count;
+    var batch = new Batch(Request.of(clientId, lastNumber, items, count));
     batch.waiting.addAll(writes);
     writes.forEach(member -> member.batch = batch);
-    queuedItems -= items.size();
+    queuedItems -= count;
     return batch;
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.MethodDescriptor;
+import io.mendlog.v1.ApproveRequest;
 import io.mendlog.v1.GetAccountsRequest;
 import io.mendlog.v1.GetConsistencyRequest;
 import io.mendlog.v1.GetConsistencyResponse;
@@ -16,6 +17,8 @@ import io.mendlog.v1.GetPositionsRequest;
 import io.mendlog.v1.GetReceiptResponse;
 import io.mendlog.v1.GetReturnableRequest;
 import io.mendlog.v1.LedgerServiceGrpc;
+import io.mendlog.v1.ListProposalsRequest;
+import io.mendlog.v1.ProposeRequest;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.time.Duration;
@@ -33,6 +36,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -172,6 +176,65 @@ public final class Client implements AutoCloseable {
    */
   public CompletableFuture<List<Receipt>> applyControls(List<? extends Control> controls) {
     return deliver(() -> write(Wire.map(controls, Wire::encode)), Function.identity());
+  }
+
+  /**
+   * Logs transfers that do not run until an operator with another name calls {@link #approve}. The
+   * first receipt's position names the proposal. The certificate must have a name, as {@code
+   * operator-alice} does.
+   */
+  public CompletableFuture<List<Receipt>> proposeTransfers(List<Transfer> transfers) {
+    return propose(
+        transfers.size(),
+        request -> {
+          Validation.check(transfers);
+          request.addAllTransfers(Wire.map(transfers, Wire::encode));
+        });
+  }
+
+  /** Like {@link #proposeTransfers}, for new accounts. */
+  public CompletableFuture<List<Receipt>> proposeAccounts(List<Account> accounts) {
+    return propose(
+        accounts.size(), request -> request.addAllAccounts(Wire.map(accounts, Wire::encode)));
+  }
+
+  /** Like {@link #proposeTransfers}, for controls that the two-person rule covers. */
+  public CompletableFuture<List<Receipt>> proposeControls(List<? extends Control> controls) {
+    return propose(
+        controls.size(), request -> request.addAllControls(Wire.map(controls, Wire::encode)));
+  }
+
+  private CompletableFuture<List<Receipt>> propose(
+      int count, Consumer<ProposeRequest.Builder> addItems) {
+    return deliver(
+        () -> {
+          var request = ProposeRequest.newBuilder();
+          addItems.accept(request);
+          return writeWhole(request.build(), count);
+        },
+        Function.identity());
+  }
+
+  /**
+   * Runs another operator's proposal, and gives its items' receipts. If it has already been
+   * approved, its transfers get {@link Outcome#DUPLICATE_ID}, and other items get {@link
+   * Outcome#PROPOSAL_NOT_OPEN}.
+   */
+  public CompletableFuture<List<Receipt>> approve(Proposals.Proposal proposal) {
+    var request =
+        ApproveRequest.newBuilder()
+            .setPosition(proposal.position())
+            .setTime(Wire.nanos(proposal.time()));
+    return deliver(() -> writeWhole(request.build(), proposal.count()), Function.identity());
+  }
+
+  /** Reads the open proposals. Only operators and auditors may. */
+  public CompletableFuture<Proposals> proposals() {
+    return read(
+        LedgerServiceGrpc.getListProposalsMethod(),
+        ListProposalsRequest.getDefaultInstance(),
+        1,
+        Wire::decode);
   }
 
   /**
@@ -437,6 +500,13 @@ public final class Client implements AutoCloseable {
   private CompletableFuture<List<Receipt>> write(List<? extends Message> items) {
     Validation.checkCount(items.size());
     var write = new Batcher.Write(items, deadline);
+    route.loop.execute(() -> batcher.submit(write));
+    return write.receipts;
+  }
+
+  private CompletableFuture<List<Receipt>> writeWhole(Message request, int count) {
+    Validation.checkCount(count);
+    var write = new Batcher.Write(List.of(request), count, deadline);
     route.loop.execute(() -> batcher.submit(write));
     return write.receipts;
   }

@@ -129,6 +129,28 @@ public sealed interface Control {
   record SetCertificateAccess(String serial, boolean allowed) implements Control {}
 
   /**
+   * Denies any other holder access to every replica, or allows it again.
+   *
+   * @param holder the holder, such as {@code operator-alice} or {@code bank-7-readonly}
+   * @param allowed whether it may make calls
+   */
+  record SetHolderAccess(String holder, boolean allowed) implements Control {}
+
+  /**
+   * Brings the two-person rule into force, or lifts it. Lifting it must be proposed.
+   *
+   * @param required whether the rule is in force from now on
+   */
+  record RequireApproval(boolean required) implements Control {}
+
+  /**
+   * Closes a proposal without running it.
+   *
+   * @param position the position of the proposal's first entry
+   */
+  record WithdrawProposal(long position) implements Control {}
+
+  /**
    * A control that the cluster logged itself, such as a record of archiving, or one that is newer
    * than this client. It cannot be sent.
    *

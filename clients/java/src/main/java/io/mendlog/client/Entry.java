@@ -3,6 +3,7 @@ package io.mendlog.client;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.UUID;
 
 /**
@@ -22,8 +23,11 @@ import java.util.UUID;
  * @param account the account that it opens
  * @param transfer the transfer that it makes, or its note
  * @param control the control that it applies; only the operator is shown these
- * @param certificateSerial on a control that was sent over TLS, the serial number of the
+ * @param certificateSerial on an entry that an operator sent over TLS, the serial number of its
  *     certificate, in hex
+ * @param operatorName the name in that certificate, if it has one
+ * @param proposalPosition if that operator approved a proposal, the position of its first entry
+ * @param proposedBy the name of the operator who made that proposal
  * @param omittedAttachment the size of the transfer's attachment, if that is left out; a page of a
  *     statement, or a list of holds, has only its first 1 MiB of attachments
  */
@@ -38,6 +42,9 @@ public record Entry(
     Optional<Transfer> transfer,
     Optional<Control> control,
     Optional<String> certificateSerial,
+    Optional<String> operatorName,
+    OptionalLong proposalPosition,
+    Optional<String> proposedBy,
     OptionalInt omittedAttachment) {
   /** Whether the entry took effect. */
   public boolean accepted() {

@@ -74,6 +74,12 @@ public enum Outcome {
   DEADLINE_PASSED,
   /** A firm hold is for a bank that has signed off. */
   PAYEE_SIGNED_OFF,
+  /** The item is part of a proposal. It has not run, and has not used its transfer ID. */
+  PROPOSED,
+  /** The two-person rule is in force, and the operator acted alone. */
+  NEEDS_APPROVAL,
+  /** The proposal has been approved or withdrawn, or has lapsed. */
+  PROPOSAL_NOT_OPEN,
   /** An outcome that is newer than this client. */
   UNRECOGNIZED
 }

@@ -2,9 +2,11 @@ package io.mendlog.client;
 
 import com.google.protobuf.Message;
 import io.mendlog.v1.ApplyControlsRequest;
+import io.mendlog.v1.ApproveRequest;
 import io.mendlog.v1.CreateAccountsRequest;
 import io.mendlog.v1.CreateTransfersRequest;
 import io.mendlog.v1.LedgerServiceGrpc;
+import io.mendlog.v1.ProposeRequest;
 import io.mendlog.v1.WriteResponse;
 import java.util.List;
 
@@ -12,8 +14,7 @@ import java.util.List;
  * A write with its client ID and request number. However often it is sent, it runs once and gets
  * the same answer.
  *
- * @param message a {@code CreateTransfersRequest}, a {@code CreateAccountsRequest} or an {@code
- *     ApplyControlsRequest}
+ * @param message the API's request, such as a {@code CreateTransfersRequest}
  * @param items how many items it has
  */
 record Request(Message message, int items) {
@@ -40,10 +41,17 @@ record Request(Message message, int items) {
     return load;
   }
 
-  /** Makes a request of items that are all transfers, all accounts or all controls. */
-  static Request of(String clientId, long number, List<? extends Message> items) {
+  /**
+   * Makes a request of items that are all transfers, all accounts or all controls, or of one
+   * proposal or approval that has no number yet. It will get {@code count} outcomes.
+   */
+  static Request of(String clientId, long number, List<? extends Message> items, int count) {
     Message message;
-    if (items.get(0) instanceof io.mendlog.v1.Transfer) {
+    if (items.get(0) instanceof ProposeRequest proposal) {
+      message = proposal.toBuilder().setClientId(clientId).setRequestNumber(number).build();
+    } else if (items.get(0) instanceof ApproveRequest approval) {
+      message = approval.toBuilder().setClientId(clientId).setRequestNumber(number).build();
+    } else if (items.get(0) instanceof io.mendlog.v1.Transfer) {
       var request =
           CreateTransfersRequest.newBuilder().setClientId(clientId).setRequestNumber(number);
       items.forEach(item -> request.addTransfers((io.mendlog.v1.Transfer) item));
@@ -59,7 +67,7 @@ record Request(Message message, int items) {
       items.forEach(item -> request.addControls((io.mendlog.v1.Control) item));
       message = request.build();
     }
-    return new Request(message, items.size());
+    return new Request(message, count);
   }
 
   Call<?, WriteResponse> newCall(Route route) {
@@ -68,6 +76,12 @@ record Request(Message message, int items) {
     }
     if (message instanceof CreateAccountsRequest accounts) {
       return new Call<>(route, LedgerServiceGrpc.getCreateAccountsMethod(), accounts, items);
+    }
+    if (message instanceof ProposeRequest proposal) {
+      return new Call<>(route, LedgerServiceGrpc.getProposeMethod(), proposal, items);
+    }
+    if (message instanceof ApproveRequest approval) {
+      return new Call<>(route, LedgerServiceGrpc.getApproveMethod(), approval, items);
     }
     return new Call<>(
         route, LedgerServiceGrpc.getApplyControlsMethod(), (ApplyControlsRequest) message, items);

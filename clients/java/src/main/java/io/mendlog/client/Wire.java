@@ -199,6 +199,12 @@ final class Wire {
       wire.getSetAccessBuilder().setBank(set.bank()).setAllowed(set.allowed());
     } else if (control instanceof Control.SetCertificateAccess set) {
       wire.getSetAccessBuilder().setCertificateSerial(set.serial()).setAllowed(set.allowed());
+    } else if (control instanceof Control.SetHolderAccess set) {
+      wire.getSetAccessBuilder().setHolder(set.holder()).setAllowed(set.allowed());
+    } else if (control instanceof Control.RequireApproval rule) {
+      wire.getRequireApprovalBuilder().setRequired(rule.required());
+    } else if (control instanceof Control.WithdrawProposal withdraw) {
+      wire.getWithdrawProposalBuilder().setPosition(withdraw.position());
     } else if (control instanceof Control.Open open) {
       wire.getOpenBuilder().setIncarnation(open.incarnation());
     } else if (control instanceof Control.AcceptArchiveLoss accept) {
@@ -294,10 +300,16 @@ final class Wire {
       }
       case SET_ACCESS -> {
         var set = wire.getSetAccess();
+        if (!set.getHolder().isEmpty()) {
+          yield new Control.SetHolderAccess(set.getHolder(), set.getAllowed());
+        }
         yield set.getBank() != 0
             ? new Control.SetBankAccess(set.getBank(), set.getAllowed())
             : new Control.SetCertificateAccess(set.getCertificateSerial(), set.getAllowed());
       }
+      case REQUIRE_APPROVAL -> new Control.RequireApproval(wire.getRequireApproval().getRequired());
+      case WITHDRAW_PROPOSAL ->
+          new Control.WithdrawProposal(wire.getWithdrawProposal().getPosition());
       case OPEN -> new Control.Open(wire.getOpen().getIncarnation());
       case ACCEPT_ARCHIVE_LOSS ->
           new Control.AcceptArchiveLoss(wire.getAcceptArchiveLoss().getEpochs());
@@ -308,6 +320,20 @@ final class Wire {
   /** What the sender of an entry sent as a transfer. */
   static io.mendlog.v1.Transfer transferOrNote(io.mendlog.v1.Entry wire) {
     return wire.hasNote() ? wire.getNote() : wire.getTransfer();
+  }
+
+  static Proposals decode(io.mendlog.v1.ListProposalsResponse wire) {
+    return new Proposals(wire.getApprovalRequired(), map(wire.getProposalsList(), Wire::decode));
+  }
+
+  static Proposals.Proposal decode(io.mendlog.v1.Proposal wire) {
+    return new Proposals.Proposal(
+        wire.getPosition(),
+        wire.getIncarnation(),
+        wire.getCount(),
+        wire.getProposedBy(),
+        time(wire.getTime()),
+        time(wire.getLapsesAt()));
   }
 
   static Entry decode(io.mendlog.v1.Entry wire) {
@@ -322,6 +348,9 @@ final class Wire {
         when(wire.hasTransfer() || wire.hasNote(), () -> decode(transferOrNote(wire))),
         when(wire.hasControl(), () -> decode(wire.getControl())),
         when(!wire.getCertificateSerial().isEmpty(), wire::getCertificateSerial),
+        when(!wire.getOperatorName().isEmpty(), wire::getOperatorName),
+        optional(wire.getProposalPosition() != 0, wire.getProposalPosition()),
+        when(!wire.getProposedBy().isEmpty(), wire::getProposedBy),
         optional(wire.getOmittedAttachment() != 0, wire.getOmittedAttachment()));
   }
 

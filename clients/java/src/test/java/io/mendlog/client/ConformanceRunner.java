@@ -53,6 +53,7 @@ public final class ConformanceRunner {
 
   private final Deque<Entry> untaken = new ArrayDeque<>();
   private MendlogException.OutcomeUnknown unresolved;
+  private Proposals proposals;
 
   private ConformanceRunner() {}
 
@@ -186,6 +187,19 @@ public final class ConformanceRunner {
       case "resolve" -> client.resolve(unresolved);
       case "create_accounts" -> client.createAccounts(with.map(ConformanceRunner::account));
       case "apply_controls" -> client.applyControls(with.map(ConformanceRunner::control));
+      case "propose" ->
+          with.find("accounts")
+              .map(all -> client.proposeAccounts(all.map(ConformanceRunner::account)))
+              .or(
+                  () ->
+                      with.find("controls")
+                          .map(all -> client.proposeControls(all.map(ConformanceRunner::control))))
+              .orElseGet(
+                  () ->
+                      client.proposeTransfers(
+                          with.get("transfers").map(item -> transfer(client, item))));
+      case "proposals" -> client.proposals().thenApply(found -> proposals = found);
+      case "approve" -> client.approve(proposals.proposals().get(with.integer()));
       case "accounts" -> client.accounts(with.map(Given::number));
       case "list_accounts" -> client.listAccounts(accountsQuery(with));
       case "holds" -> client.holds(with.map(Given::number));
@@ -353,6 +367,10 @@ public final class ConformanceRunner {
       case "set_account_range" ->
           new Control.SetAccountRange(
               bank(with).getAsInt(), with.get("first").number(), with.get("last").number());
+      case "require_approval" -> new Control.RequireApproval(with.flag("required"));
+      case "withdraw_proposal" -> new Control.WithdrawProposal(with.get("position").number());
+      case "set_access" ->
+          new Control.SetHolderAccess(with.get("holder").text(), with.flag("allowed"));
       case "close_cycle" -> new Control.CloseCycle(with.number("cycle", 0));
       default -> throw new IllegalArgumentException("this runner has no control " + with);
     };

@@ -71,6 +71,9 @@ class ValuesTest {
         Optional.of(transfer),
         Optional.empty(),
         Optional.empty(),
+        Optional.empty(),
+        OptionalLong.empty(),
+        Optional.empty(),
         OptionalInt.empty());
   }
 

@@ -1,0 +1,184 @@
+//! `mendlog approval`: the two-person rule, and the proposals that wait for a second person.
+
+use clap::Subcommand;
+use mendlog_client::{Change, Client, Control, Entry, Outcome, Proposal, Proposals};
+
+use super::{controls, log};
+use crate::connect::Cluster;
+use crate::error::{Error, Exit, Result};
+use crate::output::{self, Format};
+use crate::proposing::propose;
+
+/// Require a second operator for moving money and changing caps, and approve what others propose
+#[derive(clap::Args)]
+#[command(after_help = "\
+This needs level 4, and a certificate with a name for each person, such as operator-alice.
+
+Examples:
+  mendlog approval require
+  mendlog pay --from 1 --to 2 --amount 1250 --propose     # as alice
+  mendlog approval show 88                                # as bob
+  mendlog approval grant 88")]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Bring the two-person rule into force
+    Require(Common),
+    /// Propose to lift the two-person rule
+    Lift(Common),
+    /// Say whether the rule is in force, and list the open proposals
+    List(Common),
+    /// Show all that an open proposal would do
+    Show(One),
+    /// Approve another operator's proposal, which runs it
+    Grant(One),
+    /// Close a proposal, yours or another's, without running it
+    Withdraw(One),
+}
+
+#[derive(clap::Args)]
+struct Common {
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+#[derive(clap::Args)]
+struct One {
+    /// The proposal's position
+    proposal: u64,
+    #[command(flatten)]
+    common: Common,
+}
+
+/// Runs `mendlog approval`.
+pub async fn run(args: Args) -> Result {
+    match args.action {
+        Action::Require(args) => {
+            args.apply(Control::RequireApproval { required: true })
+                .await
+        }
+        Action::Lift(args) => {
+            let change = Change::Controls(vec![Control::RequireApproval { required: false }]);
+            propose(&args.cluster.client()?, change, args.format).await
+        }
+        Action::List(args) => {
+            let found = args.cluster.client()?.proposals().await?;
+            args.format.print_one(&found, || table(&found))
+        }
+        Action::Show(One { proposal, common }) => {
+            let (_, entries) = find(&common.cluster.client()?, proposal).await?;
+            common.format.print(&entries, lines)
+        }
+        Action::Grant(args) => grant(args).await,
+        Action::Withdraw(One { proposal, common }) => {
+            common.apply(Control::WithdrawProposal { proposal }).await
+        }
+    }
+}
+
+impl Common {
+    async fn apply(self, control: Control) -> Result {
+        controls::apply(&self.cluster.client()?, vec![control], self.format).await
+    }
+}
+
+/// Reads an open proposal and its entries.
+async fn find(client: &Client, position: u64) -> Result<(Proposal, Vec<Entry>)> {
+    let mut open = client.proposals().await?.proposals.into_iter();
+    let Some(proposal) = open.find(|it| it.position == position) else {
+        return Err(
+            Error::new(format!("no proposal is open at position {position}"))
+                .help("`mendlog approval list` shows those that are")
+                .help(format!(
+                    "it may already have been approved, and have run: see `mendlog log --after {}`",
+                    position.saturating_sub(1)
+                ))
+                .exit(Exit::NotFound),
+        );
+    };
+    let mut feed = client
+        .read_log(position - 1)
+        .in_incarnation(proposal.incarnation)
+        .limit(proposal.count.into());
+    let mut entries = Vec::new();
+    while let Some(page) = feed.next().await? {
+        entries.extend(page);
+    }
+    Ok((proposal, entries))
+}
+
+async fn grant(One { proposal, common }: One) -> Result {
+    let client = common.cluster.client()?;
+    let (proposal, mut entries) = find(&client, proposal).await?;
+    let receipts = client.approve(&proposal).await?;
+    let results = entries
+        .iter_mut()
+        .zip(receipts.iter())
+        .map(|(entry, receipt)| Granted {
+            position: receipt.position,
+            outcome: receipt.outcome,
+            operation: entry.operation.take(),
+        });
+    common
+        .format
+        .print_written(&results.collect::<Vec<_>>(), |all| {
+            let line = |it: &Granted| {
+                format!(
+                    "{:>8}  {}: {}",
+                    it.position,
+                    log::operation(it.operation.as_ref()),
+                    it.outcome
+                )
+            };
+            all.iter().map(line).collect::<Vec<_>>().join("\n")
+        })?;
+    let exit = match receipts.all_accepted() {
+        Ok(_) => return Ok(()),
+        Err(mendlog_client::Error::IdConflict(_) | mendlog_client::Error::TooOld(_)) => {
+            Exit::IdConflict
+        }
+        Err(_) if receipts.outcomes.contains(&Outcome::Accepted) => Exit::PartlyRefused,
+        Err(_) => Exit::Refused,
+    };
+    Err(Error::new("not every item of the proposal was accepted").exit(exit))
+}
+
+#[derive(serde::Serialize)]
+struct Granted {
+    position: u64,
+    outcome: Outcome,
+    #[serde(flatten)]
+    operation: Option<mendlog_client::Operation>,
+}
+
+fn lines(entries: &[Entry]) -> String {
+    entries.iter().map(log::line).collect::<Vec<_>>().join("\n")
+}
+
+fn table(found: &Proposals) -> String {
+    let rule = match found.approval_required {
+        true => "the two-person rule is in force",
+        false => "the two-person rule is not in force",
+    };
+    if found.proposals.is_empty() {
+        return format!("{rule}, and no proposal is open");
+    }
+    let rows = found.proposals.iter().map(|it| {
+        [
+            it.position.to_string(),
+            it.count.to_string(),
+            it.proposed_by.clone(),
+            output::time(it.lapses_at),
+        ]
+    });
+    format!(
+        "{rule}\n{}",
+        output::table([">PROPOSAL", ">ITEMS", "BY", "LAPSES"], rows)
+    )
+}
