@@ -118,6 +118,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [threads.md](threads.md) | Which work shares a thread, when waking one costs more than the work |
 | [rpc.md](rpc.md) | The RPC library, and the one call that goes around it |
 | [identity.md](identity.md) | Who is calling: certificates, permissions, and shutting out |
+| [roles.md](roles.md) | Holders with less than total power, the authors of entries, and the two-person rule |
 | [renewals.md](renewals.md) | Which renewals of its certificate a replica refuses, and which expiry it reports |
 | [denials.md](denials.md) | Putting denials in the log, and where to enforce them |
 | [listed-only.md](listed-only.md) | Risks that the manual admitted, and which were fixed or kept |
