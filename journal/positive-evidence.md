@@ -35,9 +35,12 @@ so this is the case of too many old disks, and only "always `--gone`" moves it t
 
 ## The census
 
-An earlier cluster is settled only by the last plan to which the kept log's hashes lead back, with no hole between. The planner's name for the log excuses nothing.
+An earlier cluster is settled only by the plan of the incarnation that the planner names, and only if the kept log's hashes lead back to that plan, with no hole between.
 Two special cases are gone: a plan with no list settles nothing, and neither does a `superseded` object. Any disk that still belongs to a cluster brings it back.
 A settled cluster is still named, under NOT KNOWN, so no cluster that a source names is ever missing from a plan.
+
+A first version went by the hashes alone, and took the last plan in the log. Disaster seed 170067 refuted it: a recovery that never ran had left its entry as the disks' tail.
+The next plan kept that entry, but was "from" the incarnation before, and so inherited a list that its reader had no reason to look at. Both conditions are now needed.
 
 Settling nothing at all was considered. Every plan after a first restore would then have no witness, and need `--gone` for clusters that were erased years ago.
 

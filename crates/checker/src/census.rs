@@ -19,7 +19,7 @@ use crate::sources::{CheckError, KeptLog, Sources};
 /// What the caller has decoded from superblocks and stored plans. Leaving out a disk or a plan can only
 /// lengthen the list.
 pub struct Facts {
-    /// The incarnation whose log is kept. It comes first on the list, and excuses no other.
+    /// The incarnation whose log is kept. Its plan counts only if the log's hashes bear that out.
     pub incarnation: u64,
     /// The size that is assumed for a cluster whose size no source gives.
     pub replicas: u8,
@@ -225,17 +225,16 @@ impl Census {
 }
 
 impl Facts {
-    /// The incarnation of the last plan with a list to which the kept log's hashes lead back.
+    /// The kept incarnation, if the kept log's hashes lead back to its plan.
     fn continued(&self, kept: &Kept) -> Result<Option<u64>, CheckError> {
-        let mut plans = Vec::from_iter(self.plans.iter().filter(|it| it.list.is_some()));
-        plans.sort_by_key(|it| it.head.blocks);
-        for plan in plans.into_iter().rev() {
-            let Head { blocks, hash, .. } = plan.head;
-            if kept.holes().iter().all(|it| it.end <= blocks) && kept.has(blocks, hash)? {
-                return Ok(Some(plan.incarnation));
-            }
-        }
-        Ok(None)
+        let mut plans = self.plans.iter();
+        let Some(plan) = plans.find(|it| it.incarnation == self.incarnation) else {
+            return Ok(None);
+        };
+        let Head { blocks, hash, .. } = plan.head;
+        let leads_back =
+            kept.holes().iter().all(|it| it.end <= blocks) && kept.has(blocks, hash)?;
+        Ok(leads_back.then_some(self.incarnation))
     }
 
     /// Whether a loss is under an incarnation's keys, or on one of its disks.

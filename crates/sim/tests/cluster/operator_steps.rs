@@ -499,3 +499,8 @@ fn sites_that_act_alone_give_up_no_payment_that_a_confirmed_list_does_not_cover(
 fn a_plan_that_stops_at_a_hole_lists_every_cluster_whose_payments_it_gives_up() {
     simulate_sites(909_000_060_001_159, 6, Trace::Off);
 }
+
+#[test]
+fn a_recovery_that_never_ran_settles_nothing_for_a_plan_that_keeps_its_entry() {
+    simulate_sites(170_067, 6, Trace::Off);
+}
