@@ -19,7 +19,7 @@ pub mod walk;
 pub use cluster::Cluster;
 pub use founding::{Founding, Membership};
 pub use levels::RecordedLevels;
-pub use limits::MAX_WRITE_BLOCKS;
+pub use limits::{MAX_WRITE_BLOCKS, UNRECORDED_BLOCKS};
 pub use scan::{ScanRange, Swept, tables_of};
 pub use scratch::{EpochReplay, ReplayFailure, ReplayRoom, Scratch};
 pub use superblock::OpenError;

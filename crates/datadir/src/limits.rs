@@ -2,7 +2,7 @@
 
 /// How many times a failing flush is tried during startup.
 pub const FLUSH_ATTEMPTS: u32 = 5;
-/// The most blocks in one write to the log, unless a single batch has more.
+/// A large batch ends a write to the log that has reached this many blocks.
 pub const MAX_WRITE_BLOCKS: usize = 256;
 /// The most log blocks that can have been written but not yet recorded in a superblock when a
 /// replica crashes. It is the size of the largest single log write.

@@ -27,6 +27,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use mendlog_base::{Hash, Head, Instant, View};
+use mendlog_datadir::UNRECORDED_BLOCKS;
 use mendlog_datadir::superblock::{State, UsedBlocks};
 use mendlog_datadir::walk::{Walked, last_block, walk_durably};
 use mendlog_store::{Batch, BlockRef, Damage};
@@ -595,11 +596,16 @@ impl Log {
             if is_large && (has_small_batch || delays_small_batch && !blocks.is_empty()) {
                 break;
             }
+            if (blocks.len() + batch.blocks().len()) as u64 >= UNRECORDED_BLOCKS {
+                break;
+            }
             has_small_batch |= !is_large;
             hashes.push(batch.head().hash);
             blocks.extend(batch.blocks().iter().map(|block| block.block().clone()));
             last = batch.blocks().last();
-            if blocks.len() >= MAX_WRITE_BLOCKS {
+            // Small batches that have piled up go in one long write, since each write costs a
+            // superblock too. Otherwise a slow disk could never catch up with them.
+            if is_large && blocks.len() >= MAX_WRITE_BLOCKS {
                 break;
             }
         }
