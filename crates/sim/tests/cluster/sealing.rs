@@ -92,6 +92,25 @@ fn the_backups_go_on_committing_while_the_primarys_disk_is_stalled() {
 }
 
 #[test]
+fn small_batches_that_pile_up_share_writes_as_long_as_startup_allows() {
+    let mut cluster = six();
+    cluster.settle().stall([C], Lane::Log);
+    let appends = |it: &Cluster| it.status(C).counters.log_appends.count();
+    let before = appends(&cluster);
+    let blocks = cluster.world.truth.committed().len() + 1000;
+    while cluster.world.truth.committed().len() < blocks {
+        cluster.submit(A, transfer(1, 2, 1));
+        cluster.run_for(millis(2));
+    }
+    cluster
+        .settle()
+        .unstall([C], Lane::Log)
+        .run_for(millis(500));
+    // The stalled write, one of 767 blocks, and the rest.
+    assert_eq!(appends(&cluster) - before, 3);
+}
+
+#[test]
 fn a_long_linger_does_not_hold_back_heartbeats_while_a_read_waits() {
     let mut setup = Setup::of(6);
     setup.tuning.linger = setup.tuning.call_timeout / 8;
