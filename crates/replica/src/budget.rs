@@ -151,6 +151,8 @@ pub(crate) struct Budget {
     pub compactions: RateLimit,
     /// The rate limit for writing checkpoints.
     pub snapshots: RateLimit,
+    /// Whether entries come so fast that maintenance has no time to spare, even if it is ahead.
+    pub is_load_heavy: bool,
     /// The upload rate for each of the archive's buckets, in bytes a second. `None` for no limit.
     pub archive_rate: Option<f64>,
     /// The same for the work on the statement index.
@@ -203,6 +205,7 @@ impl Budget {
             segments: RateLimit::default(),
             compactions: RateLimit::default(),
             snapshots: RateLimit::default(),
+            is_load_heavy: false,
             archive_rate: None,
             indexing_rate: None,
             aimd: Aimd::new(SHARE),
@@ -250,6 +253,7 @@ impl Budget {
         mode: SweepMode,
     ) {
         let entries = self.applied.observe(cx, applied);
+        self.is_load_heavy = entries > HEAVY_LOAD_RATE;
         let maintenance = |bytes| MIN_MAINTENANCE_RATE.max(maintenance_rate(bytes, entries));
         // Base the rate limit for snapshots on how fast entries are committed, not on how fast they
         // are applied. During the replay after a restart, entries are applied very fast. A higher

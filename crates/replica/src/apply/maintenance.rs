@@ -155,7 +155,7 @@ impl MaintenanceRunner {
                 stepper.step(cx, job_name(*kind), generation, move |stepped| {
                     StateMachineFinished::MaintenanceTask(number, stepped)
                 });
-            } else if backlog == 0 {
+            } else if backlog == 0 && !budget.is_load_heavy {
                 stepper.note_ahead_of_schedule();
             }
         }
