@@ -56,3 +56,4 @@ If turns make it too slow, it stops waiting, and so stops taking them. That is r
 The allowances used to double at a million entries a second, to keep full batches from stalling. They now grow with the cube of the load, and pass the old ones at 4 to 5 million.
 
 **The price** is that a checkpoint is finished later, so a restart at a million a second may replay about half a million more entries (calculated). At 150,000 a second the lowest rate applies, much as before.
+Work that is spread out also outlasts a burst. In the simulator's `flow_control 15 1`, a small bank's p99 just after a flood rose from 29 to 108 ms over the commits that include this change, and in seed 31 from 22 to 65. That was not bisected.

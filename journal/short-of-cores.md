@@ -29,7 +29,17 @@ Quick profiles of `target` with 9 s at the peak, on 22 cores, one run each and w
 | Without | 153 | 389 | 861 | 34,400 |
 | With | 122 | 167 | 204 | 400 |
 
-So a busy host should now cost latency and not the rate. **It still misses 100 ms,** and no window can change that.
+**That moves the cliff, and does not remove it.** Stopped for a quarter of the time, beside heavier builds, the replicas carried only 500,000 to 700,000 a second, and p99 passed 7 s.
+Past the cliff, clients send requests again, and an entry cost 21 µs on the four replicas instead of 17. No window can meet 100 ms on such a host.
+
+## The longest write
+
+With the wider window, another busy run showed the next limit. An append took 8 ms and a superblock 5, yet a batch waited 133 ms to be flushed. A write stopped at 256 blocks, and there were
+56 writes a second, which is just what a million entries need. Small batches now fill a write up to 767 blocks. Startup already allowed for that size, as 255 blocks and the largest batch.
+
+**The gain is calculated, not measured.** It should triple what a slow disk can carry. The one pair of quick profiles was past the cliff on both sides, with a p99 of 7.1 s before and 7.9 after, and other changes between them.
+
+Batches of 80 blocks or more still end a write at 256, and never join smaller ones. A backlog of entries with long references makes such batches, so it may still be limited there.
 
 ## Processor time
 
@@ -55,3 +65,4 @@ So both take 40 ms, and removing the first wait would not move the p99.
 ## Memory
 
 The record of changes for checkpoints takes 80 bytes a transfer, or 80 MB for a segment of full batches. Two were kept: one in use, and a spare. They now share a pool of chunks, so the second needs only what is applied while the first is packed.
+**No gain has been shown.** One replica in full batches peaked at 781 MiB before and 793 after, in quick profiles at 1.5 and 2.7 million a second. Flushes that take longer also keep a segment in memory longer.
