@@ -19,9 +19,9 @@ Each fix had added one more exception to an inference. This change removes the i
 | Count any locked directory | A snapshot has a lock of its own |
 | **Count a directory that is shown to be the original, and close it** | Chosen. Everything else needs `--gone` |
 
-Each start stamps the directory with a hash of the boot ID, the device, the inode and its birth time. `cp` and `rsync` change the inode, a mounted snapshot the device, and a cloned machine the boot ID.
+A replica stamps its directory with a hash of the boot ID, the device, the inode and its birth time. `cp` and `rsync` change the inode, a mounted snapshot the device, and a cloned machine the boot ID.
 The machine ID would outlast a reboot, but a cloned machine has it too. The stamp is an extended attribute, since a file would change a foreign disk that a replica then refuses.
-It is written at the start, and not once the replica serves, so that whether a directory counts does not depend on timing.
+It was first written at the start, so as not to depend on timing. That was wrong: see the fifth review, below.
 
 Addresses can now only object. A directory does not count if its replica recorded two addresses, or one that cannot be reached, or if a store is ahead of every disk.
 
@@ -57,3 +57,17 @@ Settling nothing at all was considered. Every plan after a first restore would t
 | `slips.rs` counts items | It looks for each incarnation by name |
 
 One old test had asserted H57 itself: with stale listings, about one plan in twenty stopped at a hole, and the test demanded the later incarnation's name for it.
+
+## The fifth review
+
+Another model reviewed the result, together with standbys, and showed five faults with real processes. So this is not a clean review either. The last two came from this change.
+
+| Fault | Fix | Test |
+|---|---|---|
+| Two retired members' directories stood for their successors' seats, so a true `--gone 0,1` left two ledgers | Directories count only if they are a witness set. A roster in the log also takes a disk's seat away | `retired_disks_that_know_nothing_of_their_successors_stand_for_no_seat` |
+| A standby's disk did not bring a replaced cluster back | The census gets every used disk, with or without a seat | `a_standby_is_listed_if_it_is_not_read_and_its_disk_brings_a_replaced_cluster_back` |
+| A standby that held 20 more payments was not listed as not read | Every member that a roster or a store's records name is listed | The same |
+| With no archive, the plan in a closing mark could fill six more directories | That needs `--never-started`, and is refused if one of those replicas answers | `without_an_archive_a_restore_is_repeated_into_other_directories_only_on_the_operators_word` |
+| A start that never served made a copy pass for the original | The stamp waits until the replica serves. A status call writes it first, so no test depends on timing | `copies_that_were_started_but_never_served_do_not_show_that_their_cluster_has_stopped` |
+
+The census does not read a roster that is only in a checkpoint's snapshot. So a plan from stores alone misses an old standby that never reached one of them, and can only say that there may be other members.

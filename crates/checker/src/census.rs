@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_archive::Identity;
-use mendlog_base::{Head, ReplicaId, ReplicaSet};
+use mendlog_base::{Head, MemberId, ReplicaId, ReplicaSet, Roster};
 use mendlog_ledger::StoreName;
 
 use crate::kept::Kept;
@@ -16,8 +16,8 @@ use crate::list::Loss;
 use crate::names::Names;
 use crate::sources::{CheckError, KeptLog, Sources};
 
-/// What the caller has decoded from superblocks and stored plans. Leaving out a disk or a plan can only
-/// lengthen the list.
+/// What the caller has decoded from superblocks and stored plans. It must include every disk that was
+/// given, since any of them can show that a replaced cluster may have gone on.
 pub struct Facts {
     /// The incarnation whose log is kept. Its plan counts only if the log's hashes bear that out.
     pub incarnation: u64,
@@ -25,6 +25,8 @@ pub struct Facts {
     pub replicas: u8,
     /// The disks that a replica has used.
     pub disks: Vec<UsedDisk>,
+    /// The rosters in their superblocks.
+    pub rosters: Vec<Roster>,
     /// The plans in the stores and on the disks, whether or not they were finished.
     pub plans: Vec<EarlierPlan>,
     /// The stores that the operator has named, whether or not they were read.
@@ -35,8 +37,10 @@ pub struct Facts {
 pub struct UsedDisk {
     /// What the list calls it.
     pub name: String,
-    /// Its replica.
-    pub replica: ReplicaId,
+    /// Its member, if that is known.
+    pub member: Option<MemberId>,
+    /// Its seat, if the superblocks give it one.
+    pub seat: Option<ReplicaId>,
     /// The size of its cluster.
     pub replicas: u8,
     /// The incarnation that it last ran in, and any that has begun to take it over since.
@@ -68,6 +72,8 @@ pub struct Census {
     pub unread_stores: Vec<String>,
     /// What no source can show.
     pub unknowns: Vec<Unknown>,
+    /// The standbys, successors and retired members of `clusters` whose disks were not read.
+    pub unread_members: Vec<(u64, MemberId)>,
 }
 
 /// A cluster that may have run.
@@ -113,6 +119,9 @@ pub enum Unknown {
     /// This incarnation is settled, but may have run on copies of its disks, or after a false `--gone`.
     #[error("whether the cluster of incarnation {0} has run since it was replaced")]
     Replaced(u64),
+    /// Too few of this incarnation's seats were read to include one that saw every change of members.
+    #[error("whether incarnation {0} has added or replaced members that these sources do not show")]
+    OtherMembers(u64),
 }
 
 impl Census {
@@ -134,6 +143,7 @@ impl Census {
         names.incarnations.extend(on_disks);
         (names.incarnations).extend(facts.plans.iter().map(|it| it.incarnation));
         names.add_stores(&facts.stores);
+        names.rosters.extend(&facts.rosters);
 
         // After a plan that was cut short, the clusters on its list may have gone on.
         let carried_out = continued.filter(|plan| {
@@ -157,6 +167,7 @@ impl Census {
         let mut unknowns = vec![Unknown::OtherCluster];
         unknowns.extend(settled.iter().copied().map(Unknown::Replaced));
         let mut clusters: Vec<NamedCluster> = Vec::new();
+        let mut unread_members = Vec::new();
         let mut identities = Vec::new();
         for store in &sources.stores {
             let identity = Identity::read_any_copy(&**store);
@@ -175,7 +186,12 @@ impl Census {
                 None if incarnation == 0 => {}
                 None => unknowns.push(Unknown::Plan(incarnation)),
             }
-            clusters.push(facts.cluster(incarnation, &identities));
+            let cluster = facts.cluster(incarnation, &identities, names.roster(incarnation));
+            if cluster.read.len() < usize::from(cluster.replicas).div_ceil(2) {
+                unknowns.push(Unknown::OtherMembers(incarnation));
+            }
+            unread_members.extend(facts.unread_members(&cluster, &names));
+            clusters.push(cluster);
             let mut unsettled = names.incarnations.difference(&settled).copied();
             next = unsettled.find(|&named| clusters.iter().all(|it| it.incarnation != named));
         }
@@ -200,6 +216,7 @@ impl Census {
             stores: sorted(sources.stores.iter().map(|it| it.name().into()).collect()),
             unread_stores: sorted(names.stores.iter().map(|it| it.0.to_string()).collect()),
             unknowns,
+            unread_members,
         })
     }
 
@@ -209,16 +226,23 @@ impl Census {
         listed.chain(self.settled.iter().copied())
     }
 
-    /// An item for each replica and store that was not read.
+    /// An item for each seat, member and store that was not read.
     pub fn unread(&self) -> Vec<Loss> {
+        let name = |word: &str, number: ReplicaId, incarnation| match incarnation {
+            0 if self.clusters.len() == 1 => format!("{word} {number}"),
+            _ => format!("{word} {number} of incarnation {incarnation}"),
+        };
         let mut names = Vec::new();
         for cluster in &self.clusters {
             let unread = ReplicaSet::all(cluster.replicas).minus(cluster.read);
-            names.extend(unread.iter().map(|it| match cluster.incarnation {
-                0 if self.clusters.len() == 1 => format!("replica {it}"),
-                incarnation => format!("replica {it} of incarnation {incarnation}"),
-            }));
+            names.extend(
+                unread
+                    .iter()
+                    .map(|it| name("replica", it, cluster.incarnation)),
+            );
         }
+        let members = self.unread_members.iter();
+        names.extend(members.map(|&(incarnation, it)| name("member", it, incarnation)));
         let names = names.iter().chain(&self.unread_stores);
         names.map(|it| Loss::gone(it)).collect()
     }
@@ -249,17 +273,44 @@ impl Facts {
         own.find_map(|it| it.list.as_ref())
     }
 
-    fn cluster(&self, incarnation: u64, identities: &[Option<Identity>]) -> NamedCluster {
+    /// The members of a cluster that any source names, unless their disks were read, or the items for
+    /// their seats have their numbers.
+    fn unread_members(&self, cluster: &NamedCluster, names: &Names) -> Vec<(u64, MemberId)> {
+        let incarnation = cluster.incarnation;
+        let roster = names.roster(incarnation);
+        let recorded = names.members.iter().filter(|it| it.0 == incarnation);
+        let mut members = BTreeSet::from_iter(recorded.map(|it| it.1));
+        members.extend(roster.iter().flat_map(|it| it.members()).map(|it| it.1));
+        members.retain(|&member| {
+            let is_founder = member.0 < cluster.replicas
+                && roster.is_none_or(|it| it.place_of(member) == Some(member));
+            let is_read = (self.disks.iter())
+                .any(|it| it.member == Some(member) && it.incarnations.contains(&incarnation));
+            !(is_founder || is_read || roster.is_some_and(|it| it.is_removed(member)))
+        });
+        members.into_iter().map(|it| (incarnation, it)).collect()
+    }
+
+    fn cluster(
+        &self,
+        incarnation: u64,
+        identities: &[Option<Identity>],
+        roster: Option<Roster>,
+    ) -> NamedCluster {
         let disks = (self.disks.iter()).filter(|it| it.incarnations.contains(&incarnation));
         let plans = self.plans.iter().filter(|it| it.incarnation == incarnation);
         let sizes = plans.map(|it| it.replicas);
         let size = sizes.chain(disks.clone().map(|it| it.replicas)).max();
         let founders = identities.iter().flatten().filter(|_| incarnation == 0);
         let size = size.or(founders.map(|it| it.replicas).max());
+        // A retired member's superblock may not know that it has lost its seat.
+        let seated = disks.filter_map(|disk| {
+            (disk.seat).filter(|&seat| roster.is_none_or(|it| it.holder(seat) == disk.member))
+        });
         NamedCluster {
             incarnation,
             replicas: size.unwrap_or(self.replicas),
-            read: disks.map(|it| it.replica).collect(),
+            read: seated.collect(),
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use mendlog_archive::{Archive, MetadataError, Roster};
+use mendlog_base::{MemberId, ReplicaId};
 use mendlog_ledger::{Control, Operation, StoreName, StoreRecord, StoreSet, StoreState};
 use mendlog_state::{Checkpoint, operations};
 use mendlog_store::{FileName, LogBlock};
@@ -26,6 +27,10 @@ pub(crate) struct Names {
     pub records_a_store: bool,
     /// The incarnations that a store lists, as it does once their plans are published in full.
     pub published: BTreeSet<u64>,
+    /// The rosters of members, of any incarnation and age.
+    pub rosters: Vec<mendlog_base::Roster>,
+    /// The members that have recorded their addresses in a store, each with its incarnation.
+    pub members: BTreeSet<(u64, MemberId)>,
 }
 
 /// The incarnations that the stores' rosters and the names of the disks' files show. It reads no log.
@@ -58,7 +63,21 @@ impl Names {
                 self.read_prefix(prefix, kept)?;
             }
         }
+        for store in (0..READ_ATTEMPTS).flat_map(|_| &sources.stores) {
+            let recorded = Roster::read(&**store).and_then(|it| it.addresses(&**store));
+            let recorded = recorded.map_err(CheckError::of_store(&**store))?;
+            (self.members).extend(recorded.iter().map(|it| (it.0, ReplicaId(it.1.replica))));
+        }
         self.read_listings(sources)
+    }
+
+    /// An incarnation's latest roster.
+    pub fn roster(&self, incarnation: u64) -> Option<mendlog_base::Roster> {
+        let own = self
+            .rosters
+            .iter()
+            .filter(|it| it.incarnation == incarnation);
+        own.max_by_key(|it| it.serial).copied()
     }
 
     /// Adds stores that are known only by their URLs.
@@ -78,6 +97,7 @@ impl Names {
     fn add_control(&mut self, control: Control) {
         match control {
             Control::Restored(it) => self.add_incarnations([it.incarnation, it.parent]),
+            Control::Members(it) => self.rosters.push(it),
             Control::RecordStore(it) => self.add_records(&it.record),
             _ => {}
         }
@@ -125,7 +145,9 @@ impl Names {
         let mut recorded = base.unwrap_or_default();
         for control in newest_first.into_iter().rev() {
             // After a hole, the set refuses changes that the ledger accepted.
-            if !recorded.apply(&control) || matches!(control, Control::Restored(_)) {
+            if !recorded.apply(&control)
+                || matches!(control, Control::Restored(_) | Control::Members(_))
+            {
                 self.add_control(control);
             }
         }

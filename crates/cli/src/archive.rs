@@ -267,7 +267,7 @@ RestoreError::NoSeat(_) => failure.help("give its directory with --salvage inste
             .help("if the old cluster has run since, or the disk is lost, make a new plan: leave out --confirm, and give `restore` empty directories"),
         RestoreError::NotStopped(..) => failure
             .help("nothing was changed; if they are running anywhere, there would be two ledgers")
-            .help("a directory may be a copy, so it counts only if its replica has run in it on this machine, since the machine booted, and has not moved"),
+            .help("a directory may be a copy, or a retired member's, so directories count only if half the seats' holders have served from them on this machine since it booted, and have not moved"),
         RestoreError::BeyondEnd(_) => failure.help("give an earlier position, or the other store, or disks with --salvage"),
         RestoreError::Missing(_) => failure.help("give every store and every disk that you have, or choose an earlier point"),
         RestoreError::Overtaken(incarnation) => failure.help(format!(

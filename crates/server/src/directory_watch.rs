@@ -2,15 +2,17 @@
 //!
 //! A replica uses the directory that it opened at the start. If its disk is mounted later, the mount
 //! hides that directory, and the replica would never see the disk. So this thread checks what the
-//! path names. It also removes the files of earlier releases that are unsafe to keep.
+//! path names. It also removes the files of earlier releases that are unsafe to keep, and stamps
+//! the directory as the replica's home.
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{io, thread};
 
 use futures::executor::block_on;
 use mendlog_base::Level;
-use mendlog_replica::Role;
+use mendlog_replica::{Role, Status};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, unlinkat};
 
@@ -21,7 +23,11 @@ use crate::receipt_key::ReceiptKeyFile;
 
 /// What the thread has found. Clones share it.
 #[derive(Clone)]
-pub struct DirectoryWatch(Arc<Mutex<AtPath>>);
+pub struct DirectoryWatch {
+    found: Arc<Mutex<AtPath>>,
+    disk: Arc<FileDisk>,
+    is_stamped: Arc<AtomicBool>,
+}
 
 impl DirectoryWatch {
     /// Starts watching `path`, at which `disk` was opened.
@@ -31,13 +37,17 @@ impl DirectoryWatch {
         receipt_key: Arc<ReceiptKeyFile>,
         replica: Handle,
     ) -> io::Result<Self> {
-        let watch = Self(Arc::new(Mutex::new(AtPath::Same)));
-        let found = watch.0.clone();
+        let watch = Self {
+            found: Arc::new(Mutex::new(AtPath::Same)),
+            disk: disk.clone(),
+            is_stamped: Arc::default(),
+        };
+        let own = watch.clone();
         let directory = disk.directory()?;
         let watch_forever = move || loop {
             thread::sleep(DIRECTORY_CHECK_PERIOD);
             if let Ok(now) = disk.at_path(&path)
-                && std::mem::replace(&mut *found.lock(), now) != now
+                && std::mem::replace(&mut *own.found.lock(), now) != now
                 && now == AtPath::Nothing
             {
                 tracing::warn!(event = "DataDirectoryMoved", "{MOVED}");
@@ -45,6 +55,7 @@ impl DirectoryWatch {
             // Until the replica has joined a view, the disk may be another ledger's. After a
             // failure to remove a file, the next round tries again.
             let status = block_on(replica.status());
+            own.stamp_if_serving(&status);
             if !matches!(status.role, Role::Primary | Role::Backup) {
                 continue;
             }
@@ -62,6 +73,17 @@ impl DirectoryWatch {
         Ok(watch)
     }
 
+    /// Stamps the directory as the replica's home once it serves. A copy that is only tried never does.
+    pub fn stamp_if_serving(&self, status: &Status) {
+        let serves =
+            matches!(status.role, Role::Primary | Role::Backup) && status.trouble.is_empty();
+        if serves && !self.is_stamped.load(Relaxed) {
+            // Without the stamp, a restore only needs the operator's word that this replica has stopped.
+            self.disk.stamp_home().ok();
+            self.is_stamped.store(true, Relaxed);
+        }
+    }
+
     /// A warning for the operator, if the path does not name the replica's directory.
     pub fn warning(&self) -> Option<String> {
         (self.at_path() == AtPath::Nothing).then(|| MOVED.to_owned())
@@ -69,7 +91,7 @@ impl DirectoryWatch {
 
     /// What the path named at the last check.
     pub fn at_path(&self) -> AtPath {
-        *self.0.lock()
+        *self.found.lock()
     }
 }
 

@@ -152,8 +152,6 @@ impl Server {
         if let Some(scratch) = &config.archive.scratch {
             scratch.clear();
         }
-        // Without the stamp, a restore only needs the operator's word that this replica has stopped.
-        disk.stamp_home().ok();
 
         let handle = Handle::default();
         let watch = DirectoryWatch::start(disk.clone(), data, receipt_key, handle.clone())?;

@@ -89,6 +89,7 @@ async fn after_a_lost_site(members: usize) -> Cluster {
     cluster.kill([4, 5]);
     operate(&cluster, "member replace 4=6 5=7").assert_ok();
     pay(&cluster).await;
+    expect(&cluster, "seat", &[0, 1, 2, 3, 6, 7], SERVING).await;
     cluster.assert_converges().await;
     cluster
 }
@@ -421,4 +422,59 @@ async fn a_restore_takes_no_retired_disk_for_a_stopped_replica_and_begins_with_f
     operate(&cluster, "open").assert_ok();
     add(&mut cluster, 6..7);
     operate(&cluster, "member replace 1=6").assert_ok();
+}
+
+fn plan_of(cluster: &Cluster, command: &str) -> String {
+    cluster
+        .run(&format!("{command} {}", archive(cluster)))
+        .assert_ok()
+}
+
+#[tokio::test]
+async fn retired_disks_that_know_nothing_of_their_successors_stand_for_no_seat() {
+    let mut cluster = after_a_lost_site(8).await;
+    crate::opening::uploaded(&cluster).await;
+    cluster.kill(0..8);
+    let restore = "restore --data new0 new1 new2 new3 new4 new5 --salvage 4 5";
+
+    let plan = plan_of(&cluster, restore);
+    for unread in ["replica 4", "replica 5", "member 6", "member 7"] {
+        assert!(
+            plan.contains(&format!("{unread}: whatever it holds")),
+            "{plan}"
+        );
+    }
+
+    // Now no source shows the replacement.
+    let store = cluster.root().join("store");
+    fs::remove_dir_all(&store).unwrap();
+    let restore = format!("{restore} --gone file://{},0,1", store.display());
+    assert!(plan_of(&cluster, &restore).contains("has added or replaced members"));
+    confirm(&cluster, &restore).assert_fails(1, "add --gone 2,3,4,5");
+}
+
+#[tokio::test]
+async fn a_standby_is_listed_if_it_is_not_read_and_its_disk_brings_a_replaced_cluster_back() {
+    let mut cluster = founded(7).await;
+    open_accounts(&cluster.client()).await;
+    add(&mut cluster, 6..7);
+    pay(&cluster).await;
+    cluster.assert_converges().await;
+    crate::opening::uploaded(&cluster).await;
+    cluster.kill(0..7);
+    let new = "new0 new1 new2 new3 new4 new5";
+    let from_store = format!("restore --data {new} --gone 0,1,2,3,4,5");
+    let from_voters = format!("{from_store} --salvage 0 1 2 3 4 5");
+    for command in [&from_store, &from_voters] {
+        let plan = plan_of(&cluster, command);
+        assert!(plan.contains("member 6: whatever it holds"), "{plan}");
+    }
+    confirm(&cluster, &from_voters).assert_ok();
+
+    let plan = plan_of(&cluster, &format!("restore --salvage {new} 6"));
+
+    assert!(
+        plan.contains("replica 0 of incarnation 0: whatever"),
+        "{plan}"
+    );
 }

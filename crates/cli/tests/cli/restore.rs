@@ -600,3 +600,39 @@ async fn a_recovery_is_not_repeated_on_a_copy_while_the_recovered_cluster_runs()
 
     again.assert_fails(1, "already runs with this plan");
 }
+
+#[tokio::test]
+async fn without_an_archive_a_restore_is_repeated_into_other_directories_only_on_the_operators_word()
+ {
+    let mut cluster = running(&[]).await;
+    std::fs::rename(cluster.stop([0]).data(0), cluster.root().join("old")).unwrap();
+    let restore = confirmed(&cluster, "restore --salvage old");
+    for _ in 0..2 {
+        cluster.run(&format!("{restore} --data 0")).assert_ok();
+    }
+    cluster.start([0]).run("open").assert_ok();
+    pay(&cluster, 1).await;
+
+    let again = format!("{restore} --data second");
+    cluster.run(&again).assert_fails(1, "--never-started");
+    (cluster.run(&format!("{again} --never-started")))
+        .assert_fails(1, "already runs with this plan");
+}
+
+#[tokio::test]
+async fn copies_that_were_started_but_never_served_do_not_show_that_their_cluster_has_stopped() {
+    let mut cluster = Cluster::of(3).await;
+    open_accounts(&cluster.client()).await;
+    cluster.stop(0..3);
+    let mut copies = Cluster::unformatted(3, &[]);
+    for replica in 0..3 {
+        copy(&cluster.data(replica), &copies.data(replica));
+        let tried = copies.start([replica]).replica(replica);
+        eventually(async || tried.status().await.map_err(|it| it.to_string())).await;
+        copies.kill([replica]);
+    }
+
+    let restore = confirmed(&copies, "restore --salvage 0 1 2 --data a b c");
+
+    copies.run(&restore).assert_fails(1, "add --gone 0,1,2");
+}

@@ -93,6 +93,15 @@ impl Plan {
                 }
             }
         }
+        // A retired member's directory may not know that it has no seat. Only a witness set is sure to
+        // include one that does know.
+        for cluster in &report.census.clusters {
+            held.retain(|it, _| it.0 != cluster.incarnation || cluster.read.contains(it.1));
+            let seats = held.keys().filter(|it| it.0 == cluster.incarnation);
+            if seats.count() < Quorums::of(cluster.replicas).witnesses() {
+                held.retain(|it, _| it.0 != cluster.incarnation);
+            }
+        }
         Ok(held)
     }
 
@@ -115,6 +124,17 @@ impl Plan {
             Marker::write_to(&**disk, file, replica, self).ok();
         }
         Ok(())
+    }
+
+    /// Whether an earlier run of this plan has [closed](Self::close) one of the salvaged disks.
+    pub fn has_closed_any(&self, sources: &Sources) -> Result<bool, RestoreError> {
+        let mark = FileName::Superseded(self.founding.incarnation);
+        for disk in &sources.disks {
+            if disk.list()?.contains(&mark) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Fails unless a majority of each cluster on the list have stopped. Half are not enough, since the

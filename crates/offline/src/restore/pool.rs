@@ -218,10 +218,12 @@ impl Pool {
             name,
         } in &self.disks
         {
-            if let Some(replica) = replica.filter(|_| survey.evidence.is_used()) {
+            if survey.evidence.is_used() {
                 disks.push(UsedDisk {
                     name: name.clone(),
-                    replica,
+                    member: (replica.is_some() || survey.evidence.metadata.has_superblock)
+                        .then(|| survey.replica()),
+                    seat: *replica,
                     replicas: survey.cluster().replicas,
                     incarnations: survey.incarnations()?,
                 });
@@ -238,6 +240,11 @@ impl Pool {
             incarnation,
             replicas: self.cluster.replicas,
             disks,
+            rosters: self
+                .disks
+                .iter()
+                .filter_map(|it| it.survey.evidence.metadata.roster)
+                .collect(),
             plans: self.all_plans()?.into_iter().map(earlier).collect(),
             stores: stores.chain(given.gone.clone()).collect(),
         })

@@ -1,6 +1,6 @@
 //! Tells the directory in which a replica ran, its *home*, from a copy or snapshot of it.
 //!
-//! Each start stamps the directory with where it is: the machine's boot, the device, the inode and
+//! A replica that serves stamps its directory with the machine's boot, the device, the inode and
 //! its birth time. A copy differs in at least one of these, so a stamp that it inherits does not fit.
 //! The stamp is an extended attribute, so that a start on the wrong directory changes no file. It
 //! is never flushed, since it fits only until the machine restarts.
@@ -28,7 +28,7 @@ impl FileDisk {
         )?)
     }
 
-    /// Whether a replica was last started in this very directory, since this machine booted.
+    /// Whether a replica has served from this very directory, since this machine booted.
     pub fn is_home(&self) -> bool {
         let mut stamp = Hash::ZERO;
         fgetxattr(&self.directory, ATTRIBUTE, &mut stamp.0).is_ok()

@@ -150,9 +150,16 @@ pub fn run(args: Args) -> Result {
     if !(is_resumed && is_settled || planning.confirms(&plan, args.yes, !args.data.is_empty())?) {
         return Ok(());
     }
-    args.check_never_started(&plan)?;
+    let mut unclaimed = ReplicaSet::NONE;
+    for (path, &replica) in args.data.iter().zip(&replicas) {
+        if find_begun_plan(std::slice::from_ref(path))?.is_none() {
+            unclaimed.insert(replica);
+        }
+    }
+    let is_repeated = !unclaimed.is_empty() && plan.has_closed_any(&sources).map_err(explain)?;
+    args.check_never_started(&plan, is_repeated)?;
     if !is_settled {
-        planning.expect_safe(&plan, &sources, ReplicaSet::NONE)?;
+        planning.expect_safe(&plan, &sources, unclaimed)?;
     }
 
     let mut destinations = Vec::new();
@@ -346,10 +353,15 @@ impl Args {
 
     /// Fails if this run could make old disks, and nothing but the operator's word can rule it out.
     /// A directory that is filled after the restored cluster has run lacks what its replica has
-    /// acknowledged, and yet counts in quorums.
-    fn check_never_started(&self, plan: &Plan) -> Result {
+    /// acknowledged, and yet counts in quorums. `is_repeated` says that an earlier run has carried out
+    /// the plan without some of these directories.
+    fn check_never_started(&self, plan: &Plan, is_repeated: bool) -> Result {
         let is_partial = (1..plan.cluster.replicas.into()).contains(&self.data.len());
-        if plan.has_archive || plan.is_rehearsal || !is_partial || self.never_started {
+        if plan.has_archive
+            || plan.is_rehearsal
+            || !(is_partial || is_repeated)
+            || self.never_started
+        {
             return Ok(());
         }
         Err(Error::new(
