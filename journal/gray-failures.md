@@ -70,7 +70,7 @@ Such a site stopped replicating and turned its callers away, although the third 
 | **Hand the lead to a backup that reaches everybody** | Built. It costs one view change, and needs no new message, since gossip already says whom each replica hears |
 
 A link counts only if neither end is known to be deaf to the other. Otherwise one replica that hears nobody would send the lead round the cluster. A nearer or preferred
-successor must now have all the primary's links too, or it would hand the lead straight back. In the simulator, the third site leads within three seconds of a cut in either direction or both.
+successor must now have all the primary's links too, or it would hand the lead straight back. At first one extra link was enough, which broke the older promise that one backup with a bad link disturbs nobody. It takes two. In the simulator, the third site leads within three seconds of a cut in either direction or both.
 
 ## Three short views
 

@@ -51,3 +51,10 @@ With five voters, 4 of the first 30 seeds stalled with a vacant or unknown seat 
 four sound disks. Letting an empty successor take its seat on any peer's word would fix it, but could spread a copy's roster.
 
 One seed put foreign disks on two voters and two removed members, which then served the foreign ledger. That is the existing limit for replicas with no founding file. The nemesis had stopped counting removed machines, and now counts them again.
+
+## What the review found
+
+[An independent review](results/README.md) broke an assumption that neither the model nor the simulator had questioned: that a peer which is caught up, and can echo our boot ID, belongs to our cluster.
+Four machines that were not wiped after a rehearsal formed a view among themselves. The real voters believed their roster and exited as removed, and with no archive the copy's ledger served.
+A serving peer's claim is now judged by lineage like any other. The same review found that one copy's addresses were kept for good, that a full disk could never store a new roster, and that a leaver's
+last promise could keep it from following as a standby.

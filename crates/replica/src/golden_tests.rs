@@ -955,7 +955,7 @@ fn bodies() -> Vec<Body> {
                     .with_standby()
                     .unwrap(),
                 stored: 1,
-                is_caught_up: true,
+                trust: crate::message::Trust::CaughtUp,
                 is_whole: false,
                 feeder: Some(ReplicaId(3)),
             },

@@ -110,7 +110,8 @@ impl Placement {
             self.fit_backups(cx, peers)
                 .filter(|it| own_links.minus(links(cx, peers, it.0)).is_empty())
         };
-        let better_linked = able().filter(|it| links(cx, peers, it.0) != own_links);
+        // One backup with a bad link must disturb nobody.
+        let better_linked = able().filter(|it| links(cx, peers, it.0).len() > own_links.len() + 1);
         let nearer = able().filter(|it| own.is_farther(it.1, margin));
         // The smaller margin keeps a preferred replica from being given the lead only to hand it back.
         let preferred = able().filter(|(_, it)| {

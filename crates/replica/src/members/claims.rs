@@ -12,7 +12,7 @@ use mendlog_vsr::{BootId, Lineage, StartName};
 use super::{Facts, KnownRoster};
 use crate::cluster::failure_detector::is_recent;
 use crate::context::Context;
-use crate::message::RosterClaim;
+use crate::message::{RosterClaim, Trust};
 use crate::{Founding, Message};
 
 /// What the other members have said.
@@ -35,7 +35,7 @@ pub(super) struct Verdict<'a> {
     pub effective: Roster,
     /// A member with a later roster that can be neither used nor ignored.
     pub doubted: Option<MemberId>,
-    /// The latest addresses in any claim that is believed.
+    /// Later addresses, from a member whose disk cannot be a copy's.
     pub addresses: Option<&'a Addresses>,
     /// The standbys that have named this replica as their feeder.
     pub fed: ReplicaSet,
@@ -88,10 +88,11 @@ impl Claims {
         recent.map(|it| *it.0)
     }
 
-    /// The founding of some member that is caught up.
+    /// The founding of some member that is serving.
     pub fn running_founding(&self, cx: &Context) -> Option<Founding> {
         let mut verified = self.0.values().filter_map(|it| it.verified.as_ref());
-        let running = verified.find(|it| it.0.standing.is_caught_up && is_recent(cx, it.2));
+        let running =
+            verified.find(|it| it.0.standing.trust == Trust::Serving && is_recent(cx, it.2));
         running.map(|it| it.1)
     }
 
@@ -108,15 +109,20 @@ impl Claims {
         })
     }
 
-    /// Decides which roster to use, given the one that was `known`.
-    pub fn weigh(&self, cx: &Context, known: KnownRoster, own: &Facts) -> Verdict<'_> {
+    /// Decides which roster to use, given the one that was `known`, and the `revision` of the addresses.
+    pub fn weigh(
+        &self,
+        cx: &Context,
+        known: KnownRoster,
+        revision: u64,
+        own: &Facts,
+    ) -> Verdict<'_> {
         let is_forked = |member| {
             cx.roster
                 .place_of(member)
                 .is_some_and(|it| own.forked.contains(it))
         };
         let claims = self.of(cx, known.founding).filter(|it| !is_forked(it.0));
-        let running = claims.clone().filter(|it| it.1.standing.is_caught_up);
         let mut verdict = Verdict {
             sure: known.roster,
             effective: known.roster,
@@ -124,65 +130,103 @@ impl Claims {
             addresses: None,
             fed: ReplicaSet::NONE,
         };
-        for (_, claim) in running.clone() {
-            verdict.believe(claim);
-        }
-        verdict.sure = verdict.effective;
 
-        let all = self
-            .of(cx, known.founding)
-            .map(|(member, it)| (member, &it.standing.roster, it.lineage.as_ref()));
-        let all = all.chain([(cx.member, &known.roster, own.lineage)]);
-        let witnesses =
-            all.filter_map(|(member, roster, lineage)| Some((member, roster, lineage?)));
-        // A witness set of replicas that are caught up has been through every real cold start.
-        let is_running = |member| {
-            own.is_caught_up && member == cx.member || running.clone().any(|it| it.0 == member)
+        let all = self.of(cx, known.founding).map(|(member, it)| Witness {
+            member,
+            roster: &it.standing.roster,
+            lineage: it.lineage.as_ref(),
+            trust: it.standing.trust,
+        });
+        let me = Witness {
+            member: cx.member,
+            roster: &known.roster,
+            lineage: own.lineage,
+            trust: own.trust,
         };
-        let sure = verdict.sure;
+        let witnesses = all.chain([me]).filter(|it| it.lineage.is_some());
+        // A witness set of replicas that are caught up has been through every real cold start.
         let right = witnesses
             .clone()
-            .filter(|it| is_running(it.0) && *it.1 == sure);
-        let is_cold = !cx
-            .members
-            .is_witness_set(right.clone().filter_map(|it| sure.place_of(it.0)).collect());
+            .filter(|it| it.trust >= Trust::CaughtUp && *it.roster == known.roster);
+        let places = right
+            .clone()
+            .filter_map(|it| known.roster.place_of(it.member));
+        let is_warm = cx.members.is_witness_set(places.collect());
+        let serving = witnesses.clone().filter(|it| it.trust == Trust::Serving);
+        let has_listened = cx.now - cx.started >= cx.tuning.grace;
+
         for (member, claim) in claims {
             let roster = &claim.standing.roster;
             if claim.standing.feeder == Some(cx.me) {
-                let place = verdict.sure.place_of(member);
+                let place = known
+                    .roster
+                    .place_of(member)
+                    .filter(|&it| !known.roster.is_seat(it));
                 verdict.fed = verdict.fed.iter().chain(place).collect();
             }
-            if !is_later(roster, &verdict.sure)
-                || !is_cold && right.clone().all(|it| lacks_start(it.2, roster))
-                || reinstates(roster, &verdict.sure)
+            let is_news = is_later(roster, &known.roster);
+            if !is_news && claim.addresses.revision <= revision {
+                continue;
+            }
+            if is_news
+                && (reinstates(roster, &known.roster)
+                    || is_warm && right.clone().all(|it| it.lacks(start_of(roster))))
             {
                 continue;
             }
-            if is_cold && is_denied(cx, roster, witnesses.clone()) {
-                verdict.doubted = Some(member);
-            } else {
-                verdict.believe(claim);
+            if is_news && !is_warm {
+                let deniers = deniers(roster, witnesses.clone());
+                if cx.members.is_witness_set(deniers) {
+                    // No real change can have been missed by every seat.
+                    if deniers != cx.members.voters() {
+                        verdict.doubted = Some(member);
+                    }
+                    continue;
+                }
+            }
+            // Several disks of a copy can serve among themselves, so serving alone proves nothing.
+            let last_start = claim.lineage.as_ref().and_then(|it| it.names().last());
+            let is_strange_to = |it: Witness| it.lacks(last_start) || it.lacks(start_of(roster));
+            let is_familiar =
+                claim.lineage.is_some() && own.lineage.is_some() && !is_strange_to(me);
+            let is_reliable = claim.standing.trust == Trust::Serving
+                && (is_familiar || has_listened && !serving.clone().any(is_strange_to));
+            if is_reliable && is_later(roster, &verdict.sure) {
+                verdict.sure = *roster;
+            }
+            if is_later(roster, &verdict.effective) {
+                verdict.effective = *roster;
+            }
+            if (is_reliable || is_familiar)
+                && verdict.addresses.map_or(revision, |it| it.revision) < claim.addresses.revision
+            {
+                verdict.addresses = Some(&claim.addresses);
             }
         }
-        if is_cold && verdict.effective == sure && is_denied(cx, &sure, witnesses) {
+        if !is_warm
+            && verdict.effective == known.roster
+            && cx.members.is_witness_set(deniers(&known.roster, witnesses))
+        {
             verdict.doubted = Some(cx.member);
         }
-        verdict.fed = verdict.fed.minus(cx.members.voters());
         verdict
     }
 }
 
-impl<'a> Verdict<'a> {
-    fn believe(&mut self, claim: &'a RosterClaim) {
-        if is_later(&claim.standing.roster, &self.effective) {
-            self.effective = claim.standing.roster;
-        }
-        if self
-            .addresses
-            .is_none_or(|it| it.revision < claim.addresses.revision)
-        {
-            self.addresses = Some(&claim.addresses);
-        }
+/// What one member, which may be this one, says of its disk.
+#[derive(Clone, Copy)]
+struct Witness<'a> {
+    member: MemberId,
+    roster: &'a Roster,
+    lineage: Option<&'a Lineage>,
+    trust: Trust,
+}
+
+impl Witness<'_> {
+    fn lacks(self, start: Option<StartName>) -> bool {
+        self.lineage
+            .zip(start)
+            .is_some_and(|(lineage, start)| lineage.lacks(start))
     }
 }
 
@@ -198,27 +242,29 @@ fn reinstates(later: &Roster, earlier: &Roster) -> bool {
     seated.any(|(_, member)| earlier.is_retired(member) || earlier.is_removed(member))
 }
 
-fn lacks_start(lineage: &Lineage, roster: &Roster) -> bool {
-    roster.start.is_some_and(|(view, boot)| {
-        lineage.lacks(StartName {
-            view,
-            candidate: BootId(boot),
-        })
+fn start_of(roster: &Roster) -> Option<StartName> {
+    roster.start.map(|(view, boot)| StartName {
+        view,
+        candidate: BootId(boot),
     })
 }
 
-/// Whether `roster` may be a copy's: a witness set of some other roster lack its cold start. Each
-/// witness is given with the roster and the lineage of its disk.
-fn is_denied<'a>(
-    cx: &Context,
+/// The most seats of any one other roster whose holders lack the cold start before `roster`. If they
+/// are a witness set, `roster` may be a copy's.
+fn deniers<'a>(
     roster: &Roster,
-    witnesses: impl Iterator<Item = (MemberId, &'a Roster, &'a Lineage)> + Clone,
-) -> bool {
-    let deniers =
-        witnesses.filter(|&(_, theirs, lineage)| theirs != roster && lacks_start(lineage, roster));
-    deniers.clone().any(|(_, rival, _)| {
-        let no_later = deniers.clone().filter(|it| it.1.serial <= rival.serial);
-        cx.members
-            .is_witness_set(no_later.filter_map(|it| rival.place_of(it.0)).collect())
-    })
+    witnesses: impl Iterator<Item = Witness<'a>> + Clone,
+) -> ReplicaSet {
+    let all = witnesses.filter(|it| it.roster != roster && it.lacks(start_of(roster)));
+    let seated_in = |rival: &Roster| -> ReplicaSet {
+        let no_later = all.clone().filter(|it| it.roster.serial <= rival.serial);
+        no_later
+            .filter_map(|it| rival.place_of(it.member))
+            .filter(|&it| rival.is_seat(it))
+            .collect()
+    };
+    all.clone()
+        .map(|it| seated_in(it.roster))
+        .max_by_key(|it| it.len())
+        .unwrap_or_default()
 }

@@ -3,7 +3,7 @@
 //!
 //! | A roster is | If it is from | And is then |
 //! |---|---|---|
-//! | *sure* | The applied log, or a peer that is caught up | Kept, and stored once our commit point reaches it |
+//! | *sure* | The applied log, or a peer that serves and is no copy | Kept, and stored once our view has committed it |
 //! | *provisional* | Any other peer, unless it may be a copy's | Used while that peer is heard |
 //!
 //! A cluster whose roster has never changed sends no message about it.
@@ -19,7 +19,7 @@ use mendlog_base::{
 use mendlog_vsr::Lineage;
 
 use crate::context::Context;
-use crate::message::{Body, RosterClaim, Stamp, Standing};
+use crate::message::{Body, RosterClaim, Stamp, Standing, Trust};
 use crate::{Founding, Message};
 use claims::Claims;
 
@@ -50,9 +50,9 @@ pub(crate) struct Members {
 pub(crate) struct Facts<'a> {
     /// The roster in the flushed superblock.
     pub stored: Option<Roster>,
-    /// The last entry that is flushed and committed, if a roster can be stored.
+    /// The last entry that is known to be committed, if a roster can be stored.
     pub held: Option<Position>,
-    pub is_caught_up: bool,
+    pub trust: Trust,
     pub is_whole: bool,
     pub feeder: Option<ReplicaId>,
     /// This disk's cold starts, unless it is empty.
@@ -215,15 +215,14 @@ impl Members {
             self.founding = founding;
             self.sure = KnownRoster::on_disk(self.sure.seats(), founding, None).roster;
         }
-        let verdict = self.claims.weigh(cx, self.sure(), facts);
+        let verdict = self
+            .claims
+            .weigh(cx, self.sure(), self.addresses.revision, facts);
         self.sure = verdict.sure;
         self.doubted = verdict.doubted;
         self.fed = verdict.fed;
         cx.roster = verdict.effective;
-        if let Some(addresses) = verdict
-            .addresses
-            .filter(|it| it.revision > self.addresses.revision)
-        {
+        if let Some(addresses) = verdict.addresses {
             self.addresses = Arc::new(addresses.clone());
         }
         // A roster that moves this member is stored only after the move, with the mark of rule 2.
@@ -242,7 +241,7 @@ impl Members {
     fn tell(&mut self, cx: &mut Context, facts: &Facts) {
         let on_disk = |stored| KnownRoster::on_disk(self.sure.seats(), cx.founding, stored).roster;
         // Only this disk's own roster can be judged by this disk's lineage.
-        let roster = if facts.is_caught_up {
+        let roster = if facts.trust >= Trust::CaughtUp {
             self.sure
         } else {
             on_disk(self.to_store)
@@ -251,7 +250,7 @@ impl Members {
         let standing = Standing {
             roster,
             stored: on_disk(facts.stored).serial,
-            is_caught_up: facts.is_caught_up,
+            trust: facts.trust,
             is_whole: facts.is_whole,
             feeder: facts.feeder,
         };

@@ -23,11 +23,20 @@ pub(crate) struct Standing {
     pub roster: Roster,
     /// The serial of the roster in the sender's flushed superblock.
     pub stored: u32,
-    pub is_caught_up: bool,
+    pub trust: Trust,
     /// Whether the sender holds the whole ledger, and keeps up with it.
     pub is_whole: bool,
     /// From a standby: the backup that should pass it each new batch.
     pub feeder: Option<ReplicaId>,
+}
+
+/// How far a member has got since it started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Trust {
+    Suspect,
+    CaughtUp,
+    /// It is also in a view that is active and cleared.
+    Serving,
 }
 
 /// What every message says of its sender, once the roster has changed.

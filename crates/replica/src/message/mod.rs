@@ -37,7 +37,7 @@ pub(crate) use gossip::{
     Alarms, ArchiveGossip, BucketGossip, BucketNews, ClockSample, Gossip, LogEnd, Ping,
     WantedTimeouts,
 };
-pub(crate) use members::{RosterClaim, Stamp, Standing};
+pub(crate) use members::{RosterClaim, Stamp, Standing, Trust};
 pub(crate) use place::Place;
 
 use crate::levels::LevelClaim;

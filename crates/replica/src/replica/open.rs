@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use mendlog_base::Level;
 use mendlog_datadir::superblock::{Recovered, Superblock, recover};
 use mendlog_store::superblock::{DirectoryId, Doubt, Writer};
 use mendlog_store::{Disk, Store};
@@ -115,7 +116,7 @@ impl Replica {
             tuning.cache_blocks,
         );
         store.set_floor(state.critical.floor);
-        let stored = KnownRoster::on_disk(
+        let mut stored = KnownRoster::on_disk(
             cluster.replicas,
             membership.founding(),
             state.critical.roster,
@@ -131,6 +132,18 @@ impl Replica {
             state.critical.hard_state.lost_state = true;
             state.critical.hard_state.max_acked_blocks = None;
             state.critical.hard_state.vouched = None;
+        }
+        let was_seated = stored.roster.is_seat(stored.place_of(member));
+        if was_seated
+            && !known.roster.is_seat(me)
+            && state.critical.levels.required >= Level::FINALITY
+        {
+            // It may have promised a view that never started, and a standby cannot make the others pass that.
+            // The superblock that drops the promise also says that it is retired.
+            state.critical.hard_state.view = state.critical.hard_state.log_view;
+            state.critical.hard_state.vouched = None;
+            state.critical.roster = Some(known.roster);
+            stored = known;
         }
         let addresses = earlier.map(|it| it.addresses().clone()).unwrap_or_default();
         let members = Membership::of(cluster.replicas).with_standbys(known.roster.standbys());

@@ -8,6 +8,7 @@ use mendlog_vsr::{RoleInfo, TrustLevel};
 
 use super::Replica;
 use crate::members::Facts;
+use crate::message::Trust;
 use crate::{Event, MemberChange, MemberRefusal, Role, StopReason};
 
 impl Replica {
@@ -46,7 +47,7 @@ impl Replica {
             return;
         }
         let (node, log) = (self.replication.node(), self.replication.log());
-        let held = log.commit().min(log.flushed());
+        let held = log.commit().max(log.heard_commit());
         // Below this level, a superblock has no room for a roster.
         let has_room = self.required_level() >= Level::FINALITY;
         let facts = Facts {
@@ -56,7 +57,13 @@ impl Replica {
                 .critical()
                 .and_then(|it| it.roster),
             held: has_room.then_some(held.position),
-            is_caught_up: node.is_caught_up(),
+            trust: match node.is_caught_up() {
+                true if node.active_view().is_some() && self.support.fencing.is_cleared() => {
+                    Trust::Serving
+                }
+                true => Trust::CaughtUp,
+                false => Trust::Suspect,
+            },
             is_whole: !self.cx.is_voter() && self.is_whole(),
             feeder: self.feeder(),
             lineage: self
