@@ -186,7 +186,7 @@ impl Claims {
             }
             // Several disks of a copy can serve among themselves, so serving alone proves nothing.
             let last_start = claim.lineage.as_ref().and_then(|it| it.names().last());
-            let is_strange_to = |it: Witness| it.lacks(last_start) || it.lacks(start_of(roster));
+            let is_strange_to = |it: Witness| it.lacks(last_start);
             let is_familiar =
                 claim.lineage.is_some() && own.lineage.is_some() && !is_strange_to(me);
             let is_reliable = claim.standing.trust == Trust::Serving

@@ -32,7 +32,8 @@ impl Cluster {
         let first = self.propose(change).expect("the change was refused");
         let last = first.seated().unwrap_or(first).serial;
         self.run_until("the members have changed", |it| {
-            it.world.roster().serial >= last
+            it.leader()
+                .is_some_and(|primary| it.status(primary).roster.serial >= last)
         })
     }
 

@@ -407,6 +407,14 @@ impl Nemesis {
         let overdue = walls.min().expect("there is a replica");
         cluster.run_for(seconds(1)).check_history(overdue);
         let absent = cluster.world.those(|machine| !machine.is_up());
+        assert!(
+            cluster
+                .world
+                .roster()
+                .members()
+                .all(|it| !absent.contains(it.1)),
+            "a member is down"
+        );
         cluster.stop(cluster.all());
         self.check_tools(cluster, repaired);
 

@@ -607,7 +607,8 @@ impl World {
                 );
             }
             Event::DivergedPeer { peer, .. } => {
-                let is_forked = machine.foreign || self.machines[peer.index()].foreign;
+                let is_forked = machine.foreign
+                    || self.machines[self.roster().holder(peer).unwrap_or(me).index()].foreign;
                 ensure!(
                     is_forked,
                     Guarantee::Live,

@@ -7,13 +7,13 @@ use mendlog_sim::{
     simulate_members, transfer,
 };
 
-fn with_standbys(setup: Setup, spares: u8) -> Cluster {
+pub(super) fn with_standbys(setup: Setup, spares: u8) -> Cluster {
     let mut cluster = Cluster::with(Setup { spares, ..setup });
     lead_from(cluster.add_standbys(6..6 + spares), 0);
     cluster
 }
 
-fn lead_from(cluster: &mut Cluster, member: u8) {
+pub(super) fn lead_from(cluster: &mut Cluster, member: u8) {
     while cluster.primary() != member {
         let (primary, place) = (cluster.primary(), cluster.status(member).place);
         cluster.ask(primary, Call::HandOver(Some(place))).unwrap();

@@ -1,0 +1,336 @@
+//! Attempts to break rule 20 with operators' mistakes and bad luck.
+
+use mendlog_base::{Level, ReplicaId};
+use mendlog_ledger::{AccountId, Caller, Control, MemberAddress, Operation};
+use mendlog_replica::{Call, Lane, MemberChange};
+use mendlog_sim::{Cluster, Setup, account, millis, replacement, replicas, seconds, transfer};
+use mendlog_state::Query;
+use mendlog_store::{FileName, NoteKind};
+
+use super::members::{lead_from, with_standbys};
+
+fn mount(cluster: &mut Cluster, copy: &Cluster, whom: impl IntoIterator<Item = u8>) {
+    for member in whom {
+        cluster
+            .world
+            .mount_foreign(ReplicaId(member), &copy.disk_image(member));
+    }
+}
+
+fn set_address(cluster: &mut Cluster, member: u8, address: &str) {
+    let (member, address) = (ReplicaId(member), MemberAddress::new(address).unwrap());
+    cluster.commit_all([Operation::Control(Control::MemberAddress {
+        member,
+        address,
+    })]);
+}
+
+/// A cluster with two standbys, and a copy that started cold at its own addresses and seated them.
+fn with_a_copy() -> [Cluster; 2] {
+    let [cluster, mut copy] = [(); 2].map(|()| with_standbys(Setup::of(6), 2));
+    copy.crash(0..8)
+        .readdress(0..8, 1)
+        .start(0..8)
+        .assert_converges();
+    lead_from(&mut copy, 0);
+    set_address(&mut copy, 7, "staging-7:7500");
+    copy.crash([4, 5])
+        .run_for(seconds(2))
+        .replace([(4, 6), (5, 7)]);
+    copy.commit(transfer(2, 1, 7));
+    copy.assert_converges().crash(0..8);
+    [cluster, copy]
+}
+
+fn serves_beside_a_copys_disk_on_a_standby(loses_a_note: bool) {
+    let [mut cluster, copy] = with_a_copy();
+    for member in [3, 2, 1, 0, 3, 2, 1, 0] {
+        lead_from(&mut cluster, member);
+    }
+    cluster.crash([1]);
+    if loses_a_note {
+        cluster.tamper([1], |drive| {
+            for file in drive.medium.list() {
+                if matches!(file, FileName::Note(NoteKind::Lineage, ..)) {
+                    drive.medium.lose_file(file);
+                }
+            }
+        });
+    }
+    cluster.start([1]).commit_blocks(3).assert_converges();
+    cluster.crash([3]).assert_served_by([0, 1, 2, 4, 5]);
+    mount(&mut cluster, &copy, [6]);
+    cluster
+        .start([6])
+        .run_for(seconds(10))
+        .assert_served_by([0, 1, 2, 4, 5]);
+}
+
+#[test]
+fn a_copys_disk_on_a_standby_stops_no_running_cluster() {
+    serves_beside_a_copys_disk_on_a_standby(false);
+}
+
+#[test]
+fn a_copys_disk_on_a_standby_stops_no_running_cluster_that_has_lost_one_note() {
+    serves_beside_a_copys_disk_on_a_standby(true);
+}
+
+/// Both are upgraded and raised one replica at a time. The copy was made before that.
+fn with_a_copy_from_before_the_upgrade() -> [Cluster; 2] {
+    let [mut cluster, mut copy] = [(); 2].map(|()| {
+        let mut it = Cluster::formatted(Setup {
+            spares: 2,
+            ..Setup::of(6)
+        });
+        it.install(0..6, Level::SAFEGUARDS).start(0..6);
+        it.commit_all((1..=4).map(|id| Operation::Account(account(id))));
+        it.assert_converges();
+        it
+    });
+    copy.crash(0..6)
+        .readdress(0..8, 1)
+        .start(0..6)
+        .commit(transfer(2, 1, 7));
+    for it in [&mut cluster, &mut copy] {
+        for member in 0..6 {
+            it.stop([member])
+                .install([member], Level::NEWEST)
+                .start([member])
+                .assert_converges();
+        }
+        it.commit_all([Operation::Control(Control::RaiseLevel(Level::NEWEST))]);
+        lead_from(it.assert_converges().add_standbys(6..8), 0);
+    }
+    copy.crash([4, 5])
+        .run_for(seconds(2))
+        .replace([(4, 6), (5, 7)]);
+    copy.assert_converges().crash(0..8);
+    [cluster, copy]
+}
+
+#[test]
+fn a_disk_of_a_copy_from_before_the_upgrade_stops_no_running_cluster() {
+    let [mut cluster, copy] = with_a_copy_from_before_the_upgrade();
+    cluster.crash([3]).assert_served_by([0, 1, 2, 4, 5]);
+    mount(&mut cluster, &copy, [6]);
+    cluster
+        .start([6])
+        .run_for(seconds(10))
+        .assert_served_by([0, 1, 2, 4, 5]);
+}
+
+#[test]
+fn a_copys_disk_on_a_standby_holds_up_no_cold_start_of_six_right_disks() {
+    let [mut cluster, copy] = with_a_copy();
+    cluster.commit_blocks(30).assert_converges().crash(0..8);
+    mount(&mut cluster, &copy, [6]);
+    cluster
+        .start([6])
+        .run_for(seconds(3))
+        .start(0..6)
+        .assert_served_by(0..6);
+}
+
+#[test]
+fn a_copys_disk_on_a_standby_holds_up_no_failover() {
+    let [mut cluster, copy] = with_a_copy();
+    cluster.commit_blocks(30).assert_converges();
+    mount(&mut cluster, &copy, [6]);
+    cluster
+        .start([6])
+        .run_for(seconds(3))
+        .crash([0, 1])
+        .run_for(seconds(3))
+        .assert_served_by(2..6);
+}
+
+fn reads_beside_two_full_disks(changes: u8, restarted: &[u8]) {
+    let mut cluster = Cluster::with(Setup {
+        spares: 2,
+        ..Setup::of(6)
+    });
+    lead_from(&mut cluster, 0);
+    cluster
+        .leave_room([4, 5], 0)
+        .run_for(seconds(3))
+        .commit_blocks(100);
+    for member in 6..6 + changes {
+        cluster
+            .change_members(MemberChange::Add(ReplicaId(member)))
+            .run_for(seconds(1));
+    }
+    cluster
+        .commit_blocks(3)
+        .reboot(restarted.to_vec())
+        .run_for(seconds(5));
+    cluster.crash([0, 1]).run_for(seconds(2)).balance(1);
+}
+
+#[test]
+fn reads_go_on_beside_full_disks_that_restart() {
+    reads_beside_two_full_disks(0, &[4, 5]);
+}
+
+#[test]
+fn reads_go_on_beside_full_disks_that_missed_a_change() {
+    reads_beside_two_full_disks(1, &[]);
+}
+
+#[test]
+fn reads_go_on_beside_full_disks_that_missed_a_change_and_restart() {
+    reads_beside_two_full_disks(1, &[4, 5]);
+}
+
+#[test]
+fn reads_go_on_after_a_cold_start_of_full_successors() {
+    let mut cluster = with_standbys(Setup::of(6), 2);
+    cluster
+        .crash([4, 5])
+        .run_for(seconds(2))
+        .replace([(4, 6), (5, 7)]);
+    cluster
+        .leave_room(0..8, 0)
+        .run_for(seconds(3))
+        .reboot(0..8)
+        .balance(1);
+}
+
+#[test]
+fn standbys_beside_a_deposed_primary_serve_no_stale_read() {
+    for site_latency in [millis(0), millis(15)] {
+        let mut cluster = with_standbys(
+            Setup {
+                site_latency,
+                ..Setup::of(6)
+            },
+            6,
+        );
+        let side = [0, 1, 6, 7, 8, 9, 10, 11];
+        cluster
+            .run_for(seconds(3))
+            .pause(side)
+            .partition(side)
+            .assert_served_by(2..6);
+        let read = Call::Read(Caller::Operator, Query::Accounts([AccountId(1)].into()));
+        cluster.resume(side).assert_refused(replicas(side), &read);
+    }
+}
+
+#[test]
+fn a_paused_primary_that_was_replaced_serves_nothing_beside_wiped_or_old_disks() {
+    for old_disks in 0..2 {
+        let mut cluster = with_standbys(Setup::of(6), 2);
+        let old = cluster.disk_image(2);
+        cluster
+            .pause([0, 1])
+            .partition([0, 1])
+            .run_for(seconds(3))
+            .replace([(0, 6), (1, 7)]);
+        cluster
+            .assert_served_by([4, 5, 6, 7])
+            .heal()
+            .partition(0..4)
+            .wipe([2, 3]);
+        if old_disks == 1 {
+            cluster.roll_back(2, &old);
+        }
+        cluster.start([2, 3]).resume([0, 1]);
+        let read = Call::Read(Caller::Operator, Query::Accounts([AccountId(1)].into()));
+        let write = Call::Write(cluster.request(transfer(3, 4, 1)));
+        cluster
+            .assert_refused(replicas(0..4), &read)
+            .assert_refused(replicas(0..4), &write);
+        cluster
+            .assert_served_by(4..8)
+            .heal()
+            .assert_converges()
+            .assert_guarantees_hold();
+    }
+}
+
+#[test]
+fn a_power_cut_at_any_moment_of_a_replacement_loses_nothing_and_strands_nobody() {
+    for step in 0..40 {
+        let mut cluster = with_standbys(Setup::of(6), 2);
+        let paid = cluster
+            .crash([4, 5])
+            .run_for(seconds(2))
+            .commit(transfer(1, 2, 5));
+        cluster
+            .propose(replacement([(4, 6), (5, 7)], false))
+            .unwrap();
+        cluster
+            .run_for(millis(1) * step / 2)
+            .crash(0..8)
+            .start(4..8)
+            .run_for(seconds(3));
+        cluster.start(0..4).run_for(seconds(5)).assert_converges();
+        cluster.crash([4, 5]).assert_holds(paid);
+        cluster
+            .crash(0..8)
+            .start(2..8)
+            .assert_serves()
+            .assert_guarantees_hold();
+    }
+}
+
+#[test]
+fn a_standby_supplies_the_last_copy_in_a_cold_start() {
+    let mut cluster = with_standbys(Setup::of(6), 1);
+    let paid = cluster.commit(transfer(1, 2, 5));
+    cluster
+        .assert_converges()
+        .crash(0..7)
+        .damage(0..6, paid.position);
+    cluster.start(0..7).assert_serves().assert_holds(paid);
+}
+
+#[test]
+fn standbys_with_wrong_clocks_and_slow_disks_change_nothing() {
+    let mut cluster = with_standbys(Setup::of(6), 6);
+    let time = |cluster: &mut Cluster| {
+        let began = cluster.world.now();
+        for _ in 0..200 {
+            let write = Call::Write(cluster.request(transfer(1, 2, 1)));
+            cluster.ask(0, write).unwrap();
+        }
+        cluster.world.now() - began
+    };
+    let before = time(cluster.crash([4, 5]).run_for(seconds(3)));
+    cluster
+        .jump_clock(6..12, 7200)
+        .slow_disk(6..9, 1000)
+        .stall(9..12, Lane::Superblock);
+    let after = time(cluster.run_for(seconds(3)));
+    assert!(after < before * 11 / 10, "{before:?} and then {after:?}");
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn a_voter_that_missed_three_replacements_is_the_fourth_of_a_cold_start() {
+    let mut cluster = with_standbys(Setup::of(6), 3);
+    cluster.crash([5]).run_for(seconds(2));
+    for (leaver, successor) in [(1, 6), (2, 7), (3, 8)] {
+        cluster.change_members(replacement([(leaver, successor)], true));
+        cluster.run_for(seconds(3)).crash([leaver]);
+    }
+    let paid = cluster.reboot([0, 4, 6, 7, 8]).commit(transfer(1, 2, 5));
+    cluster
+        .crash(0..9)
+        .start(5..9)
+        .assert_serves()
+        .assert_holds(paid);
+}
+
+#[test]
+fn a_member_with_a_copys_disk_can_be_replaced() {
+    let [mut cluster, copy] = with_a_copy();
+    cluster.commit_blocks(30).assert_converges();
+    mount(&mut cluster, &copy, [3]);
+    cluster.start([3]).run_for(seconds(5)).replace([(3, 6)]);
+    cluster
+        .run_for(seconds(2))
+        .crash([0, 1])
+        .assert_served_by([2, 4, 5, 6]);
+}
