@@ -422,19 +422,8 @@ impl Message<'_> {
     fn optional(&mut self, field: u64, number: Option<u64>) {
         if let Some(number) = number {
             self.tag(field, VARINT);
-            self.varint(number);
+            varint::put_branchless(self.0, number);
         }
-    }
-
-    /// Appends the same bytes as [`varint::put`]. It writes the longest form and then cuts that
-    /// short, because the processor cannot predict the length of an amount or an account's ID.
-    #[inline(always)]
-    fn varint(&mut self, number: u64) {
-        let last = self.0.len() + (number | 1).ilog2() as usize / 7;
-        let longest = (0..varint::MAX_SIZE).map(|i| (number >> (7 * i)) as u8 | 0x80);
-        self.0.extend(longest);
-        self.0.truncate(last + 1);
-        self.0[last] &= 0x7f;
     }
 
     #[inline(always)]
