@@ -481,6 +481,15 @@ fn operations() -> Vec<(&'static str, Operation)> {
                 timeout_seconds: 14,
             }),
         ),
+        (
+            "firm-hold",
+            Transfer {
+                kind: TransferKind::FirmHold {
+                    timeout_seconds: 14,
+                },
+                ..dated(12_000_000_013)
+            },
+        ),
         ("post", transfer(TransferKind::Post { hold })),
         ("void", transfer(TransferKind::Void { hold, reason })),
         (
@@ -636,6 +645,14 @@ fn operations() -> Vec<(&'static str, Operation)> {
                 incarnation: 3,
                 key: [4; 32],
             }),
+        ),
+        (
+            "set-receiving",
+            Control::SetReceiving {
+                bank,
+                firm_only: None,
+                signed_off: Some(true),
+            },
         ),
         ("close-cycle", Control::CloseCycle { cycle: 1 }),
         ("raise-level", Control::RaiseLevel(Level(2))),

@@ -907,6 +907,28 @@ fn a_leaf_has_an_attachment_only_if_its_transfer_was_accepted() {
 }
 
 #[test]
+fn a_leaf_says_that_a_hold_is_firm_and_what_a_bank_has_chosen() {
+    let mut encoder = LeafEncoder::new(&SECRET, Some(Position(1)));
+    let (payment, _) = entries()[PAID as usize].result.unwrap();
+    let hold = Transfer {
+        kind: TransferKind::FirmHold { timeout_seconds: 7 },
+        ..*payment.as_transfer().unwrap()
+    };
+    let choice = Control::SetReceiving {
+        bank: BankId(3),
+        firm_only: Some(false),
+        signed_off: Some(true),
+    };
+    for operation in [Operation::Transfer(hold), Operation::Control(choice)] {
+        let mut entry = entry((Some(operation), PAID));
+        let (leaf, _) = encoder.leaf(&entry);
+        entry.redact_for(Caller::Bank(BankId(2)));
+        let decoded = mendlog_api::Entry::decode_from_slice(&leaf[33..]).unwrap();
+        assert_eq!(decoded, encode::entry(entry));
+    }
+}
+
+#[test]
 fn a_salt_depends_on_the_secret_the_position_and_the_time_alone() {
     let at = |position, time| Entry {
         position: Position(position),
