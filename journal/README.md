@@ -66,6 +66,10 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [undated-ids.md](undated-ids.md) | Forgetting an ID only if a date will refuse it |
 | [transfer-id-ownership.md](transfer-id-ownership.md) | Giving each bank its own IDs, and a payment sent again its first outcome |
 | [settlement.md](settlement.md) | Returns that need no history, and cycles that take no memory |
+| [firm-holds.md](firm-holds.md) | Letting the payee decide by a hard deadline, with no reading of clocks and no broken client |
+| [incoming-holds.md](incoming-holds.md) | Listing the holds in a bank's favour, at no cost to banks that never ask |
+| [returns-by-first-id.md](returns-by-first-id.md) | Finding a payment's returns, and a period that can change although totals are forgotten |
+| [gateways.md](gateways.md) | Two ISO 20022 gateways that agree after any crash |
 | [receipt-tree.md](receipt-tree.md) | A Merkle tree for one byte an entry, and why replicas compare roots before they sign |
 | [receipt-keys.md](receipt-keys.md) | What a verified receipt means, and keeping a copy of the disks from signing |
 | [what-a-bank-sees.md](what-a-bank-sees.md) | Hiding another bank's refusals in feeds and receipts |
