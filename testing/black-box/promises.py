@@ -20,11 +20,11 @@ HERE = Path(__file__).resolve().parent
 # For each verdict, the rows that it is evidence for in any run under load.
 ALWAYS = {
     "durable": "P1 P7 P8 P11 P35 P142",
-    "ordered": "P2 P10 P11 P12 P35 P70 P78 P79 P128 P151",
+    "ordered": "P2 P10 P11 P12 P35 P70 P78 P79 P128 P151 P181",
     "linearizable": "P2 P10",
     "once": "P3 P15",
     "convergent": "P5 P28",
-    "rules": "P8 P20 P63 P64 P65 P69 P77 P133 P150",
+    "rules": "P8 P20 P63 P64 P65 P69 P77 P133 P150 P177 P178",
     "expiry": "P62",
     "answered": "P49 P50",
     "losses": "P22",
@@ -32,9 +32,9 @@ ALWAYS = {
     "levels": "P143",
     "denied": "P158",
 }
-IN_LAB = {"serving": "P47", "reading": "P47", "verified": "P25 P29 P33", "caps": "P67", "rules": "P66 P68 P80"}
+IN_LAB = {"serving": "P47", "reading": "P47", "verified": "P25 P29 P33", "caps": "P67", "rules": "P66 P68 P80 P180 P182"}
 WITH_ARCHIVE = {"once": "P13 P16 P17 P18 P144 P147", "rules": "P148", "history": "P13 P89", "archived": "P90 P96"}
-IN_REAL_TIME = {"expiry": "P57 P58 P61 P66"}
+IN_REAL_TIME = {"expiry": "P57 P58 P61 P66 P179"}
 
 
 @dataclasses.dataclass
