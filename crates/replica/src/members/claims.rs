@@ -153,6 +153,12 @@ impl Claims {
             .filter_map(|it| known.roster.place_of(it.member));
         let is_warm = cx.members.is_witness_set(places.collect());
         let serving = witnesses.clone().filter(|it| it.trust == Trust::Serving);
+        let in_view = right.clone().filter(|it| it.trust == Trust::Serving);
+        let is_in_view = cx.members.is_witness_set(
+            in_view
+                .filter_map(|it| known.roster.place_of(it.member))
+                .collect(),
+        );
         let has_listened = cx.now - cx.started >= cx.tuning.grace;
 
         for (member, claim) in claims {
@@ -172,6 +178,15 @@ impl Claims {
                 && (reinstates(roster, &known.roster)
                     || is_warm && right.clone().all(|it| it.lacks(start_of(roster))))
             {
+                continue;
+            }
+            // While a view serves, news of a real change comes from its voters. This also stops a copy
+            // whose cold start has no name, because an earlier release made it.
+            let is_voter = known
+                .roster
+                .place_of(member)
+                .is_some_and(|it| known.roster.is_seat(it));
+            if is_in_view && !(is_voter && claim.standing.trust == Trust::Serving) {
                 continue;
             }
             if is_news && !is_warm {

@@ -145,6 +145,26 @@ fn a_copys_disk_on_a_standby_holds_up_no_failover() {
         .assert_served_by(2..6);
 }
 
+#[test]
+fn three_unwiped_machines_from_a_rehearsal_unseat_nobody() {
+    let [mut cluster, mut copy] = [(); 2].map(|()| with_standbys(Setup::of(6), 4));
+    copy.reboot(0..10).assert_converges();
+    lead_from(&mut copy, 5);
+    for leaver in 0..4 {
+        copy.replace([(leaver, leaver + 6)])
+            .assert_converges()
+            .run_for(seconds(1));
+    }
+    copy.crash(0..10);
+    cluster.commit_blocks(30).assert_converges();
+    mount(&mut cluster, &copy, 6..9);
+    cluster
+        .start(6..9)
+        .run_for(seconds(10))
+        .assert_served_by(0..6);
+    assert!((0..6).all(|member| cluster.votes(member)));
+}
+
 fn reads_beside_two_full_disks(changes: u8, restarted: &[u8]) {
     let mut cluster = Cluster::with(Setup {
         spares: 2,
