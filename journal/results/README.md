@@ -6,6 +6,7 @@ Dated measurements, each with its commits and machines. A page describes the cod
 
 | Date | Page | Covers |
 |---|---|---|
+| 2027-01-08 | [Firm payments](2027-01-08-firm-payments.md) | How soon the payer knows, at 20,000 a second, and what the new rules cost other payments |
 | 2027-01-08 | [A review of members](2027-01-08-review-of-members.md) | Attempts to form two clusters with standbys, retired members and copies. Ten findings |
 | 2027-01-08 | [The timeline of a payment](2027-01-08-timeline.md) | Variants of `peak` and `mixed` in turns, and a slow disk with a site down |
 | 2027-01-08 | [After the speed work](2027-01-08-after-the-speed-work.md) | `target` and three shortened loads, on a busy host |
