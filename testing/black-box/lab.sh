@@ -8,7 +8,7 @@ set -uo pipefail
 here=$(cd "$(dirname "$0")" && pwd)
 MENDLOG=$(realpath "${1:-$here/../../target/release/mendlog}")
 seconds=${DURATION:-120} rate=${RATE:-10000} singles=${SINGLES:-0} seed=${SEED:-$RANDOM}
-machine_faults=${MACHINE-power power power kill freeze stall crawl fill skew mislead strand wipe old damage}
+machine_faults=${MACHINE-power power power kill freeze stall crawl fill skew mislead strand wipe old damage ${STANDBYS:+replace replace lose interrupt}}
 network_faults=${NETWORK-isolate deafen mute link shun muffle choke blur}
 first_faults=${FIRST:-} reserve_mib=${RESERVE_MIB:-512}
 store_faults=${ARCHIVE:+${STORE-hang unmount empty rot}}
@@ -21,8 +21,10 @@ if [[ "$machine_faults $first_faults" =~ skew|mislead|relay ]]; then
     faketime=$(ls /usr/lib/*/faketime/libfaketimeMT.so.1) || { echo "error: skewed clocks need libfaketime" >&2 && exit 2; }
 fi
 
-all="0 1 2 3 4 5"
-addresses=$(seq -s, -f 10.0.%g.2:7400 0 5) MENDLOG_PEERS=$(seq -s, -f 10.0.%g.2:7500 0 5)
+source "$here/membership.sh"
+machines=$((6 + ${STANDBYS:-0})) next_member=6
+all=$(seq -s ' ' 0 $((machines - 1))) standbys=$(seq -s ' ' 6 $((machines - 1)))
+addresses=$(seq -s, -f 10.0.%g.2:7400 0 $((machines - 1))) MENDLOG_PEERS=$(seq -s, -f 10.0.%g.2:7500 0 5)
 # The `mislead` fault changes only these two clocks. `shun` and `strand` silence two of the other four replicas.
 misled="$((seed % 6)) $(((seed + 1 + seed / 6 % 5) % 6))"
 
@@ -37,16 +39,18 @@ each() {
     return $failed
 }
 
-all_but() { tr -d "$1" <<<012345 | sed 's/./& /g'; }
+all_but() { tr -d "$1 " <<<"$all" | sed 's/./& /g'; }
 
 # tell REPLICA CHANGE [SECONDS]: appends a line to the file for `blackbox check --faults`.
 tell() { echo "$(date +%s%N) $2 $1 ${3:-}" >>"$home/faults"; }
 
 # act REPLICA ACTION...: runs replica.sh in that replica's network namespace.
 act() {
-    MENDLOG=$home/mendlog-$1 NOTES=$home/notes-$1 MENDLOG_DATA=$home/disk-$1/${directory:-data} MENDLOG_REPLICA=$1 MENDLOG_LISTEN=10.0.$1.2:${port:-7400} \
+    local member=$(member_on "$1")
+    ((member < 6)) || local -x MENDLOG_PEERS=$(cat "$home/peers-$1" 2>/dev/null) MENDLOG_PEER_ADDRESS=$(peer_address "$1")
+    MENDLOG=$home/mendlog-$1 NOTES=$home/notes-$1 MENDLOG_DATA=$home/disk-$1/${directory:-data} MACHINE_NUMBER=$1 MENDLOG_REPLICA=$member MENDLOG_LISTEN=10.0.$1.2:${port:-7400} \
         PRELOAD=${faketime:-} FAKETIME_TIMESTAMP_FILE=$home/clock-$1 FAKETIME_CACHE_DURATION=1 DONT_FAKE_MONOTONIC=1 \
-        MENDLOG_TLS_CERT=$home/certs/replica-$1.pem MENDLOG_TLS_KEY=$home/certs/replica-$1.key \
+        MENDLOG_TLS_CERT=$home/certs/replica-$member.pem MENDLOG_TLS_KEY=$home/certs/replica-$member.key \
         FAKETIME_DISABLE_SHM=1 nsenter --net="$home/net-$1" "$here/replica.sh" "${@:2}"
 }
 
@@ -57,6 +61,7 @@ build() {
     ip address add "10.0.$1.1/24" dev "to-$1" && ip link set "to-$1" up
     nsenter --net="$home/net-$1" sh -c "ip address add 10.0.$1.2/24 dev wire; ip link set wire up; ip route add default via 10.0.$1.1"
     set_clock "$1" 0
+    echo "$1" >"$home/member-$1"
     ln -s "$(realpath "${PREVIOUS:-$MENDLOG}")" "$home/mendlog-$1"
     truncate -s "${DISK:-4G}" "$home/image-$1" && mkfs.ext4 -q -m 0 "$home/image-$1" && mkdir "$home/disk-$1" && plug "$1"
 }
@@ -346,7 +351,7 @@ fault() {
     local struck=$who
     # These last longer, and each says for itself whom it strikes and when.
     local staged='astray|fork|zeroed|misdirected|brim|crowd|relay|mend|blind'
-    [[ ! $kind =~ skew|mislead|damage|fill|$staged ]] || struck=
+    [[ ! $kind =~ skew|mislead|damage|fill|replace|lose|interrupt|$staged ]] || struck=
     [[ ! $kind =~ $staged ]] || await_spare
     others=$(all_but "$who")
     others=${others:-$all}
@@ -371,6 +376,7 @@ fault() {
     restore) restore "$(shuf -n 3 -e $all)" ;;
     revive) restore "$(shuf -n 3 -e $all)" revive ;;
     astray | fork) "$kind" "$who" ;;
+    replace | lose | interrupt) ((SECONDS > end - 30)) || change_members "$kind" "$who" "$time" ;;
     zeroed | misdirected) mangle "$kind" && await_spare ;;
     brim | crowd | relay | mend | blind) "$kind" ;;
     fill) each "$who" tell full && each "$who" act fill && sleep "$time" && each "$who" act make-room && each "$who" tell roomy ;;
@@ -387,7 +393,7 @@ fault() {
 # target KIND ONE: the primary (0 and 1), one replica (2), a site (3), three replicas (4) or all (5).
 target() {
     local leader=$(primary)
-    local targets=("${leader:-$2}" "${leader:-$2}" "$2" "$(($2 / 2 * 2)) $(($2 / 2 * 2 + 1))" "$2 $((($2 + 2) % 6)) $((($2 + 3) % 6))" "$all")
+    local targets=("${leader:-$2}" "${leader:-$2}" "$2" "$(($2 / 2 * 2)) $(($2 / 2 * 2 + 1))" "$2 $((($2 + 2) % machines)) $((($2 + 3) % machines))" "$all")
     echo "${targets[$1]}"
 }
 
@@ -396,7 +402,7 @@ at_random() {
     local kinds=("${@:2}") reach one
     RANDOM=$1
     while (($# > 1 && SECONDS < end)); do
-        reach=$((RANDOM % 6)) one=$((RANDOM % 6))
+        reach=$((RANDOM % 6)) one=$((RANDOM % machines))
         fault "${kinds[RANDOM % ${#kinds[@]}]}" "$(target $reach $one)" $((1 + RANDOM % 6))
         sleep "$((RANDOM % 5)).$((RANDOM % 10))"
     done
@@ -460,6 +466,7 @@ for replica in $all; do build "$replica" || exit 2; done
 if [ -n "${APART:-}" ]; then
     "$BLACKBOX" distance --device miles --round-trip "$APART" &
     priority=20 both_ways "0 1" "2 3 4 5" table 20 && priority=20 both_ways "2 3" "4 5" table 20 || exit 2
+    [ -z "$standbys" ] || priority=20 both_ways "$standbys" "2 3 4 5" table 20 || exit 2
 fi
 if [ -n "${ARCHIVE:-}" ]; then
     stores=(a b) && lossy_store=${stores[seed % 2]} sound_store=${stores[1 - seed % 2]}
@@ -478,7 +485,8 @@ if [ -n "${TLS:-}" ]; then
     export MENDLOG_TLS_CA=$home/certs/ca.pem MENDLOG_TLS_CERT=$home/certs/operator.pem MENDLOG_TLS_KEY=$home/certs/operator.key
     as_banks=(--bank-certs "$home/certs")
 fi
-each "$all" act found 6 && sync -f "$home"/disk-? || exit 2
+each "0 1 2 3 4 5" act found 6 && sync -f "$home"/disk-? || exit 2
+[ -z "$standbys" ] || open_membership || exit 2
 
 # The checker's controls would hit the banks of `mendlog bench`, unless it is given others.
 [[ $singles = 0 || ${BENCH:-} = *--first-bank* ]] && controls=true || controls=false
@@ -525,6 +533,7 @@ wait "${work[@]}"
 "$BLACKBOX" check --addresses "$addresses" --record "$home/record" --faults "$home/faults" --clock-slack 50ms ${skewed:-} \
     ${PREVIOUS:+--upgrade --releases "$RELEASES"} ${CLIENTS:+--reports "$home/reports"} || failed=1
 [[ ! $store_faults =~ empty|rot ]] || await_repair || failed=1
+[ -z "$standbys" ] || judge keys verify_with_extended_keys || failed=1
 judge verified each "$all" act finish || failed=1
 [ -z "${ARCHIVE:-}" ] || judge archived replay_archive || failed=1
 [ -z "${failed:-}" ] && [ ! -e "$home/errors" ] && held=1

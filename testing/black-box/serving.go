@@ -26,7 +26,7 @@ const (
 
 var changeKinds = []string{
 	"struck", "spared", "behind", "clock", "full", "roomy", "offline", "online", "lost", "found", "severed", "joined",
-	"emptied", "lacking", "legacy", "current", "starting", "unanswered", "answered", "barred", "admitted",
+	"emptied", "lacking", "legacy", "current", "starting", "unanswered", "answered", "barred", "admitted", "unseated", "seated",
 }
 
 // A Change is one line of the file given to --faults. README.md lists the kinds.
@@ -103,8 +103,13 @@ type ReplicaState struct {
 	starting   int  // it has stopped, and has not served since
 	unanswered int  // faults that keep some store from answering it
 	isLegacy   bool // it runs 2245b39e
+	isStandby  bool // it must answer like any other, but does not count among the four
 	clockError time.Duration
 }
+
+func (r ReplicaState) hasSeat() bool { return !r.isStandby }
+
+func (r ReplicaState) canVote() bool { return r.isFree() && r.hasSeat() }
 
 func (r ReplicaState) isFree() bool { return r.faults == 0 && r.full == 0 }
 
@@ -151,6 +156,8 @@ func (s ClusterState) apply(change Change) {
 		replica.unanswered--
 	case "legacy", "current":
 		replica.isLegacy = change.kind == "legacy"
+	case "unseated", "seated":
+		replica.isStandby = change.kind == "unseated"
 	case "clock":
 		replica.clockError = time.Duration(change.seconds) * time.Second
 	}
@@ -165,7 +172,7 @@ func (s ClusterState) count(fits func(ReplicaState) bool) (count int) {
 	return count
 }
 
-func (s ClusterState) majority() int { return len(s)/2 + 1 }
+func (s ClusterState) majority() int { return s.count(ReplicaState.hasSeat)/2 + 1 }
 
 // lacksEntries reports whether some acknowledged entries may be only on replicas that are struck.
 func (s ClusterState) lacksEntries() bool {
@@ -175,7 +182,7 @@ func (s ClusterState) lacksEntries() bool {
 
 // hasMajority reports whether four fit replicas are not empty, and can reach every acknowledged entry.
 func (s ClusterState) hasMajority(isFit func(ReplicaState) bool) bool {
-	return s.count(func(r ReplicaState) bool { return isFit(r) && r.emptied == 0 }) >= s.majority() && !s.lacksEntries() && !s.awaitsStore()
+	return s.count(func(r ReplicaState) bool { return isFit(r) && r.hasSeat() && r.emptied == 0 }) >= s.majority() && !s.lacksEntries() && !s.awaitsStore()
 }
 
 // mustWrite reports whether the guarantees require writes to be served.
@@ -184,9 +191,9 @@ func (s ClusterState) mustWrite() bool { return s.hasMajority(ReplicaState.isFre
 // mustHold is like mustWrite, for holds. They are exempt if only four replicas are healthy and two of their clocks are
 // wrong in the same direction.
 func (s ClusterState) mustHold() bool {
-	fast := s.count(func(r ReplicaState) bool { return r.isFree() && r.clockError >= doubt })
-	slow := s.count(func(r ReplicaState) bool { return r.isFree() && r.clockError <= -doubt })
-	return s.mustWrite() && (s.count(ReplicaState.isFree) > s.majority() || max(fast, slow) < 2)
+	fast := s.count(func(r ReplicaState) bool { return r.canVote() && r.clockError >= doubt })
+	slow := s.count(func(r ReplicaState) bool { return r.canVote() && r.clockError <= -doubt })
+	return s.mustWrite() && (s.count(ReplicaState.canVote) > s.majority() || max(fast, slow) < 2)
 }
 
 // longest returns the longest unbroken part of a pause in which the faults met a condition.

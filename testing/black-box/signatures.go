@@ -165,7 +165,7 @@ type Signed struct {
 // checkSignatures verifies every receipt and consistency proof, and checks that no size of tree has two roots. It also
 // returns the sizes whose trees have been proved to be the start of a larger tree.
 func checkSignatures(h *History, v *Verdict) (signed *Signed, extended map[int64]bool) {
-	s := &Signed{Keyring: NewKeyring(h.replicas), receipts: map[*Call]Receipt{}, trees: map[int64]tlog.Tree{}}
+	s := &Signed{Keyring: NewKeyring(h.seats()), receipts: map[*Call]Receipt{}, trees: map[int64]tlog.Tree{}}
 	s.learnKeys(h, v)
 	proofs := map[*Call]Consistency{}
 	for _, call := range h.calls {

@@ -33,7 +33,7 @@ func (r *Replay) forgetStores() {
 // awaitsStore reports whether the cluster may be waiting for a store: fewer than half its replicas have stayed up, and
 // some store gives no answer.
 func (s ClusterState) awaitsStore() bool {
-	return s.count(func(r ReplicaState) bool { return r.starting > 0 }) >= s.majority() &&
+	return s.count(func(r ReplicaState) bool { return r.starting > 0 && r.hasSeat() }) >= s.majority() &&
 		s.count(func(r ReplicaState) bool { return r.unanswered > 0 }) > 0
 }
 
