@@ -253,7 +253,13 @@ func (r *Replay) checkDenials() {
 			number := max(1, decode[api.GetCycleRequest](call.Request).Cycle)
 			position = r.cycle(call.Caller, &api.GetCycleRequest{Cycle: number}).GetLastPosition()
 		case GetReturnable:
-			position = r.returnable(call.Caller, decode[api.GetReturnableRequest](call.Request)).GetOriginal().GetPosition()
+			request := decode[api.GetReturnableRequest](call.Request)
+			position = r.returnable(call.Caller, request).GetOriginal().GetPosition()
+			// A release that lacks level 4 finds a post by its own position, and not by its hold's.
+			if position != 0 && position != request.PaymentPosition && r.predatesPrivacy(call) {
+				r.Count("payments that an earlier release did not find by their holds", 1)
+				continue
+			}
 		}
 		if position != 0 && position <= r.ShownBefore(call.Sent) {
 			r.Break(Durable, "%v did not find what is at %d", call, position)

@@ -32,7 +32,13 @@ ALWAYS = {
     "levels": "P143",
     "denied": "P158",
 }
-IN_LAB = {"serving": "P47", "reading": "P47", "verified": "P25 P29 P33", "caps": "P67", "rules": "P66 P68 P80 P180 P182"}
+IN_LAB = {
+    "serving": "P47",
+    "reading": "P47",
+    "verified": "P25 P29 P33",
+    "caps": "P67 P192",
+    "rules": "P66 P68 P80 P180 P182 P192 P197",
+}
 WITH_ARCHIVE = {"once": "P13 P16 P17 P18 P144 P147", "rules": "P148", "history": "P13 P89", "archived": "P90 P96"}
 IN_REAL_TIME = {"expiry": "P57 P58 P61 P66 P179"}
 
@@ -155,6 +161,16 @@ def runs(new, old, rate):
             FIRST="revive blind",
             MACHINE="power kill freeze",
             LAST="restore",
+        ),
+        lab(
+            "lab-members",
+            WITH_ARCHIVE,
+            {"ordered": "P183", "reading": "P183", "convergent": "P183", "durable": "P185", "once": "P185"},
+            {"serving": "P184 P186 P189", "members": "P187", "removed": "P188", "keys": "P190"},
+            STANDBYS=2,
+            DURATION=150,
+            FIRST="replace lose interrupt",
+            MACHINE="replace kill",
         ),
         *([Run("upgrade", [*alone, HERE / "upgrade.sh", old, new], upgrade, (ALWAYS, upgraded))] if old else []),
         script("damage", "none"),
