@@ -67,3 +67,11 @@ Each cell is in milliseconds, for 0, 100 and 4,096 bytes.
 The runs are noisy: Rust's 147 was 59 in the run before the change. The command's long look-up is now the worst gap, and has not been profiled.
 
 On the same cores, `mendlog bench --rate 20000` for 4 s had a p50 of 1.9 ms and a p99 of 3.1. With `--attachment-bytes 1500` they were 2.0 and 4.9.
+
+## Two requirements that disagree
+
+The first contract says that a reference has at most 35 bytes, and the customer's acceptance test checks that 18 two-byte letters are refused.
+The request for ISO 20022 asks that 35 characters in 36 bytes be accepted. Counting characters everywhere failed the acceptance test.
+No honest rule accepts one 36-byte text and refuses the other, so the sender now chooses: a request that sets `long_references` is
+counted in characters. Our clients and commands always set it, and a proposal, which is new, needs no flag. A raw call must set it.
+The other choice is to drop the flag and change the acceptance test, which is not ours to change.

@@ -38,6 +38,10 @@ func (b *Writer) addMessage(t *api.Transfer) {
 	}
 }
 
+func hasLongReference(transfers []*api.Transfer) bool {
+	return slices.ContainsFunc(transfers, func(t *api.Transfer) bool { return len(t.GetReference()) > 35 })
+}
+
 func hasAttachment(entry *api.Entry) bool { return len(entry.TransferOrNote().GetAttachment()) > 0 }
 
 // keepAttachment checks that a note, and nothing else, is an entry's note. It keeps any attachment for later reads.

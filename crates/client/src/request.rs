@@ -101,6 +101,7 @@ impl Request {
             client_id: id_to_wire(self.client_id),
             request_number: self.number,
             transfers: transfers.iter().map(Transfer::to_wire).collect(),
+            long_references: true,
             ..Default::default()
         }
     }

@@ -372,6 +372,13 @@ const (
 	Outcome_OUTCOME_DEADLINE_PASSED Outcome = 29
 	// A firm hold is for a bank that has signed off. See SetReceiving.
 	Outcome_OUTCOME_PAYEE_SIGNED_OFF Outcome = 30
+	// The item is part of a proposal. It has not run, does not own its ID, and is in no bank's feed.
+	Outcome_OUTCOME_PROPOSED Outcome = 40
+	// See RequireApproval. This and the next come directly after the first three refusals. As with any
+	// refusal, a transfer's ID is then used.
+	Outcome_OUTCOME_NEEDS_APPROVAL Outcome = 41
+	// The proposal has been approved or withdrawn, or has lapsed. See Proposal.
+	Outcome_OUTCOME_PROPOSAL_NOT_OPEN Outcome = 42
 )
 
 // Enum value maps for Outcome.
@@ -406,6 +413,9 @@ var (
 		28: "OUTCOME_TOO_MANY_UNDATED_IDS",
 		29: "OUTCOME_DEADLINE_PASSED",
 		30: "OUTCOME_PAYEE_SIGNED_OFF",
+		40: "OUTCOME_PROPOSED",
+		41: "OUTCOME_NEEDS_APPROVAL",
+		42: "OUTCOME_PROPOSAL_NOT_OPEN",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_UNSPECIFIED":              0,
@@ -437,6 +447,9 @@ var (
 		"OUTCOME_TOO_MANY_UNDATED_IDS":     28,
 		"OUTCOME_DEADLINE_PASSED":          29,
 		"OUTCOME_PAYEE_SIGNED_OFF":         30,
+		"OUTCOME_PROPOSED":                 40,
+		"OUTCOME_NEEDS_APPROVAL":           41,
+		"OUTCOME_PROPOSAL_NOT_OPEN":        42,
 	}
 )
 
@@ -764,7 +777,7 @@ type Transfer struct {
 	// Chains this transfer to the next one in the request: all of a chain are accepted, or none.
 	// The last transfer of a request cannot be linked.
 	Linked bool `protobuf:"varint,8,opt,name=linked,proto3" json:"linked,omitempty"`
-	// The sender's own text, at most 35 characters (Unicode code points). Over 35 bytes of UTF-8 needs level 4.
+	// The sender's own text, at most 35 bytes, or 35 characters in a proposal or a request with `long_references`.
 	Reference string `protobuf:"bytes,9,opt,name=reference,proto3" json:"reference,omitempty"`
 	// When the sender first made this transfer, in nanoseconds since 1970, or 0 for no date. Store it with
 	// the ID, and send the same date every time: a dated transfer is never paid twice, however late it is
@@ -1037,6 +1050,8 @@ type Control struct {
 	//	*Control_MemberAddress
 	//	*Control_MemberKey
 	//	*Control_SetAccess
+	//	*Control_RequireApproval
+	//	*Control_WithdrawProposal
 	Kind          isControl_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1304,6 +1319,24 @@ func (x *Control) GetSetAccess() *SetAccess {
 	return nil
 }
 
+func (x *Control) GetRequireApproval() *RequireApproval {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_RequireApproval); ok {
+			return x.RequireApproval
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetWithdrawProposal() *WithdrawProposal {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_WithdrawProposal); ok {
+			return x.WithdrawProposal
+		}
+	}
+	return nil
+}
+
 type isControl_Kind interface {
 	isControl_Kind()
 }
@@ -1414,6 +1447,14 @@ type Control_SetAccess struct {
 	SetAccess *SetAccess `protobuf:"bytes,40,opt,name=set_access,json=setAccess,proto3,oneof"`
 }
 
+type Control_RequireApproval struct {
+	RequireApproval *RequireApproval `protobuf:"bytes,41,opt,name=require_approval,json=requireApproval,proto3,oneof"`
+}
+
+type Control_WithdrawProposal struct {
+	WithdrawProposal *WithdrawProposal `protobuf:"bytes,42,opt,name=withdraw_proposal,json=withdrawProposal,proto3,oneof"`
+}
+
 func (*Control_SetLimit) isControl_Kind() {}
 
 func (*Control_SetIdWindow) isControl_Kind() {}
@@ -1463,6 +1504,10 @@ func (*Control_MemberAddress) isControl_Kind() {}
 func (*Control_MemberKey) isControl_Kind() {}
 
 func (*Control_SetAccess) isControl_Kind() {}
+
+func (*Control_RequireApproval) isControl_Kind() {}
+
+func (*Control_WithdrawProposal) isControl_Kind() {}
 
 // Sets both flags, so with neither it unfreezes the account. A frozen side takes no immediate transfer, hold,
 // post or return. Voids and expiries go on. Like the next two, it gets OUTCOME_ACCOUNT_NOT_FOUND or
@@ -2998,6 +3043,99 @@ func (x *SetAccess) GetHolder() string {
 	return ""
 }
 
+// From level 4. Brings the two-person rule into force, or lifts it. To bring it in, the certificate must have a name.
+// Under the rule, these get OUTCOME_NEEDS_APPROVAL unless one operator proposes them and another approves: an operator's
+// transfers and new accounts, SetLimit, SetOverdraftLimit, SetNetDebitCap, SetAccountRange, CloseCycle,
+// BANK_STATUS_RELEASING, ending a denial, and lifting the rule. Banks' requests are not affected.
+type RequireApproval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Required      bool                   `protobuf:"varint,1,opt,name=required,proto3" json:"required,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequireApproval) Reset() {
+	*x = RequireApproval{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequireApproval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequireApproval) ProtoMessage() {}
+
+func (x *RequireApproval) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequireApproval.ProtoReflect.Descriptor instead.
+func (*RequireApproval) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *RequireApproval) GetRequired() bool {
+	if x != nil {
+		return x.Required
+	}
+	return false
+}
+
+// From level 4. Closes a proposal without running it, or gets OUTCOME_PROPOSAL_NOT_OPEN. Any one operator may.
+type WithdrawProposal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithdrawProposal) Reset() {
+	*x = WithdrawProposal{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithdrawProposal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithdrawProposal) ProtoMessage() {}
+
+func (x *WithdrawProposal) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithdrawProposal.ProtoReflect.Descriptor instead.
+func (*WithdrawProposal) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *WithdrawProposal) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 type SetLimit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The bank's number, not 0. If unset, this changes the default, which applies to every bank with
@@ -3013,7 +3151,7 @@ type SetLimit struct {
 
 func (x *SetLimit) Reset() {
 	*x = SetLimit{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3025,7 +3163,7 @@ func (x *SetLimit) String() string {
 func (*SetLimit) ProtoMessage() {}
 
 func (x *SetLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3038,7 +3176,7 @@ func (x *SetLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimit.ProtoReflect.Descriptor instead.
 func (*SetLimit) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetLimit) GetBank() uint32 {
@@ -3079,7 +3217,7 @@ type CreateAccountsRequest struct {
 
 func (x *CreateAccountsRequest) Reset() {
 	*x = CreateAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3091,7 +3229,7 @@ func (x *CreateAccountsRequest) String() string {
 func (*CreateAccountsRequest) ProtoMessage() {}
 
 func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3104,7 +3242,7 @@ func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAccountsRequest.ProtoReflect.Descriptor instead.
 func (*CreateAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CreateAccountsRequest) GetClientId() string {
@@ -3134,14 +3272,16 @@ type CreateTransfersRequest struct {
 	RequestNumber uint64                 `protobuf:"varint,2,opt,name=request_number,json=requestNumber,proto3" json:"request_number,omitempty"`
 	// From 1 to 10,000 transfers, which run in order. At 125 bytes each, plus their references and attachments, they
 	// may come to 1,600,000 bytes.
-	Transfers     []*Transfer `protobuf:"bytes,3,rep,name=transfers,proto3" json:"transfers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Transfers []*Transfer `protobuf:"bytes,3,rep,name=transfers,proto3" json:"transfers,omitempty"`
+	// Lets each reference have 35 characters (Unicode code points) of any size. One of over 35 bytes needs level 4.
+	LongReferences bool `protobuf:"varint,4,opt,name=long_references,json=longReferences,proto3" json:"long_references,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CreateTransfersRequest) Reset() {
 	*x = CreateTransfersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3153,7 +3293,7 @@ func (x *CreateTransfersRequest) String() string {
 func (*CreateTransfersRequest) ProtoMessage() {}
 
 func (x *CreateTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3166,7 +3306,7 @@ func (x *CreateTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTransfersRequest.ProtoReflect.Descriptor instead.
 func (*CreateTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CreateTransfersRequest) GetClientId() string {
@@ -3190,6 +3330,13 @@ func (x *CreateTransfersRequest) GetTransfers() []*Transfer {
 	return nil
 }
 
+func (x *CreateTransfersRequest) GetLongReferences() bool {
+	if x != nil {
+		return x.LongReferences
+	}
+	return false
+}
+
 type ApplyControlsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClientId      string                 `protobuf:"bytes,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
@@ -3202,7 +3349,7 @@ type ApplyControlsRequest struct {
 
 func (x *ApplyControlsRequest) Reset() {
 	*x = ApplyControlsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3214,7 +3361,7 @@ func (x *ApplyControlsRequest) String() string {
 func (*ApplyControlsRequest) ProtoMessage() {}
 
 func (x *ApplyControlsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3374,7 @@ func (x *ApplyControlsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyControlsRequest.ProtoReflect.Descriptor instead.
 func (*ApplyControlsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ApplyControlsRequest) GetClientId() string {
@@ -3251,6 +3398,344 @@ func (x *ApplyControlsRequest) GetControls() []*Control {
 	return nil
 }
 
+// Fill one of the three lists, as for the call that it stands for. Each item gets OUTCOME_PROPOSED, and the answer's
+// `first_position` names the proposal. A control that needs no approval cannot be proposed.
+type ProposeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClientId      string                 `protobuf:"bytes,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	RequestNumber uint64                 `protobuf:"varint,2,opt,name=request_number,json=requestNumber,proto3" json:"request_number,omitempty"`
+	Accounts      []*Account             `protobuf:"bytes,3,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Transfers     []*Transfer            `protobuf:"bytes,4,rep,name=transfers,proto3" json:"transfers,omitempty"`
+	Controls      []*Control             `protobuf:"bytes,5,rep,name=controls,proto3" json:"controls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProposeRequest) Reset() {
+	*x = ProposeRequest{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProposeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProposeRequest) ProtoMessage() {}
+
+func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProposeRequest.ProtoReflect.Descriptor instead.
+func (*ProposeRequest) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *ProposeRequest) GetClientId() string {
+	if x != nil {
+		return x.ClientId
+	}
+	return ""
+}
+
+func (x *ProposeRequest) GetRequestNumber() uint64 {
+	if x != nil {
+		return x.RequestNumber
+	}
+	return 0
+}
+
+func (x *ProposeRequest) GetAccounts() []*Account {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *ProposeRequest) GetTransfers() []*Transfer {
+	if x != nil {
+		return x.Transfers
+	}
+	return nil
+}
+
+func (x *ProposeRequest) GetControls() []*Control {
+	if x != nil {
+		return x.Controls
+	}
+	return nil
+}
+
+// The call ends with NOT_FOUND if no proposal begins at `position`, and with PERMISSION_DENIED if it was made in the
+// caller's own name, with whichever certificate.
+type ApproveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClientId      string                 `protobuf:"bytes,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	RequestNumber uint64                 `protobuf:"varint,2,opt,name=request_number,json=requestNumber,proto3" json:"request_number,omitempty"`
+	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	// If not 0, the proposal must have this `time`. A restore uses positions again, so give it if you can.
+	Time          uint64 `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApproveRequest) Reset() {
+	*x = ApproveRequest{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApproveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApproveRequest) ProtoMessage() {}
+
+func (x *ApproveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApproveRequest.ProtoReflect.Descriptor instead.
+func (*ApproveRequest) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *ApproveRequest) GetClientId() string {
+	if x != nil {
+		return x.ClientId
+	}
+	return ""
+}
+
+func (x *ApproveRequest) GetRequestNumber() uint64 {
+	if x != nil {
+		return x.RequestNumber
+	}
+	return 0
+}
+
+func (x *ApproveRequest) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *ApproveRequest) GetTime() uint64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+// A proposal is open until it is approved or withdrawn. It lapses after 24 hours, when its maker or its certificate is
+// denied, when the ledger is restored, or when it is the oldest of more than 1,000.
+type Proposal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The position of its first entry, and how many it has. ReadLog gives them.
+	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Count    uint32 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// The name of the operator who made it.
+	ProposedBy string `protobuf:"bytes,3,opt,name=proposed_by,json=proposedBy,proto3" json:"proposed_by,omitempty"`
+	// When it was logged, and the end of its 24 hours. Nanoseconds since 1970.
+	Time     uint64 `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
+	LapsesAt uint64 `protobuf:"varint,5,opt,name=lapses_at,json=lapsesAt,proto3" json:"lapses_at,omitempty"`
+	// The log's incarnation, to give to ReadLog.
+	Incarnation   uint64 `protobuf:"varint,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Proposal) Reset() {
+	*x = Proposal{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Proposal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Proposal) ProtoMessage() {}
+
+func (x *Proposal) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
+func (*Proposal) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *Proposal) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Proposal) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Proposal) GetProposedBy() string {
+	if x != nil {
+		return x.ProposedBy
+	}
+	return ""
+}
+
+func (x *Proposal) GetTime() uint64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Proposal) GetLapsesAt() uint64 {
+	if x != nil {
+		return x.LapsesAt
+	}
+	return 0
+}
+
+func (x *Proposal) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+type ListProposalsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListProposalsRequest) Reset() {
+	*x = ListProposalsRequest{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListProposalsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListProposalsRequest) ProtoMessage() {}
+
+func (x *ListProposalsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListProposalsRequest.ProtoReflect.Descriptor instead.
+func (*ListProposalsRequest) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{40}
+}
+
+type ListProposalsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in GetAccountsResponse.
+	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// Whether the two-person rule is in force.
+	ApprovalRequired bool `protobuf:"varint,2,opt,name=approval_required,json=approvalRequired,proto3" json:"approval_required,omitempty"`
+	// The proposals that were open at the time of that entry, oldest first.
+	Proposals     []*Proposal `protobuf:"bytes,3,rep,name=proposals,proto3" json:"proposals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListProposalsResponse) Reset() {
+	*x = ListProposalsResponse{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListProposalsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListProposalsResponse) ProtoMessage() {}
+
+func (x *ListProposalsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListProposalsResponse.ProtoReflect.Descriptor instead.
+func (*ListProposalsResponse) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *ListProposalsResponse) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *ListProposalsResponse) GetApprovalRequired() bool {
+	if x != nil {
+		return x.ApprovalRequired
+	}
+	return false
+}
+
+func (x *ListProposalsResponse) GetProposals() []*Proposal {
+	if x != nil {
+		return x.Proposals
+	}
+	return nil
+}
+
 type WriteResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClientId      string                 `protobuf:"bytes,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
@@ -3265,7 +3750,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3277,7 +3762,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3290,7 +3775,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *WriteResponse) GetClientId() string {
@@ -3345,17 +3830,23 @@ type Entry struct {
 	// The bank that sent the request. 0 for the operator, and on entries that the cluster wrote itself.
 	SenderBank uint32 `protobuf:"varint,8,opt,name=sender_bank,json=senderBank,proto3" json:"sender_bank,omitempty"`
 	// The size of the transfer's attachment, if this answer leaves it out. GetTransfers, GetHolds and GetStatement give
-	// 256 attachments at most, so ask for fewer items to get the rest. ReadLog and GetReceipt leave none out.
+	// 1 MiB of attachments at most, which is enough for 256 entries. ReadLog and GetReceipt leave none out.
 	OmittedAttachment uint32 `protobuf:"varint,11,opt,name=omitted_attachment,json=omittedAttachment,proto3" json:"omitted_attachment,omitempty"`
-	// On a control that was sent over TLS: the serial number of the sender's certificate, in hex.
+	// On an entry that an operator sent over TLS: the serial number of its certificate, in hex. Below level 4,
+	// only controls have it.
 	CertificateSerial string `protobuf:"bytes,15,opt,name=certificate_serial,json=certificateSerial,proto3" json:"certificate_serial,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The name in that certificate, if it has one: `alice` for operator-alice.
+	OperatorName string `protobuf:"bytes,16,opt,name=operator_name,json=operatorName,proto3" json:"operator_name,omitempty"`
+	// If that operator approved a proposal: the position of the proposal's first entry, and who made it.
+	ProposalPosition uint64 `protobuf:"varint,17,opt,name=proposal_position,json=proposalPosition,proto3" json:"proposal_position,omitempty"`
+	ProposedBy       string `protobuf:"bytes,18,opt,name=proposed_by,json=proposedBy,proto3" json:"proposed_by,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3367,7 +3858,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3380,7 +3871,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -3482,6 +3973,27 @@ func (x *Entry) GetCertificateSerial() string {
 	return ""
 }
 
+func (x *Entry) GetOperatorName() string {
+	if x != nil {
+		return x.OperatorName
+	}
+	return ""
+}
+
+func (x *Entry) GetProposalPosition() uint64 {
+	if x != nil {
+		return x.ProposalPosition
+	}
+	return 0
+}
+
+func (x *Entry) GetProposedBy() string {
+	if x != nil {
+		return x.ProposedBy
+	}
+	return ""
+}
+
 type isEntry_Operation interface {
 	isEntry_Operation()
 }
@@ -3522,7 +4034,7 @@ type GetAccountsRequest struct {
 
 func (x *GetAccountsRequest) Reset() {
 	*x = GetAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3534,7 +4046,7 @@ func (x *GetAccountsRequest) String() string {
 func (*GetAccountsRequest) ProtoMessage() {}
 
 func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3547,7 +4059,7 @@ func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetAccountsRequest) GetIds() []uint64 {
@@ -3569,7 +4081,7 @@ type GetAccountsResponse struct {
 
 func (x *GetAccountsResponse) Reset() {
 	*x = GetAccountsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3581,7 +4093,7 @@ func (x *GetAccountsResponse) String() string {
 func (*GetAccountsResponse) ProtoMessage() {}
 
 func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3594,7 +4106,7 @@ func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetAccountsResponse) GetPosition() uint64 {
@@ -3634,7 +4146,7 @@ type GetTransfersRequest struct {
 
 func (x *GetTransfersRequest) Reset() {
 	*x = GetTransfersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3646,7 +4158,7 @@ func (x *GetTransfersRequest) String() string {
 func (*GetTransfersRequest) ProtoMessage() {}
 
 func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3659,7 +4171,7 @@ func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersRequest.ProtoReflect.Descriptor instead.
 func (*GetTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetTransfersRequest) GetIds() []string {
@@ -3730,7 +4242,7 @@ type GetTransfersResponse struct {
 
 func (x *GetTransfersResponse) Reset() {
 	*x = GetTransfersResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3742,7 +4254,7 @@ func (x *GetTransfersResponse) String() string {
 func (*GetTransfersResponse) ProtoMessage() {}
 
 func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3755,7 +4267,7 @@ func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersResponse.ProtoReflect.Descriptor instead.
 func (*GetTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetTransfersResponse) GetPosition() uint64 {
@@ -3813,7 +4325,7 @@ type ForgottenIds struct {
 
 func (x *ForgottenIds) Reset() {
 	*x = ForgottenIds{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3825,7 +4337,7 @@ func (x *ForgottenIds) String() string {
 func (*ForgottenIds) ProtoMessage() {}
 
 func (x *ForgottenIds) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3838,7 +4350,7 @@ func (x *ForgottenIds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgottenIds.ProtoReflect.Descriptor instead.
 func (*ForgottenIds) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ForgottenIds) GetSince() uint64 {
@@ -3892,7 +4404,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3904,7 +4416,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3917,7 +4429,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Hold) GetPosition() uint64 {
@@ -4001,7 +4513,7 @@ type GetHoldsRequest struct {
 
 func (x *GetHoldsRequest) Reset() {
 	*x = GetHoldsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4013,7 +4525,7 @@ func (x *GetHoldsRequest) String() string {
 func (*GetHoldsRequest) ProtoMessage() {}
 
 func (x *GetHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4026,7 +4538,7 @@ func (x *GetHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldsRequest.ProtoReflect.Descriptor instead.
 func (*GetHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetHoldsRequest) GetPositions() []uint64 {
@@ -4049,7 +4561,7 @@ type GetHoldsResponse struct {
 
 func (x *GetHoldsResponse) Reset() {
 	*x = GetHoldsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4061,7 +4573,7 @@ func (x *GetHoldsResponse) String() string {
 func (*GetHoldsResponse) ProtoMessage() {}
 
 func (x *GetHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4074,7 +4586,7 @@ func (x *GetHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldsResponse.ProtoReflect.Descriptor instead.
 func (*GetHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetHoldsResponse) GetPosition() uint64 {
@@ -4110,7 +4622,7 @@ type ListOpenHoldsRequest struct {
 
 func (x *ListOpenHoldsRequest) Reset() {
 	*x = ListOpenHoldsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4122,7 +4634,7 @@ func (x *ListOpenHoldsRequest) String() string {
 func (*ListOpenHoldsRequest) ProtoMessage() {}
 
 func (x *ListOpenHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4135,7 +4647,7 @@ func (x *ListOpenHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListOpenHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListOpenHoldsRequest) GetBank() uint32 {
@@ -4185,7 +4697,7 @@ type ListOpenHoldsResponse struct {
 
 func (x *ListOpenHoldsResponse) Reset() {
 	*x = ListOpenHoldsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4197,7 +4709,7 @@ func (x *ListOpenHoldsResponse) String() string {
 func (*ListOpenHoldsResponse) ProtoMessage() {}
 
 func (x *ListOpenHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4210,7 +4722,7 @@ func (x *ListOpenHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListOpenHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListOpenHoldsResponse) GetPosition() uint64 {
@@ -4242,7 +4754,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4254,7 +4766,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4267,7 +4779,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListAccountsRequest) GetBank() uint32 {
@@ -4303,7 +4815,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4315,7 +4827,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4328,7 +4840,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListAccountsResponse) GetPosition() uint64 {
@@ -4355,7 +4867,7 @@ type GetLogPositionRequest struct {
 
 func (x *GetLogPositionRequest) Reset() {
 	*x = GetLogPositionRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4367,7 +4879,7 @@ func (x *GetLogPositionRequest) String() string {
 func (*GetLogPositionRequest) ProtoMessage() {}
 
 func (x *GetLogPositionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4380,7 +4892,7 @@ func (x *GetLogPositionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogPositionRequest.ProtoReflect.Descriptor instead.
 func (*GetLogPositionRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetLogPositionRequest) GetTime() uint64 {
@@ -4403,7 +4915,7 @@ type GetLogPositionResponse struct {
 
 func (x *GetLogPositionResponse) Reset() {
 	*x = GetLogPositionResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4415,7 +4927,7 @@ func (x *GetLogPositionResponse) String() string {
 func (*GetLogPositionResponse) ProtoMessage() {}
 
 func (x *GetLogPositionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4428,7 +4940,7 @@ func (x *GetLogPositionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogPositionResponse.ProtoReflect.Descriptor instead.
 func (*GetLogPositionResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetLogPositionResponse) GetPosition() uint64 {
@@ -4462,7 +4974,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4474,7 +4986,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4487,7 +4999,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetStatementRequest) GetAccount() uint64 {
@@ -4541,7 +5053,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4553,7 +5065,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4566,7 +5078,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetStatementResponse) GetPosition() uint64 {
@@ -4608,7 +5120,7 @@ type GetLimitsRequest struct {
 
 func (x *GetLimitsRequest) Reset() {
 	*x = GetLimitsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4620,7 +5132,7 @@ func (x *GetLimitsRequest) String() string {
 func (*GetLimitsRequest) ProtoMessage() {}
 
 func (x *GetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4633,7 +5145,7 @@ func (x *GetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*GetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GetLimitsRequest) GetBank() uint32 {
@@ -4654,7 +5166,7 @@ type GetLimitsResponse struct {
 
 func (x *GetLimitsResponse) Reset() {
 	*x = GetLimitsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4666,7 +5178,7 @@ func (x *GetLimitsResponse) String() string {
 func (*GetLimitsResponse) ProtoMessage() {}
 
 func (x *GetLimitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4679,7 +5191,7 @@ func (x *GetLimitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLimitsResponse.ProtoReflect.Descriptor instead.
 func (*GetLimitsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GetLimitsResponse) GetPosition() uint64 {
@@ -4712,7 +5224,7 @@ type BankLimits struct {
 
 func (x *BankLimits) Reset() {
 	*x = BankLimits{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4724,7 +5236,7 @@ func (x *BankLimits) String() string {
 func (*BankLimits) ProtoMessage() {}
 
 func (x *BankLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4737,7 +5249,7 @@ func (x *BankLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankLimits.ProtoReflect.Descriptor instead.
 func (*BankLimits) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *BankLimits) GetBank() uint32 {
@@ -4781,7 +5293,7 @@ type LimitValue struct {
 
 func (x *LimitValue) Reset() {
 	*x = LimitValue{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4793,7 +5305,7 @@ func (x *LimitValue) String() string {
 func (*LimitValue) ProtoMessage() {}
 
 func (x *LimitValue) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4806,7 +5318,7 @@ func (x *LimitValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitValue.ProtoReflect.Descriptor instead.
 func (*LimitValue) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *LimitValue) GetLimit() Limit {
@@ -4849,7 +5361,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4861,7 +5373,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4874,7 +5386,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Totals) GetBank() uint32 {
@@ -4937,7 +5449,7 @@ type GetPositionsRequest struct {
 
 func (x *GetPositionsRequest) Reset() {
 	*x = GetPositionsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4949,7 +5461,7 @@ func (x *GetPositionsRequest) String() string {
 func (*GetPositionsRequest) ProtoMessage() {}
 
 func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4962,7 +5474,7 @@ func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GetPositionsRequest) GetBank() uint32 {
@@ -4987,7 +5499,7 @@ type GetPositionsResponse struct {
 
 func (x *GetPositionsResponse) Reset() {
 	*x = GetPositionsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4999,7 +5511,7 @@ func (x *GetPositionsResponse) String() string {
 func (*GetPositionsResponse) ProtoMessage() {}
 
 func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5012,7 +5524,7 @@ func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsResponse.ProtoReflect.Descriptor instead.
 func (*GetPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GetPositionsResponse) GetPosition() uint64 {
@@ -5063,7 +5575,7 @@ type BankState struct {
 
 func (x *BankState) Reset() {
 	*x = BankState{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5075,7 +5587,7 @@ func (x *BankState) String() string {
 func (*BankState) ProtoMessage() {}
 
 func (x *BankState) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5088,7 +5600,7 @@ func (x *BankState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankState.ProtoReflect.Descriptor instead.
 func (*BankState) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *BankState) GetBank() uint32 {
@@ -5160,7 +5672,7 @@ type BankPosition struct {
 
 func (x *BankPosition) Reset() {
 	*x = BankPosition{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5172,7 +5684,7 @@ func (x *BankPosition) String() string {
 func (*BankPosition) ProtoMessage() {}
 
 func (x *BankPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5185,7 +5697,7 @@ func (x *BankPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankPosition.ProtoReflect.Descriptor instead.
 func (*BankPosition) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *BankPosition) GetTotals() *Totals {
@@ -5221,7 +5733,7 @@ type GetCycleRequest struct {
 
 func (x *GetCycleRequest) Reset() {
 	*x = GetCycleRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5233,7 +5745,7 @@ func (x *GetCycleRequest) String() string {
 func (*GetCycleRequest) ProtoMessage() {}
 
 func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5246,7 +5758,7 @@ func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleRequest.ProtoReflect.Descriptor instead.
 func (*GetCycleRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *GetCycleRequest) GetCycle() uint64 {
@@ -5282,7 +5794,7 @@ type GetCycleResponse struct {
 
 func (x *GetCycleResponse) Reset() {
 	*x = GetCycleResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5294,7 +5806,7 @@ func (x *GetCycleResponse) String() string {
 func (*GetCycleResponse) ProtoMessage() {}
 
 func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5307,7 +5819,7 @@ func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleResponse.ProtoReflect.Descriptor instead.
 func (*GetCycleResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *GetCycleResponse) GetPosition() uint64 {
@@ -5376,7 +5888,7 @@ type GetReturnableRequest struct {
 
 func (x *GetReturnableRequest) Reset() {
 	*x = GetReturnableRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5388,7 +5900,7 @@ func (x *GetReturnableRequest) String() string {
 func (*GetReturnableRequest) ProtoMessage() {}
 
 func (x *GetReturnableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5401,7 +5913,7 @@ func (x *GetReturnableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReturnableRequest.ProtoReflect.Descriptor instead.
 func (*GetReturnableRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *GetReturnableRequest) GetPaymentPosition() uint64 {
@@ -5443,7 +5955,7 @@ type GetReturnableResponse struct {
 
 func (x *GetReturnableResponse) Reset() {
 	*x = GetReturnableResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5455,7 +5967,7 @@ func (x *GetReturnableResponse) String() string {
 func (*GetReturnableResponse) ProtoMessage() {}
 
 func (x *GetReturnableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5468,7 +5980,7 @@ func (x *GetReturnableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReturnableResponse.ProtoReflect.Descriptor instead.
 func (*GetReturnableResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *GetReturnableResponse) GetPosition() uint64 {
@@ -5541,7 +6053,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5553,7 +6065,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5566,7 +6078,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ReadLogRequest) GetAfterPosition() uint64 {
@@ -5641,7 +6153,7 @@ type ReadLogResponse struct {
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5653,7 +6165,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5666,7 +6178,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{67}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ReadLogResponse) GetEntries() []*Entry {
@@ -5711,7 +6223,7 @@ type GetReceiptRequest struct {
 
 func (x *GetReceiptRequest) Reset() {
 	*x = GetReceiptRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5723,7 +6235,7 @@ func (x *GetReceiptRequest) String() string {
 func (*GetReceiptRequest) ProtoMessage() {}
 
 func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5736,7 +6248,7 @@ func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{68}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *GetReceiptRequest) GetPosition() uint64 {
@@ -5779,7 +6291,7 @@ type GetReceiptResponse struct {
 
 func (x *GetReceiptResponse) Reset() {
 	*x = GetReceiptResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5791,7 +6303,7 @@ func (x *GetReceiptResponse) String() string {
 func (*GetReceiptResponse) ProtoMessage() {}
 
 func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5804,7 +6316,7 @@ func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptResponse.ProtoReflect.Descriptor instead.
 func (*GetReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{69}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *GetReceiptResponse) GetReceipt() string {
@@ -5832,7 +6344,7 @@ type GetConsistencyRequest struct {
 
 func (x *GetConsistencyRequest) Reset() {
 	*x = GetConsistencyRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[70]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5844,7 +6356,7 @@ func (x *GetConsistencyRequest) String() string {
 func (*GetConsistencyRequest) ProtoMessage() {}
 
 func (x *GetConsistencyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[70]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5857,7 +6369,7 @@ func (x *GetConsistencyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyRequest.ProtoReflect.Descriptor instead.
 func (*GetConsistencyRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{70}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *GetConsistencyRequest) GetOldSize() uint64 {
@@ -5878,7 +6390,7 @@ type GetConsistencyResponse struct {
 
 func (x *GetConsistencyResponse) Reset() {
 	*x = GetConsistencyResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[71]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5890,7 +6402,7 @@ func (x *GetConsistencyResponse) String() string {
 func (*GetConsistencyResponse) ProtoMessage() {}
 
 func (x *GetConsistencyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[71]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5903,7 +6415,7 @@ func (x *GetConsistencyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyResponse.ProtoReflect.Descriptor instead.
 func (*GetConsistencyResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{71}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *GetConsistencyResponse) GetProof() string {
@@ -5921,7 +6433,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[72]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5933,7 +6445,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[72]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5946,7 +6458,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{72}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{79}
 }
 
 type GetStatusResponse struct {
@@ -6047,7 +6559,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[73]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6059,7 +6571,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[73]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6072,7 +6584,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{73}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *GetStatusResponse) GetCluster() string {
@@ -6421,7 +6933,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[74]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6433,7 +6945,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[74]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6446,7 +6958,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{74}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ArchiveStatus) GetLagMilliseconds() uint64 {
@@ -6503,7 +7015,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[75]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6515,7 +7027,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[75]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6528,7 +7040,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{75}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *StoreStatus) GetUrl() string {
@@ -6578,7 +7090,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[76]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6590,7 +7102,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[76]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6603,7 +7115,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{76}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *CatchUp) GetProgress() float64 {
@@ -6637,7 +7149,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[77]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6649,7 +7161,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[77]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6662,7 +7174,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{77}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *PeerStatus) GetReplica() uint32 {
@@ -6729,7 +7241,7 @@ type GetStateHashRequest struct {
 
 func (x *GetStateHashRequest) Reset() {
 	*x = GetStateHashRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[78]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6741,7 +7253,7 @@ func (x *GetStateHashRequest) String() string {
 func (*GetStateHashRequest) ProtoMessage() {}
 
 func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[78]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6754,7 +7266,7 @@ func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashRequest.ProtoReflect.Descriptor instead.
 func (*GetStateHashRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{78}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{85}
 }
 
 type GetStateHashResponse struct {
@@ -6771,7 +7283,7 @@ type GetStateHashResponse struct {
 
 func (x *GetStateHashResponse) Reset() {
 	*x = GetStateHashResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[79]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6783,7 +7295,7 @@ func (x *GetStateHashResponse) String() string {
 func (*GetStateHashResponse) ProtoMessage() {}
 
 func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[79]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6796,7 +7308,7 @@ func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashResponse.ProtoReflect.Descriptor instead.
 func (*GetStateHashResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{79}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *GetStateHashResponse) GetPosition() uint64 {
@@ -6831,7 +7343,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[80]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6843,7 +7355,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[80]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6856,7 +7368,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{80}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Wait) GetKind() string {
@@ -6898,7 +7410,7 @@ type EndWaitRequest struct {
 
 func (x *EndWaitRequest) Reset() {
 	*x = EndWaitRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[81]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6910,7 +7422,7 @@ func (x *EndWaitRequest) String() string {
 func (*EndWaitRequest) ProtoMessage() {}
 
 func (x *EndWaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[81]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6923,7 +7435,7 @@ func (x *EndWaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndWaitRequest.ProtoReflect.Descriptor instead.
 func (*EndWaitRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{81}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *EndWaitRequest) GetKind() string {
@@ -6950,7 +7462,7 @@ type EndWaitResponse struct {
 
 func (x *EndWaitResponse) Reset() {
 	*x = EndWaitResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[82]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6962,7 +7474,7 @@ func (x *EndWaitResponse) String() string {
 func (*EndWaitResponse) ProtoMessage() {}
 
 func (x *EndWaitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[82]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6975,7 +7487,7 @@ func (x *EndWaitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndWaitResponse.ProtoReflect.Descriptor instead.
 func (*EndWaitResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{82}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *EndWaitResponse) GetAccepted() bool {
@@ -7002,7 +7514,7 @@ type ChangeMembersRequest struct {
 
 func (x *ChangeMembersRequest) Reset() {
 	*x = ChangeMembersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[83]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7014,7 +7526,7 @@ func (x *ChangeMembersRequest) String() string {
 func (*ChangeMembersRequest) ProtoMessage() {}
 
 func (x *ChangeMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[83]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7027,7 +7539,7 @@ func (x *ChangeMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembersRequest.ProtoReflect.Descriptor instead.
 func (*ChangeMembersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{83}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ChangeMembersRequest) GetAdd() uint32 {
@@ -7069,7 +7581,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7081,7 +7593,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7094,7 +7606,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{84}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Replacement) GetLeaver() uint32 {
@@ -7121,7 +7633,7 @@ type ChangeMembersResponse struct {
 
 func (x *ChangeMembersResponse) Reset() {
 	*x = ChangeMembersResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7133,7 +7645,7 @@ func (x *ChangeMembersResponse) String() string {
 func (*ChangeMembersResponse) ProtoMessage() {}
 
 func (x *ChangeMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7146,7 +7658,7 @@ func (x *ChangeMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembersResponse.ProtoReflect.Descriptor instead.
 func (*ChangeMembersResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{85}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ChangeMembersResponse) GetSerial() uint32 {
@@ -7177,7 +7689,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7189,7 +7701,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7202,7 +7714,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{86}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *MemberStatus) GetMember() uint32 {
@@ -7264,7 +7776,7 @@ type HandOverRequest struct {
 
 func (x *HandOverRequest) Reset() {
 	*x = HandOverRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[87]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7276,7 +7788,7 @@ func (x *HandOverRequest) String() string {
 func (*HandOverRequest) ProtoMessage() {}
 
 func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[87]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7289,7 +7801,7 @@ func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
 func (*HandOverRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{87}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *HandOverRequest) GetReplica() uint32 {
@@ -7310,7 +7822,7 @@ type HandOverResponse struct {
 
 func (x *HandOverResponse) Reset() {
 	*x = HandOverResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[88]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7322,7 +7834,7 @@ func (x *HandOverResponse) String() string {
 func (*HandOverResponse) ProtoMessage() {}
 
 func (x *HandOverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[88]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7335,7 +7847,7 @@ func (x *HandOverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverResponse.ProtoReflect.Descriptor instead.
 func (*HandOverResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{88}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *HandOverResponse) GetSuccessor() uint32 {
@@ -7353,7 +7865,7 @@ type ScrubRequest struct {
 
 func (x *ScrubRequest) Reset() {
 	*x = ScrubRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[89]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7365,7 +7877,7 @@ func (x *ScrubRequest) String() string {
 func (*ScrubRequest) ProtoMessage() {}
 
 func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[89]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7378,7 +7890,7 @@ func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubRequest.ProtoReflect.Descriptor instead.
 func (*ScrubRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{89}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{96}
 }
 
 type ScrubResponse struct {
@@ -7393,7 +7905,7 @@ type ScrubResponse struct {
 
 func (x *ScrubResponse) Reset() {
 	*x = ScrubResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[90]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7405,7 +7917,7 @@ func (x *ScrubResponse) String() string {
 func (*ScrubResponse) ProtoMessage() {}
 
 func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[90]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7418,7 +7930,7 @@ func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubResponse.ProtoReflect.Descriptor instead.
 func (*ScrubResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{90}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *ScrubResponse) GetCheckedBlocks() uint64 {
@@ -7485,7 +7997,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x04R\x04time\x12\x16\n" +
 	"\x06amount\x18\x04 \x01(\x04R\x06amount\x12\x12\n" +
-	"\x04seal\x18\x05 \x01(\x06R\x04seal\"\x8d\f\n" +
+	"\x04seal\x18\x05 \x01(\x06R\x04seal\"\xa4\r\n" +
 	"\aControl\x123\n" +
 	"\tset_limit\x18\x01 \x01(\v2\x14.mendlog.v1.SetLimitH\x00R\bsetLimit\x12=\n" +
 	"\rset_id_window\x18\x04 \x01(\v2\x17.mendlog.v1.SetIdWindowH\x00R\vsetIdWindow\x12<\n" +
@@ -7518,7 +8030,9 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"member_key\x18& \x01(\v2\x15.mendlog.v1.MemberKeyH\x00R\tmemberKey\x126\n" +
 	"\n" +
-	"set_access\x18( \x01(\v2\x15.mendlog.v1.SetAccessH\x00R\tsetAccessB\x06\n" +
+	"set_access\x18( \x01(\v2\x15.mendlog.v1.SetAccessH\x00R\tsetAccess\x12H\n" +
+	"\x10require_approval\x18) \x01(\v2\x1b.mendlog.v1.RequireApprovalH\x00R\x0frequireApproval\x12K\n" +
+	"\x11withdraw_proposal\x18* \x01(\v2\x1c.mendlog.v1.WithdrawProposalH\x00R\x10withdrawProposalB\x06\n" +
 	"\x04kind\"[\n" +
 	"\rFreezeAccount\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x16\n" +
@@ -7618,7 +8132,11 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x04bank\x18\x01 \x01(\rR\x04bank\x12-\n" +
 	"\x12certificate_serial\x18\x02 \x01(\tR\x11certificateSerial\x12\x18\n" +
 	"\aallowed\x18\x03 \x01(\bR\aallowed\x12\x16\n" +
-	"\x06holder\x18\x04 \x01(\tR\x06holder\"z\n" +
+	"\x06holder\x18\x04 \x01(\tR\x06holder\"-\n" +
+	"\x0fRequireApproval\x12\x1a\n" +
+	"\brequired\x18\x01 \x01(\bR\brequired\".\n" +
+	"\x10WithdrawProposal\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"z\n" +
 	"\bSetLimit\x12\x17\n" +
 	"\x04bank\x18\x01 \x01(\rH\x00R\x04bank\x88\x01\x01\x12'\n" +
 	"\x05limit\x18\x02 \x01(\x0e2\x11.mendlog.v1.LimitR\x05limit\x12\x19\n" +
@@ -7628,20 +8146,45 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x15CreateAccountsRequest\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12%\n" +
 	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumber\x12/\n" +
-	"\baccounts\x18\x03 \x03(\v2\x13.mendlog.v1.AccountR\baccounts\"\x90\x01\n" +
+	"\baccounts\x18\x03 \x03(\v2\x13.mendlog.v1.AccountR\baccounts\"\xb9\x01\n" +
 	"\x16CreateTransfersRequest\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12%\n" +
 	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumber\x122\n" +
-	"\ttransfers\x18\x03 \x03(\v2\x14.mendlog.v1.TransferR\ttransfers\"\x8b\x01\n" +
+	"\ttransfers\x18\x03 \x03(\v2\x14.mendlog.v1.TransferR\ttransfers\x12'\n" +
+	"\x0flong_references\x18\x04 \x01(\bR\x0elongReferences\"\x8b\x01\n" +
 	"\x14ApplyControlsRequest\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12%\n" +
 	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumber\x12/\n" +
-	"\bcontrols\x18\x03 \x03(\v2\x13.mendlog.v1.ControlR\bcontrols\"\xab\x01\n" +
+	"\bcontrols\x18\x03 \x03(\v2\x13.mendlog.v1.ControlR\bcontrols\"\xea\x01\n" +
+	"\x0eProposeRequest\x12\x1b\n" +
+	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12%\n" +
+	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumber\x12/\n" +
+	"\baccounts\x18\x03 \x03(\v2\x13.mendlog.v1.AccountR\baccounts\x122\n" +
+	"\ttransfers\x18\x04 \x03(\v2\x14.mendlog.v1.TransferR\ttransfers\x12/\n" +
+	"\bcontrols\x18\x05 \x03(\v2\x13.mendlog.v1.ControlR\bcontrols\"\x84\x01\n" +
+	"\x0eApproveRequest\x12\x1b\n" +
+	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12%\n" +
+	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumber\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x12\n" +
+	"\x04time\x18\x04 \x01(\x04R\x04time\"\xb0\x01\n" +
+	"\bProposal\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\x12\x1f\n" +
+	"\vproposed_by\x18\x03 \x01(\tR\n" +
+	"proposedBy\x12\x12\n" +
+	"\x04time\x18\x04 \x01(\x04R\x04time\x12\x1b\n" +
+	"\tlapses_at\x18\x05 \x01(\x04R\blapsesAt\x12 \n" +
+	"\vincarnation\x18\x06 \x01(\x04R\vincarnation\"\x16\n" +
+	"\x14ListProposalsRequest\"\x94\x01\n" +
+	"\x15ListProposalsResponse\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12+\n" +
+	"\x11approval_required\x18\x02 \x01(\bR\x10approvalRequired\x122\n" +
+	"\tproposals\x18\x03 \x03(\v2\x14.mendlog.v1.ProposalR\tproposals\"\xab\x01\n" +
 	"\rWriteResponse\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12%\n" +
 	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumber\x12%\n" +
 	"\x0efirst_position\x18\x03 \x01(\x04R\rfirstPosition\x12/\n" +
-	"\boutcomes\x18\x04 \x03(\x0e2\x13.mendlog.v1.OutcomeR\boutcomes\"\xf8\x03\n" +
+	"\boutcomes\x18\x04 \x03(\x0e2\x13.mendlog.v1.OutcomeR\boutcomes\"\xeb\x04\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x04R\x04time\x12\x1b\n" +
@@ -7656,7 +8199,11 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\vsender_bank\x18\b \x01(\rR\n" +
 	"senderBank\x12-\n" +
 	"\x12omitted_attachment\x18\v \x01(\rR\x11omittedAttachment\x12-\n" +
-	"\x12certificate_serial\x18\x0f \x01(\tR\x11certificateSerialB\v\n" +
+	"\x12certificate_serial\x18\x0f \x01(\tR\x11certificateSerial\x12#\n" +
+	"\roperator_name\x18\x10 \x01(\tR\foperatorName\x12+\n" +
+	"\x11proposal_position\x18\x11 \x01(\x04R\x10proposalPosition\x12\x1f\n" +
+	"\vproposed_by\x18\x12 \x01(\tR\n" +
+	"proposedByB\v\n" +
 	"\toperation\"&\n" +
 	"\x12GetAccountsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\"g\n" +
@@ -8005,7 +8552,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x11LIMIT_UNDATED_IDS\x10\b\x12\x15\n" +
 	"\x11LIMIT_RETURN_DAYS\x10\t\x12%\n" +
 	"!LIMIT_ATTACHMENT_BYTES_PER_SECOND\x10\n" +
-	"*\xd8\x06\n" +
+	"*\xa9\a\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10OUTCOME_ACCEPTED\x10\x01\x12\x18\n" +
@@ -8036,7 +8583,10 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x1bOUTCOME_RELEASE_IN_PROGRESS\x10\x1b\x12 \n" +
 	"\x1cOUTCOME_TOO_MANY_UNDATED_IDS\x10\x1c\x12\x1b\n" +
 	"\x17OUTCOME_DEADLINE_PASSED\x10\x1d\x12\x1c\n" +
-	"\x18OUTCOME_PAYEE_SIGNED_OFF\x10\x1e*\x82\x01\n" +
+	"\x18OUTCOME_PAYEE_SIGNED_OFF\x10\x1e\x12\x14\n" +
+	"\x10OUTCOME_PROPOSED\x10(\x12\x1a\n" +
+	"\x16OUTCOME_NEEDS_APPROVAL\x10)\x12\x1d\n" +
+	"\x19OUTCOME_PROPOSAL_NOT_OPEN\x10**\x82\x01\n" +
 	"\tHoldState\x12\x1a\n" +
 	"\x16HOLD_STATE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fHOLD_STATE_OPEN\x10\x01\x12\x15\n" +
@@ -8048,12 +8598,15 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\fROLE_PRIMARY\x10\x01\x12\x0f\n" +
 	"\vROLE_BACKUP\x10\x02\x12\x16\n" +
 	"\x12ROLE_CHANGING_VIEW\x10\x03\x12\x13\n" +
-	"\x0fROLE_RECOVERING\x10\x042\xba\v\n" +
+	"\x0fROLE_RECOVERING\x10\x042\x94\r\n" +
 	"\rLedgerService\x12N\n" +
 	"\x0eCreateAccounts\x12!.mendlog.v1.CreateAccountsRequest\x1a\x19.mendlog.v1.WriteResponse\x12P\n" +
 	"\x0fCreateTransfers\x12\".mendlog.v1.CreateTransfersRequest\x1a\x19.mendlog.v1.WriteResponse\x12T\n" +
 	"\x0fStreamTransfers\x12\".mendlog.v1.CreateTransfersRequest\x1a\x19.mendlog.v1.WriteResponse(\x010\x01\x12L\n" +
-	"\rApplyControls\x12 .mendlog.v1.ApplyControlsRequest\x1a\x19.mendlog.v1.WriteResponse\x12N\n" +
+	"\rApplyControls\x12 .mendlog.v1.ApplyControlsRequest\x1a\x19.mendlog.v1.WriteResponse\x12@\n" +
+	"\aPropose\x12\x1a.mendlog.v1.ProposeRequest\x1a\x19.mendlog.v1.WriteResponse\x12@\n" +
+	"\aApprove\x12\x1a.mendlog.v1.ApproveRequest\x1a\x19.mendlog.v1.WriteResponse\x12T\n" +
+	"\rListProposals\x12 .mendlog.v1.ListProposalsRequest\x1a!.mendlog.v1.ListProposalsResponse\x12N\n" +
 	"\vGetAccounts\x12\x1e.mendlog.v1.GetAccountsRequest\x1a\x1f.mendlog.v1.GetAccountsResponse\x12Q\n" +
 	"\fGetTransfers\x12\x1f.mendlog.v1.GetTransfersRequest\x1a .mendlog.v1.GetTransfersResponse\x12E\n" +
 	"\bGetHolds\x12\x1b.mendlog.v1.GetHoldsRequest\x1a\x1c.mendlog.v1.GetHoldsResponse\x12T\n" +
@@ -8091,7 +8644,7 @@ func file_mendlog_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_mendlog_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 91)
+var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 98)
 var file_mendlog_v1_ledger_proto_goTypes = []any{
 	(TransferKind)(0),              // 0: mendlog.v1.TransferKind
 	(BankStatus)(0),                // 1: mendlog.v1.BankStatus
@@ -8131,195 +8684,214 @@ var file_mendlog_v1_ledger_proto_goTypes = []any{
 	(*RecordStore)(nil),            // 35: mendlog.v1.RecordStore
 	(*StoreRecord)(nil),            // 36: mendlog.v1.StoreRecord
 	(*SetAccess)(nil),              // 37: mendlog.v1.SetAccess
-	(*SetLimit)(nil),               // 38: mendlog.v1.SetLimit
-	(*CreateAccountsRequest)(nil),  // 39: mendlog.v1.CreateAccountsRequest
-	(*CreateTransfersRequest)(nil), // 40: mendlog.v1.CreateTransfersRequest
-	(*ApplyControlsRequest)(nil),   // 41: mendlog.v1.ApplyControlsRequest
-	(*WriteResponse)(nil),          // 42: mendlog.v1.WriteResponse
-	(*Entry)(nil),                  // 43: mendlog.v1.Entry
-	(*GetAccountsRequest)(nil),     // 44: mendlog.v1.GetAccountsRequest
-	(*GetAccountsResponse)(nil),    // 45: mendlog.v1.GetAccountsResponse
-	(*GetTransfersRequest)(nil),    // 46: mendlog.v1.GetTransfersRequest
-	(*GetTransfersResponse)(nil),   // 47: mendlog.v1.GetTransfersResponse
-	(*ForgottenIds)(nil),           // 48: mendlog.v1.ForgottenIds
-	(*Hold)(nil),                   // 49: mendlog.v1.Hold
-	(*GetHoldsRequest)(nil),        // 50: mendlog.v1.GetHoldsRequest
-	(*GetHoldsResponse)(nil),       // 51: mendlog.v1.GetHoldsResponse
-	(*ListOpenHoldsRequest)(nil),   // 52: mendlog.v1.ListOpenHoldsRequest
-	(*ListOpenHoldsResponse)(nil),  // 53: mendlog.v1.ListOpenHoldsResponse
-	(*ListAccountsRequest)(nil),    // 54: mendlog.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),   // 55: mendlog.v1.ListAccountsResponse
-	(*GetLogPositionRequest)(nil),  // 56: mendlog.v1.GetLogPositionRequest
-	(*GetLogPositionResponse)(nil), // 57: mendlog.v1.GetLogPositionResponse
-	(*GetStatementRequest)(nil),    // 58: mendlog.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),   // 59: mendlog.v1.GetStatementResponse
-	(*GetLimitsRequest)(nil),       // 60: mendlog.v1.GetLimitsRequest
-	(*GetLimitsResponse)(nil),      // 61: mendlog.v1.GetLimitsResponse
-	(*BankLimits)(nil),             // 62: mendlog.v1.BankLimits
-	(*LimitValue)(nil),             // 63: mendlog.v1.LimitValue
-	(*Totals)(nil),                 // 64: mendlog.v1.Totals
-	(*GetPositionsRequest)(nil),    // 65: mendlog.v1.GetPositionsRequest
-	(*GetPositionsResponse)(nil),   // 66: mendlog.v1.GetPositionsResponse
-	(*BankState)(nil),              // 67: mendlog.v1.BankState
-	(*BankPosition)(nil),           // 68: mendlog.v1.BankPosition
-	(*GetCycleRequest)(nil),        // 69: mendlog.v1.GetCycleRequest
-	(*GetCycleResponse)(nil),       // 70: mendlog.v1.GetCycleResponse
-	(*GetReturnableRequest)(nil),   // 71: mendlog.v1.GetReturnableRequest
-	(*GetReturnableResponse)(nil),  // 72: mendlog.v1.GetReturnableResponse
-	(*ReadLogRequest)(nil),         // 73: mendlog.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),        // 74: mendlog.v1.ReadLogResponse
-	(*GetReceiptRequest)(nil),      // 75: mendlog.v1.GetReceiptRequest
-	(*GetReceiptResponse)(nil),     // 76: mendlog.v1.GetReceiptResponse
-	(*GetConsistencyRequest)(nil),  // 77: mendlog.v1.GetConsistencyRequest
-	(*GetConsistencyResponse)(nil), // 78: mendlog.v1.GetConsistencyResponse
-	(*GetStatusRequest)(nil),       // 79: mendlog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 80: mendlog.v1.GetStatusResponse
-	(*ArchiveStatus)(nil),          // 81: mendlog.v1.ArchiveStatus
-	(*StoreStatus)(nil),            // 82: mendlog.v1.StoreStatus
-	(*CatchUp)(nil),                // 83: mendlog.v1.CatchUp
-	(*PeerStatus)(nil),             // 84: mendlog.v1.PeerStatus
-	(*GetStateHashRequest)(nil),    // 85: mendlog.v1.GetStateHashRequest
-	(*GetStateHashResponse)(nil),   // 86: mendlog.v1.GetStateHashResponse
-	(*Wait)(nil),                   // 87: mendlog.v1.Wait
-	(*EndWaitRequest)(nil),         // 88: mendlog.v1.EndWaitRequest
-	(*EndWaitResponse)(nil),        // 89: mendlog.v1.EndWaitResponse
-	(*ChangeMembersRequest)(nil),   // 90: mendlog.v1.ChangeMembersRequest
-	(*Replacement)(nil),            // 91: mendlog.v1.Replacement
-	(*ChangeMembersResponse)(nil),  // 92: mendlog.v1.ChangeMembersResponse
-	(*MemberStatus)(nil),           // 93: mendlog.v1.MemberStatus
-	(*HandOverRequest)(nil),        // 94: mendlog.v1.HandOverRequest
-	(*HandOverResponse)(nil),       // 95: mendlog.v1.HandOverResponse
-	(*ScrubRequest)(nil),           // 96: mendlog.v1.ScrubRequest
-	(*ScrubResponse)(nil),          // 97: mendlog.v1.ScrubResponse
+	(*RequireApproval)(nil),        // 38: mendlog.v1.RequireApproval
+	(*WithdrawProposal)(nil),       // 39: mendlog.v1.WithdrawProposal
+	(*SetLimit)(nil),               // 40: mendlog.v1.SetLimit
+	(*CreateAccountsRequest)(nil),  // 41: mendlog.v1.CreateAccountsRequest
+	(*CreateTransfersRequest)(nil), // 42: mendlog.v1.CreateTransfersRequest
+	(*ApplyControlsRequest)(nil),   // 43: mendlog.v1.ApplyControlsRequest
+	(*ProposeRequest)(nil),         // 44: mendlog.v1.ProposeRequest
+	(*ApproveRequest)(nil),         // 45: mendlog.v1.ApproveRequest
+	(*Proposal)(nil),               // 46: mendlog.v1.Proposal
+	(*ListProposalsRequest)(nil),   // 47: mendlog.v1.ListProposalsRequest
+	(*ListProposalsResponse)(nil),  // 48: mendlog.v1.ListProposalsResponse
+	(*WriteResponse)(nil),          // 49: mendlog.v1.WriteResponse
+	(*Entry)(nil),                  // 50: mendlog.v1.Entry
+	(*GetAccountsRequest)(nil),     // 51: mendlog.v1.GetAccountsRequest
+	(*GetAccountsResponse)(nil),    // 52: mendlog.v1.GetAccountsResponse
+	(*GetTransfersRequest)(nil),    // 53: mendlog.v1.GetTransfersRequest
+	(*GetTransfersResponse)(nil),   // 54: mendlog.v1.GetTransfersResponse
+	(*ForgottenIds)(nil),           // 55: mendlog.v1.ForgottenIds
+	(*Hold)(nil),                   // 56: mendlog.v1.Hold
+	(*GetHoldsRequest)(nil),        // 57: mendlog.v1.GetHoldsRequest
+	(*GetHoldsResponse)(nil),       // 58: mendlog.v1.GetHoldsResponse
+	(*ListOpenHoldsRequest)(nil),   // 59: mendlog.v1.ListOpenHoldsRequest
+	(*ListOpenHoldsResponse)(nil),  // 60: mendlog.v1.ListOpenHoldsResponse
+	(*ListAccountsRequest)(nil),    // 61: mendlog.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),   // 62: mendlog.v1.ListAccountsResponse
+	(*GetLogPositionRequest)(nil),  // 63: mendlog.v1.GetLogPositionRequest
+	(*GetLogPositionResponse)(nil), // 64: mendlog.v1.GetLogPositionResponse
+	(*GetStatementRequest)(nil),    // 65: mendlog.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),   // 66: mendlog.v1.GetStatementResponse
+	(*GetLimitsRequest)(nil),       // 67: mendlog.v1.GetLimitsRequest
+	(*GetLimitsResponse)(nil),      // 68: mendlog.v1.GetLimitsResponse
+	(*BankLimits)(nil),             // 69: mendlog.v1.BankLimits
+	(*LimitValue)(nil),             // 70: mendlog.v1.LimitValue
+	(*Totals)(nil),                 // 71: mendlog.v1.Totals
+	(*GetPositionsRequest)(nil),    // 72: mendlog.v1.GetPositionsRequest
+	(*GetPositionsResponse)(nil),   // 73: mendlog.v1.GetPositionsResponse
+	(*BankState)(nil),              // 74: mendlog.v1.BankState
+	(*BankPosition)(nil),           // 75: mendlog.v1.BankPosition
+	(*GetCycleRequest)(nil),        // 76: mendlog.v1.GetCycleRequest
+	(*GetCycleResponse)(nil),       // 77: mendlog.v1.GetCycleResponse
+	(*GetReturnableRequest)(nil),   // 78: mendlog.v1.GetReturnableRequest
+	(*GetReturnableResponse)(nil),  // 79: mendlog.v1.GetReturnableResponse
+	(*ReadLogRequest)(nil),         // 80: mendlog.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),        // 81: mendlog.v1.ReadLogResponse
+	(*GetReceiptRequest)(nil),      // 82: mendlog.v1.GetReceiptRequest
+	(*GetReceiptResponse)(nil),     // 83: mendlog.v1.GetReceiptResponse
+	(*GetConsistencyRequest)(nil),  // 84: mendlog.v1.GetConsistencyRequest
+	(*GetConsistencyResponse)(nil), // 85: mendlog.v1.GetConsistencyResponse
+	(*GetStatusRequest)(nil),       // 86: mendlog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),      // 87: mendlog.v1.GetStatusResponse
+	(*ArchiveStatus)(nil),          // 88: mendlog.v1.ArchiveStatus
+	(*StoreStatus)(nil),            // 89: mendlog.v1.StoreStatus
+	(*CatchUp)(nil),                // 90: mendlog.v1.CatchUp
+	(*PeerStatus)(nil),             // 91: mendlog.v1.PeerStatus
+	(*GetStateHashRequest)(nil),    // 92: mendlog.v1.GetStateHashRequest
+	(*GetStateHashResponse)(nil),   // 93: mendlog.v1.GetStateHashResponse
+	(*Wait)(nil),                   // 94: mendlog.v1.Wait
+	(*EndWaitRequest)(nil),         // 95: mendlog.v1.EndWaitRequest
+	(*EndWaitResponse)(nil),        // 96: mendlog.v1.EndWaitResponse
+	(*ChangeMembersRequest)(nil),   // 97: mendlog.v1.ChangeMembersRequest
+	(*Replacement)(nil),            // 98: mendlog.v1.Replacement
+	(*ChangeMembersResponse)(nil),  // 99: mendlog.v1.ChangeMembersResponse
+	(*MemberStatus)(nil),           // 100: mendlog.v1.MemberStatus
+	(*HandOverRequest)(nil),        // 101: mendlog.v1.HandOverRequest
+	(*HandOverResponse)(nil),       // 102: mendlog.v1.HandOverResponse
+	(*ScrubRequest)(nil),           // 103: mendlog.v1.ScrubRequest
+	(*ScrubResponse)(nil),          // 104: mendlog.v1.ScrubResponse
 }
 var file_mendlog_v1_ledger_proto_depIdxs = []int32{
-	7,  // 0: mendlog.v1.AccountState.account:type_name -> mendlog.v1.Account
-	0,  // 1: mendlog.v1.Transfer.kind:type_name -> mendlog.v1.TransferKind
-	10, // 2: mendlog.v1.Transfer.original:type_name -> mendlog.v1.Original
-	38, // 3: mendlog.v1.Control.set_limit:type_name -> mendlog.v1.SetLimit
-	26, // 4: mendlog.v1.Control.set_id_window:type_name -> mendlog.v1.SetIdWindow
-	27, // 5: mendlog.v1.Control.move_horizon:type_name -> mendlog.v1.MoveHorizon
-	21, // 6: mendlog.v1.Control.archived:type_name -> mendlog.v1.Archived
-	22, // 7: mendlog.v1.Control.accept_archive_loss:type_name -> mendlog.v1.AcceptArchiveLoss
-	23, // 8: mendlog.v1.Control.restored:type_name -> mendlog.v1.Restored
-	24, // 9: mendlog.v1.Control.gave_up:type_name -> mendlog.v1.GaveUp
-	25, // 10: mendlog.v1.Control.open:type_name -> mendlog.v1.Open
-	12, // 11: mendlog.v1.Control.freeze_account:type_name -> mendlog.v1.FreezeAccount
-	13, // 12: mendlog.v1.Control.close_account:type_name -> mendlog.v1.CloseAccount
-	14, // 13: mendlog.v1.Control.set_overdraft_limit:type_name -> mendlog.v1.SetOverdraftLimit
-	15, // 14: mendlog.v1.Control.set_bank_status:type_name -> mendlog.v1.SetBankStatus
-	17, // 15: mendlog.v1.Control.set_net_debit_cap:type_name -> mendlog.v1.SetNetDebitCap
-	19, // 16: mendlog.v1.Control.close_cycle:type_name -> mendlog.v1.CloseCycle
-	20, // 17: mendlog.v1.Control.raise_level:type_name -> mendlog.v1.RaiseLevel
-	18, // 18: mendlog.v1.Control.set_account_range:type_name -> mendlog.v1.SetAccountRange
-	28, // 19: mendlog.v1.Control.allow_dates:type_name -> mendlog.v1.AllowDates
-	16, // 20: mendlog.v1.Control.set_receiving:type_name -> mendlog.v1.SetReceiving
-	35, // 21: mendlog.v1.Control.record_store:type_name -> mendlog.v1.RecordStore
-	29, // 22: mendlog.v1.Control.drop_store:type_name -> mendlog.v1.DropStore
-	34, // 23: mendlog.v1.Control.accept_disks:type_name -> mendlog.v1.AcceptDisks
-	30, // 24: mendlog.v1.Control.members:type_name -> mendlog.v1.Members
-	32, // 25: mendlog.v1.Control.member_address:type_name -> mendlog.v1.MemberAddress
-	33, // 26: mendlog.v1.Control.member_key:type_name -> mendlog.v1.MemberKey
-	37, // 27: mendlog.v1.Control.set_access:type_name -> mendlog.v1.SetAccess
-	1,  // 28: mendlog.v1.SetBankStatus.status:type_name -> mendlog.v1.BankStatus
-	31, // 29: mendlog.v1.Members.places:type_name -> mendlog.v1.Place
-	36, // 30: mendlog.v1.RecordStore.record:type_name -> mendlog.v1.StoreRecord
-	2,  // 31: mendlog.v1.StoreRecord.state:type_name -> mendlog.v1.StoreState
-	3,  // 32: mendlog.v1.SetLimit.limit:type_name -> mendlog.v1.Limit
-	7,  // 33: mendlog.v1.CreateAccountsRequest.accounts:type_name -> mendlog.v1.Account
-	9,  // 34: mendlog.v1.CreateTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
-	11, // 35: mendlog.v1.ApplyControlsRequest.controls:type_name -> mendlog.v1.Control
-	4,  // 36: mendlog.v1.WriteResponse.outcomes:type_name -> mendlog.v1.Outcome
-	4,  // 37: mendlog.v1.Entry.outcome:type_name -> mendlog.v1.Outcome
-	7,  // 38: mendlog.v1.Entry.account:type_name -> mendlog.v1.Account
-	9,  // 39: mendlog.v1.Entry.transfer:type_name -> mendlog.v1.Transfer
-	11, // 40: mendlog.v1.Entry.control:type_name -> mendlog.v1.Control
-	9,  // 41: mendlog.v1.Entry.note:type_name -> mendlog.v1.Transfer
-	8,  // 42: mendlog.v1.GetAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
-	43, // 43: mendlog.v1.GetTransfersResponse.entries:type_name -> mendlog.v1.Entry
-	48, // 44: mendlog.v1.GetTransfersResponse.forgotten:type_name -> mendlog.v1.ForgottenIds
-	5,  // 45: mendlog.v1.Hold.state:type_name -> mendlog.v1.HoldState
-	43, // 46: mendlog.v1.Hold.closed_by:type_name -> mendlog.v1.Entry
-	49, // 47: mendlog.v1.GetHoldsResponse.holds:type_name -> mendlog.v1.Hold
-	49, // 48: mendlog.v1.ListOpenHoldsResponse.holds:type_name -> mendlog.v1.Hold
-	8,  // 49: mendlog.v1.ListAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
-	8,  // 50: mendlog.v1.GetStatementResponse.account:type_name -> mendlog.v1.AccountState
-	43, // 51: mendlog.v1.GetStatementResponse.entries:type_name -> mendlog.v1.Entry
-	62, // 52: mendlog.v1.GetLimitsResponse.banks:type_name -> mendlog.v1.BankLimits
-	63, // 53: mendlog.v1.BankLimits.limits:type_name -> mendlog.v1.LimitValue
-	3,  // 54: mendlog.v1.LimitValue.limit:type_name -> mendlog.v1.Limit
-	67, // 55: mendlog.v1.GetPositionsResponse.banks:type_name -> mendlog.v1.BankState
-	1,  // 56: mendlog.v1.BankState.status:type_name -> mendlog.v1.BankStatus
-	68, // 57: mendlog.v1.BankState.positions:type_name -> mendlog.v1.BankPosition
-	64, // 58: mendlog.v1.BankPosition.totals:type_name -> mendlog.v1.Totals
-	64, // 59: mendlog.v1.GetCycleResponse.totals:type_name -> mendlog.v1.Totals
-	10, // 60: mendlog.v1.GetReturnableResponse.original:type_name -> mendlog.v1.Original
-	43, // 61: mendlog.v1.GetReturnableResponse.returns:type_name -> mendlog.v1.Entry
-	43, // 62: mendlog.v1.ReadLogResponse.entries:type_name -> mendlog.v1.Entry
-	43, // 63: mendlog.v1.GetReceiptResponse.entry:type_name -> mendlog.v1.Entry
-	6,  // 64: mendlog.v1.GetStatusResponse.role:type_name -> mendlog.v1.Role
-	83, // 65: mendlog.v1.GetStatusResponse.catch_up:type_name -> mendlog.v1.CatchUp
-	84, // 66: mendlog.v1.GetStatusResponse.peers:type_name -> mendlog.v1.PeerStatus
-	81, // 67: mendlog.v1.GetStatusResponse.archive:type_name -> mendlog.v1.ArchiveStatus
-	87, // 68: mendlog.v1.GetStatusResponse.wait:type_name -> mendlog.v1.Wait
-	93, // 69: mendlog.v1.GetStatusResponse.members:type_name -> mendlog.v1.MemberStatus
-	82, // 70: mendlog.v1.ArchiveStatus.stores:type_name -> mendlog.v1.StoreStatus
-	36, // 71: mendlog.v1.ArchiveStatus.recorded_stores:type_name -> mendlog.v1.StoreRecord
-	6,  // 72: mendlog.v1.PeerStatus.role:type_name -> mendlog.v1.Role
-	91, // 73: mendlog.v1.ChangeMembersRequest.replace:type_name -> mendlog.v1.Replacement
-	39, // 74: mendlog.v1.LedgerService.CreateAccounts:input_type -> mendlog.v1.CreateAccountsRequest
-	40, // 75: mendlog.v1.LedgerService.CreateTransfers:input_type -> mendlog.v1.CreateTransfersRequest
-	40, // 76: mendlog.v1.LedgerService.StreamTransfers:input_type -> mendlog.v1.CreateTransfersRequest
-	41, // 77: mendlog.v1.LedgerService.ApplyControls:input_type -> mendlog.v1.ApplyControlsRequest
-	44, // 78: mendlog.v1.LedgerService.GetAccounts:input_type -> mendlog.v1.GetAccountsRequest
-	46, // 79: mendlog.v1.LedgerService.GetTransfers:input_type -> mendlog.v1.GetTransfersRequest
-	50, // 80: mendlog.v1.LedgerService.GetHolds:input_type -> mendlog.v1.GetHoldsRequest
-	52, // 81: mendlog.v1.LedgerService.ListOpenHolds:input_type -> mendlog.v1.ListOpenHoldsRequest
-	54, // 82: mendlog.v1.LedgerService.ListAccounts:input_type -> mendlog.v1.ListAccountsRequest
-	56, // 83: mendlog.v1.LedgerService.GetLogPosition:input_type -> mendlog.v1.GetLogPositionRequest
-	58, // 84: mendlog.v1.LedgerService.GetStatement:input_type -> mendlog.v1.GetStatementRequest
-	60, // 85: mendlog.v1.LedgerService.GetLimits:input_type -> mendlog.v1.GetLimitsRequest
-	65, // 86: mendlog.v1.LedgerService.GetPositions:input_type -> mendlog.v1.GetPositionsRequest
-	69, // 87: mendlog.v1.LedgerService.GetCycle:input_type -> mendlog.v1.GetCycleRequest
-	71, // 88: mendlog.v1.LedgerService.GetReturnable:input_type -> mendlog.v1.GetReturnableRequest
-	73, // 89: mendlog.v1.LedgerService.ReadLog:input_type -> mendlog.v1.ReadLogRequest
-	75, // 90: mendlog.v1.LedgerService.GetReceipt:input_type -> mendlog.v1.GetReceiptRequest
-	77, // 91: mendlog.v1.LedgerService.GetConsistency:input_type -> mendlog.v1.GetConsistencyRequest
-	79, // 92: mendlog.v1.ReplicaService.GetStatus:input_type -> mendlog.v1.GetStatusRequest
-	85, // 93: mendlog.v1.ReplicaService.GetStateHash:input_type -> mendlog.v1.GetStateHashRequest
-	96, // 94: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
-	88, // 95: mendlog.v1.ReplicaService.EndWait:input_type -> mendlog.v1.EndWaitRequest
-	94, // 96: mendlog.v1.ReplicaService.HandOver:input_type -> mendlog.v1.HandOverRequest
-	90, // 97: mendlog.v1.ReplicaService.ChangeMembers:input_type -> mendlog.v1.ChangeMembersRequest
-	42, // 98: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
-	42, // 99: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
-	42, // 100: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
-	42, // 101: mendlog.v1.LedgerService.ApplyControls:output_type -> mendlog.v1.WriteResponse
-	45, // 102: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
-	47, // 103: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
-	51, // 104: mendlog.v1.LedgerService.GetHolds:output_type -> mendlog.v1.GetHoldsResponse
-	53, // 105: mendlog.v1.LedgerService.ListOpenHolds:output_type -> mendlog.v1.ListOpenHoldsResponse
-	55, // 106: mendlog.v1.LedgerService.ListAccounts:output_type -> mendlog.v1.ListAccountsResponse
-	57, // 107: mendlog.v1.LedgerService.GetLogPosition:output_type -> mendlog.v1.GetLogPositionResponse
-	59, // 108: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
-	61, // 109: mendlog.v1.LedgerService.GetLimits:output_type -> mendlog.v1.GetLimitsResponse
-	66, // 110: mendlog.v1.LedgerService.GetPositions:output_type -> mendlog.v1.GetPositionsResponse
-	70, // 111: mendlog.v1.LedgerService.GetCycle:output_type -> mendlog.v1.GetCycleResponse
-	72, // 112: mendlog.v1.LedgerService.GetReturnable:output_type -> mendlog.v1.GetReturnableResponse
-	74, // 113: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
-	76, // 114: mendlog.v1.LedgerService.GetReceipt:output_type -> mendlog.v1.GetReceiptResponse
-	78, // 115: mendlog.v1.LedgerService.GetConsistency:output_type -> mendlog.v1.GetConsistencyResponse
-	80, // 116: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
-	86, // 117: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
-	97, // 118: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
-	89, // 119: mendlog.v1.ReplicaService.EndWait:output_type -> mendlog.v1.EndWaitResponse
-	95, // 120: mendlog.v1.ReplicaService.HandOver:output_type -> mendlog.v1.HandOverResponse
-	92, // 121: mendlog.v1.ReplicaService.ChangeMembers:output_type -> mendlog.v1.ChangeMembersResponse
-	98, // [98:122] is the sub-list for method output_type
-	74, // [74:98] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	7,   // 0: mendlog.v1.AccountState.account:type_name -> mendlog.v1.Account
+	0,   // 1: mendlog.v1.Transfer.kind:type_name -> mendlog.v1.TransferKind
+	10,  // 2: mendlog.v1.Transfer.original:type_name -> mendlog.v1.Original
+	40,  // 3: mendlog.v1.Control.set_limit:type_name -> mendlog.v1.SetLimit
+	26,  // 4: mendlog.v1.Control.set_id_window:type_name -> mendlog.v1.SetIdWindow
+	27,  // 5: mendlog.v1.Control.move_horizon:type_name -> mendlog.v1.MoveHorizon
+	21,  // 6: mendlog.v1.Control.archived:type_name -> mendlog.v1.Archived
+	22,  // 7: mendlog.v1.Control.accept_archive_loss:type_name -> mendlog.v1.AcceptArchiveLoss
+	23,  // 8: mendlog.v1.Control.restored:type_name -> mendlog.v1.Restored
+	24,  // 9: mendlog.v1.Control.gave_up:type_name -> mendlog.v1.GaveUp
+	25,  // 10: mendlog.v1.Control.open:type_name -> mendlog.v1.Open
+	12,  // 11: mendlog.v1.Control.freeze_account:type_name -> mendlog.v1.FreezeAccount
+	13,  // 12: mendlog.v1.Control.close_account:type_name -> mendlog.v1.CloseAccount
+	14,  // 13: mendlog.v1.Control.set_overdraft_limit:type_name -> mendlog.v1.SetOverdraftLimit
+	15,  // 14: mendlog.v1.Control.set_bank_status:type_name -> mendlog.v1.SetBankStatus
+	17,  // 15: mendlog.v1.Control.set_net_debit_cap:type_name -> mendlog.v1.SetNetDebitCap
+	19,  // 16: mendlog.v1.Control.close_cycle:type_name -> mendlog.v1.CloseCycle
+	20,  // 17: mendlog.v1.Control.raise_level:type_name -> mendlog.v1.RaiseLevel
+	18,  // 18: mendlog.v1.Control.set_account_range:type_name -> mendlog.v1.SetAccountRange
+	28,  // 19: mendlog.v1.Control.allow_dates:type_name -> mendlog.v1.AllowDates
+	16,  // 20: mendlog.v1.Control.set_receiving:type_name -> mendlog.v1.SetReceiving
+	35,  // 21: mendlog.v1.Control.record_store:type_name -> mendlog.v1.RecordStore
+	29,  // 22: mendlog.v1.Control.drop_store:type_name -> mendlog.v1.DropStore
+	34,  // 23: mendlog.v1.Control.accept_disks:type_name -> mendlog.v1.AcceptDisks
+	30,  // 24: mendlog.v1.Control.members:type_name -> mendlog.v1.Members
+	32,  // 25: mendlog.v1.Control.member_address:type_name -> mendlog.v1.MemberAddress
+	33,  // 26: mendlog.v1.Control.member_key:type_name -> mendlog.v1.MemberKey
+	37,  // 27: mendlog.v1.Control.set_access:type_name -> mendlog.v1.SetAccess
+	38,  // 28: mendlog.v1.Control.require_approval:type_name -> mendlog.v1.RequireApproval
+	39,  // 29: mendlog.v1.Control.withdraw_proposal:type_name -> mendlog.v1.WithdrawProposal
+	1,   // 30: mendlog.v1.SetBankStatus.status:type_name -> mendlog.v1.BankStatus
+	31,  // 31: mendlog.v1.Members.places:type_name -> mendlog.v1.Place
+	36,  // 32: mendlog.v1.RecordStore.record:type_name -> mendlog.v1.StoreRecord
+	2,   // 33: mendlog.v1.StoreRecord.state:type_name -> mendlog.v1.StoreState
+	3,   // 34: mendlog.v1.SetLimit.limit:type_name -> mendlog.v1.Limit
+	7,   // 35: mendlog.v1.CreateAccountsRequest.accounts:type_name -> mendlog.v1.Account
+	9,   // 36: mendlog.v1.CreateTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
+	11,  // 37: mendlog.v1.ApplyControlsRequest.controls:type_name -> mendlog.v1.Control
+	7,   // 38: mendlog.v1.ProposeRequest.accounts:type_name -> mendlog.v1.Account
+	9,   // 39: mendlog.v1.ProposeRequest.transfers:type_name -> mendlog.v1.Transfer
+	11,  // 40: mendlog.v1.ProposeRequest.controls:type_name -> mendlog.v1.Control
+	46,  // 41: mendlog.v1.ListProposalsResponse.proposals:type_name -> mendlog.v1.Proposal
+	4,   // 42: mendlog.v1.WriteResponse.outcomes:type_name -> mendlog.v1.Outcome
+	4,   // 43: mendlog.v1.Entry.outcome:type_name -> mendlog.v1.Outcome
+	7,   // 44: mendlog.v1.Entry.account:type_name -> mendlog.v1.Account
+	9,   // 45: mendlog.v1.Entry.transfer:type_name -> mendlog.v1.Transfer
+	11,  // 46: mendlog.v1.Entry.control:type_name -> mendlog.v1.Control
+	9,   // 47: mendlog.v1.Entry.note:type_name -> mendlog.v1.Transfer
+	8,   // 48: mendlog.v1.GetAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
+	50,  // 49: mendlog.v1.GetTransfersResponse.entries:type_name -> mendlog.v1.Entry
+	55,  // 50: mendlog.v1.GetTransfersResponse.forgotten:type_name -> mendlog.v1.ForgottenIds
+	5,   // 51: mendlog.v1.Hold.state:type_name -> mendlog.v1.HoldState
+	50,  // 52: mendlog.v1.Hold.closed_by:type_name -> mendlog.v1.Entry
+	56,  // 53: mendlog.v1.GetHoldsResponse.holds:type_name -> mendlog.v1.Hold
+	56,  // 54: mendlog.v1.ListOpenHoldsResponse.holds:type_name -> mendlog.v1.Hold
+	8,   // 55: mendlog.v1.ListAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
+	8,   // 56: mendlog.v1.GetStatementResponse.account:type_name -> mendlog.v1.AccountState
+	50,  // 57: mendlog.v1.GetStatementResponse.entries:type_name -> mendlog.v1.Entry
+	69,  // 58: mendlog.v1.GetLimitsResponse.banks:type_name -> mendlog.v1.BankLimits
+	70,  // 59: mendlog.v1.BankLimits.limits:type_name -> mendlog.v1.LimitValue
+	3,   // 60: mendlog.v1.LimitValue.limit:type_name -> mendlog.v1.Limit
+	74,  // 61: mendlog.v1.GetPositionsResponse.banks:type_name -> mendlog.v1.BankState
+	1,   // 62: mendlog.v1.BankState.status:type_name -> mendlog.v1.BankStatus
+	75,  // 63: mendlog.v1.BankState.positions:type_name -> mendlog.v1.BankPosition
+	71,  // 64: mendlog.v1.BankPosition.totals:type_name -> mendlog.v1.Totals
+	71,  // 65: mendlog.v1.GetCycleResponse.totals:type_name -> mendlog.v1.Totals
+	10,  // 66: mendlog.v1.GetReturnableResponse.original:type_name -> mendlog.v1.Original
+	50,  // 67: mendlog.v1.GetReturnableResponse.returns:type_name -> mendlog.v1.Entry
+	50,  // 68: mendlog.v1.ReadLogResponse.entries:type_name -> mendlog.v1.Entry
+	50,  // 69: mendlog.v1.GetReceiptResponse.entry:type_name -> mendlog.v1.Entry
+	6,   // 70: mendlog.v1.GetStatusResponse.role:type_name -> mendlog.v1.Role
+	90,  // 71: mendlog.v1.GetStatusResponse.catch_up:type_name -> mendlog.v1.CatchUp
+	91,  // 72: mendlog.v1.GetStatusResponse.peers:type_name -> mendlog.v1.PeerStatus
+	88,  // 73: mendlog.v1.GetStatusResponse.archive:type_name -> mendlog.v1.ArchiveStatus
+	94,  // 74: mendlog.v1.GetStatusResponse.wait:type_name -> mendlog.v1.Wait
+	100, // 75: mendlog.v1.GetStatusResponse.members:type_name -> mendlog.v1.MemberStatus
+	89,  // 76: mendlog.v1.ArchiveStatus.stores:type_name -> mendlog.v1.StoreStatus
+	36,  // 77: mendlog.v1.ArchiveStatus.recorded_stores:type_name -> mendlog.v1.StoreRecord
+	6,   // 78: mendlog.v1.PeerStatus.role:type_name -> mendlog.v1.Role
+	98,  // 79: mendlog.v1.ChangeMembersRequest.replace:type_name -> mendlog.v1.Replacement
+	41,  // 80: mendlog.v1.LedgerService.CreateAccounts:input_type -> mendlog.v1.CreateAccountsRequest
+	42,  // 81: mendlog.v1.LedgerService.CreateTransfers:input_type -> mendlog.v1.CreateTransfersRequest
+	42,  // 82: mendlog.v1.LedgerService.StreamTransfers:input_type -> mendlog.v1.CreateTransfersRequest
+	43,  // 83: mendlog.v1.LedgerService.ApplyControls:input_type -> mendlog.v1.ApplyControlsRequest
+	44,  // 84: mendlog.v1.LedgerService.Propose:input_type -> mendlog.v1.ProposeRequest
+	45,  // 85: mendlog.v1.LedgerService.Approve:input_type -> mendlog.v1.ApproveRequest
+	47,  // 86: mendlog.v1.LedgerService.ListProposals:input_type -> mendlog.v1.ListProposalsRequest
+	51,  // 87: mendlog.v1.LedgerService.GetAccounts:input_type -> mendlog.v1.GetAccountsRequest
+	53,  // 88: mendlog.v1.LedgerService.GetTransfers:input_type -> mendlog.v1.GetTransfersRequest
+	57,  // 89: mendlog.v1.LedgerService.GetHolds:input_type -> mendlog.v1.GetHoldsRequest
+	59,  // 90: mendlog.v1.LedgerService.ListOpenHolds:input_type -> mendlog.v1.ListOpenHoldsRequest
+	61,  // 91: mendlog.v1.LedgerService.ListAccounts:input_type -> mendlog.v1.ListAccountsRequest
+	63,  // 92: mendlog.v1.LedgerService.GetLogPosition:input_type -> mendlog.v1.GetLogPositionRequest
+	65,  // 93: mendlog.v1.LedgerService.GetStatement:input_type -> mendlog.v1.GetStatementRequest
+	67,  // 94: mendlog.v1.LedgerService.GetLimits:input_type -> mendlog.v1.GetLimitsRequest
+	72,  // 95: mendlog.v1.LedgerService.GetPositions:input_type -> mendlog.v1.GetPositionsRequest
+	76,  // 96: mendlog.v1.LedgerService.GetCycle:input_type -> mendlog.v1.GetCycleRequest
+	78,  // 97: mendlog.v1.LedgerService.GetReturnable:input_type -> mendlog.v1.GetReturnableRequest
+	80,  // 98: mendlog.v1.LedgerService.ReadLog:input_type -> mendlog.v1.ReadLogRequest
+	82,  // 99: mendlog.v1.LedgerService.GetReceipt:input_type -> mendlog.v1.GetReceiptRequest
+	84,  // 100: mendlog.v1.LedgerService.GetConsistency:input_type -> mendlog.v1.GetConsistencyRequest
+	86,  // 101: mendlog.v1.ReplicaService.GetStatus:input_type -> mendlog.v1.GetStatusRequest
+	92,  // 102: mendlog.v1.ReplicaService.GetStateHash:input_type -> mendlog.v1.GetStateHashRequest
+	103, // 103: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
+	95,  // 104: mendlog.v1.ReplicaService.EndWait:input_type -> mendlog.v1.EndWaitRequest
+	101, // 105: mendlog.v1.ReplicaService.HandOver:input_type -> mendlog.v1.HandOverRequest
+	97,  // 106: mendlog.v1.ReplicaService.ChangeMembers:input_type -> mendlog.v1.ChangeMembersRequest
+	49,  // 107: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
+	49,  // 108: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
+	49,  // 109: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
+	49,  // 110: mendlog.v1.LedgerService.ApplyControls:output_type -> mendlog.v1.WriteResponse
+	49,  // 111: mendlog.v1.LedgerService.Propose:output_type -> mendlog.v1.WriteResponse
+	49,  // 112: mendlog.v1.LedgerService.Approve:output_type -> mendlog.v1.WriteResponse
+	48,  // 113: mendlog.v1.LedgerService.ListProposals:output_type -> mendlog.v1.ListProposalsResponse
+	52,  // 114: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
+	54,  // 115: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
+	58,  // 116: mendlog.v1.LedgerService.GetHolds:output_type -> mendlog.v1.GetHoldsResponse
+	60,  // 117: mendlog.v1.LedgerService.ListOpenHolds:output_type -> mendlog.v1.ListOpenHoldsResponse
+	62,  // 118: mendlog.v1.LedgerService.ListAccounts:output_type -> mendlog.v1.ListAccountsResponse
+	64,  // 119: mendlog.v1.LedgerService.GetLogPosition:output_type -> mendlog.v1.GetLogPositionResponse
+	66,  // 120: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
+	68,  // 121: mendlog.v1.LedgerService.GetLimits:output_type -> mendlog.v1.GetLimitsResponse
+	73,  // 122: mendlog.v1.LedgerService.GetPositions:output_type -> mendlog.v1.GetPositionsResponse
+	77,  // 123: mendlog.v1.LedgerService.GetCycle:output_type -> mendlog.v1.GetCycleResponse
+	79,  // 124: mendlog.v1.LedgerService.GetReturnable:output_type -> mendlog.v1.GetReturnableResponse
+	81,  // 125: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
+	83,  // 126: mendlog.v1.LedgerService.GetReceipt:output_type -> mendlog.v1.GetReceiptResponse
+	85,  // 127: mendlog.v1.LedgerService.GetConsistency:output_type -> mendlog.v1.GetConsistencyResponse
+	87,  // 128: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
+	93,  // 129: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
+	104, // 130: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
+	96,  // 131: mendlog.v1.ReplicaService.EndWait:output_type -> mendlog.v1.EndWaitResponse
+	102, // 132: mendlog.v1.ReplicaService.HandOver:output_type -> mendlog.v1.HandOverResponse
+	99,  // 133: mendlog.v1.ReplicaService.ChangeMembers:output_type -> mendlog.v1.ChangeMembersResponse
+	107, // [107:134] is the sub-list for method output_type
+	80,  // [80:107] is the sub-list for method input_type
+	80,  // [80:80] is the sub-list for extension type_name
+	80,  // [80:80] is the sub-list for extension extendee
+	0,   // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_mendlog_v1_ledger_proto_init() }
@@ -8353,40 +8925,42 @@ func file_mendlog_v1_ledger_proto_init() {
 		(*Control_MemberAddress)(nil),
 		(*Control_MemberKey)(nil),
 		(*Control_SetAccess)(nil),
+		(*Control_RequireApproval)(nil),
+		(*Control_WithdrawProposal)(nil),
 	}
 	file_mendlog_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[31].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[36].OneofWrappers = []any{
+	file_mendlog_v1_ledger_proto_msgTypes[33].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[43].OneofWrappers = []any{
 		(*Entry_Account)(nil),
 		(*Entry_Transfer)(nil),
 		(*Entry_Control)(nil),
 		(*Entry_Note)(nil),
 	}
-	file_mendlog_v1_ledger_proto_msgTypes[39].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[41].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[45].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[47].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[51].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[53].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[55].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[46].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[48].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[52].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[54].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[58].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[61].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[60].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[62].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[66].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[65].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[68].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[69].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[73].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[76].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[75].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[80].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[83].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[87].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[88].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[90].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[94].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[95].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mendlog_v1_ledger_proto_rawDesc), len(file_mendlog_v1_ledger_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   91,
+			NumMessages:   98,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

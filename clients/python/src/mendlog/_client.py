@@ -123,7 +123,7 @@ class Client:
         One that you have sent before under its ID gets its first receipt, marked `earlier`.
         """
         request = api.CreateTransfersRequest(
-            client_id=self._id, request_number=self._next(), transfers=transfers
+            client_id=self._id, request_number=self._next(), transfers=transfers, long_references=True
         )
         return self._write(request, sent_before=False)
 

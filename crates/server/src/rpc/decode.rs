@@ -33,12 +33,23 @@ pub fn accounts(caller: Caller, request: &api::CreateAccountsRequestView) -> Res
 /// Decodes a `CreateTransfers` request, or one message of `StreamTransfers`.
 pub fn transfers(caller: Caller, request: &api::CreateTransfersRequestView) -> Result<Request> {
     let id = request_id(caller, request.client_id, request.request_number)?;
-    write_transfers(id, &request.transfers)
+    write_transfers(id, &request.transfers, request.long_references)
 }
 
 #[inline]
-fn write_transfers(id: RequestId, transfers: &[api::TransferView]) -> Result<Request> {
-    let operations = list("transfers", transfers, transfer)?;
+fn write_transfers(
+    id: RequestId,
+    transfers: &[api::TransferView],
+    long_references: bool,
+) -> Result<Request> {
+    let operations = list("transfers", transfers, |it| {
+        if !long_references && it.reference.len() > Reference::MAX_LENGTH {
+            return Err(
+                ".reference must be at most 35 bytes, or 35 characters with long_references",
+            );
+        }
+        transfer(it)
+    })?;
     let annexes = transfers
         .iter()
         .map(|it| Annex::new(it.reference, it.attachment));
@@ -55,7 +66,7 @@ pub fn proposal(request: &api::ProposeRequestView) -> Result<Request> {
         &request.controls[..],
     ) {
         (accounts @ [_, ..], [], []) => write(id, &list("accounts", accounts, account)?),
-        ([], transfers @ [_, ..], []) => write_transfers(id, transfers),
+        ([], transfers @ [_, ..], []) => write_transfers(id, transfers, true),
         ([], [], controls @ [_, ..]) => write(
             id,
             &list("controls", controls, |it| {

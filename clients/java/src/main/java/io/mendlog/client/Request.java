@@ -55,7 +55,7 @@ record Request(Message message, int items) {
       var request =
           CreateTransfersRequest.newBuilder().setClientId(clientId).setRequestNumber(number);
       items.forEach(item -> request.addTransfers((io.mendlog.v1.Transfer) item));
-      message = request.build();
+      message = request.setLongReferences(true).build();
     } else if (items.get(0) instanceof io.mendlog.v1.Account) {
       var request =
           CreateAccountsRequest.newBuilder().setClientId(clientId).setRequestNumber(number);
