@@ -35,3 +35,14 @@ So a hold that lands behind the cursor waits for that backlog at most.
 
 One test relied on 40,000 expiries taking over 1.4 s. Its honest hold now falls due just after the flood, and must expire before half of it.
 I shortened its timeout and left the expected deadline, which allowed a second more. A review of changed tests found that.
+
+## Longer turns
+
+In a profile of the primary, applying took 57% of the time and searching 30%, and the two exclude each other. A search took nine holds from each of 900 queues and sorted them by deadline, so each expiry touched another queue.
+A queue that the cursor has passed before now gives 64 holds in a turn, and they stay together. A queue that has just fallen due still goes first.
+That gave 740,000 and 640,000 a second against 660,000, so it showed no gain in rate, but payments' p99 fell from about 73 ms to 56.
+
+One bank's backlog has a stricter test of a slow lot, which [F12](bugs/F12.md) explains.
+
+The limit now seems to be one lot for each write of the log. [Sealing a full lot at once](expiry-queues.patch) gained nothing before the longer turns: 15.1 s against 15.2 for 10 million.
+After them, quick runs of 4 million on a very busy machine took 4.5 and 7.3 s with it, and 6.0 and 6.9 without. It is not in the code. Time it on an idle machine next.

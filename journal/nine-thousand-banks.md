@@ -31,3 +31,5 @@ One replica with mutual TLS and its data in memory took 25,000 single payments a
 **These do not show that the goal of 1.5 times is met.** The last four runs were back to back, and give 1.5, 1.7 and 3.6 times. In those with 1,500 banks the load generator was itself 2.3 to 5.7 ms late at p99.
 I blame the machine for the runs of 375 and 83 ms, since one with 150 banks was slow too, but did not check that. An earlier pair on 12 cores had 3.9 against 3.1 ms in its first second.
 Nothing was run on an idle machine, or with six replicas and all 9,000 banks.
+
+[On an idle machine](results/2027-01-08-storms-banks-and-attacks.md#banks) the ratio was later 1.17 to 1.27, and the Python client kept up.

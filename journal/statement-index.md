@@ -27,3 +27,10 @@ That also makes repair trivial. A file that fails one read is removed, and built
 - **Direct reads.** A cold page is not wanted again, and would push the recent log out of the page cache.
 - **Room.** To give up the oldest file and then build it again would never end. So the index grows backward only while a quarter of its room is free, and no merge takes over an eighth.
   That needs no memory of what was given up. The index also takes at most half of the space that would be free without it, so it is gone before the disk fills.
+- **A bit for each entry,** set if it has lines. Such an entry was accepted, so a look-up skips the read of its outcome.
+
+## What it gains
+
+By itself, in [one sitting](results/2027-01-08-storms-banks-and-attacks.md), cold statements went from 228 to 3,939 a second, and from 230 device reads each to 10.
+That ledger had 32 million transfers. No file of more than eight real segments has been built, and the cost of building beside the peak was not measured.
+Merged files are deleted and not recycled, so [discards](sharing-a-disk.md#discards) may delay commits. That was not measured either.

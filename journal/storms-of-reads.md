@@ -19,7 +19,20 @@ A statement needs two for each line, which allows 260 a second. No queue can bri
 
 Jobs are blocking threads. Thirty-two come close to filling this disk, so an asynchronous reader would gain little here.
 
-## What was not built
+## The second attempt
+
+[The figures](results/2027-01-08-storms-banks-and-attacks.md) show that payments follow the device's reads a second: 24,000 add a fifth to their p99, 35,000 a third, and 46,000 double it.
+So 15,000 look-ups a second would need under two reads each on this disk.
+
+| Change | Gain |
+|---|---|
+| [The statement index](statement-index.md), which replaces the plan below | Seventeen times the statements |
+| The limit on jobs grows only while it is used, in smaller steps, and binds scans too | It used to reach 32 while idle, and then swing. Look-ups now add a third to the p99, where they added 70%, and run at 7,000 a second, where they ran at 9,300 |
+| Outcomes from the index's bitmap | From 4.2 device reads for each look-up to 3.0. I expected 2. The rest is probably block maps and trees, which outgrow their 8 MiB of cache |
+| No hint, and so no cluster, before a lone read | None that shows: 24 to 26 KB for each look-up, against 22 to 23. I had blamed clusters for 7,000 reads a second |
+| Answers of over 64 items are encoded on the offload thread | Not timed by itself. Before it, 2,500 statements a second doubled the p99 with the data in memory |
+
+## What was not built at first
 
 Statements need each epoch's lines sorted by account, so that a page is a few reads. That is about 60 more bytes for every transfer, written several times as runs merge, on a path that must take a million entries a second.
 A cheaper step would sort only the positions. That halves the reads and lets them all go at once, for about 500 a second.

@@ -362,7 +362,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [F9](F9.md) | The sizes of a transfer on disk leave out its date | fixed |
 | [F10](F10.md) | Every replica refuses a late retry if only the primary cannot use the archive | **open, partly fixed** |
 | [F11](F11.md) | A store that is emptied slowly counts as verified without its old history | fixed |
-| [F12](F12.md) | One bank's flood of holds raises an honest bank's p99 above 50 ms | **open, untouched** |
+| [F12](F12.md) | One bank's flood of holds raises an honest bank's p99 above 50 ms | fixed |
 | [F25](F25.md) | The process tests starve each other when the machine's host is busy | fixed |
 
 | Bug | Found by reviewing imports and clocks | Status |

@@ -326,8 +326,7 @@ async fn the_metrics_name_every_bank_that_floods_with_idle_connections() {
 
 #[test]
 #[ignore = "a benchmark: run it with `make attacks`"]
-#[should_panic(expected = "the honest bank was delayed")]
-fn known_bug_f12_a_flood_of_holds_does_not_delay_a_bank_that_has_one_connection() {
+fn a_flood_of_holds_does_not_delay_a_bank_that_has_one_connection() {
     let checks = concat!(
         env!("CARGO_MANIFEST_DIR"),
         "/../../testing/black-box/checks"
@@ -339,7 +338,7 @@ fn known_bug_f12_a_flood_of_holds_does_not_delay_a_bank_that_has_one_connection(
         .unwrap();
     let said = String::from_utf8_lossy(&output.stdout);
     assert!(
-        !said.contains("BROKEN  [P132] holds"),
+        said.contains("held    [P132] holds"),
         "the honest bank was delayed: {said}"
     );
 }
