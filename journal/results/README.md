@@ -6,6 +6,7 @@ Dated measurements, each with its commits and machines. A page describes the cod
 
 | Date | Page | Covers |
 |---|---|---|
+| 2027-01-08 | [The promises, with members](2027-01-08-promises-with-members.md) | Standbys and replacements among the other faults, upgrades, and the changed tests. No loss, and no run that passed whole |
 | 2027-01-08 | [`target`, with the chores paced](2027-01-08-target-paced.md) | A million a second on quiet and busy hosts, failover, full batches and overload |
 | 2027-01-08 | [Firm payments](2027-01-08-firm-payments.md) | How soon the payer knows, at 20,000 a second, and what the new rules cost other payments |
 | 2027-01-08 | [Storms, banks and attacks](2027-01-08-storms-banks-and-attacks.md) | Cold reads with the statement index, 1,500 banks on a replica, expiries, rebuilds and `make attacks` |
