@@ -133,13 +133,23 @@ impl<R> Table<R> {
         self.append(Encoded::new(format, self.columns, rows)?)
     }
 
-    /// Appends rows that were encoded with this table's format and columns.
+    /// Appends rows that were encoded with this table's format and columns, and flushes them. One flush
+    /// of a whole file would stall any replica that shares the disk.
     pub fn append(&mut self, encoded: Encoded) -> Result {
-        let written = match &mut self.writer {
-            Writer::Parquet(writer) => append_row_group(writer, encoded),
-            Writer::Csv(file) => file.write_all(&encoded.bytes).map_err(Into::into),
+        let append = || -> Result {
+            let file = match &mut self.writer {
+                Writer::Parquet(writer) => {
+                    append_row_group(writer, encoded)?;
+                    writer.inner()
+                }
+                Writer::Csv(file) => {
+                    file.write_all(&encoded.bytes)?;
+                    file
+                }
+            };
+            Ok(file.sync_data()?)
         };
-        written.context(failure(&self.path))
+        append().context(failure(&self.path))
     }
 
     /// Ends the file, and flushes it to its disk.
