@@ -46,6 +46,18 @@ With 50,000 single payments a second and exports back to back, in two runs:
 
 The export had six cores of its own. Two backups are as fast as five, and leave a majority that it never touches. When it shared the replicas' 14 cores and read five backups, p99 went from about 10 to 16 ms, so it now also lowers its own priority.
 
+### On a real disk
+
+Three alternating runs on a 32-core machine that ran nothing else, with `FILL=8s`, about 5 million entries, and everything on one disk. Each run measures payments twice.
+
+| Build | Parquet, s | CSV, s | p99 alone, ms | p99 beside exports |
+|---|---|---|---|---|
+| ac56fd27: one list of accounts, and three readers over five backups | 6.57, 6.85, 6.78 | 7.34, 7.38, 7.27 | 9.1 to 10.2 | 11.0 to 12.7 |
+| 9fe634c0: lists side by side, and six readers on two backups | 4.06, 4.19, 4.58 | 4.94, 5.34, 5.73 | 9.3 to 10.9 | **50, 33, 77, 55, 28, 23** |
+
+So the faster build slowed payments' tail. Its p90 rose by only 1 to 2 ms, which points to one stall. The likely cause is the final flush of 190 MB on the replicas' disk: only the faster export finishes within the
+five seconds that are measured, and the runs in memory had no such tail. The export now flushes each row group. **That cause is a guess, and the change was not measured.** The other suspect is three readers on each backup.
+
 ## CSV that DuckDB reads unaided
 
 DuckDB guesses types and quoting from the first 20,480 rows. So no number is ever null, and users' text always has an apostrophe, or a column of `007`s would become numbers and fail at the first word.
