@@ -233,7 +233,9 @@ fn case_13_clock_samples_from_before_a_suspension_are_not_trusted_when_their_pee
         .start([A])
         .run_until_leading(B)
         .clear_rules_for("pre-vote");
+    // Otherwise B would hand over to a backup that hears E and F.
     cluster
+        .lose(Messages::of("place"))
         .run_for(seconds(10))
         .heal()
         .lose(Messages::of("gossip").from([E, F]))
