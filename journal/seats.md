@@ -58,3 +58,8 @@ One seed put foreign disks on two voters and two removed members, which then ser
 Four machines that were not wiped after a rehearsal formed a view among themselves. The real voters believed their roster and exited as removed, and with no archive the copy's ledger served.
 A serving peer's claim is now judged by lineage like any other. The same review found that one copy's addresses were kept for good, that a full disk could never store a new roster, and that a leaver's
 last promise could keep it from following as a standby.
+
+## A gap in the planted bugs
+
+`Claims::weigh` doubts a copy's roster in two places: at a member that hears of it, and at the member that holds it. With only the first
+switched off, every test of rule 20 still passed. The planted bug therefore switches off both, and neither guard is shown to be tested by itself.
