@@ -1,0 +1,59 @@
+//! What replicas tell each other in order to clear a view to serve. `fencing` sends and judges it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_archive::BucketId;
+use mendlog_base::View;
+
+/// Identifies one election. A view's number does not, since old disks use the numbers again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ElectionId {
+    pub view: View,
+    /// The exclusive or of the voters' boot IDs.
+    pub voters: u64,
+}
+
+/// One process's account of whether it may serve, and of what it knows that bears on that.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Clearance {
+    /// The sender's view, once that is cleared or its log is known to extend the sender's own.
+    pub election: Option<ElectionId>,
+    /// Whether that view is cleared to serve.
+    pub is_cleared: bool,
+    /// Whether this process has ever been caught up in a cleared view.
+    pub has_served: bool,
+    /// How often a waived store has turned out to contradict the log. Each time, every process
+    /// forgets that it has served.
+    pub revocations: u32,
+    /// The length in blocks of the longest log that a store is known to have contradicted.
+    pub halted_at: Option<u64>,
+    /// Whether the operator has accepted the view's log in spite of that.
+    pub are_disks_accepted: bool,
+    /// The name of each store in the sender's settings, and its answer about the view's log.
+    pub stores: Vec<(String, Verdict)>,
+    /// The names of the stores that the operator has waived for this cold start.
+    pub waived: Vec<String>,
+    /// The names of the stores that were waived at the last one, and have not answered since.
+    pub owed: Vec<String>,
+}
+
+/// What one store has told one replica about the log of a cold start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Verdict {
+    /// Nothing yet.
+    #[default]
+    Asking,
+    /// The store cannot be reached, or what it lists cannot be read.
+    Failing,
+    /// The store holds no ledger.
+    Empty,
+    /// The store holds another ledger.
+    Foreign,
+    /// The store holds some of this ledger, but has lost its identity object.
+    Unidentified,
+    /// The store with this ID holds nothing that the log lacks.
+    Agrees(BucketId),
+    /// The store, whose ID is given if it has one, holds entries that the log lacks.
+    Contradicts(Option<BucketId>),
+    /// The store agrees, but the replica has moved, and could not record its new addresses there.
+    Unrecorded,
+}

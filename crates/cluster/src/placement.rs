@@ -1,0 +1,186 @@
+//! Which replica is best placed to lead.
+//!
+//! A replica's *distance* is its round trip to the nearest majority, which is what each step of a
+//! commit would take if it led. It is timed with gossip, on the thread that would run the commit, so
+//! a replica that is starved of processor time is distant too. Backups report theirs to the primary,
+//! which hands over if another is much nearer, or is preferred and not much farther. It also hands over
+//! to one that has links to more replicas, so that a site which is cut off only from it is fed again.
+//!
+//! Safety never depends on the choice. See `docs/design/failure-detection.md`.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use mendlog_base::{Instant, ReplicaId, ReplicaSet, View};
+use mendlog_vsr::{Reason, TrustLevel};
+
+use super::failure_detector::is_recent;
+use super::gossip::Peers;
+use crate::Role;
+use crate::context::Context;
+use crate::message::{Body, Place};
+
+/// A distance is the median over this many gossip periods. Another replica must also be the better
+/// one for this many periods in a row.
+const PERIODS: usize = 10;
+
+/// The least tenure of a primary, in timeouts. It doubles with each recent view.
+const LEAST_TENURE: u32 = 8;
+const MAX_TENURE_DOUBLINGS: u32 = 9;
+
+/// How many periods in a row a preferred replica must be fit before it is given the lead. One that
+/// has just restarted may be about to stop again.
+const PERIODS_FOR_PREFERENCE: usize = 100;
+
+/// Measures this replica's place, and on the primary compares it with the backups'.
+#[derive(Default)]
+pub struct Placement {
+    distances: VecDeque<Duration>,
+    backups: [Option<(Place, Instant)>; ReplicaId::LIMIT as usize],
+    /// For how many periods in a row some backup has been better placed.
+    outplaced_for: usize,
+    /// The last active view, and when it was first seen.
+    view: Option<(View, Instant)>,
+    /// How many views in a row have ended within four tenures.
+    short_tenures: u32,
+}
+
+impl Placement {
+    /// Notes a backup's place.
+    pub fn on_place(&mut self, cx: &Context, from: ReplicaId, place: Place) {
+        self.backups[from.index()] = Some((place, cx.now));
+    }
+
+    /// Ends a gossip period, given the latest round trip to each reachable peer.
+    pub fn end_period(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        active: Option<View>,
+        mut round_trips: Vec<Duration>,
+    ) {
+        round_trips.push(Duration::ZERO);
+        round_trips.sort_unstable();
+        match round_trips.get(cx.members.quorums().majority() - 1) {
+            Some(&distance) => self.distances.push_front(distance),
+            None => self.distances.clear(),
+        }
+        self.distances.truncate(PERIODS);
+
+        let primary = active.map(|view| cx.members.primary_of(view));
+        if let Some(view) = active {
+            self.observe_view(cx, view);
+        }
+        if let Some((primary, place)) = primary.filter(|&it| it != cx.me).zip(self.own(cx, peers)) {
+            cx.send(primary, Body::Place(place));
+        }
+        let is_outplaced = primary == Some(cx.me) && self.better_placed(cx, peers).is_some();
+        self.outplaced_for = if is_outplaced {
+            self.outplaced_for + 1
+        } else {
+            0
+        };
+    }
+
+    /// On the primary: the backup to hand over to now, if any, and why.
+    pub fn due_successor(&self, cx: &Context, peers: &Peers) -> Option<(ReplicaId, Reason)> {
+        let (successor, reason) = self.better_placed(cx, peers)?;
+        let periods = match reason {
+            Reason::Preference => PERIODS_FOR_PREFERENCE,
+            _ => PERIODS,
+        };
+        let has_served = cx.now - self.view?.1 >= self.tenure(cx);
+        (has_served && self.outplaced_for >= periods).then_some((successor, reason))
+    }
+
+    /// On the primary: the best placed of these replicas that is fit to take over.
+    pub fn best_among(&self, cx: &Context, peers: &Peers, among: ReplicaSet) -> Option<ReplicaId> {
+        best(
+            self.fit_backups(cx, peers)
+                .filter(|it| among.contains(it.0)),
+        )
+    }
+
+    fn better_placed(&self, cx: &Context, peers: &Peers) -> Option<(ReplicaId, Reason)> {
+        let own = self.own(cx, peers)?;
+        let margin = cx.tuning.heartbeat;
+        let own_links = links(cx, peers, cx.me);
+        // A successor that reached fewer replicas would hand the lead straight back.
+        let able = || {
+            self.fit_backups(cx, peers)
+                .filter(|it| own_links.minus(links(cx, peers, it.0)).is_empty())
+        };
+        // One backup with a bad link must disturb nobody.
+        let better_linked = able().filter(|it| links(cx, peers, it.0).len() > own_links.len() + 1);
+        let nearer = able().filter(|it| own.is_farther(it.1, margin));
+        // The smaller margin keeps a preferred replica from being given the lead only to hand it back.
+        let preferred = able().filter(|(_, it)| {
+            it.is_preferred && !own.is_preferred && !it.is_farther(own, margin / 2)
+        });
+        let nearer = best(nearer).map(|it| (it, Reason::Distant));
+        best(better_linked)
+            .map(|it| (it, Reason::PartlyCutOff))
+            .or(nearer)
+            .or(best(preferred).map(|it| (it, Reason::Preference)))
+    }
+
+    fn fit_backups(&self, cx: &Context, peers: &Peers) -> impl Iterator<Item = (ReplicaId, Place)> {
+        peers.gossip(cx).filter_map(|(peer, gossip)| {
+            let (place, heard_at) = self.backups[peer.index()]?;
+            let is_fit = gossip.role == Role::Backup
+                && gossip.trust_level == TrustLevel::CaughtUp
+                && !gossip.alarms.unfit_to_lead
+                && gossip.missing_blocks == 0;
+            (is_fit && is_recent(cx, heard_at)).then_some((peer, place))
+        })
+    }
+
+    fn own(&self, cx: &Context, peers: &Peers) -> Option<Place> {
+        let mut distances = Vec::from(self.distances.clone());
+        distances.sort_unstable();
+        (distances.len() == PERIODS).then(|| Place {
+            distance_micros: distances[PERIODS / 2].as_micros() as u64,
+            is_preferred: cx.tuning.is_preferred_primary,
+            neighbours: peers.sites.neighbours(cx),
+        })
+    }
+
+    /// Under overload, whichever replica leads looks starved. Growing tenures keep the lead from
+    /// going round and round.
+    fn tenure(&self, cx: &Context) -> Duration {
+        cx.tuning.timeout * (LEAST_TENURE << self.short_tenures)
+    }
+
+    fn observe_view(&mut self, cx: &Context, view: View) {
+        if self.view.is_none_or(|(last, _)| last != view)
+            && let Some((_, began)) = self.view.replace((view, cx.now))
+        {
+            self.outplaced_for = 0;
+            self.short_tenures = match cx.now - began < self.tenure(cx) * 4 {
+                true => MAX_TENURE_DOUBLINGS.min(self.short_tenures + 1),
+                false => 0,
+            };
+        }
+    }
+}
+
+/// `replica`, and those that it hears and is not known to be unheard by.
+fn links(cx: &Context, peers: &Peers, replica: ReplicaId) -> ReplicaSet {
+    let own = (cx.me, peers.detector.reachable(cx));
+    let all = peers
+        .gossip(cx)
+        .map(|(peer, it)| (peer, it.hears))
+        .chain([own]);
+    let heard = all
+        .clone()
+        .find(|it| it.0 == replica)
+        .map_or(ReplicaSet::NONE, |it| it.1);
+    let deaf = all.filter(|it| !it.1.contains(replica)).map(|it| it.0);
+    heard.minus(deaf.collect()).with(replica)
+}
+
+/// A preferred replica if there is one, and then the nearest.
+fn best(backups: impl Iterator<Item = (ReplicaId, Place)>) -> Option<ReplicaId> {
+    let best = backups.min_by_key(|(_, it)| (!it.is_preferred, it.distance_micros));
+    best.map(|(replica, _)| replica)
+}

@@ -1,0 +1,62 @@
+//! Which replicas share a site. Nobody configures that: it is inferred from round trips, and is used
+//! only to send a batch once over each line between sites.
+
+use std::time::Duration;
+
+use mendlog_base::{Instant, ReplicaId, ReplicaSet};
+
+use crate::context::Context;
+
+/// This replica's neighbours, and those that its peers have reported.
+#[derive(Default)]
+pub struct Sites {
+    /// When each peer last had a round trip that is too short for another site.
+    near_at: [Option<Instant>; ReplicaId::LIMIT as usize],
+    reported: [Option<ReplicaSet>; ReplicaId::LIMIT as usize],
+}
+
+impl Sites {
+    /// Notes a round trip to a peer.
+    pub fn on_round_trip(&mut self, cx: &Context, peer: ReplicaId, round_trip: Duration) {
+        if round_trip < cx.tuning.protocol_timing().far {
+            self.near_at[peer.index()] = Some(cx.now);
+        }
+    }
+
+    /// Notes what a peer's [`Self::neighbours`] are.
+    pub fn on_report(&mut self, peer: ReplicaId, neighbours: ReplicaSet) {
+        self.reported[peer.index()] = Some(neighbours);
+    }
+
+    /// The peers at this replica's site. A short round trip is remembered for long, because a busy
+    /// neighbour is slow to answer.
+    pub fn neighbours(&self, cx: &Context) -> ReplicaSet {
+        let is_recent = |at: Instant| cx.now - at < cx.tuning.silence_memory();
+        let is_near = |peer: &ReplicaId| self.near_at[peer.index()].is_some_and(is_recent);
+        cx.peers().iter().filter(is_near).collect()
+    }
+
+    /// Groups by site those of `peers` that are at other sites. Those that have made no report form
+    /// one group.
+    pub fn remote(&self, cx: &Context, peers: ReplicaSet) -> Vec<ReplicaSet> {
+        let mut left = peers.minus(self.neighbours(cx));
+        let mut sites = Vec::new();
+        while let Some(first) = left.iter().next() {
+            let is_beside =
+                |peer: &ReplicaId| match [first, *peer].map(|it| self.reported[it.index()]) {
+                    [Some(of_first), Some(of_peer)] => {
+                        of_first.contains(*peer) && of_peer.contains(first)
+                    }
+                    [of_first, of_peer] => of_first == of_peer,
+                };
+            let site = left
+                .iter()
+                .filter(is_beside)
+                .collect::<ReplicaSet>()
+                .with(first);
+            left = left.minus(site);
+            sites.push(site);
+        }
+        sites
+    }
+}

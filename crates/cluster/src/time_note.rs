@@ -1,0 +1,106 @@
+//! Keeps the lower bound on the time in a [note](crate::note), so that it outlasts the process.
+//!
+//! Four replicas that have all restarted, two of them with slow clocks, cannot tell from their
+//! clocks how much time has passed, and would expire holds late. A lower bound stays true for ever,
+//! so the noted one is still good. If the machine has not rebooted, its [`Uptime`] also shows how
+//! much to add. A note that is old, missing or damaged only leaves the bound lower. The result is
+//! only this replica's [memory](Clocks::memory), which its peers' clocks must confirm.
+//!
+//! The note also shows when the cluster last ran, so that a leap of the clocks is still one after a
+//! restart.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::{Instant, Timestamp};
+use mendlog_store::NoteKind;
+
+use super::clock::{Clocks, Recalled, advance};
+use crate::config::{TIME_NOTE_PERIOD, TIME_NOTE_PERIOD_WITH_HOLDS};
+use crate::context::Context;
+use crate::note::Note;
+use crate::{Lane, Now, Uptime};
+
+/// The contents of the `time` note.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Contents {
+    earliest: Timestamp,
+    /// The machine's clock, and what it read when the time was at least `earliest`.
+    uptime: Option<(u64, u64)>,
+}
+
+/// Reads the `time` note at the start, and keeps it up to date.
+pub struct TimeNote {
+    note: Note,
+    contents: Contents,
+    uptime: Option<Uptime>,
+    /// When this process last changed the note.
+    noted_at: Option<Instant>,
+}
+
+impl TimeNote {
+    /// Reads the note. Also returns the bound that it gives.
+    pub fn open(cx: &Context, uptime: Option<Uptime>) -> (Self, Recalled) {
+        let (note, contents) = if cx.founding.is_some() {
+            let owner = (cx.member, cx.store.ledger());
+            Note::read::<Contents>(cx.store.disk(), owner, NoteKind::Time)
+        } else {
+            (Note::absent(NoteKind::Time), None)
+        };
+        // A lone replica has no peers to confirm a memory.
+        let recalled = contents.as_ref().filter(|_| !cx.peers().is_empty());
+        let memory = recalled.map(|noted| {
+            // Readings of different clocks say nothing about the time between them.
+            let passed = match (noted.uptime, uptime) {
+                (Some((clock, then)), Some(own)) if clock == own.clock => {
+                    own.at(cx.now).saturating_sub(then)
+                }
+                _ => 0,
+            };
+            Now {
+                instant: cx.now,
+                wall: advance(cx, noted.earliest, passed, u64::saturating_sub),
+            }
+        });
+        let time_note = Self {
+            note,
+            contents: contents.unwrap_or_default(),
+            uptime,
+            noted_at: None,
+        };
+        let noted = time_note.contents.earliest;
+        (time_note, Recalled { noted, memory })
+    }
+
+    /// Notes the present bound, if that is due. Call it in every gossip period, but only once the
+    /// cluster is cleared to serve. A leap is never noted, or a restart would end its wait.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        clocks: &Clocks,
+        logged: Timestamp,
+        has_open_holds: bool,
+    ) {
+        let bound = clocks.accepted_memory(cx, logged);
+        let on_disk = self.contents.earliest.max(logged);
+        let follows_gap = bound.is_some_and(|it| it - on_disk > TIME_NOTE_PERIOD);
+        let is_due = match self.noted_at {
+            Some(at) if has_open_holds => cx.now - at >= TIME_NOTE_PERIOD_WITH_HOLDS,
+            at => has_open_holds || cx.now - at.unwrap_or(cx.started) >= TIME_NOTE_PERIOD,
+        };
+        if let Some(earliest) = bound.filter(|_| is_due || follows_gap) {
+            self.contents = Contents {
+                earliest,
+                uptime: self.uptime.map(|it| (it.clock, it.at(cx.now))),
+            };
+            self.noted_at = Some(cx.now);
+            self.note.change();
+        }
+        self.note.poll(cx, Lane::Background, &self.contents);
+    }
+
+    /// Handles the result of writing the note.
+    pub fn on_written(&mut self, cx: &mut Context, result: io::Result<()>) {
+        self.note.on_written(cx, result);
+    }
+}

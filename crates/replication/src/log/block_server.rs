@@ -1,0 +1,250 @@
+//! Serves peers' requests for blocks, and their pulls of the log.
+//!
+//! Even a replica that has just restarted or is rebuilding serves blocks, because the requester
+//! verifies each block against its hash. If a block that was requested by address and hash is
+//! damaged here too, the request does not start a repair on this replica. So repairs cannot cascade
+//! from peer to peer.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use mendlog_base::{ReplicaId, View};
+use mendlog_datadir::walk::{walk_back, walk_overflow};
+use mendlog_state::SegmentIndex;
+use mendlog_store::{Address, Batch, BlockRef, Damage, MAX_BATCH_BLOCKS, PruneFloor, Store};
+
+use super::Log;
+use crate::Lane;
+use crate::config::{
+    MAX_DAMAGED_COPIES_PER_RESPONSE, MAX_QUEUED_BLOCK_REQUESTS, MAX_RESPONSE_BLOCKS,
+    MAX_SERVE_JOBS, URGENT_REQUEST_BLOCKS,
+};
+use crate::context::Context;
+use crate::job::{Finished, Payload};
+use crate::message::{Blocks, Body, RequestBlocks};
+
+/// The peers' requests that are waiting or being read from the disk.
+#[derive(Default)]
+pub struct BlockServer {
+    waiting: VecDeque<(ReplicaId, Request)>,
+    running: usize,
+}
+
+enum Request {
+    Blocks(RequestBlocks),
+    /// A peer's pull of the log blocks in `range`. The other fields supply the expected hashes with
+    /// which those blocks are verified as they are read.
+    Log {
+        view: View,
+        range: Range<u64>,
+        history: Vec<SegmentIndex>,
+        tail: Vec<BlockRef>,
+        committed: u64,
+    },
+}
+
+/// A response that is ready to send.
+pub struct Served {
+    to: ReplicaId,
+    reply: Body,
+    /// Damage that was found while reading this replica's committed log.
+    damage: Option<Damage>,
+}
+
+impl BlockServer {
+    /// Queues a peer's request for blocks, each given by its address and hash. Blocks beyond the
+    /// first [`MAX_RESPONSE_BLOCKS`] are ignored.
+    pub fn on_request_blocks(&mut self, from: ReplicaId, mut request: RequestBlocks) {
+        request.blocks.truncate(MAX_RESPONSE_BLOCKS);
+        self.enqueue(from, Request::Blocks(request));
+    }
+
+    /// Queues a peer's pull of the log of `view`, from block `from` on. `ours` is this replica's
+    /// own view.
+    ///
+    /// Only blocks that are known to be in the log of `view` are served. If this replica is in that
+    /// view, those are the blocks that it has matched with the primary's. If it is in an earlier
+    /// view, they are its committed blocks.
+    ///
+    /// A replica in a later view serves nothing, since the requester would then ack the later
+    /// view's entries to a deposed primary. A replica whose log may have forked also serves nothing
+    /// (rule 17).
+    #[allow(
+        clippy::too_many_arguments,
+        reason = "three are the request, and the rest describe this replica"
+    )]
+    pub fn on_pull(
+        &mut self,
+        to: ReplicaId,
+        view: View,
+        from: u64,
+        ours: View,
+        log: &Log,
+        segments: &[SegmentIndex],
+        floor: PruneFloor,
+    ) {
+        let end = match log.matched() {
+            _ if !log.is_proven_unforked() => 0,
+            // Serve nothing below the prune floor. The requester must get that history from another
+            // peer, or skip it by state transfer.
+            _ if from < floor.blocks => 0,
+            Some(matched) if matched.view == view => matched.head.blocks,
+            _ if ours <= view => log.commit().blocks,
+            _ => 0,
+        };
+        let range = from..end.min(from.saturating_add(MAX_BATCH_BLOCKS as u64));
+        let later = &segments[segments.partition_point(|segment| segment.end.blocks <= from)..];
+        let history = later
+            .iter()
+            .take_while(|segment| segment.start.blocks < range.end)
+            .copied()
+            .collect();
+        let tail = log.tail().names(from.max(log.tail().base())..range.end);
+        self.enqueue(
+            to,
+            Request::Log {
+                view,
+                range,
+                history,
+                tail,
+                committed: log.commit().blocks,
+            },
+        );
+    }
+
+    /// Starts a job for each waiting request, until [`MAX_SERVE_JOBS`] are running.
+    pub fn poll(&mut self, cx: &mut Context) {
+        while self.running < MAX_SERVE_JOBS
+            && let Some((to, request)) = self.waiting.pop_front()
+        {
+            self.running += 1;
+            let lane = if request.is_urgent() {
+                Lane::Read
+            } else {
+                Lane::Background
+            };
+            cx.run(lane, "serve", move |store| {
+                Finished::Served(Payload::new(request.serve(store, to)))
+            });
+        }
+    }
+
+    /// Sends a response. Returns any damage that was found, for the caller to have repaired.
+    pub fn on_served(&mut self, cx: &mut Context, served: Served) -> Option<Damage> {
+        self.running -= 1;
+        cx.send(served.to, served.reply);
+        served.damage
+    }
+
+    fn enqueue(&mut self, from: ReplicaId, request: Request) {
+        match self.waiting.len() {
+            MAX_QUEUED_BLOCK_REQUESTS.. => {}
+            _ if request.is_urgent() => self.waiting.push_front((from, request)),
+            _ => self.waiting.push_back((from, request)),
+        }
+    }
+}
+
+impl Request {
+    fn is_urgent(&self) -> bool {
+        match self {
+            Self::Blocks(request) => request.blocks.len() <= URGENT_REQUEST_BLOCKS,
+            Self::Log { range, .. } => {
+                range.end.saturating_sub(range.start) <= URGENT_REQUEST_BLOCKS as u64
+            }
+        }
+    }
+
+    fn serve(self, store: &Store, to: ReplicaId) -> Served {
+        match self {
+            Self::Blocks(request) => Served {
+                to,
+                reply: Body::Blocks(response(store, &request)),
+                damage: None,
+            },
+            Self::Log {
+                view,
+                range,
+                history,
+                tail,
+                committed,
+            } => {
+                let (batches, damage) = read_log(store, &range, &history, tail);
+                let is_ours = |damage: &Damage| match damage.block.address {
+                    Address::Log(index) => index < committed,
+                    Address::Table(..) => true,
+                };
+                Served {
+                    to,
+                    reply: Body::Pulled {
+                        view,
+                        from: range.start,
+                        batches,
+                    },
+                    damage: damage.filter(is_ours),
+                }
+            }
+        }
+    }
+}
+
+/// Builds the response to a request: the blocks that are intact here, and, if requested, the
+/// preceding log blocks or the damaged copies.
+fn response(store: &Store, request: &RequestBlocks) -> Blocks {
+    let mut response = Blocks {
+        asker: request.asker,
+        number: request.number,
+        blocks: Vec::new(),
+        ancestors: Vec::new(),
+        damaged_copies: Vec::new(),
+    };
+    for (&name, found) in request.blocks.iter().zip(store.read_each(&request.blocks)) {
+        match found.ok().or_else(|| store.read_overflow(name)) {
+            Some(block) => response.blocks.push(block),
+            None if request.damaged_copies && matches!(name.address, Address::Log(_)) => {
+                let most = MAX_DAMAGED_COPIES_PER_RESPONSE.div_ceil(request.blocks.len() as u64);
+                let damaged_copies =
+                    store.raw_blocks_through(name.address.index(), request.ancestors.into(), most);
+                response.damaged_copies.push((
+                    name,
+                    damaged_copies
+                        .filter(|(_, copy)| copy.iter().any(|&byte| byte != 0))
+                        .collect(),
+                ));
+            }
+            None => {}
+        }
+    }
+    if let [block] = &response.blocks[..]
+        && let Address::Log(index @ 1..) = block.address()
+    {
+        let parent = BlockRef {
+            address: Address::Log(index - 1),
+            hash: block.parent(),
+        };
+        let wanted = u64::from(request.ancestors).min(MAX_RESPONSE_BLOCKS as u64);
+        let walked = walk_back(store, parent, wanted, |block| block);
+        let overflowed = walk_overflow(store, walked.next, wanted - walked.found.len() as u64);
+        response.ancestors = [walked.found, overflowed].concat();
+    }
+    response
+}
+
+/// Reads as many whole batches as possible from the start of `range`. Also returns the damage that
+/// stopped the read, if any.
+fn read_log(
+    store: &Store,
+    range: &Range<u64>,
+    history: &[SegmentIndex],
+    tail: Vec<BlockRef>,
+) -> (Vec<Batch>, Option<Damage>) {
+    let mut names = Vec::new();
+    for segment in history {
+        match segment.log_blocks(store, range.clone()) {
+            Ok(more) => names.extend(more),
+            Err(damage) => return (Vec::new(), Some(damage)),
+        }
+    }
+    names.extend(tail);
+    store.read_batches(&names)
+}
