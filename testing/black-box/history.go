@@ -131,21 +131,21 @@ func shown(call *Call) uint64 {
 }
 
 // statusesAround returns the last status that a call's replica gave before the call, and the first that it was asked for
-// after it. Either may be nil.
-func (h *History) statusesAround(call *Call) (before, after *api.GetStatusResponse) {
+// after it. Either may be empty.
+func (h *History) statusesAround(call *Call) (before, after Status) {
 	next := sort.Search(len(h.statuses), func(i int) bool { return h.statuses[i].Done >= call.Sent })
 	for _, s := range slices.Backward(h.statuses[:next]) {
 		if s.Call.Replica == call.Replica {
-			before = s.GetStatusResponse
+			before = s
 			break
 		}
 	}
 	for _, s := range h.statuses[next:] {
 		if s.Call.Replica == call.Replica && s.Sent > call.Done {
-			return before, s.GetStatusResponse
+			return before, s
 		}
 	}
-	return before, nil
+	return before, Status{}
 }
 
 // End is the highest position that any call showed.

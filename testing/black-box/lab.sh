@@ -21,7 +21,7 @@ if [[ "$machine_faults $first_faults" =~ skew|mislead|relay ]]; then
     faketime=$(ls /usr/lib/*/faketime/libfaketimeMT.so.1) || { echo "error: skewed clocks need libfaketime" >&2 && exit 2; }
 fi
 
-source "$here/membership.sh"
+for part in membership gray exports; do source "$here/$part.sh"; done
 machines=$((6 + ${STANDBYS:-0})) next_member=6
 all=$(seq -s ' ' 0 $((machines - 1))) standbys=$(seq -s ' ' 6 $((machines - 1)))
 addresses=$(seq -s, -f 10.0.%g.2:7400 0 $((machines - 1))) MENDLOG_PEERS=$(seq -s, -f 10.0.%g.2:7500 0 5)
@@ -48,6 +48,7 @@ tell() { echo "$(date +%s%N) $2 $1 ${3:-}" >>"$home/faults"; }
 act() {
     local member=$(member_on "$1")
     ((member < 6)) || local -x MENDLOG_PEERS=$(cat "$home/peers-$1" 2>/dev/null) MENDLOG_PEER_ADDRESS=$(peer_address "$1")
+    [[ -z ${STATEMENT_INDEX:-} || $1 = [04] ]] || local -x MENDLOG_STATEMENT_INDEX=$STATEMENT_INDEX
     MENDLOG=$home/mendlog-$1 NOTES=$home/notes-$1 MENDLOG_DATA=$home/disk-$1/${directory:-data} MACHINE_NUMBER=$1 MENDLOG_REPLICA=$member MENDLOG_LISTEN=10.0.$1.2:${port:-7400} \
         PRELOAD=${faketime:-} FAKETIME_TIMESTAMP_FILE=$home/clock-$1 FAKETIME_CACHE_DURATION=1 DONT_FAKE_MONOTONIC=1 \
         MENDLOG_TLS_CERT=$home/certs/replica-$member.pem MENDLOG_TLS_KEY=$home/certs/replica-$member.key \
@@ -203,13 +204,15 @@ revive() {
 # disks. It runs the command before it starts the new cluster.
 restore() {
     local replica token salvage=()
+    [ -z "$standbys" ] || judge keys verify_with_extended_keys || touch "$home/errors"
     each "$all" cut_power
     for replica in $all; do mv "$home/disk-$replica"/{data,lost}; done
     for replica in $1; do salvage+=("$home/disk-$replica/lost"); done
     restore_one() { "$MENDLOG" restore --replica "$1" --replicas 6 --data "$home/disk-$1/data" --salvage "${salvage[@]}" "${@:2}" </dev/null; }
     token=$(restore_one 0 2>&1 | tee -a "$home/restores" | awk '/^TOKEN/ { print $2 }')
     { restore_one 0 --confirm "$token" --gone 0,1,2,3,4,5 && each "1 2 3 4 5" restore_one --confirm "$token"; } >>"$home/restores" 2>&1 &&
-        ${2:-true} && rm -rf "$home"/disk-?/lost && each "$all" act start && sleep 1 && "$MENDLOG" open --addresses "$addresses" --deadline 60s
+        ${2:-true} && rm -rf "$home"/disk-?/lost && seat_founders && each "0 1 2 3 4 5" act start && sleep 1 &&
+        "$MENDLOG" open --addresses "$addresses" --deadline 60s && open_membership && each "$standbys" tell behind
 }
 
 primary() {
@@ -222,12 +225,13 @@ await_spare() { "$MENDLOG" status --addresses "$addresses" --wait 30s >/dev/null
 
 # Restarts each replica with the new binary in turn, and raises the level.
 upgrade() {
-    local replica
+    local replica addresses=$(cut -d, -f1-6 <<<"$addresses") all="0 1 2 3 4 5" machines=6
     for replica in $all; do
         await_spare
         echo "$(date -u +%T.%3N) upgrade of $replica"
         tell "$replica" struck && act "$replica" stop && ln -sf "$MENDLOG" "$home/mendlog-$replica" &&
             act "$replica" start && tell "$replica" spared || return
+        end=$((SECONDS + ${MIXED_SECONDS:-0})) at_random $((seed + 3 + replica)) power kill freeze $network_faults
     done
     await_spare
     "$MENDLOG" level raise --addresses "$addresses" "$("$MENDLOG" status --addresses "$addresses" --json | grep -om 1 '"offeredLevel":[0-9]*' | cut -d: -f2)"
@@ -243,9 +247,13 @@ mend() {
 # backups COUNT: prints that many replicas, at random, but not the primary.
 backups() { shuf -n "$1" -e $(all_but "$(primary)") | xargs; }
 
-await_pruning() {
+metrics() {
     local as_operator=(${TLS:+--cacert "$MENDLOG_TLS_CA" --cert "$MENDLOG_TLS_CERT" --key "$MENDLOG_TLS_KEY"})
-    until curl -s -m 2 --noproxy '*' "${as_operator[@]}" "http${TLS:+s}://10.0.$1.2:7400/metrics" | grep '^mendlog_pruned_position.* [1-9]' >/dev/null; do
+    curl -s -m 2 --noproxy '*' "${as_operator[@]}" "http${TLS:+s}://10.0.$1.2:7400/metrics"
+}
+
+await_pruning() {
+    until metrics "$1" | grep '^mendlog_pruned_position.* [1-9]' >/dev/null; do
         ((SECONDS < end)) && sleep 1 || return
     done
 }
@@ -351,7 +359,7 @@ fault() {
     local struck=$who
     # These last longer, and each says for itself whom it strikes and when.
     local staged='astray|fork|zeroed|misdirected|brim|crowd|relay|mend|blind'
-    [[ ! $kind =~ skew|mislead|damage|fill|replace|lose|interrupt|$staged ]] || struck=
+    [[ ! $kind =~ skew|mislead|damage|fill|replace|lose|interrupt|lossy|narrow|distant|stutter|yield|$staged ]] || struck=
     [[ ! $kind =~ $staged ]] || await_spare
     others=$(all_but "$who")
     others=${others:-$all}
@@ -373,8 +381,10 @@ fault() {
     skew) each "$who" skew $((time * 5)) ;;
     mislead) mislead $who ;;
     strand) strand "$who" "$time" ;;
-    restore) restore "$(shuf -n 3 -e $all)" ;;
-    revive) restore "$(shuf -n 3 -e $all)" revive ;;
+    lossy | narrow | distant | stutter) hamper "$kind" "$who" $((time * 3)) ;;
+    restore) restore "$(shuf -n 3 -e $(all_but "$standbys"))" ;;
+    revive) restore "$(shuf -n 3 -e $(all_but "$standbys"))" revive ;;
+    yield) decide hand-over 2>/dev/null || true ;;
     astray | fork) "$kind" "$who" ;;
     replace | lose | interrupt) ((SECONDS > end - 30)) || change_members "$kind" "$who" "$time" ;;
     zeroed | misdirected) mangle "$kind" && await_spare ;;
@@ -417,10 +427,10 @@ in_turn() {
     done; done
 }
 
-# Injects each of these faults once, in order.
+# Injects each of these faults once, in order. Each strikes the primary, unless it names a machine, as in kill:1.
 once_each() {
     for kind in "$@"; do
-        fault "$kind" "$(target 0 0)" 3
+        if [[ $kind = *:* ]]; then fault "${kind%:*}" "${kind#*:}" 3; else fault "$kind" "$(target 0 0)" 3; fi
         ((SECONDS < end + 10)) || { echo "error: DURATION is too short for them all" | tee -a "$home/errors" && return; }
         sleep 2
     done
@@ -464,7 +474,8 @@ detour fog 9 && detour miles 20 || exit 2
 "$BLACKBOX" blur --device fog &
 for replica in $all; do build "$replica" || exit 2; done
 if [ -n "${APART:-}" ]; then
-    "$BLACKBOX" distance --device miles --round-trip "$APART" &
+    mkfifo "$home/links"
+    "$BLACKBOX" distance --device miles --round-trip "$APART" <>"$home/links" &
     priority=20 both_ways "0 1" "2 3 4 5" table 20 && priority=20 both_ways "2 3" "4 5" table 20 || exit 2
     [ -z "$standbys" ] || priority=20 both_ways "$standbys" "2 3 4 5" table 20 || exit 2
 fi
@@ -477,16 +488,18 @@ if [ -n "${ARCHIVE:-}" ]; then
         "$BLACKBOX" store --data "$home/disk-b/store" --listen 10.0.0.1:9002 --delay "$STORE_DELAY" &
         export MENDLOG_ARCHIVE=s3://a?endpoint=http://10.0.0.1:9001,s3://b?endpoint=http://10.0.0.1:9002 AWS_ACCESS_KEY_ID=any AWS_SECRET_ACCESS_KEY=any
     fi
-    export MENDLOG_KEEP=0s MENDLOG_GEOMETRY=${GEOMETRY:-tiny} MENDLOG_ID_WINDOW=10s,1000
+    export MENDLOG_KEEP=${KEEP:-0s} MENDLOG_GEOMETRY=${GEOMETRY:-tiny} MENDLOG_ID_WINDOW=10s,1000
 fi
 as_banks=()
 if [ -n "${TLS:-}" ]; then
-    "$MENDLOG" certs --dir "$home/certs" --cluster blackbox --replicas 6 --hosts "${addresses//:7400/}" --banks 1-5 >/dev/null || exit 2
+    "$MENDLOG" certs --dir "$home/certs" --cluster blackbox --replicas 6 --hosts "${addresses//:7400/}" --banks 1-5 >/dev/null &&
+        "$MENDLOG" certs --dir "$home/certs" --cluster blackbox --issue auditor,monitor,bank-1-readonly >/dev/null || exit 2
     export MENDLOG_TLS_CA=$home/certs/ca.pem MENDLOG_TLS_CERT=$home/certs/operator.pem MENDLOG_TLS_KEY=$home/certs/operator.key
-    as_banks=(--bank-certs "$home/certs")
+    as_banks=(--bank-certs "$home/certs" ${ROLES:+--roles})
 fi
 each "0 1 2 3 4 5" act found 6 && sync -f "$home"/disk-? || exit 2
-[ -z "$standbys" ] || open_membership || exit 2
+each "$standbys" tell unseated
+if [ -n "${PREVIOUS:-}" ]; then each "$standbys" tell behind; else open_membership || exit 2; fi
 
 # The checker's controls would hit the banks of `mendlog bench`, unless it is given others.
 [[ $singles = 0 || ${BENCH:-} = *--first-bank* ]] && controls=true || controls=false
@@ -512,7 +525,11 @@ for client in ${CLIENTS:-}; do
     work+=($!)
 done
 sleep 3
-[ -z "${PREVIOUS:-}" ] || upgrade || echo "error: the upgrade failed" | tee -a "$home/errors"
+[ -z "${PREVIOUS:-}" ] || { upgrade && open_membership; } || echo "error: the upgrade failed" | tee -a "$home/errors"
+for exporter in ${EXPORTS:+follow_exports export_cycles}; do
+    $exporter &
+    work+=($!)
+done
 random_end=$((end - 20 * $(wc -w <<<"${LAST:-}")))
 [[ ${LAST:-} = *mend* ]] && others_end=$random_end || others_end=$end
 end=$others_end harm_stores $store_faults &
@@ -530,8 +547,10 @@ else
 fi
 wait "${work[@]}"
 [ -z "${CLIENTS:-}" ] || cat "$home"/reports-* >"$home/reports"
+[ -z "${EXPORTS:-}" ] || finish_exports
+[ -z "${STATEMENT_INDEX:-}" ] || for replica in $all; do metrics "$replica" | grep ^mendlog_statement_index_entries; done
 "$BLACKBOX" check --addresses "$addresses" --record "$home/record" --faults "$home/faults" --clock-slack 50ms ${skewed:-} \
-    ${PREVIOUS:+--upgrade --releases "$RELEASES"} ${CLIENTS:+--reports "$home/reports"} || failed=1
+    ${PREVIOUS:+--upgrade --releases "$RELEASES"} ${CLIENTS:+--reports "$home/reports"} ${EXPORTS:+--exports "$home/exports"} || failed=1
 [[ ! $store_faults =~ empty|rot ]] || await_repair || failed=1
 [ -z "$standbys" ] || judge keys verify_with_extended_keys || failed=1
 judge verified each "$all" act finish || failed=1

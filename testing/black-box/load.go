@@ -119,6 +119,9 @@ func (l *Load) Run(cluster *Cluster) error {
 		clients.Go(func() { l.enquire(replica) })
 		clients.Go(func() { l.fetchReceipts(replica) })
 		clients.Go(func() { l.readOld(replica, early) })
+		for holder := range l.holders {
+			clients.Go(func() { l.actInRole(holder, replica) })
+		}
 		if l.Abandons {
 			clients.Go(func() { l.abandonSearches(replica) })
 		}

@@ -75,13 +75,14 @@ func recordCommand(flags *flag.FlagSet) func() error {
 	flags.BoolVar(&load.Controls, "controls", true, "freeze, suspend and cap banks 1 to 4, and close cycles; give other traffic other banks")
 	flags.BoolVar(&load.Abandons, "abandon", true, "keep starting searches of all history, and hang up on them")
 	bankCerts := flags.String("bank-certs", "", "a directory with the certificates of banks 1 to 5, to call as them too")
+	hasRoles := flags.Bool("roles", false, "also call as auditor, monitor and bank-1-readonly, whose certificates are in that directory")
 	return func() (err error) {
 		cluster, err := dial()
 		if err != nil {
 			return err
 		}
 		if *bankCerts != "" {
-			if err := cluster.DialAsMembers(*bankCerts); err != nil {
+			if err := cluster.DialAsMembers(*bankCerts, *hasRoles); err != nil {
 				return err
 			}
 		}
@@ -100,7 +101,8 @@ func checkCommand(flags *flag.FlagSet) func() error {
 	flags.BoolVar(&given.isUpgrade, "upgrade", false, "the record spans a raise to level 3, so judge caps only once the holds from before it have closed")
 	reports := flags.String("reports", "", "a file of what the client libraries and the command line told their callers")
 	faults := flags.String("faults", "", "a file that says which replicas suffered when, to judge the pauses by")
-	releases := flags.String("releases", "", "a file like that of --faults, which says when each replica ran 2245b39e")
+	releases := flags.String("releases", "", "a file like that of --faults, which has each start of a replica, and says whether it was of 2245b39e")
+	flags.StringVar(&given.exports, "exports", "", "a directory to which mendlog export followed the log, and wrote some cycles, as CSV")
 	return func() error {
 		cluster, err := dial()
 		if err != nil {

@@ -19,6 +19,7 @@ insist() {
 enlist() {
     echo $((next_member++)) >"$home/member-$1"
     local member=$(member_on "$1")
+    rm -f "$home/certs/replica-$member".*
     [ -z "${TLS:-}" ] || "$MENDLOG" certs --dir "$home/certs" --cluster blackbox --issue "replica-$member" --hosts "10.0.$1.2" >/dev/null || return
     insist member add "$member" "$(peer_address "$1")" && insist member list &&
         sed -n 's/^--peers //p' "$home/answer" >"$home/peers-$1" && act "$1" start
@@ -27,10 +28,19 @@ enlist() {
 # Starts the standbys, and saves the keys and a receipt that a bank would have from before any change.
 open_membership() {
     local machine
-    for machine in $standbys; do tell "$machine" unseated && enlist "$machine" || return; done
+    [ -n "$standbys" ] || return 0
+    for machine in $standbys; do enlist "$machine" || return; done
     await_spare
-    mkdir "$home/proofs" && insist receipt keys && cp "$home/answer" "$home/keys" &&
+    rm -rf "$home/proofs" "$home/first-receipt" && mkdir "$home/proofs" && insist receipt keys && cp "$home/answer" "$home/keys" &&
         insist receipt get --position 2 --keys "$home/keys" --output "$home/first-receipt"
+}
+
+# After a restore, the first six machines are the founders, and members are counted again.
+seat_founders() {
+    local machine
+    for machine in $all; do echo "$machine" >"$home/member-$machine"; done
+    standbys=$(all_but "0 1 2 3 4 5") next_member=6
+    each "0 1 2 3 4 5" tell seated && each "$standbys" tell unseated
 }
 
 # seat "0 1" "6 7": gives the seats of the first machines to the second, and extends the bank's list of keys.

@@ -5,6 +5,7 @@ package main
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -106,9 +107,10 @@ func checkReadsServed(h *History, given Given, v *Verdict) {
 		}
 	}
 	check(Reading, "all reads", "", func(call *Call) bool { return call.Method == GetAccounts }, ClusterState.mustRead)
+	refusals := map[string]int{} // those that nothing excuses, by the second
 	for replica := range h.replicas {
 		where := fmt.Sprintf(" at replica %d", replica)
-		isServing := func(s ClusterState) bool { return s.mustWrite() && s[replica].isFree() }
+		isServing := func(s ClusterState) bool { return s.hasMajority(ReplicaState.isPrompt) && s[replica].isPrompt() }
 		hasArchive := func(s ClusterState) bool { return isServing(s) && s[replica].offline == 0 }
 		check(Reading, "reads", where, func(call *Call) bool { return call.Replica == replica && call.Method == GetAccounts }, isServing)
 		for what, method := range map[string]Method{"late retries": CreateTransfers, "reads of old entries": ReadLog} {
@@ -118,6 +120,7 @@ func checkReadsServed(h *History, given Given, v *Verdict) {
 				if !call.ok() && faults.isSeveredFromPrimary(h, call) {
 					v.Count(what+" refused by a replica that was cut off from the primary", 1)
 				} else if v.Count(what+" that had to be answered", 1); !call.ok() {
+					refusals[fmt.Sprintf("%.8s     replica %d refuses %s: %.80s", clock(call.Done), replica, what, call.Message)]++
 					v.Break(OldReads, "%v, one of the %s, ended with %v, and no fault excuses it: %s", call, what, call.Code, call.Message)
 				}
 			}
@@ -126,6 +129,9 @@ func checkReadsServed(h *History, given Given, v *Verdict) {
 		for _, call := range faults.unexcused(h, isOtherRefusal, hasArchive) {
 			v.Break(OldReads, "%v ended with %v, and no fault excuses it: %s", call, call.Code, call.Message)
 		}
+	}
+	for _, refusal := range slices.Sorted(maps.Keys(refusals)) {
+		v.notes = append(v.notes, fmt.Sprintf("%s (%d)", refusal, refusals[refusal]))
 	}
 }
 

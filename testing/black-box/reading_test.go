@@ -85,3 +85,13 @@ func TestADamagedDiskExcusesAPauseOnlyUntilItHasCaughtUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAGrayFailureExcusesNoPauseOfTheCluster(t *testing.T) {
+	state := make(ClusterState, 6)
+	for replica := range state {
+		state.apply(Change{kind: "slowed", replica: replica})
+	}
+	if !state.mustWrite() || !state.mustHold() || !state.mustRead() {
+		t.Error("six slow replicas need not serve")
+	}
+}

@@ -109,3 +109,28 @@ func TestDatesAreAllowedOnlyForSlowClocks(t *testing.T) {
 		}
 	}
 }
+
+// Replica 0 is restarted at 50 with another release, and its statuses are at 10 and 90.
+func TestOnlyTheOldReleasesOwnAnswersAreExcused(t *testing.T) {
+	for _, it := range []struct {
+		before, after uint32
+		sent, done    int64
+		isExcused     bool
+	}{
+		{3, 4, 20, 30, true},
+		{3, 4, 40, 60, false},
+		{3, 4, 60, 70, false},
+		{4, 3, 20, 30, false},
+		{4, 3, 40, 60, false},
+		{4, 3, 60, 70, true},
+	} {
+		status := func(at int64, level uint32) *Call {
+			return &Call{Method: GetStatus, Sent: at, Done: at + 1, Reply: encode(&api.GetStatusResponse{OfferedLevel: level})}
+		}
+		starts := Faults{{at: 15, kind: "current", replica: 1}, {at: 50, kind: "current"}}
+		r := &Replay{History: NewHistory([]*Call{status(10, it.before), status(90, it.after)}), Given: Given{releases: starts}}
+		if r.predatesPrivacy(&Call{Sent: it.sent, Done: it.done}) != it.isExcused {
+			t.Errorf("%+v is judged wrongly", it)
+		}
+	}
+}

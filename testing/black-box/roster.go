@@ -12,9 +12,23 @@ const rostersLogged = "members: rosters in the log"
 
 // Rosters has what the log has said so far about the cluster's members.
 type Rosters struct {
-	last    *api.Members
-	known   map[uint32]bool   // every member that a roster has had
-	retired map[uint32]uint64 // the position at which each member lost its seat
+	last        *api.Members
+	known       map[uint32]bool     // every member that a roster has had
+	retired     map[memberOf]uint64 // the position at which each member lost its seat
+	incarnation uint64
+}
+
+type memberOf struct {
+	incarnation uint64
+	member      uint32
+}
+
+func NewRosters() Rosters { return Rosters{known: map[uint32]bool{}, retired: map[memberOf]uint64{}} }
+
+// restart follows a restore, after which the cluster has new founders and counts its members again.
+func (r *Rosters) restart(incarnation uint64) {
+	r.last, r.incarnation = nil, incarnation
+	clear(r.known)
 }
 
 func placeOf(roster *api.Members, member uint32) *api.Place {
@@ -50,14 +64,14 @@ func (r *Replay) checkRoster(entry *api.Entry) {
 	taken := map[uint32]bool{}
 	for _, place := range roster.Places {
 		isReused := r.rosters.known[place.Member] && placeOf(last, place.Member) == nil
-		if taken[place.Replica] || placeOf(roster, place.Member) != place || isReused || place.Replica < seats && r.rosters.retired[place.Member] != 0 {
+		if taken[place.Replica] || placeOf(roster, place.Member) != place || isReused || place.Replica < seats && r.rosters.retired[memberOf{r.rosters.incarnation, place.Member}] != 0 {
 			r.Break(Members, "position %d may not have {%v}", entry.Position, place)
 		}
 		taken[place.Replica], r.rosters.known[place.Member] = true, true
 	}
 	for _, was := range last.GetPlaces() {
 		if is := placeOf(roster, was.Member); was.Replica < seats && (is == nil || is.Replica != was.Replica) {
-			r.rosters.retired[was.Member] = entry.Position
+			r.rosters.retired[memberOf{r.rosters.incarnation, was.Member}] = entry.Position
 			r.Count("members: retired", 1)
 			r.notes = append(r.notes, fmt.Sprintf("%s member %d is retired at position %d", clock(int64(entry.Time)), was.Member, entry.Position))
 			if !is.GetRetired() || taken[was.Replica] {
@@ -75,7 +89,7 @@ func (r *Replay) checkLeaders() {
 		if firstSeen[s.View] == 0 {
 			firstSeen[s.View] = s.Sent
 		}
-		retired := r.rosters.retired[s.Member]
+		retired := r.rosters.retired[memberOf{s.Incarnation, s.Member}]
 		if s.Role == api.Role_ROLE_PRIMARY && s.Replicas > 0 && (s.GetReplica() >= s.Replicas || retired != 0 && retired <= r.ShownBefore(firstSeen[s.View])) {
 			r.Break(Members, "%v says that member %d, which has no seat, leads view %d", s.Call, s.Member, s.View)
 		}

@@ -20,7 +20,7 @@ func TestOnlyRostersThatKeepTheRulesPass(t *testing.T) {
 	} {
 		r := &Replay{
 			History: &History{replicas: 1}, Verdict: NewVerdict(), model: NewModel(0, finalityLevel),
-			rosters: Rosters{known: map[uint32]bool{}, retired: map[uint32]uint64{}},
+			rosters: NewRosters(),
 		}
 		for i, places := range rosters {
 			control := &api.Control{Kind: &api.Control_Members{Members: &api.Members{Serial: uint32(i + 1), Places: places}}}

@@ -27,6 +27,7 @@ const (
 var changeKinds = []string{
 	"struck", "spared", "behind", "clock", "full", "roomy", "offline", "online", "lost", "found", "severed", "joined",
 	"emptied", "lacking", "legacy", "current", "starting", "unanswered", "answered", "barred", "admitted", "unseated", "seated",
+	"slowed", "eased",
 }
 
 // A Change is one line of the file given to --faults. README.md lists the kinds.
@@ -102,6 +103,7 @@ type ReplicaState struct {
 	lacking    int  // it may lack acknowledged entries, so it counts only beside a replica that does not
 	starting   int  // it has stopped, and has not served since
 	unanswered int  // faults that keep some store from answering it
+	slowed     int  // gray failures, which excuse what it tells its own callers, and no pause of the cluster
 	isLegacy   bool // it runs 2245b39e
 	isStandby  bool // it must answer like any other, but does not count among the four
 	clockError time.Duration
@@ -112,6 +114,8 @@ func (r ReplicaState) hasSeat() bool { return !r.isStandby }
 func (r ReplicaState) canVote() bool { return r.isFree() && r.hasSeat() }
 
 func (r ReplicaState) isFree() bool { return r.faults == 0 && r.full == 0 }
+
+func (r ReplicaState) isPrompt() bool { return r.isFree() && r.slowed == 0 }
 
 // A ClusterState has the state of each replica.
 type ClusterState []ReplicaState
@@ -154,6 +158,10 @@ func (s ClusterState) apply(change Change) {
 		replica.unanswered++
 	case "answered":
 		replica.unanswered--
+	case "slowed":
+		replica.slowed++
+	case "eased":
+		replica.slowed--
 	case "legacy", "current":
 		replica.isLegacy = change.kind == "legacy"
 	case "unseated", "seated":
