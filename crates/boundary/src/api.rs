@@ -460,6 +460,9 @@ pub enum Event {
     /// A state transfer has begun, to the peers' checkpoint at this position.
     #[error("starting state transfer of the checkpoint at position {0}")]
     StateTransferStarted(Position),
+    /// Commits were waiting for this backup, so it has skipped the committed log up to this position.
+    #[error("commits need this replica, so it will fetch the log up to position {0} afterwards")]
+    SkippedAhead(Position),
     /// The log is being replayed from this position, to recreate a lost table.
     #[error("rebuilding the state by replaying the log from position {0}")]
     Recomputing(Position),

@@ -48,6 +48,7 @@ replica_events! {
     WaitEnded => "WaitEnded", "The operator has decided to go on in spite of a doubt";
     Pruned => "Pruned", "Old history was deleted from this disk, and is now only in the archive";
     StateTransferStarted => "StateTransferStarted", "This replica is fetching a checkpoint from its peers";
+    SkippedAhead => "SkippedAhead", "Commits need this replica, so it takes new entries before those that it missed";
     Recomputing => "Replaying", "The state is being rebuilt by replaying the log";
     Rewriting => "Rewriting", "A damaged account table is being rewritten from memory";
     Diverged => "Diverged", "A checkpoint differs from those of the other replicas, and is being rebuilt";

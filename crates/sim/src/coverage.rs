@@ -241,6 +241,8 @@ pub enum Mark {
     InlineJobHandedOut,
     /// A replica began a state transfer from a peer's checkpoint.
     CheckpointAdopted,
+    /// A backup skipped committed blocks, because commits were waiting for it.
+    CommittedLogSkipped,
     /// A replica began a state transfer while every peer had more account tables than it did, so
     /// that it had to fetch account tables too.
     AdoptedLackingAccountTables,
@@ -411,6 +413,7 @@ impl Mark {
             Event::Stopped(_) => Self::ForeignDiskStopped,
             Event::Checkpointed(_) => Self::CheckpointMade,
             Event::StateTransferStarted(_) => Self::CheckpointAdopted,
+            Event::SkippedAhead(_) => Self::CommittedLogSkipped,
             Event::Recomputing(_) => Self::StateMachineRecomputed,
             Event::HistoryFetched(_) => Self::HistoryFetched,
             Event::WriteFailed(_) => Self::WriteFailureSeen,

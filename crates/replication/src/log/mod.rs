@@ -19,6 +19,7 @@ mod overflow;
 mod pull_timer;
 mod puller;
 mod relay;
+mod shortage;
 mod tail;
 
 use std::collections::VecDeque;
@@ -39,6 +40,7 @@ pub use fetch::{Fetch, FetchResult};
 pub use overflow::Overflow;
 pub use puller::LogPuller;
 pub use relay::{Audience, RelayPicker, pass_on};
+pub use shortage::Shortage;
 pub use tail::Tail;
 
 use crate::config::{LARGE_BATCH_BLOCKS, MAX_WRITE_BLOCKS};
@@ -120,6 +122,8 @@ struct Install {
     /// A head from the view's log, kept to detect a fork. Once the local log has been matched up to
     /// the same length, the two hashes must be equal.
     expected: Option<Head>,
+    /// The highest commit point that has been announced in this view.
+    announced: Head,
 }
 
 /// Whether the view's log is known to extend this replica's committed log (rule 17).
@@ -378,6 +382,7 @@ impl Log {
                 Ancestry::Unproven
             },
             expected: Some(start).filter(|start| start.blocks >= self.commit.blocks),
+            announced: Head::GENESIS,
         });
         self.advance(cx);
     }
@@ -436,6 +441,9 @@ impl Log {
     /// as the local log is known to match the view's.
     pub fn on_commit(&mut self, cx: &mut Context, commit: Head) {
         self.heard_commit = self.heard_commit.max(commit);
+        if let Some(install) = &mut self.install {
+            install.announced = install.announced.max(commit);
+        }
         self.advance(cx);
     }
 
@@ -538,16 +546,42 @@ impl Log {
     /// each block that this replica held is either part of the checkpoint's history or was never
     /// committed.
     pub fn skip_to_checkpoint(&mut self, cx: &mut Context, to: Head) {
+        self.tail = Tail::unknown(to.blocks);
+        self.skip(cx, to, Ancestry::Unproven);
+    }
+
+    /// The current view's commit point, once its log is known to extend this replica's.
+    pub fn announced_commit(&self) -> Option<Head> {
+        let install = self.install.as_ref().filter(|_| self.is_anchored())?;
+        Some(install.announced)
+    }
+
+    /// Whether that point is more than a window beyond the head.
+    pub fn is_far_behind(&self, cx: &Context) -> bool {
+        self.announced_commit()
+            .is_some_and(|it| it.blocks.saturating_sub(self.head.blocks) > cx.tuning.window_blocks)
+    }
+
+    /// Moves the head forward to the [announced commit point](Self::announced_commit), as if the
+    /// blocks up to there had been copied and then damaged. The caller must have them fetched.
+    pub fn skip_to_commit(&mut self, cx: &mut Context, to: Head) {
+        assert_eq!(Some(to), self.announced_commit());
+        cx.event(Event::SkippedAhead(to.position));
+        self.tail.truncate(self.commit.blocks);
+        self.tail.learn_head(to);
+        self.skip(cx, to, Ancestry::Proven);
+    }
+
+    fn skip(&mut self, cx: &mut Context, to: Head, ancestry: Ancestry) {
         assert!(self.is_idle() && to.blocks >= self.head.blocks);
         self.forget(cx, u64::MAX);
         self.head = to;
         self.commit = to;
         self.truncations = self.truncations.wrapping_add(1);
-        self.tail = Tail::unknown(to.blocks);
         self.uncommitted = Uncommitted::Intact;
         if let Some(install) = &mut self.install {
             install.matched = to;
-            install.ancestry = Ancestry::Unproven;
+            install.ancestry = ancestry;
         }
         self.advance(cx);
     }

@@ -1,0 +1,65 @@
+//! Decides whether commits are waiting for a backup that has much to fetch, and whether it may
+//! leave that for later. See "Skipping to the commit point" in `docs/design/protocol.md`.
+
+use mendlog_base::{Head, Level, ReplicaId, ReplicaSet, View};
+use mendlog_vsr::TrustLevel;
+
+use crate::cluster::gossip::Peers;
+use crate::context::Context;
+use crate::message::Gossip;
+
+/// A view that has no majority without this backup, while other replicas hold its committed log.
+#[derive(Clone, Copy)]
+pub struct Shortage {
+    /// The end of that log.
+    pub commit: Head,
+    /// A level that the ledger has reached, and that no raise in that log exceeds.
+    pub level: Level,
+}
+
+impl Shortage {
+    /// Looks for a shortage in the peers' gossip. The primary of `view` has announced `commit`.
+    ///
+    /// The disk of a backup that `is_suspect` may be old, and have lost its copies of committed
+    /// entries. A witness set must then hold them, so that every majority still includes a copy.
+    pub fn find(
+        cx: &Context,
+        peers: &Peers,
+        view: View,
+        commit: Head,
+        is_suspect: bool,
+    ) -> Option<Self> {
+        let primary = cx.members.primary_of(view);
+        let caught_up = (peers.gossip(cx)).filter(|it| it.1.trust_level == TrustLevel::CaughtUp);
+        let can_ack = |&(peer, gossip): &(ReplicaId, &Gossip)| {
+            seems_alive(cx, peers, view, peer, gossip)
+                && (peer == primary || gossip.hears.contains(primary))
+                && !gossip.alarms.full
+                && commit.blocks.saturating_sub(gossip.rank.1) <= cx.tuning.window_blocks
+        };
+        let acking = caught_up.clone().filter(can_ack).map(|it| it.0);
+        if cx.members.is_majority(acking.collect()) {
+            return None;
+        }
+        let holding =
+            caught_up.filter(|(_, it)| it.missing_blocks == 0 && it.commit.blocks >= commit.blocks);
+        let holders: ReplicaSet = holding.clone().map(|it| it.0).collect();
+        let applied = holding.filter(|(_, it)| it.applied >= commit.position);
+        let level = applied.map(|(_, it)| it.level).min()?;
+        let is_held = !is_suspect || cx.members.is_witness_set(holders);
+        (is_held && level >= Level::FINALITY).then_some(Self { commit, level })
+    }
+}
+
+/// Whether a peer is punctual, and was not last heard leading a view before `view`. A failed
+/// primary is replaced sooner than its gossip is missed.
+pub(super) fn seems_alive(
+    cx: &Context,
+    peers: &Peers,
+    view: View,
+    peer: ReplicaId,
+    gossip: &Gossip,
+) -> bool {
+    let is_deposed = gossip.view < view && cx.members.primary_of(gossip.view) == peer;
+    !is_deposed && peers.detector.punctual(cx).contains(peer)
+}
