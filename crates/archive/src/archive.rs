@@ -6,27 +6,27 @@
 //! covers a block until one gives the expected hash.
 
 mod audit;
+mod epochs;
 mod inventory;
+mod lineage;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use mendlog_base::{Hash, Level, ReplicaId, ReplicaSet, View};
+use mendlog_base::{Level, View};
 use mendlog_store::{Address, BLOCK_SIZE, Block, BlockRef, Geometry, LedgerId, LogBlock, packed};
 use parking_lot::Mutex;
 
 pub use audit::ListedLog;
+pub use epochs::ListedEpochMarker;
 pub use inventory::Stock;
 
 use crate::bucket::{list_all, list_keys};
-use crate::key::{EpochKey, Prefix};
-use crate::metadata::{self, MetadataError};
-use crate::{
-    Bucket, BucketError, EpochMarker, Identity, Object, Origin, Outage, OutageCause, PutMode, Task,
-};
+use crate::key::Prefix;
+use crate::metadata::MetadataError;
+use crate::{Bucket, BucketError, Identity, Object, Outage, OutageCause, PutMode, Task};
 
 /// The most keys to keep in cached listings. This many take about 10 MB. Once the cache has
 /// exceeded the limit, the next new listing empties it.
@@ -48,20 +48,6 @@ pub enum Miss {
     /// not known whether the bucket has a copy.
     #[error(transparent)]
     Unavailable(#[from] Outage),
-}
-
-/// An [`EpochMarker`] as a listing shows it: what can be learned from the epoch marker's key and
-/// from the keys of its read-back statements, without reading any object.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ListedEpochMarker {
-    /// The incarnation that wrote the epoch marker.
-    pub incarnation: u64,
-    /// How many segments the uploaded checkpoint covers.
-    pub segments: u32,
-    /// The root hash of the checkpoint's manifest.
-    pub root: Hash,
-    /// The replicas that have read the uploaded history back from this bucket.
-    pub readers: ReplicaSet,
 }
 
 /// A handle on one incarnation's objects in one bucket. Clones share a cache of listings.
@@ -174,81 +160,6 @@ impl Archive {
     /// comes with a block that was wanted from it.
     pub fn take_unreadable(&self) -> BTreeMap<String, (Address, Outage)> {
         std::mem::take(&mut self.cache.lock().unreadable)
-    }
-
-    /// Records which incarnation this one descends from, unless an origin is already recorded.
-    /// Returns the origin that the bucket then holds.
-    pub fn put_origin(&self, origin: Origin) -> Result<Origin, Outage> {
-        metadata::write(self.bucket(), &self.prefix.origin(), &origin)
-    }
-
-    /// Writes the origin or its copy if only the other is intact. Returns whether the bucket
-    /// has an intact origin.
-    pub fn mend_origin(&self) -> Result<bool, Outage> {
-        let read =
-            |key: String| MetadataError::allow_lost(metadata::read::<Origin>(self.bucket(), &key));
-        match read(self.prefix.origin())? {
-            None => match read(self.prefix.origin_copy())? {
-                Some(copy) => _ = self.put_origin(copy)?,
-                None => return Ok(false),
-            },
-            Some(origin)
-                if origin.parent.is_some() && read(self.prefix.origin_copy())?.is_none() =>
-            {
-                // A bucket that refuses writes can still be read, so this failure is no outage.
-                _ = metadata::write(self.bucket(), &self.prefix.origin_copy(), &origin);
-            }
-            Some(_) => {}
-        }
-        Ok(true)
-    }
-
-    /// Reads an incarnation's origin, or its copy if the origin is absent or damaged.
-    fn any_origin(&self, prefix: Prefix) -> Result<Option<Origin>, Outage> {
-        let read = |key: String| MetadataError::allow_lost(metadata::read(self.bucket(), &key));
-        match read(prefix.origin())? {
-            None if prefix.incarnation != 0 => read(prefix.origin_copy()),
-            found => Ok(found),
-        }
-    }
-
-    /// Reads which incarnation this one descends from.
-    pub fn origin(&self) -> Result<Origin, MetadataError> {
-        metadata::read(self.bucket(), &self.prefix.origin())
-    }
-
-    /// Stores the plan of the restore that makes this incarnation, unless one is stored already.
-    pub fn put_plan<P: BorshSerialize + BorshDeserialize>(&self, plan: &P) -> Result<(), Outage> {
-        metadata::write(self.bucket(), &self.prefix.plan(), plan).map(drop)
-    }
-
-    /// Reads the plan of the restore that made this incarnation.
-    pub fn plan<P: BorshDeserialize>(&self) -> Result<P, MetadataError> {
-        metadata::read(self.bucket(), &self.prefix.plan())
-    }
-
-    /// Tells this incarnation's cluster to stop, by writing an object which says that incarnation
-    /// `by` replaces it.
-    pub fn supersede(&self, by: u64) -> Result<(), Outage> {
-        metadata::write(self.bucket(), &self.prefix.superseded(), &by).map(drop)
-    }
-
-    /// The incarnation that has replaced this one, if any has.
-    pub fn superseded_by(&self) -> Result<Option<u64>, MetadataError> {
-        match metadata::read(self.bucket(), &self.prefix.superseded()) {
-            Err(MetadataError::Absent) => Ok(None),
-            result => result.map(Some),
-        }
-    }
-
-    /// The lowest incarnation above this one that has any blocks or epoch markers in the bucket,
-    /// whether or not it has an origin object.
-    pub fn next_incarnation(&self) -> Result<Option<u64>, Outage> {
-        let keys = self.bucket.list("", &self.prefix.end(), 1);
-        let first = keys.map_err(BucketError::into_outage)?.into_iter().next();
-        let next = first.and_then(|key| Prefix::of_object(&key));
-        let is_later = |it: &Prefix| it.ledger == self.prefix.ledger && *it > self.prefix;
-        Ok(next.filter(is_later).map(|it| it.incarnation))
     }
 
     /// Whether one of this incarnation's own log objects ends with a block that was written in a
@@ -732,155 +643,6 @@ impl Archive {
             count += usize::from(self.prefix.log_object(self.geometry, key?).is_some());
         }
         Ok(count)
-    }
-
-    /// Writes an epoch marker. The caller must have uploaded the checkpoint and all the history
-    /// before it.
-    pub fn put_epoch_marker(&self, marker: EpochMarker) -> Result<(), Outage> {
-        metadata::write(self.bucket(), &self.epoch_key(marker, None), &marker).map(drop)
-    }
-
-    /// Writes a read-back statement. The statement records that `reader` has downloaded and
-    /// verified everything that `marker` covers, except the parts already covered by an earlier
-    /// verified epoch marker.
-    pub fn put_read_back(&self, marker: EpochMarker, reader: ReplicaId) -> Result<(), Outage> {
-        metadata::write(
-            self.bucket(),
-            &self.epoch_key(marker, Some(reader)),
-            &marker,
-        )
-        .map(drop)
-    }
-
-    fn epoch_key(&self, marker: EpochMarker, reader: Option<ReplicaId>) -> String {
-        self.prefix.epoch(EpochKey {
-            count: marker.manifest.name.end,
-            root: marker.manifest.root,
-            reader,
-        })
-    }
-
-    /// The epoch markers that cover at least `from` segments, oldest first. They include this
-    /// incarnation's own epoch markers, and its ancestors' epoch markers for the history that this
-    /// incarnation shares with them.
-    pub fn epoch_markers(&self, from: u32) -> Result<Vec<ListedEpochMarker>, Outage> {
-        let mut epoch_markers: Vec<ListedEpochMarker> = Vec::new();
-        for ancestor in self.ancestry()? {
-            let mut listed = self.listed_epoch_markers(ancestor.prefix, from)?;
-            while ancestor.prefix != self.prefix
-                && let Some(last) = listed.last()
-            {
-                match self.read_epoch_marker(last) {
-                    Ok(marker) if marker.head.blocks <= ancestor.shared_blocks => break,
-                    Err(MetadataError::Unavailable(outage)) => return Err(outage),
-                    _ => listed.pop(),
-                };
-            }
-            epoch_markers.extend(listed);
-        }
-        epoch_markers.sort_by_key(|marker| marker.segments);
-        Ok(epoch_markers)
-    }
-
-    /// The epoch markers under one incarnation's `prefix` that cover at least `from` segments, with
-    /// their readers.
-    fn listed_epoch_markers(
-        &self,
-        prefix: Prefix,
-        from: u32,
-    ) -> Result<Vec<ListedEpochMarker>, Outage> {
-        let mut epoch_markers: Vec<ListedEpochMarker> = Vec::new();
-        let keys = list_all(self.bucket(), &prefix.epochs(), &prefix.epochs_from(from))?;
-        for EpochKey {
-            count: segments,
-            root,
-            reader,
-        } in keys.iter().filter_map(|key| EpochKey::parse(key))
-        {
-            // An epoch marker's key sorts just before the keys of its read-back statements, so a
-            // statement belongs to the last epoch marker seen.
-            let marker = epoch_markers
-                .last_mut()
-                .filter(|marker| (marker.segments, marker.root) == (segments, root));
-            match (reader, marker) {
-                (Some(reader), Some(marker)) => marker.readers = marker.readers.with(reader),
-                (Some(_), None) => {}
-                (None, _) => {
-                    let incarnation = prefix.incarnation;
-                    epoch_markers.push(ListedEpochMarker {
-                        incarnation,
-                        segments,
-                        root,
-                        readers: ReplicaSet::NONE,
-                    });
-                }
-            }
-        }
-        Ok(epoch_markers)
-    }
-
-    /// Reads a listed epoch marker. Each read-back statement holds a copy of the epoch marker,
-    /// which is used if the epoch marker itself is damaged or absent.
-    pub fn read_epoch_marker(
-        &self,
-        listed: &ListedEpochMarker,
-    ) -> Result<EpochMarker, MetadataError> {
-        let prefix = Prefix {
-            incarnation: listed.incarnation,
-            ..self.prefix
-        };
-        for reader in [None].into_iter().chain(listed.readers.iter().map(Some)) {
-            let key = prefix.epoch(EpochKey {
-                count: listed.segments,
-                root: listed.root,
-                reader,
-            });
-            match metadata::read::<EpochMarker>(self.bucket(), &key) {
-                Ok(marker)
-                    if (marker.manifest.name.end, marker.manifest.root)
-                        == (listed.segments, listed.root) =>
-                {
-                    return Ok(marker);
-                }
-                Err(MetadataError::Unavailable(outage)) => return Err(outage.into()),
-                _ => {}
-            }
-        }
-        Err(MetadataError::Damaged)
-    }
-
-    /// This incarnation of the ledger, followed by the earlier incarnations that it was restored or
-    /// recovered from, newest first. The list ends early at an incarnation whose origin object is
-    /// lost.
-    fn ancestry(&self) -> Result<Vec<Ancestor>, Outage> {
-        if let Some(known) = &self.cache.lock().ancestry {
-            return Ok(known.clone());
-        }
-        let mut child = Ancestor {
-            prefix: self.prefix,
-            shared_blocks: u64::MAX,
-        };
-        let mut ancestry = vec![child];
-        loop {
-            let Some(origin) = self.any_origin(child.prefix)? else {
-                return Ok(ancestry);
-            };
-            let Some(fork) = origin.parent else { break };
-            let prefix = Prefix {
-                incarnation: fork.incarnation,
-                ..self.prefix
-            };
-            if ancestry.iter().any(|known| known.prefix == prefix) {
-                break;
-            }
-            child = Ancestor {
-                prefix,
-                shared_blocks: child.shared_blocks.min(fork.head.blocks),
-            };
-            ancestry.push(child);
-        }
-        self.cache.lock().ancestry = Some(ancestry.clone());
-        Ok(ancestry)
     }
 
     /// A fresh listing of the objects in the directory for `address`, under this incarnation and
