@@ -186,7 +186,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Replica {{ $labels.replica }} can give no receipts for new payments, because a majority has not signed them."
-          runbook: docs/operations.md#receipt-keys
+          runbook: docs/keys.md#receipt-keys
 
       - alert: MendlogReceiptKeyFailing
         expr: mendlog_receipts_key_failing == 1
@@ -194,21 +194,21 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Replica {{ $labels.replica }} cannot use the file of its receipt key."
-          runbook: docs/operations.md#receipt-keys
+          runbook: docs/keys.md#receipt-keys
 
       - alert: MendlogReceiptKeyChanged
         expr: count by (cluster, replica) (count by (cluster, replica, key) (last_over_time(mendlog_receipts_key_info[1d]))) > 1
         labels: {severity: ticket}
         annotations:
           summary: "Replica {{ $labels.replica }} signs receipts with a new key, which the banks must be given."
-          runbook: docs/operations.md#receipt-keys
+          runbook: docs/keys.md#receipt-keys
 
       - alert: MendlogReceiptTreesDiffer
         expr: increase(mendlog_receipts_root_mismatches_total[10m]) > 0
         labels: {severity: page}
         annotations:
           summary: "Replica {{ $labels.replica }} and a peer have computed different receipt trees from the same log."
-          runbook: docs/operations.md#receipt-keys
+          runbook: docs/keys.md#receipt-keys
 
       - alert: MendlogSlowWrites
         expr: histogram_quantile(0.99, sum by (cluster, le) (rate(mendlog_call_duration_seconds_bucket{kind="write"}[5m]))) > 0.1
@@ -316,7 +316,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A certificate in the chain of replica {{ $labels.replica }} expires within 30 days."
-          runbook: docs/operations.md#renewing-a-certificate
+          runbook: docs/keys.md#renewing-a-certificate
 
       - alert: MendlogTlsFileUnusable
         expr: mendlog_tls_files_usable == 0
@@ -324,4 +324,4 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Replica {{ $labels.replica }} is ignoring a changed TLS file. Its log says why. Fix the file before any restart."
-          runbook: docs/operations.md#renewing-a-certificate
+          runbook: docs/keys.md#renewing-a-certificate

@@ -58,6 +58,9 @@ Three alternating runs on a 32-core machine that ran nothing else, with `FILL=8s
 So the faster build slowed payments' tail. Its p90 rose by only 1 to 2 ms, which points to one stall. The likely cause is the final flush of 190 MB on the replicas' disk: only the faster export finishes within the
 five seconds that are measured, and the runs in memory had no such tail. The export now flushes each row group. **That cause is a guess, and the change was not measured.** The other suspect is three readers on each backup.
 
+Two later sets of runs are known here only by their ranges. Before the flush of each row group: Parquet 0.80 to 0.92 s for a million entries, and CSV 0.97 to 1.15. At 976e67a4, while the host took two cores:
+1.04 to 1.12 and 1.27 to 1.47, with a p99 of 19 to 24 ms alone and 31 to 41 ms beside exports. The manual has the second set.
+
 ## CSV that DuckDB reads unaided
 
 DuckDB guesses types and quoting from the first 20,480 rows. So no number is ever null, and users' text always has an apostrophe, or a column of `007`s would become numbers and fail at the first word.

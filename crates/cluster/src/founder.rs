@@ -401,7 +401,7 @@ impl Founder {
             Some(format!(
                 "no replica holds a ledger, and replicas {empty:?} were started on empty directories, which never \
                  found one; if this cluster has ever run, check --data and that its disks are mounted; if it is new, \
-                 see \"Founding a cluster\" in docs/operations.md"
+                 see \"Founding a cluster\" in docs/deploying.md"
             ))
         } else {
             None

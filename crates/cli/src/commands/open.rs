@@ -84,7 +84,11 @@ pub async fn run(args: Args) -> Result {
 fn refusal(error: &ClientError) -> Option<Error> {
     let text = error.to_string();
     let refusal = Error::new(&text[text.find(STAYS_CLOSED)?..]);
-    Some(refusal.help("docs/archive.md says what to do, under \"If the ledger stays closed\""))
+    Some(
+        refusal.help(
+            "docs/disaster-recovery.md says what to do, under \"If the ledger stays closed\"",
+        ),
+    )
 }
 
 /// Logs an `Open`, and returns its position. The deadline does not run while a replica says that it
