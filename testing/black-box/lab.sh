@@ -63,6 +63,7 @@ build() {
     nsenter --net="$home/net-$1" sh -c "ip address add 10.0.$1.2/24 dev wire; ip link set wire up; ip route add default via 10.0.$1.1"
     set_clock "$1" 0
     echo "$1" >"$home/member-$1"
+    (($1 < 6)) || local PREVIOUS=
     ln -s "$(realpath "${PREVIOUS:-$MENDLOG}")" "$home/mendlog-$1"
     truncate -s "${DISK:-4G}" "$home/image-$1" && mkfs.ext4 -q -m 0 "$home/image-$1" && mkdir "$home/disk-$1" && plug "$1"
 }
@@ -473,6 +474,8 @@ echo 0 | tee /proc/sys/net/ipv4/conf/{all,default}/rp_filter >/dev/null
 detour fog 9 && detour miles 20 || exit 2
 "$BLACKBOX" blur --device fog &
 for replica in $all; do build "$replica" || exit 2; done
+STORE_DISK=64M build_store p || exit 2
+"$BLACKBOX" probe --file "$home/disk-p/probe" &
 if [ -n "${APART:-}" ]; then
     mkfifo "$home/links"
     "$BLACKBOX" distance --device miles --round-trip "$APART" <>"$home/links" &

@@ -22,6 +22,7 @@ const usage = `usage: blackbox COMMAND [FLAGS]
   unplug   cut the power of a file system in an image
   blur     delay, reorder, repeat and lose the packets of a TUN device
   distance delay them all alike, or as standard input says for each pair of sites
+  probe    print each time that this machine delays a sleep or a flush
 
 Each takes -h. It exits 0 if all held, 1 if a guarantee broke, and 2 if it could not apply.`
 
@@ -32,7 +33,7 @@ var errBroken = errors.New("a guarantee broke")
 func main() {
 	commands := map[string]func(*flag.FlagSet) func() error{
 		"record": recordCommand, "check": checkCommand, "restored": restoredCommand, "tamper": tamperCommand, "damage": damageCommand,
-		"mangle": mangleCommand, "store": storeCommand, "unplug": unplugCommand, "blur": blurCommand, "distance": distanceCommand,
+		"mangle": mangleCommand, "store": storeCommand, "unplug": unplugCommand, "blur": blurCommand, "distance": distanceCommand, "probe": probeCommand,
 	}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
 		fmt.Fprintln(os.Stderr, usage)

@@ -39,7 +39,7 @@ IN_LAB = {
     "caps": "P67 P192",
     "rules": "P66 P68 P80 P180 P182 P192 P197",
 }
-WITH_ARCHIVE = {"once": "P13 P16 P17 P18 P144 P147", "rules": "P148", "history": "P13 P89", "archived": "P90 P96"}
+WITH_ARCHIVE = {"once": "P13 P16 P17 P18 P144 P147", "rules": "P148", "history": "P13 P89 P201", "archived": "P90 P96"}
 IN_REAL_TIME = {"expiry": "P57 P58 P61 P66 P179"}
 
 
@@ -112,6 +112,18 @@ def runs(new, old, rate):
         "pauses": "P130",
     }
     alone = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+    from_previous = [
+        Run("upgrade", [*alone, HERE / "upgrade.sh", old, new], upgrade, (ALWAYS, upgraded)),
+        Run("releases", [sys.executable, HERE / "checks" / "releases.py", old]),
+        lab(
+            "lab-upgraded",
+            {"durable": "P208", "members": "P208", "keys": "P208"},
+            PREVIOUS=old,
+            STANDBYS=2,
+            FIRST="replace",
+            MACHINE="replace kill",
+        ),
+    ]
     return [
         everything,
         Run("local", [*alone, HERE / "local.sh", new], limits, (ALWAYS, {"rules": "P73"})),
@@ -172,7 +184,24 @@ def runs(new, old, rate):
             FIRST="replace lose interrupt",
             MACHINE="replace kill",
         ),
-        *([Run("upgrade", [*alone, HERE / "upgrade.sh", old, new], upgrade, (ALWAYS, upgraded))] if old else []),
+        lab(
+            "lab-gray",
+            WITH_ARCHIVE,
+            {"ordered": "P173 P198", "serving": "P198 P200 P203", "reading": "P200", "answered": "P203"},
+            {"roles": "P173", "exports": "P193 P194", "durable": "P206", "members": "P206", "keys": "P206"},
+            STANDBYS=2,
+            ROLES=1,
+            EXPORTS=1,
+            STATEMENT_INDEX="64MiB",
+            KEEP="30s",
+            APART="10ms",
+            DURATION=180,
+            FIRST="replace yield damage",
+            MACHINE="kill power damage",
+            NETWORK="lossy narrow distant stutter yield",
+            LAST="mend restore",
+        ),
+        *(from_previous if old else []),
         script("damage", "none"),
         *map(
             script,
