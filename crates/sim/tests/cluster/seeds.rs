@@ -4,18 +4,19 @@
 use std::ops::Range;
 
 use mendlog_sim::{Coverage, Mark, Run, Trace, simulate, simulate_wrong_disks};
+use rayon::prelude::*;
 
 fn run(seeds: Range<u64>, replicas: u8) -> Vec<Run> {
-    let mut runs = Vec::new();
-    for seed in seeds {
-        let run = std::panic::catch_unwind(|| simulate(seed, replicas, Trace::Off)).unwrap_or_else(|_| {
+    let run = |seed| {
+        std::panic::catch_unwind(|| simulate(seed, replicas, Trace::Off)).unwrap_or_else(|_| {
             panic!(
                 "replay it with: mendlog simulate --clusters 1 --seed {seed} --replicas {replicas} --trace"
             )
-        });
-        runs.push(run);
-    }
-    runs
+        })
+    };
+    // Few threads, since the other tests run meanwhile.
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(8).build().unwrap();
+    pool.install(|| seeds.into_par_iter().map(run).collect())
 }
 
 #[test]
