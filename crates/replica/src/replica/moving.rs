@@ -99,6 +99,12 @@ impl Replica {
     pub(super) fn refuse_open_calls(&mut self) {
         self.requests.forget_tail_calls();
         let refusal = Err(Rejection::Unavailable(Unavailability::Joining));
+        // Replies since the last poll have not been noted yet.
+        for effect in &self.cx.effects {
+            if let Effect::Reply(token, _) = effect {
+                self.reopener.calls.retain(|it| it != token);
+            }
+        }
         let calls = self.reopener.calls.drain(..);
         self.cx
             .effects

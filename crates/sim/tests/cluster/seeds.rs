@@ -15,7 +15,10 @@ fn run(seeds: Range<u64>, replicas: u8) -> Vec<Run> {
         })
     };
     // Few threads, since the other tests run meanwhile.
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(8).build().unwrap();
+    let pool = rayon::ThreadPoolBuilder::new()
+        .num_threads(8)
+        .build()
+        .unwrap();
     pool.install(|| seeds.into_par_iter().map(run).collect())
 }
 

@@ -3,8 +3,8 @@
 use mendlog_base::{ReplicaId, RosterError};
 use mendlog_replica::{Call, MemberChange, MemberRefusal, StopReason};
 use mendlog_sim::{
-    Cluster, Coverage, Mark, Messages, RuleAction, Setup, Trace, replacement, replicas, seconds,
-    simulate_members, transfer,
+    Cluster, Coverage, Mark, Messages, RuleAction, Setup, Trace, millis, replacement, replicas,
+    seconds, simulate_members, transfer,
 };
 
 pub(super) fn with_standbys(setup: Setup, spares: u8) -> Cluster {
@@ -213,6 +213,26 @@ fn every_member_is_moved_with_an_archive_and_pruning() {
         .start([7]);
     cluster.assert_converges().assert_holds(paid);
     assert!((6..12).all(|member| cluster.votes(member)));
+}
+
+#[test]
+fn a_removed_member_answers_each_call_of_its_feeds_once() {
+    for seed in 0..32 {
+        let mut cluster = with_standbys(
+            Setup {
+                seed,
+                ..Setup::of(6)
+            },
+            1,
+        );
+        let calls = Vec::from_iter((0..300).map(|_| cluster.call(6, Call::Tail(None))));
+        // After the pause, a read's result may arrive together with the news of the removal.
+        cluster.pause([6]);
+        cluster.change_members(MemberChange::Remove(ReplicaId(6)));
+        cluster.run_for(millis(50)).resume([6]).run_for(seconds(2));
+        assert!(calls.into_iter().all(|call| cluster.is_answered(call)));
+        assert_eq!(cluster.status(6).stopped, Some(StopReason::Removed));
+    }
 }
 
 #[test]
