@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use buffa::EnumValue;
-use connectrpc::{ConnectError, ErrorCode};
+use buffa::{EnumValue, Message, SizeCache};
+use connectrpc::{ConnectError, ErrorCode, PreEncoded};
 use mendlog_api as api;
 use mendlog_base::Position;
 use mendlog_ledger::{
@@ -12,6 +12,7 @@ use mendlog_ledger::{
 };
 use mendlog_replica::{Rejection, Reply};
 use mendlog_state::Entry;
+use mendlog_state::feed::Page;
 
 /// The gRPC error for a call that the replica rejected.
 pub fn refusal(refusal: Rejection) -> ConnectError {
@@ -95,6 +96,24 @@ pub fn transfers(
         window_start: horizon.time.0,
         ..Default::default()
     }
+}
+
+/// Encodes a page of a feed. Protobuf merges messages that follow each other, so each entry is
+/// written as a response of its own while it is in the processor's cache.
+pub fn page(page: Page, incarnation: u64) -> PreEncoded<api::ReadLogResponse> {
+    const USUAL_ENTRY_BYTES: usize = 144;
+    let mut bytes = Vec::with_capacity((page.entries.len() + 1) * USUAL_ENTRY_BYTES);
+    let mut sizes = SizeCache::new();
+    let mut part = api::ReadLogResponse::default();
+    for next in page.entries {
+        part.entries.push(entry(next));
+        part.encode_with_cache(&mut sizes, &mut bytes);
+        part.entries.clear();
+    }
+    part.through_position = page.through.0;
+    part.incarnation = incarnation;
+    part.encode_with_cache(&mut sizes, &mut bytes);
+    PreEncoded::from_bytes_unchecked(bytes)
 }
 
 /// Encodes log entries.

@@ -147,14 +147,7 @@ impl Feed {
     async fn encode(&self, page: Page) -> PreEncoded<api::ReadLogResponse> {
         let is_large = page.entries.len() > OFFLOAD_PAGE_ENTRIES;
         let incarnation = self.incarnation;
-        let encode = async move {
-            PreEncoded::from_message(&api::ReadLogResponse {
-                entries: encode::entries(page.entries),
-                through_position: page.through.0,
-                incarnation,
-                ..Default::default()
-            })
-        };
+        let encode = async move { encode::page(page, incarnation) };
         if is_large {
             self.offload_thread.run(encode).await
         } else {

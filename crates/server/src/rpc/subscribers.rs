@@ -145,9 +145,15 @@ impl Subscribers {
                 () = self.check_health(&dispatcher, &caller_context) => {}
                 () = self.read_tail(&dispatcher, &caller_context) => {}
             }
-            self.tail.write().clear();
+            self.clear_tail();
             self.metrics.feeds.tail_bytes.set(0);
         }
+    }
+
+    /// Empties the tail, and frees its entries without keeping the client threads waiting.
+    fn clear_tail(&self) {
+        let old = std::mem::take(&mut *self.tail.write());
+        drop(old);
     }
 
     /// Keeps the tail up to date, and never returns.
@@ -165,7 +171,7 @@ impl Subscribers {
                 }
                 Ok(_) => None,
                 Err(_) => {
-                    self.tail.write().clear();
+                    self.clear_tail();
                     Some(TAIL_RETRY_PAUSE)
                 }
             };
@@ -197,7 +203,7 @@ impl Subscribers {
         let through = chunk.through();
         let banks: Vec<BankId> = chunk.banks().collect();
         // Add the chunk before queuing wake-ups, so that a woken feed finds it.
-        let follows = self.tail.write().push(chunk);
+        let pushed = self.tail.write().push(chunk);
 
         let Feeds {
             followed, queue, ..
@@ -209,7 +215,7 @@ impl Subscribers {
                 Caller::Bank(bank) => banks.binary_search(&bank).is_ok(),
             };
             if has_entries
-                || !follows
+                || !pushed.follows
                 || through.0.saturating_sub(feed.queued_at.0) > MAX_UNSEEN_POSITIONS
             {
                 feed.queued_at = through;

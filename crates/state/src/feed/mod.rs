@@ -17,6 +17,6 @@ mod cursor;
 mod tail;
 
 pub use cursor::Cursor;
-pub use tail::{Tail, TailChunk};
+pub use tail::{Pushed, Tail, TailChunk};
 
 pub use crate::feed_pages::{Page, WINDOW_POSITIONS};

@@ -5,8 +5,10 @@
 //! reads from history instead.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use mendlog_base::Position;
+use mendlog_base::memory::prefetch_all;
+use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{BankId, Caller};
 use mendlog_store::Damage;
 
@@ -16,6 +18,16 @@ use crate::{Entry, StateMachine};
 
 /// The most entries in a chunk. This keeps the job that reads a chunk to a few milliseconds.
 const CHUNK_ENTRIES: usize = 16_384;
+
+/// How much of the log a tail keeps beyond its capacity. A follower whose replica fails must find
+/// its position in another replica's tail, since history is read at several times the cost.
+const KEPT_TIME: Duration = Duration::from_secs(4);
+
+/// The most entries that a tail keeps for [`KEPT_TIME`]. They take about 1 GB.
+const MAX_ENTRIES: usize = 1 << 22;
+
+/// How many of a bank's entries are fetched from memory at once.
+const PREFETCHED_ENTRIES: usize = 8;
 
 /// The most bytes of attachments and long references in a tail.
 const MAX_ANNEX_BYTES: usize = 64 << 20;
@@ -35,6 +47,11 @@ impl TailChunk {
     /// The position of the chunk's last entry. The next chunk starts after it.
     pub fn through(&self) -> Position {
         self.after + self.entries.len() as u64
+    }
+
+    /// The time of the chunk's last entry, or zero if it has none.
+    fn time(&self) -> Timestamp {
+        self.entries.last().map_or(Timestamp(0), |last| last.time)
     }
 
     /// Returns whether the chunk ends at the last entry that had been applied when the chunk was
@@ -72,12 +89,15 @@ impl TailChunk {
                 let first = self
                     .keys
                     .partition_point(|&key| key < BankKey::lower_bound(bank, skipped));
-                let keys = self.keys[first..]
-                    .iter()
-                    .take_while(|key| key.bank() == bank)
-                    .take(room);
-                let entries = keys.map(|key| &self.entries[key.offset() as usize]);
-                out.extend(entries.take_while(|it| budget.admits(it)).cloned());
+                let keys = &self.keys[first..];
+                let own = keys.iter().take(room).take_while(|key| key.bank() == bank);
+                let keys = &keys[..own.count()];
+                out.reserve(keys.len());
+                for keys in keys.chunks(PREFETCHED_ENTRIES) {
+                    let entries = keys.iter().map(|key| &self.entries[key.offset() as usize]);
+                    entries.clone().for_each(prefetch_all);
+                    out.extend(entries.take_while(|it| budget.admits(it)).cloned());
+                }
             }
         }
     }
@@ -86,14 +106,14 @@ impl TailChunk {
 impl StateMachine {
     /// Reads the next chunk for the tail: the applied entries that follow position `after`.
     ///
-    /// This reads only segments that are in memory, and goes at most [`Tail::CAPACITY`] entries
-    /// back. If `after` is too old for that, or is `None`, the result is an empty chunk at the
+    /// This reads only segments that are in memory, and goes no further back than a tail
+    /// can. If `after` is too old for that, or is `None`, the result is an empty chunk at the
     /// applied position, and the tail restarts from there.
     pub fn read_tail(&self, after: Option<Position>) -> Result<TailChunk, Damage> {
         let applied = self.position();
         self.read(applied, |reader| {
             let is_recent =
-                |&after: &Position| after < applied && applied - after <= Tail::CAPACITY as u64;
+                |&after: &Position| after < applied && applied - after <= MAX_ENTRIES as u64;
             let source = after
                 .filter(is_recent)
                 .and_then(|after| Some((after, reader.open_segment(after + 1)?)));
@@ -123,20 +143,32 @@ impl StateMachine {
 /// The latest chunks, covering a contiguous range of the log.
 pub struct Tail {
     capacity: usize,
+    /// The most entries, if they are recent.
+    max_entries: usize,
     chunks: VecDeque<TailChunk>,
     /// The sum over `chunks`.
     annex_bytes: usize,
 }
 
+/// The result of [`Tail::push`]. It owns the chunks that have left the tail, so that they can be
+/// freed after a lock on the tail is released.
+pub struct Pushed {
+    /// Whether the chunk directly followed the one before.
+    pub follows: bool,
+    _evicted: Vec<TailChunk>,
+}
+
 impl Default for Tail {
     fn default() -> Self {
-        Self::with_capacity(Self::CAPACITY)
+        Self {
+            max_entries: MAX_ENTRIES,
+            ..Self::with_capacity(Self::CAPACITY)
+        }
     }
 }
 
 impl Tail {
-    /// How many entries a tail keeps by default. They take about 30 MB, and cover most of a second
-    /// at 150,000 transfers a second.
+    /// How many entries a tail keeps by default, however old they are. They take about 30 MB.
     pub const CAPACITY: usize = 1 << 17;
 
     /// Creates an empty tail that keeps at most `capacity` entries. The newest chunk is kept even
@@ -144,6 +176,7 @@ impl Tail {
     pub fn with_capacity(capacity: usize) -> Self {
         Self {
             capacity,
+            max_entries: capacity,
             chunks: VecDeque::new(),
             annex_bytes: 0,
         }
@@ -154,26 +187,34 @@ impl Tail {
         self.chunks.back().map(TailChunk::through)
     }
 
-    /// Appends a chunk, and drops the oldest chunks to make room. If the new chunk does not
-    /// directly follow the previous chunk, the tail is cleared first and this returns false. The
-    /// caller must then wake every waiting feed subscriber, so that each can read the missed
-    /// entries from history.
-    pub fn push(&mut self, chunk: TailChunk) -> bool {
+    /// Appends a chunk, and evicts the oldest chunks to make room. If the new chunk does not
+    /// directly follow the previous chunk, it evicts them all. The caller must then wake every
+    /// waiting feed subscriber, so that each can read the missed entries from history.
+    pub fn push(&mut self, chunk: TailChunk) -> Pushed {
         let follows = self.through() == Some(chunk.after);
-        if !follows {
-            self.clear();
-        } else if chunk.entries.is_empty() {
-            return true;
+        let mut evicted = Vec::new();
+        if !follows || !chunk.entries.is_empty() {
+            self.annex_bytes += chunk.annex_bytes;
+            while let Some(oldest) = self.chunks.pop_front_if(|oldest| {
+                let is_recent = oldest.time() + KEPT_TIME > chunk.time();
+                let limit = if is_recent {
+                    self.max_entries
+                } else {
+                    self.capacity
+                };
+                !follows
+                    || chunk.through() - oldest.after > limit as u64
+                    || self.annex_bytes > MAX_ANNEX_BYTES
+            }) {
+                self.annex_bytes -= oldest.annex_bytes;
+                evicted.push(oldest);
+            }
+            self.chunks.push_back(chunk);
         }
-        let through = chunk.through();
-        self.annex_bytes += chunk.annex_bytes;
-        while let Some(dropped) = self.chunks.pop_front_if(|oldest| {
-            through - oldest.after > self.capacity as u64 || self.annex_bytes > MAX_ANNEX_BYTES
-        }) {
-            self.annex_bytes -= dropped.annex_bytes;
+        Pushed {
+            follows,
+            _evicted: evicted,
         }
-        self.chunks.push_back(chunk);
-        follows
     }
 
     /// Estimates the bytes of memory used by the tail's entries and their keys.

@@ -61,6 +61,7 @@ fn read_history(state_machine: &StateMachine, cursor: &mut Cursor) -> Page {
 
 fn fill(tail: &mut Tail, state_machine: &StateMachine) -> bool {
     tail.push(state_machine.read_tail(tail.through()).unwrap())
+        .follows
 }
 
 #[test]
@@ -161,6 +162,30 @@ fn a_tail_keeps_only_its_capacity_and_says_when_it_cannot_answer() {
     assert_eq!(slow.read_tail(&tail), None);
     assert_eq!(read_history(&rig.state_machine, &mut slow).entries.len(), 3);
     assert!(slow.read_tail(&tail).is_some());
+}
+
+#[test]
+fn a_tail_keeps_the_last_seconds_of_a_busy_log_and_then_shrinks() {
+    let mut rig = rig_with_banks();
+    let mut tail = Tail::default();
+    fill(&mut tail, &rig.state_machine);
+    let mut stalled = Cursor::new(bank(QUIET_BANK), Position(0), None, true);
+    read_history(&rig.state_machine, &mut stalled);
+
+    // The rig's batches are 200 ms apart.
+    for _ in 0..16 {
+        pay(&mut rig, 10_000);
+        assert!(fill(&mut tail, &rig.state_machine));
+    }
+    assert!(rig.head().position.0 > Tail::CAPACITY as u64);
+    assert_eq!(stalled.clone().read_tail(&tail).unwrap().entries.len(), 16);
+
+    for _ in 0..20 {
+        pay(&mut rig, 1);
+        fill(&mut tail, &rig.state_machine);
+    }
+    assert_eq!(stalled.read_tail(&tail), None);
+    assert!(tail.bytes() < 32 << 20);
 }
 
 #[test]
