@@ -175,7 +175,9 @@ fn a_tail_keeps_the_last_seconds_of_a_busy_log_and_then_shrinks() {
     // The rig's batches are 200 ms apart.
     for _ in 0..16 {
         pay(&mut rig, 10_000);
-        assert!(fill(&mut tail, &rig.state_machine));
+        while tail.through() < Some(rig.head().position) {
+            assert!(fill(&mut tail, &rig.state_machine));
+        }
     }
     assert!(rig.head().position.0 > Tail::CAPACITY as u64);
     assert_eq!(stalled.clone().read_tail(&tail).unwrap().entries.len(), 16);

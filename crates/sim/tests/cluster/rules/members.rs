@@ -225,11 +225,13 @@ fn a_removed_member_answers_each_call_of_its_feeds_once() {
             },
             1,
         );
-        let calls = Vec::from_iter((0..300).map(|_| cluster.call(6, Call::Tail(None))));
-        // After the pause, a read's result may arrive together with the news of the removal.
-        cluster.pause([6]);
-        cluster.change_members(MemberChange::Remove(ReplicaId(6)));
-        cluster.run_for(millis(50)).resume([6]).run_for(seconds(2));
+        cluster.propose(MemberChange::Remove(ReplicaId(6))).unwrap();
+        // With so many calls, one's result may arrive together with the news of the removal.
+        let mut calls = Vec::new();
+        while cluster.status(6).stopped.is_none() && calls.len() < 20_000 {
+            calls.push(cluster.call(6, Call::Tail(None)));
+            cluster.run_for(millis(1) / 100);
+        }
         assert!(calls.into_iter().all(|call| cluster.is_answered(call)));
         assert_eq!(cluster.status(6).stopped, Some(StopReason::Removed));
     }
