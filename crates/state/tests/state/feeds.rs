@@ -39,6 +39,11 @@ fn rig_with_banks() -> Rig {
 
 /// Commits one request of `count` transfers, the first of which pays [`QUIET_BANK`].
 fn pay(rig: &mut Rig, count: u64) {
+    pay_without_maintenance(rig, count);
+    rig.finish_maintenance();
+}
+
+fn pay_without_maintenance(rig: &mut Rig, count: u64) {
     let first = rig.head().position.0 + 1;
     let credit = |nth| {
         if nth == first {
@@ -50,7 +55,6 @@ fn pay(rig: &mut Rig, count: u64) {
     let transfers =
         (first..first + count).map(|nth| payment(nth.into(), nth % BANKS + 1, credit(nth)));
     rig.commit(&[request(1, first, transfers)]);
-    rig.finish_maintenance();
 }
 
 fn read_history(state_machine: &StateMachine, cursor: &mut Cursor) -> Page {
@@ -174,7 +178,7 @@ fn a_tail_keeps_the_last_seconds_of_a_busy_log_and_then_shrinks() {
 
     // The rig's batches are 200 ms apart.
     for _ in 0..16 {
-        pay(&mut rig, 10_000);
+        pay_without_maintenance(&mut rig, 10_000);
         while tail.through() < Some(rig.head().position) {
             assert!(fill(&mut tail, &rig.state_machine));
         }
