@@ -18,10 +18,9 @@ import threading
 from contextlib import suppress
 from pathlib import Path
 
-REPOSITORY = Path(__file__).resolve().parents[2]
-MENDLOG = os.environ.get("MENDLOG", str(REPOSITORY / "target/aged/release/mendlog"))
-DATA = os.environ.get("DATA", str(REPOSITORY / "target"))
-ADDRESS = "127.0.0.1:7400"
+from launch import DATA, TARGET, Process
+
+MENDLOG = os.environ.get("MENDLOG", str(TARGET / "aged/release/mendlog"))
 # The generated runs have segment numbers of nine digits.
 GENERATED_RUNS = "run-" + "[0-9]" * 9 + "*"
 
@@ -43,32 +42,33 @@ def mendlog(*arguments: str) -> str:
     return subprocess.run([MENDLOG, *arguments], check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
-def measure(data: Path, window: str, load: list[str]) -> dict[str, object]:
+def measure(root: Path, window: str, load: list[str]) -> dict[str, object]:
     kind, ids = window.split(":")
     is_aged = float(ids) > 0
-    flags = [f"--data={data}", "--cluster=aged", "--replica=0"]
-    mendlog("format", *flags, "--replicas=1")
-    start = [MENDLOG, "start", *flags, "--peers=127.0.0.1:7500", f"--listen={ADDRESS}", "--insecure", "--log-level=error"]
+    replica = Process(root, 0, 1, MENDLOG)
+    if is_aged:
+        replica.settings["AGED_WINDOW"] = window
+    replica.start(keeps_log=False)
+    addresses = f"--addresses={replica.address}"
     stop = threading.Event()
-    with subprocess.Popen(start, env={**os.environ, "AGED_WINDOW": window} if is_aged else None) as replica:
-        try:
-            mendlog("account", "create", "1", "--bank=1", "--currency=GBP", "--deadline=5m", f"--addresses={ADDRESS}")
-            assert any(data.glob(GENERATED_RUNS)) == is_aged, f"{MENDLOG} was built without the feature"
-            threading.Thread(target=keep_evicting, args=(data, stop)).start()
-            of_kind = ["--random-ids"] if kind == "random" else []
-            report = json.loads(mendlog("bench", "--json", f"--addresses={ADDRESS}", *of_kind, *load))
-            assert report["checked"] and report["wrong"] == 0, report
-            return {
-                "window": window,
-                "rate": round(report["rate"]),
-                "p50_ms": report["wait_ms"]["p50"],
-                "p99_ms": report["wait_ms"]["p99"],
-                "load_busy_percent": report["own_busy_percent"],
-                "resident_gb": resident_gb(replica.pid),
-            }
-        finally:
-            stop.set()
-            replica.kill()
+    try:
+        mendlog("account", "create", "1", "--bank=1", "--currency=GBP", "--deadline=5m", addresses)
+        assert any(replica.data.glob(GENERATED_RUNS)) == is_aged, f"{MENDLOG} was built without the feature"
+        threading.Thread(target=keep_evicting, args=(replica.data, stop)).start()
+        of_kind = ["--random-ids"] if kind == "random" else []
+        report = json.loads(mendlog("bench", "--json", addresses, *of_kind, *load))
+        assert report["checked"] and report["wrong"] == 0, report
+        return {
+            "window": window,
+            "rate": round(report["rate"]),
+            "p50_ms": report["wait_ms"]["p50"],
+            "p99_ms": report["wait_ms"]["p99"],
+            "load_busy_percent": report["own_busy_percent"],
+            "resident_gb": resident_gb(replica.pid),
+        }
+    finally:
+        stop.set()
+        replica.kill()
 
 
 def main() -> None:
@@ -78,7 +78,7 @@ def main() -> None:
     arguments = parser.parse_args()
     for window in arguments.windows:
         with tempfile.TemporaryDirectory(dir=DATA) as root:
-            print(json.dumps(measure(Path(root) / "data", window, arguments.load.split())), flush=True)
+            print(json.dumps(measure(Path(root), window, arguments.load.split())), flush=True)
 
 
 if __name__ == "__main__":

@@ -6,84 +6,21 @@ MENDLOG names another binary, and DATA where the data goes.
 """
 
 import argparse
-import asyncio
 import json
-import multiprocessing
-import os
 import subprocess
-import tempfile
 import time
 import urllib.request
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
-from pathlib import Path
 from typing import Any
 
-TARGET = Path(__file__).resolve().parents[2] / "target"
-MENDLOG = os.environ.get("MENDLOG", str(TARGET / "release/mendlog"))
+from launch import HTTP_PORT, MENDLOG, TARGET, address, cluster, tls_flags
+
 MANY_HOLDS = str(TARGET / "release/examples/many_holds")
-CLIENT_PORT, PEER_PORT, HTTP_PORT, DELAYED_PORT = 7400, 7500, 7600, 7700
-
-
-def address(port: int) -> str:
-    return f"127.0.0.1:{port}"
 
 
 def open_holds() -> int:
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     lines = opener.open(f"http://{address(HTTP_PORT)}/metrics", timeout=10).read().decode().splitlines()
     return next(int(line.split()[-1]) for line in lines if line.startswith("mendlog_open_holds{"))
-
-
-def delay_link(replica: int, seconds: float) -> None:
-    """Passes connections on to a replica's port for peers, with a delay in each direction."""
-
-    async def copy(source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:
-        later = asyncio.get_running_loop().call_later
-        with suppress(OSError):
-            while data := await source.read(1 << 20):
-                later(seconds, sink.write, data)
-        later(seconds, sink.close)
-
-    async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        try:
-            far_reader, far_writer = await asyncio.open_connection("127.0.0.1", PEER_PORT + replica)
-        except OSError:
-            return writer.close()
-        await asyncio.gather(copy(reader, far_writer), copy(far_reader, writer))
-
-    async def listen() -> None:
-        await (await asyncio.start_server(serve, "127.0.0.1", DELAYED_PORT + replica)).serve_forever()
-
-    asyncio.run(listen())
-
-
-def tls_flags(holder: str) -> list[str]:
-    return ["--tls-ca=certs/ca.pem", f"--tls-cert=certs/{holder}.pem", f"--tls-key=certs/{holder}.key"]
-
-
-@contextmanager
-def cluster(replicas: int, round_trip_ms: float = 0, has_tls: bool = False) -> Iterator[str]:
-    """Starts a cluster with one replica in each site, in a new working directory, and gives its addresses."""
-    with ExitStack() as stack:
-        os.chdir(stack.enter_context(tempfile.TemporaryDirectory(dir=os.environ.get("DATA", TARGET))))
-        if has_tls:
-            flags = f"certs --dir=certs --cluster=scale --replicas={replicas} --hosts=127.0.0.1 --banks=1"
-            subprocess.run([MENDLOG, *flags.split()], check=True, capture_output=True)
-        for number in range(replicas):
-            link = multiprocessing.Process(target=delay_link, args=(number, round_trip_ms / 2000))
-            link.start()
-            stack.callback(link.kill)
-            who = [f"--data={number}", "--cluster=scale", f"--replica={number}"]
-            subprocess.run([MENDLOG, "format", *who, f"--replicas={replicas}"], check=True, capture_output=True)
-            peers = ",".join(address((PEER_PORT if it == number else DELAYED_PORT) + it) for it in range(replicas))
-            security = tls_flags(f"replica-{number}") if has_tls else ["--insecure"]
-            command = [MENDLOG, "start", *who, f"--peers={peers}", f"--listen={address(CLIENT_PORT + number)}"]
-            command.append(f"--http={address(HTTP_PORT + number)}")
-            settings = {**os.environ, "MENDLOG_ALLOW_NO_ARCHIVE": "true"}
-            replica = stack.enter_context(subprocess.Popen([*command, *security, "--log-level=error"], env=settings))
-            stack.callback(replica.kill)
-        yield ",".join(address(CLIENT_PORT + it) for it in range(replicas))
 
 
 def bench(addresses: str, *flags: str) -> "subprocess.Popen[bytes]":
@@ -99,7 +36,7 @@ def result_of(load: "subprocess.Popen[bytes]") -> Any:
 
 def batches(options: argparse.Namespace) -> None:
     """Full batches of immediate transfers on one replica, with TLS."""
-    with cluster(1, has_tls=True) as addresses:
+    with cluster(1, banks=1) as addresses:
         flags = f"--batch=8000 --clients=16 --in-flight=2 --accounts=1000000 --duration={options.seconds}s"
         result = result_of(bench(addresses, *flags.split(), *tls_flags("operator")))
         print(f"transfers: {result['rate']} a second")

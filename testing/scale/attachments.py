@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import Any
 from uuid import uuid4
 
-from apply import MENDLOG, TARGET, cluster
+from launch import MENDLOG, TARGET, cluster
 
 SINGLES, COUNT, REQUEST = 200, 9000, 300
 

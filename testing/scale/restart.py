@@ -18,14 +18,13 @@ import subprocess
 import tempfile
 import time
 import uuid
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-REPOSITORY = Path(__file__).resolve().parents[2]
-MENDLOG = os.environ.get("MENDLOG", str(REPOSITORY / "target/release/mendlog"))
-DATA = os.environ.get("DATA", str(REPOSITORY / "target"))
+from launch import DATA, MENDLOG, Process
+
 BATCH = 8192
 # Account numbers come in groups of 2^21, from the second group on. Each is sent as a varint of five bytes,
 # so that a request can be filled a column at a time.
@@ -60,27 +59,7 @@ def timed(condition: Callable[[], object]) -> float:
     return time.monotonic() - began
 
 
-class Replica:
-    def __init__(self, root: Path, number: int, count: int) -> None:
-        self.data = root / str(number)
-        self.address = f"127.0.0.1:{7400 + number}"
-        self.flags = [f"--data={self.data}", "--cluster=scale", f"--replica={number}"]
-        self.peers = ",".join(f"127.0.0.1:{7500 + it}" for it in range(count))
-        self.pid = 0
-        subprocess.run([MENDLOG, "format", *self.flags, f"--replicas={count}"], check=True, stdout=subprocess.DEVNULL)
-
-    def start(self, *flags: str, security: Iterable[str] = ("--insecure",)) -> None:
-        command = [MENDLOG, "start", *self.flags, f"--peers={self.peers}", f"--listen={self.address}", *security]
-        log = (os.POSIX_SPAWN_OPEN, 2, f"{self.data}.log", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
-        settings = {**os.environ, "MENDLOG_ALLOW_NO_ARCHIVE": "true"}
-        self.pid = os.posix_spawn(MENDLOG, [*command, *flags], settings, file_actions=[log])
-
-    def kill(self) -> None:
-        if self.pid:
-            os.kill(self.pid, 9)
-            os.waitpid(self.pid, 0)
-            self.pid = 0
-
+class Replica(Process):
     def evict(self) -> None:
         """Drops the replica's files from the page cache."""
         for path in self.data.iterdir():

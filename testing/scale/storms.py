@@ -19,9 +19,10 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-from restart import DATA, MENDLOG, REPOSITORY, Replica, report, timed
+from launch import DATA, MENDLOG, TARGET
+from restart import Replica, report, timed
 
-READ_STORM = str(REPOSITORY / "target/release/examples/read_storm")
+READ_STORM = str(TARGET / "release/examples/read_storm")
 HTTP = "127.0.0.1:7600"
 # A segment in memory, and one that is being written.
 UNINDEXED_ENTRIES = 1_200_000
