@@ -207,7 +207,7 @@ def runs(new, old, rate):
             script,
             "room aftermath machines archive searches starts inputs hangs restore growth disks banks outage tools clocks ports".split(),
         ),
-        *map(script, "finality roles waits followers monitoring recovery recipe retries sizes".split()),
+        *map(script, "finality roles exports waits followers monitoring recovery recipe retries sizes".split()),
         *(script(name, is_alone=True) for name in ("hostile", "figures", "readme")),
     ]
 
