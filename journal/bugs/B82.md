@@ -9,7 +9,7 @@ which pruned disks may have no room.
 
 **Fix.** It is made ten times, over half a minute, before the replica gives up on it. An outage is still waited out.
 
-**Test.** `a_store_that_hides_objects_for_a_while_does_not_cause_a_replay_of_the_whole_log`, `lost_manifests_are_recomputed_from_the_start_if_every_marker_is_lost_for_good`
+**Test.** `a_store_that_hides_or_garbles_objects_for_a_while_does_not_cause_a_replay_of_the_whole_log`, `lost_manifests_are_recomputed_from_the_start_if_every_marker_is_lost_for_good`
 
 **Cost.** If those objects really are lost, the replay begins half a minute later.
 

@@ -8,7 +8,7 @@
 
 **Fix.** If either is met and no older base is found, the search is repeated in the same way.
 
-**Test.** `markers_or_manifests_that_are_garbled_for_a_while_do_not_cause_a_replay_of_the_whole_log`
+**Test.** `a_store_that_hides_or_garbles_objects_for_a_while_does_not_cause_a_replay_of_the_whole_log`
 
 **Cost.** If those objects really are lost, the replay begins half a minute later. A store that hides only a base's other tables is still believed.
 

@@ -9,7 +9,7 @@ No replica had recorded the fork. On real processes a restore kept the copy's lo
 
 **Fix.** If another incarnation's longest log is part of the kept one, and no restore has replaced it, its objects are searched in the same way.
 
-**Test.** `a_recovered_copy_does_not_hide_the_real_log_although_the_fork_has_no_record`
+**Test.** `a_copy_that_was_recovered_after_it_wrote_to_the_store_does_not_hide_the_real_log`
 
 **Cost.** That search is made once more for each recovery since the last restore. `archive verify` makes it over all the history.
 

@@ -504,32 +504,22 @@ fn lost_manifests_are_recomputed_from_an_older_marker_once_a_damaged_store_is_ba
 }
 
 #[test]
-fn a_store_that_hides_objects_for_a_while_does_not_cause_a_replay_of_the_whole_log() {
-    for pattern in ["/epochs/", "/log/"] {
+fn a_store_that_hides_or_garbles_objects_for_a_while_does_not_cause_a_replay_of_the_whole_log() {
+    for (pattern, is_garbled) in [
+        ("/epochs/", false),
+        ("/log/", false),
+        ("/epochs/", true),
+        ("/tables/", true),
+    ] {
         let (mut cluster, paid) = pruned(1);
         lose_manifests(pass_epochs(&mut cluster, 8));
         let hidden = cluster.bucket(0).remove(pattern);
+        if is_garbled {
+            let empty = hidden.iter().map(|(key, _)| (key.clone(), Bytes::new()));
+            (cluster.bucket(0).objects).with_objects(|it| it.extend(empty));
+        }
         cluster.start(ALL).run_for(seconds(15));
         (cluster.bucket(0).objects).with_objects(|it| it.extend(hidden));
-
-        cluster.run_for(seconds(30));
-
-        let is_from_start = |it: &Event| matches!(it, Event::Recomputing(Position(0)));
-        assert!(!cluster.has_event(is_from_start), "{pattern}");
-        cluster.assert_serves().assert_holds(paid);
-    }
-}
-
-#[test]
-fn markers_or_manifests_that_are_garbled_for_a_while_do_not_cause_a_replay_of_the_whole_log() {
-    for pattern in ["/epochs/", "/tables/"] {
-        let (mut cluster, paid) = pruned(1);
-        lose_manifests(pass_epochs(&mut cluster, 8));
-        let intact = cluster.bucket(0).remove(pattern);
-        let empty = intact.iter().map(|(key, _)| (key.clone(), Bytes::new()));
-        (cluster.bucket(0).objects).with_objects(|it| it.extend(empty));
-        cluster.start(ALL).run_for(seconds(15));
-        (cluster.bucket(0).objects).with_objects(|it| it.extend(intact));
 
         cluster.run_for(seconds(30));
 
@@ -613,6 +603,11 @@ fn the_loss_of_an_archived_entry_that_has_not_been_pruned_can_be_accepted() {
     assert_eq!(pay(cluster.reboot(ALL).run_for(seconds(10))), Ok(()));
 }
 
+fn last_committed_hash(cluster: &Cluster) -> mendlog_base::Hash {
+    let last = cluster.world.truth.committed().last().unwrap();
+    last.block().hash()
+}
+
 #[test]
 fn a_restore_from_a_store_with_two_logs_keeps_only_the_one_that_the_operator_chooses() {
     let setup = Setup {
@@ -624,14 +619,7 @@ fn a_restore_from_a_store_with_two_logs_keeps_only_the_one_that_the_operator_cho
     let paid = cluster.commit(transfer(1, 2, 100));
     add_objects(cluster.assert_archived(), 0, theirs);
     let last = cluster.run_for(seconds(5)).commit(transfer(1, 2, 5));
-    let real = cluster
-        .world
-        .truth
-        .committed()
-        .last()
-        .unwrap()
-        .block()
-        .hash();
+    let real = last_committed_hash(&cluster);
     cluster.run_for(seconds(5)).destroy_all_disks();
     let sources = cluster.restore_sources([]);
     let check = ArchiveCheck::open(&sources.buckets, None).unwrap();
@@ -1118,14 +1106,7 @@ fn neither_a_first_nor_a_second_restore_begins_from_a_checkpoint_of_the_copy() {
     add_objects(&cluster, 0, theirs.clone());
     let last = cluster.commit_blocks(22).commit(transfer(1, 2, 5));
     cluster.run_for(seconds(10)).destroy_all_disks();
-    let real = cluster
-        .world
-        .truth
-        .committed()
-        .last()
-        .unwrap()
-        .block()
-        .hash();
+    let real = last_committed_hash(&cluster);
     cluster.bucket(0).remove("/epochs/");
     add_objects(&cluster, 0, theirs);
     let sources = cluster.restore_sources([]);

@@ -132,3 +132,23 @@ fn a_write_that_is_acknowledged_during_the_last_read_of_the_log_is_not_taken_for
         cluster.assert_guarantees_hold();
     }
 }
+
+#[test]
+fn an_apply_job_that_overtakes_the_one_before_it_applies_nothing() {
+    let mut cluster = Cluster::of(1);
+    let mut tokens = Vec::new();
+    for stalled_job in [Some("apply"), None] {
+        cluster.world.stalled_job = stalled_job;
+        let request = cluster.request_all(vec![Operation::Transfer(transfer(1, 2, 1)); 1000]);
+        tokens.push(cluster.call(0, Call::Write(request)));
+        cluster.run_for(millis(30));
+    }
+    let status = cluster.status(0);
+    assert_eq!(status.commit - status.applied, 2000);
+
+    cluster.unstall([0], Lane::Apply);
+    for token in tokens {
+        assert!(matches!(cluster.response(token), Ok(Reply::Written(_))));
+    }
+    cluster.assert_converges().assert_guarantees_hold();
+}

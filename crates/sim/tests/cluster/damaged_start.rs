@@ -3,6 +3,7 @@
 //! `docs/design/start.md`. The test `start_enumeration` tries many more combinations on one disk.
 
 use mendlog_base::ReplicaId;
+use mendlog_ledger::Operation;
 use mendlog_offline::restore::{Assignment, Survey};
 use mendlog_replica::{Call, Event, Lane, StopReason};
 use mendlog_sim::{Cluster, Corruption, Files, Messages, Outage, Paid, Rng, Setup, is_superblock};
@@ -66,50 +67,62 @@ fn an_erased_end_of_the_log_proves_nothing_to_a_recovery() {
     }
 }
 
+/// A log of small batches, which a replica may copy in one write, and one of large batches, which
+/// takes several.
+fn with_long_logs() -> [Cluster; 2] {
+    let [mut small, mut large] = [six(), six()];
+    small.commit_blocks(300);
+    for _ in 0..6 {
+        large.commit_all(vec![Operation::Transfer(transfer(3, 4, 1)); 10_000]);
+    }
+    [small, large]
+}
+
 #[test]
 fn an_end_mark_is_not_written_over_a_block_that_a_replica_has_forgotten() {
-    let mut cluster = six();
-    cluster.commit_blocks(300);
-    cluster.assert_converges().lose_superblocks([F]);
-    let blocks = cluster.world.truth.committed().to_vec();
+    for mut cluster in with_long_logs() {
+        cluster.assert_converges().lose_superblocks([F]);
+        let blocks = cluster.world.truth.committed().to_vec();
 
-    // F appends the whole log again. Until then, each of its blocks may be the last intact copy.
-    cluster.tamper([F], |drive| drive.journal = Some(vec![Vec::new()]));
-    cluster.start([F]).assert_repairs();
-    let journal = cluster.world.drive(ReplicaId(F)).journal.take().unwrap();
-    let appends = journal
-        .iter()
-        .flatten()
-        .filter(|it| it.file == FileName::LogFile(0));
-    assert!(appends.clone().count() > 1, "the log took only one write");
-    for extent in appends {
-        let committed = blocks.iter().skip(extent.first_block as usize);
-        for (written, block) in extent.blocks.iter().zip(committed) {
-            assert!(written == block.block().bytes(), "{:?}", block.block());
+        // F appends the whole log again. Until then, each of its blocks may be the last intact copy.
+        cluster.tamper([F], |drive| drive.journal = Some(vec![Vec::new()]));
+        cluster.start([F]).assert_repairs();
+        let journal = cluster.world.drive(ReplicaId(F)).journal.take().unwrap();
+        let appends = journal
+            .iter()
+            .flatten()
+            .filter(|it| it.file == FileName::LogFile(0));
+        assert!(appends.clone().count() > 1, "the log took only one write");
+        for extent in appends {
+            let committed = blocks.iter().skip(extent.first_block as usize);
+            for (written, block) in extent.blocks.iter().zip(committed) {
+                assert!(written == block.block().bytes(), "{:?}", block.block());
+            }
         }
     }
 }
 
 #[test]
 fn an_end_mark_is_not_written_over_an_entry_that_is_put_back_beyond_a_rebuilding_replicas_head() {
-    let mut cluster = six();
-    cluster.commit_blocks(300).assert_converges().crash(ALL);
-    let start = cluster.world.truth.committed().len() as u64;
+    for mut cluster in with_long_logs() {
+        cluster.assert_converges().crash(ALL);
+        let start = cluster.world.truth.committed().len() as u64;
 
-    // Any block of the view's starting log could be put back on F at any moment of its rebuild.
-    cluster.wipe([F]);
-    cluster.tamper([F], |drive| drive.journal = Some(vec![Vec::new()]));
-    cluster.start(ALL).assert_repairs();
-    let journal = cluster.world.drive(ReplicaId(F)).journal.take().unwrap();
-    let writes = journal.iter().flatten();
-    let appends = writes.filter(|it| it.file == FileName::LogFile(0));
-    assert!(appends.clone().count() > 2, "the log took only one write");
-    let blocks = appends.flat_map(|it| it.blocks.iter().zip(it.first_block..));
-    let first_mark = blocks
-        .filter(|it| EndMark::is_in(it.0))
-        .map(|it| it.1)
-        .min();
-    assert_eq!(first_mark, Some(start));
+        // Any block of the view's starting log could be put back on F at any moment of its rebuild.
+        cluster.wipe([F]);
+        cluster.tamper([F], |drive| drive.journal = Some(vec![Vec::new()]));
+        cluster.start(ALL).assert_repairs();
+        let journal = cluster.world.drive(ReplicaId(F)).journal.take().unwrap();
+        let writes = journal.iter().flatten();
+        let appends = writes.filter(|it| it.file == FileName::LogFile(0));
+        assert!(appends.clone().count() > 2, "the log took only one write");
+        let blocks = appends.flat_map(|it| it.blocks.iter().zip(it.first_block..));
+        let first_mark = blocks
+            .filter(|it| EndMark::is_in(it.0))
+            .map(|it| it.1)
+            .min();
+        assert_eq!(first_mark, Some(start));
+    }
 }
 
 #[test]

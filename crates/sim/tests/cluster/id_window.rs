@@ -544,8 +544,10 @@ fn a_payment_is_not_refused_for_its_date_while_the_clocks_disagree() {
     assert_eq!(*cluster.write(&request).outcomes, [Outcome::Accepted]);
 }
 
-#[test]
-fn a_ledger_restored_with_all_its_history_answers_late_retries_without_an_archive() {
+/// Restores all history to A, B and C, which are not started. Also returns a request that has left
+/// the window, and its first answer.
+fn restored_with_a_forgotten_request() -> (Cluster, mendlog_offline::restore::Plan, Request, Reply)
+{
     use mendlog_offline::restore::{History, Plan, Sequential, Settings};
 
     let mut cluster = Cluster::led_by(A, with_window());
@@ -557,6 +559,12 @@ fn a_ledger_restored_with_all_its_history_answers_late_retries_without_an_archiv
     let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
     (cluster.carry_out_restore(&plan, &sources, [A, B, C], History::All)).unwrap();
     cluster.accept_restore(&plan, replicas([A, B, C]), &[]);
+    (cluster, plan, request, receipt)
+}
+
+#[test]
+fn a_ledger_restored_with_all_its_history_answers_late_retries_without_an_archive() {
+    let (mut cluster, plan, request, receipt) = restored_with_a_forgotten_request();
 
     cluster.world.omits_archive = true;
     cluster.start([A, B, C]).open(&plan);
@@ -581,17 +589,7 @@ fn a_ledger_restored_with_all_its_history_answers_late_retries_without_an_archiv
 
 #[test]
 fn a_ledger_restored_with_all_its_history_can_drop_its_archive_later() {
-    use mendlog_offline::restore::{History, Plan, Sequential, Settings};
-
-    let mut cluster = Cluster::led_by(A, with_window());
-    let request = cluster.request(transfer(1, 2, 1));
-    let receipt = Reply::Written(cluster.write(&request));
-    forget(&mut cluster);
-    cluster.assert_archived().destroy_all_disks();
-    let sources = cluster.restore_sources([]);
-    let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
-    (cluster.carry_out_restore(&plan, &sources, [A, B, C], History::All)).unwrap();
-    cluster.accept_restore(&plan, replicas([A, B, C]), &[]);
+    let (mut cluster, plan, request, receipt) = restored_with_a_forgotten_request();
     cluster.world.setup.keep = seconds(3600);
     cluster.start([A, B, C]).open(&plan);
     pay_for(&mut cluster, seconds(4));

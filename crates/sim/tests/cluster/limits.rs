@@ -140,42 +140,48 @@ fn only_a_client_id_that_is_new_counts_however_many_requests_it_starts_with() {
 
 #[test]
 fn limits_and_counts_of_holds_come_back_from_a_checkpoint_and_reach_an_empty_disk() {
-    let mut cluster = six_tiny();
-    set_limit(&mut cluster, 1, Limit::OpenHolds, 3);
-    set_limit(&mut cluster, 1, Limit::TransfersPerSecond, 4);
-    let first = request(&mut cluster, 1, 1, hold(1, 2, 1, 3600), 2);
-    let position = cluster.write(&first).first;
-    cluster
-        .commit_blocks(12)
-        .assert_converges()
-        .run_for(seconds(1));
-    assert!(
-        ALL.into_iter()
-            .all(|replica| cluster.status(replica).checkpoint > position)
-    );
+    // Level 4 writes its snapshots in another way.
+    for level in [mendlog_base::Level::SAFEGUARDS, mendlog_base::Level::NEWEST] {
+        let mut cluster = Cluster::formatted(Setup::of(6).tiny());
+        cluster.install(ALL, level).nominate(A).start(ALL);
+        cluster.commit_all((1..=4).map(|id| Operation::Account(mendlog_sim::account(id))));
+        cluster.assert_converges().heal();
+        set_limit(&mut cluster, 1, Limit::OpenHolds, 3);
+        set_limit(&mut cluster, 1, Limit::TransfersPerSecond, 4);
+        let first = request(&mut cluster, 1, 1, hold(1, 2, 1, 3600), 2);
+        let position = cluster.write(&first).first;
+        cluster
+            .commit_blocks(12)
+            .assert_converges()
+            .run_for(seconds(1));
+        assert!(
+            ALL.into_iter()
+                .all(|replica| cluster.status(replica).checkpoint > position)
+        );
 
-    cluster.crash(ALL).wipe([F]).start(ALL).assert_converges();
-    let second = request(&mut cluster, 1, 1, hold(1, 2, 1, 3600), 3);
-    assert_eq!(
-        *cluster.write(&second).outcomes,
-        [
-            Outcome::Accepted,
-            Outcome::TooManyHolds,
-            Outcome::TooManyHolds
-        ]
-    );
-    assert_eq!(
-        pay(&mut cluster, 1, 1, 4),
-        Err(Rejection::TransferRateLimit)
-    );
-    let Found::Limits(banks) = cluster.read(Query::Limits(Some(BankId(1)))) else {
-        panic!()
-    };
-    assert_eq!((banks[0].open_holds, banks[0].limits[0].value), (3, 3));
-    assert_eq!(
-        *cluster.assert_converges().status(F).holds_by_bank,
-        [(BankId(1), 3)]
-    );
+        cluster.crash(ALL).wipe([F]).start(ALL).assert_converges();
+        let second = request(&mut cluster, 1, 1, hold(1, 2, 1, 3600), 3);
+        assert_eq!(
+            *cluster.write(&second).outcomes,
+            [
+                Outcome::Accepted,
+                Outcome::TooManyHolds,
+                Outcome::TooManyHolds
+            ]
+        );
+        assert_eq!(
+            pay(&mut cluster, 1, 1, 4),
+            Err(Rejection::TransferRateLimit)
+        );
+        let Found::Limits(banks) = cluster.read(Query::Limits(Some(BankId(1)))) else {
+            panic!()
+        };
+        assert_eq!((banks[0].open_holds, banks[0].limits[0].value), (3, 3));
+        assert_eq!(
+            *cluster.assert_converges().status(F).holds_by_bank,
+            [(BankId(1), 3)]
+        );
+    }
 }
 
 #[test]
@@ -406,23 +412,31 @@ fn a_payment_does_not_wait_while_another_banks_old_ids_are_looked_up() {
     assert!(blocks_read(&mut cluster) - screened < 50);
 }
 
-#[test]
-fn a_retry_from_a_client_that_is_only_on_disk_does_not_look_its_old_ids_up_again() {
+fn from_client(cluster: &mut Cluster, client: u128, ids: std::ops::Range<u128>) -> Call {
+    let Call::Write(request) = with_ids(cluster, ids) else {
+        unreachable!()
+    };
+    let id = RequestId {
+        client: ClientId(client),
+        ..request.id()
+    };
+    Call::Write(Request::new(id, &request.operations().collect::<Vec<_>>()).unwrap())
+}
+
+/// Two banks, with one client in memory and no block cache.
+fn with_room_for_one_client() -> Cluster {
     let mut setup = Setup::of(6);
     setup.geometry.clients = 1;
     setup.geometry.segment_blocks = 64;
     setup.tuning.cache_blocks = 0;
-    let mut cluster = with_two_banks(Cluster::led_by(A, setup));
+    with_two_banks(Cluster::led_by(A, setup))
+}
+
+#[test]
+fn a_retry_from_a_client_that_is_only_on_disk_does_not_look_its_old_ids_up_again() {
+    let mut cluster = with_room_for_one_client();
     let write_ids = |cluster: &mut Cluster, client, ids: std::ops::Range<u128>| {
-        let Call::Write(request) = with_ids(cluster, ids) else {
-            unreachable!()
-        };
-        let id = RequestId {
-            client: ClientId(client),
-            ..request.id()
-        };
-        let call =
-            Call::Write(Request::new(id, &request.operations().collect::<Vec<_>>()).unwrap());
+        let call = from_client(cluster, client, ids);
         let answer = cluster.ask(A, call.clone()).unwrap();
         cluster.run_for(seconds(2));
         (call, answer)
@@ -444,21 +458,7 @@ fn a_retry_from_a_client_that_is_only_on_disk_does_not_look_its_old_ids_up_again
 
 #[test]
 fn a_request_is_screened_although_the_look_up_of_its_original_fails() {
-    let mut setup = Setup::of(6);
-    setup.geometry.clients = 1;
-    setup.geometry.segment_blocks = 64;
-    setup.tuning.cache_blocks = 0;
-    let mut cluster = with_two_banks(Cluster::led_by(A, setup));
-    let from_client = |cluster: &mut Cluster, client, ids: std::ops::Range<u128>| {
-        let Call::Write(request) = with_ids(cluster, ids) else {
-            unreachable!()
-        };
-        let id = RequestId {
-            client: ClientId(client),
-            ..request.id()
-        };
-        Call::Write(Request::new(id, &request.operations().collect::<Vec<_>>()).unwrap())
-    };
+    let mut cluster = with_room_for_one_client();
     let first = cluster.settle().status(A).commit + 1;
     for client in 0..4 {
         let ids = client * 10_000 + 1..client * 10_000 + 10_001;

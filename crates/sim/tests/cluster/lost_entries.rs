@@ -118,8 +118,7 @@ fn a_queue_that_is_full_of_halted_writes_tells_of_the_loss_and_not_of_overload()
     }
 }
 
-#[test]
-fn a_reported_loss_expires_if_its_reporters_gossip_stops_arriving() {
+fn with_a_loss_that_replica_1_found() -> (Cluster, mendlog_sim::Paid) {
     let mut cluster = Cluster::led_by(0, Setup::of(6));
     let paid = cluster.commit(transfer(1, 2, 100));
     cluster
@@ -127,6 +126,12 @@ fn a_reported_loss_expires_if_its_reporters_gossip_stops_arriving() {
         .settle()
         .damage(0..6, paid.position)
         .scrub(1);
+    (cluster, paid)
+}
+
+#[test]
+fn a_reported_loss_expires_if_its_reporters_gossip_stops_arriving() {
+    let (mut cluster, paid) = with_a_loss_that_replica_1_found();
 
     cluster
         .settle()
@@ -137,13 +142,7 @@ fn a_reported_loss_expires_if_its_reporters_gossip_stops_arriving() {
 
 #[test]
 fn a_replica_whose_disk_hangs_stops_calling_an_entry_lost_once_a_peer_has_it() {
-    let mut cluster = Cluster::led_by(0, Setup::of(6));
-    let paid = cluster.commit(transfer(1, 2, 100));
-    cluster
-        .assert_converges()
-        .settle()
-        .damage(0..6, paid.position)
-        .scrub(1);
+    let (mut cluster, paid) = with_a_loss_that_replica_1_found();
 
     cluster
         .stall([1], Lane::Read)

@@ -1782,20 +1782,25 @@ fn a_cluster_that_was_restored_from_one_of_two_logs_can_be_recovered_with_that_s
 
 #[test]
 fn a_copy_that_was_recovered_after_it_wrote_to_the_store_does_not_hide_the_real_log() {
-    let (real, mut copy, last) = with_two_logs_in_one_store();
-    recover_and_run(copy.stop(ALL), 40);
-    add_uploads(&real, &copy);
+    for (length, has_fork_record) in [(40, true), (80, false)] {
+        let (real, mut copy, last) = with_two_logs_in_one_store();
+        recover_and_run(copy.stop(ALL), length);
+        add_uploads(&real, &copy);
+        if !has_fork_record {
+            real.bucket(0).remove("-forked");
+        }
 
-    let sources = real.restore_sources([]);
-    assert_eq!(warnings(&sources), Told::TwoLogs);
-    assert!(!passes_a_check(&real));
+        let sources = real.restore_sources([]);
+        assert_eq!(warnings(&sources), Told::TwoLogs);
+        assert!(!passes_a_check(&real));
 
-    // The way out that the warning gives.
-    let settings = Settings {
-        from: Some(0),
-        ..Settings::default()
-    };
-    assert_real_log_is_offered(sources, &settings, last);
+        // The way out that the warning gives.
+        let settings = Settings {
+            from: Some(0),
+            ..Settings::default()
+        };
+        assert_real_log_is_offered(sources, &settings, last);
+    }
 }
 
 #[test]
@@ -1979,23 +1984,6 @@ fn a_restore_to_a_point_looks_for_a_fork_before_its_own_checkpoint() {
     let plan = Plan::new(&sources, &settings, &Sequential);
 
     assert!(matches!(plan, Err(RestoreError::TwoLogs(_))));
-}
-
-#[test]
-fn a_recovered_copy_does_not_hide_the_real_log_although_the_fork_has_no_record() {
-    let (real, mut copy, last) = with_two_logs_in_one_store();
-    recover_and_run(copy.stop(ALL), 80);
-    add_uploads(&real, &copy);
-    real.bucket(0).remove("-forked");
-
-    let sources = real.restore_sources([]);
-    assert_eq!(warnings(&sources), Told::TwoLogs);
-    assert!(!passes_a_check(&real));
-    let settings = Settings {
-        from: Some(0),
-        ..Settings::default()
-    };
-    assert_real_log_is_offered(sources, &settings, last);
 }
 
 #[test]

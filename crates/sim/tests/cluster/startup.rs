@@ -540,6 +540,44 @@ fn a_missing_log_file_in_the_middle_does_not_end_the_scan_for_a_lost_head() {
     cluster.start([A, B]).assert_converges().assert_holds(x);
 }
 
+/// Asserts that the other four replicas write nothing, and that `x` is there once A and B start.
+fn assert_waits_for_a_and_b(cluster: &mut Cluster, x: mendlog_sim::Paid) {
+    cluster
+        .start([C, D, E, F])
+        .run_for(seconds(5))
+        .assert_refuses_writes();
+    cluster.start([A, B]).assert_converges().assert_holds(x);
+}
+
+#[test]
+fn a_lost_head_is_found_beyond_a_missing_file_that_follows_the_spare_superblocks_head() {
+    let mut setup = Setup::of(6);
+    setup.geometry.log_file_blocks = 4;
+    let mut cluster = Cluster::led_by(A, setup);
+    // So short a log has no checkpoint, which would update the spare superblock.
+    let middle = cluster
+        .stop([E, F])
+        .commit_blocks(12)
+        .commit(transfer(3, 4, 1));
+    let x = cluster.commit_blocks(12).commit(transfer(1, 2, 100));
+    let ((missing, _), _) = cluster
+        .world
+        .find_entry(ReplicaId(C), middle.position)
+        .unwrap();
+    cluster.settle().crash([A, B, C, D]).may_be_empty([C, D]);
+    cluster.tamper([C, D], |drive| {
+        drive.medium.lose_file(FileName::Superblock);
+        drive.medium.lose_file(missing);
+    });
+
+    cluster
+        .start([C, D, E, F])
+        .run_for(seconds(5))
+        .assert_refuses_writes();
+    assert_eq!(cluster.status(C).durable, x.position);
+    cluster.start([A, B]).assert_converges().assert_holds(x);
+}
+
 #[test]
 fn a_log_that_has_lost_its_last_file_is_not_taken_for_a_shorter_one() {
     let mut setup = Setup::of(6);
@@ -564,11 +602,7 @@ fn a_log_that_has_lost_its_last_file_is_not_taken_for_a_shorter_one() {
             drive.medium.lose_file(last);
         });
 
-    cluster
-        .start([C, D, E, F])
-        .run_for(seconds(5))
-        .assert_refuses_writes();
-    cluster.start([A, B]).assert_converges().assert_holds(x);
+    assert_waits_for_a_and_b(&mut cluster, x);
 }
 
 #[test]
@@ -594,11 +628,7 @@ fn a_log_that_is_cut_off_within_a_block_is_not_taken_for_a_shorter_one() {
                 .truncate(file, index * BLOCK_SIZE as u64 + 1000);
         });
 
-    cluster
-        .start([C, D, E, F])
-        .run_for(seconds(5))
-        .assert_refuses_writes();
-    cluster.start([A, B]).assert_converges().assert_holds(x);
+    assert_waits_for_a_and_b(&mut cluster, x);
 }
 
 /// Copies the first `sectors` sectors of a block from one disk to another.

@@ -227,4 +227,29 @@ mod tests {
         let (is_connected, ()) = tokio::join!(connect_again_when_seen(connect, &seen), start_peer);
         assert!(is_connected);
     }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_that_stops_reading_in_mid_frame_gets_that_frame_whole_and_then_only_the_newest()
+    {
+        let large = |nth| bytes::Bytes::from(vec![nth; Message::MAX_SIZE]);
+        let meter = Arc::new(QueueMeter::default());
+        let outbox = Outbox::new(meter.clone());
+        let (ours, mut theirs) = tokio::io::duplex(1024);
+        let freeze_and_resume = async {
+            for nth in 0..10 {
+                outbox.push(large(nth), WireVersion::NEWEST);
+                tokio::time::sleep(PEER_FIRST_BACKOFF).await;
+            }
+            assert_eq!(meter.dropped() as usize, 5 * Message::MAX_SIZE);
+            let mut frame = vec![0; Message::MAX_SIZE];
+            for nth in [0, 6, 7, 8, 9] {
+                theirs.read_exact(&mut frame).await.unwrap();
+                assert!(frame == large(nth), "frame {nth} did not come next");
+            }
+        };
+        tokio::select! {
+            ended = send(ours, &outbox, WireVersion::NEWEST) => panic!("the link ended: {ended:?}"),
+            () = freeze_and_resume => {}
+        }
+    }
 }
