@@ -101,8 +101,9 @@ def write_if_changed(path: Path, contents: bytes) -> None:
 
 
 def switchable_functions(code: str) -> list[re.Match[str]]:
-    """Leaves out functions that return `impl Trait`, since two bodies would return different types."""
-    return [it for it in FUNCTION.finditer(code) if not re.search(r"\) -> [^\n]*\bimpl ", it["signature"])]
+    """Leaves out functions whose `impl Trait` may hold a closure, since no two closures have the same type."""
+    functions = FUNCTION.finditer(code)
+    return [it for it in functions if not (re.search(r"\) -> .*\bimpl ", it["signature"]) and "|" in it["body"])]
 
 
 def split_at_bodies(code: str) -> list[str]:
