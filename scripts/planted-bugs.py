@@ -11,7 +11,6 @@ import json
 import os
 import re
 import shutil
-import signal
 import subprocess
 import sys
 import tempfile
@@ -25,7 +24,7 @@ ROOT = Path(__file__).resolve().parent.parent
 WORK = ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "planted-bugs"
 SOURCE = WORK / "source"
 RESULTS = WORK / "results"
-TEST_TIMEOUT_S = 1800
+TEST_TIMEOUT_S = 900
 BUILD_SETTINGS = {
     "CARGO_TARGET_DIR": str(WORK / "target"),
     "CARGO_INCREMENTAL": "1",
@@ -200,22 +199,17 @@ def run_test(bug: Bug, binaries: Binaries, switch: str, output: Path) -> str:
     binary = binaries[binary_of(bug)]
     listing = subprocess.check_output([binary, "--list", bug.test], text=True)
     (name,) = re.findall(rf"^((?:.*::)?{bug.test}): test$", listing, re.MULTILINE)
-    with output.open("w") as file:
-        test = subprocess.Popen(
+    with output.open("w") as file, contextlib.suppress(subprocess.TimeoutExpired):
+        subprocess.run(
             [binary, "--exact", name],
             cwd=SOURCE / "crates" / binary_of(bug)[0],
             env=os.environ | {"PLANTED_BUG": switch, "RUST_BACKTRACE": "0"},
             stdin=subprocess.DEVNULL,
             stdout=file,
             stderr=file,
-            start_new_session=True,
+            timeout=TEST_TIMEOUT_S,
+            check=False,
         )
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        test.wait(TEST_TIMEOUT_S)
-    # This also ends any replicas that the test has left running.
-    with contextlib.suppress(ProcessLookupError):
-        os.killpg(test.pid, signal.SIGKILL)
-    test.wait()
     verdict = re.search(r"^test result: (ok(?=\. 1 passed)|FAILED)", output.read_text(errors="replace"), re.MULTILINE)
     return verdict[1] if verdict else ""
 
