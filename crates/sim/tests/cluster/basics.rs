@@ -135,20 +135,20 @@ fn a_write_that_is_acknowledged_during_the_last_read_of_the_log_is_not_taken_for
 
 #[test]
 fn an_apply_job_that_overtakes_the_one_before_it_applies_nothing() {
-    let mut cluster = Cluster::of(1);
-    let mut tokens = Vec::new();
-    for stalled_job in [Some("apply"), None] {
-        cluster.world.stalled_job = stalled_job;
-        let request = cluster.request_all(vec![Operation::Transfer(transfer(1, 2, 1)); 1000]);
-        tokens.push(cluster.call(0, Call::Write(request)));
-        cluster.run_for(millis(30));
-    }
-    let status = cluster.status(0);
-    assert_eq!(status.commit - status.applied, 2000);
+    let payments = vec![Operation::Transfer(transfer(1, 2, 1)); 2000];
+    let mut cluster = Cluster::led_by(0, Setup::of(3));
+    let applied = cluster.status(1).applied;
+    cluster.stall([1], Lane::Apply).commit_all(payments.clone());
+    // Free the lane while its first job cannot start. That job then waits for the next `unstall`.
+    cluster.run_for(millis(30)).world.stalled_job = Some("apply");
+    cluster.unstall([1], Lane::Apply).run_for(millis(1));
+    cluster.world.stalled_job = None;
 
-    cluster.unstall([0], Lane::Apply);
-    for token in tokens {
-        assert!(matches!(cluster.response(token), Ok(Reply::Written(_))));
-    }
-    cluster.assert_converges().assert_guarantees_hold();
+    cluster.commit_all(payments);
+
+    assert_eq!(cluster.run_for(millis(100)).status(1).applied, applied);
+    cluster
+        .unstall([1], Lane::Apply)
+        .assert_converges()
+        .assert_guarantees_hold();
 }
