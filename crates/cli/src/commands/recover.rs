@@ -298,12 +298,10 @@ fn assign(
         replica,
         geometry: data::GeometryName::from_environment(),
     };
-    let mut cluster = match known {
-        // The other disks may show that a later member has a seat.
-        Some(it) if it.replicas >= Roster::MIN_SEATS && replica < Roster::MEMBER_LIMIT => {
-            member.cluster_of(replicas, "--replicas")?
-        }
-        _ => member.cluster(replicas, "--replicas")?,
+    // The plan's other disks may show that a later member has a seat.
+    let mut cluster = match replicas >= Roster::MIN_SEATS.into() && replica < Roster::MEMBER_LIMIT {
+        true => member.cluster_of(replicas, "--replicas")?,
+        false => member.cluster(replicas, "--replicas")?,
     };
     cluster.geometry = known.map_or(cluster.geometry, |known| known.geometry);
     Ok(Assignment {

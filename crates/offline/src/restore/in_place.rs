@@ -15,6 +15,7 @@ use std::sync::Arc;
 use mendlog_base::{Hash, ReplicaSet};
 use mendlog_datadir::superblock::{Gap, State, Superblock, read_own_superblock};
 use mendlog_datadir::{Founding, Membership, RecordedLevels};
+use mendlog_ledger::Control;
 use mendlog_store::superblock::{self, Change, DirectoryId, Writer};
 use mendlog_store::{BLOCK_SIZE, Block, Disk, LogBlock, Store};
 use mendlog_vsr::{HardState, Quorums};
@@ -22,6 +23,7 @@ use mendlog_vsr::{HardState, Quorums};
 use super::choice::Chosen;
 use super::install::write_missing;
 use super::marker::{Marker, write_padded};
+use super::metadata::Metadata;
 use super::pool::Pool;
 use super::report::Step;
 use super::seating::{completed, seat_in};
@@ -51,22 +53,34 @@ pub enum Applied {
     Already,
 }
 
+/// A disk's metadata, with the latest roster of its incarnation that any disk or the kept log has.
+pub(super) fn brought_up_to_date(disk: Metadata, pool: &Pool, chosen: &Chosen) -> Metadata {
+    let logged = chosen.controls.iter().filter_map(|it| match it.1 {
+        Control::Members(roster) => Some(roster),
+        _ => None,
+    });
+    let stored = (pool.disks.iter()).filter_map(|it| it.survey.evidence.metadata.roster);
+    let incarnation = disk.founding().map(|it| it.incarnation);
+    let own = logged
+        .chain(stored)
+        .filter(|it| Some(it.incarnation) == incarnation);
+    Metadata {
+        roster: own.max_by_key(|it| it.serial),
+        ..disk
+    }
+}
+
 /// The step for each surveyed disk. Fails if one has committed another log, or none can hold this one.
 pub(super) fn steps(pool: &Pool, chosen: &Chosen) -> Result<Vec<Step>, RestoreError> {
     let surveys = &pool.sources.surveys;
     let mut steps = Vec::new();
     let mut forked = ReplicaSet::NONE;
-    for Survey { evidence, .. } in surveys {
-        let (member, seats) = (evidence.replica, evidence.cluster.replicas);
-        let planned = completed(seats, surveys.iter().map(|it| &it.evidence.metadata));
-        let salvaged = pool.disks.iter().map(|it| &it.survey.evidence.metadata);
-        let mut rosters = salvaged.filter_map(|it| it.roster).filter(|it| {
-            Some(it.incarnation) == evidence.metadata.founding().map(|it| it.incarnation)
-        });
-        let has_left = rosters.any(|it| it.is_retired(member) || it.is_removed(member));
-        let seat = seat_in(&planned, member)
-            .filter(|_| !has_left)
-            .ok_or(RestoreError::NoSeat(member))?;
+    let known = surveys.iter().map(|it| it.evidence.metadata);
+    let known = Vec::from_iter(known.map(|it| brought_up_to_date(it, pool, chosen)));
+    let planned = completed(pool.cluster.replicas, known.iter());
+    for (Survey { evidence, .. }, metadata) in surveys.iter().zip(known) {
+        let member = evidence.replica;
+        let seat = seat_in(&planned, member).ok_or(RestoreError::NoSeat(member))?;
         let commit = evidence.metadata.commit();
         let is_kept = chosen.prefixes.includes(commit);
         if is_kept == Some(false) {
@@ -76,7 +90,7 @@ pub(super) fn steps(pool: &Pool, chosen: &Chosen) -> Result<Vec<Step>, RestoreEr
             replica: evidence.replica,
             fingerprint: evidence.fingerprint(),
             sequence: evidence.current.sequence,
-            metadata: evidence.metadata,
+            metadata,
             is_holder: (evidence.is_used() || !evidence.damaged.is_empty())
                 && is_kept == Some(true)
                 && commit.blocks >= chosen.chain.start().blocks,

@@ -207,7 +207,8 @@ impl Plan {
         let archives = self.archives(sources, self.founding.incarnation);
         let (mut here, mut elsewhere) = (Vec::new(), Vec::new());
         for replica in (0..self.cluster.replicas).map(ReplicaId) {
-            let is_here = |it: &&Destination| it.replica == replica && self.has_flag(it, FINISHING);
+            let is_here =
+                |it: &&Destination| it.replica == replica && self.has_flag(&*it.disk, FINISHING);
             let mut is_filled = false;
             for archive in &archives {
                 is_filled = is_filled || archive.is_filled(replica.0)?;
@@ -253,8 +254,13 @@ impl Plan {
         Ok(())
     }
 
-    fn has_flag(&self, destination: &Destination, flag: &[u8]) -> bool {
-        let block = destination.disk.read(self.marker_file(), FLAG_BLOCK, 1);
+    /// Whether this restore has finished filling a disk.
+    pub fn is_finished_on(&self, disk: &dyn Disk) -> bool {
+        self.has_flag(disk, FINISHED)
+    }
+
+    fn has_flag(&self, disk: &dyn Disk, flag: &[u8]) -> bool {
+        let block = disk.read(self.marker_file(), FLAG_BLOCK, 1);
         block.is_ok_and(|it| it.starts_with(flag))
     }
 
@@ -278,7 +284,7 @@ impl Plan {
         if marker.is_none_or(|marker| marker.replica != *replica) {
             return Err(RestoreError::NotEmpty(*replica));
         }
-        let is_marked_finished = self.has_flag(destination, FINISHED);
+        let is_marked_finished = self.is_finished_on(&**disk);
         let reading = read_own_superblock(&**disk, Some((&self.cluster, *replica)))?;
         let Ok((Superblock { state, .. }, _)) = Superblock::decode(&reading) else {
             // The disk has no superblock. If its restore had finished, refuse to restore over it,

@@ -143,9 +143,10 @@ impl Tail {
         let suspects_a_disk = matches!(choice, Choice::Doubt(it) if !matches!(it.cause, Cause::BareMajority | Cause::LostTail));
         // A store outweighs the disks, unless another store sides with them.
         let outweighs_disks = claim.is_archived && !tails.has_store_on_their_side(claim, claims);
+        let written_in = tails.tree.view_of(head).or(last_view);
         let is_in_doubt = suspects_a_disk
-            || is_of_unnamed_incarnation(pool, tails.tree.view_of(head).or(last_view))
-            || tails.is_from_elsewhere(head)
+            || is_of_unnamed_incarnation(pool, written_in)
+            || tails.is_from_elsewhere(head, written_in)
             || !outweighs_disks && tails.majority_lacks(committed);
         let kept = tails.tree.prefixes(head);
         let mut rebuilt = tails.tree.rebuilt;
@@ -302,15 +303,30 @@ impl Tails<'_> {
         last(disk).is_some() && 2 * noted.clone().filter(knows).count() <= noted.count()
     }
 
-    /// Whether only doubted disks have the end of a log, however few disks there are.
-    fn is_from_elsewhere(&self, head: Head) -> bool {
+    /// Whether a disk has been through a cold start that a witness set of voters lack, before it
+    /// logged a block of `view` (rule 19). The disk need have no seat. The voters are those that
+    /// take themselves to be, since a copy's roster may unseat them.
+    fn has_denied_start(&self, disk: &Evidence, view: Option<View>) -> bool {
+        let voters = self.disks.iter().filter(|it| {
+            it.place().0 < it.cluster.replicas && self.trust_level(it) != TrustLevel::Empty
+        });
+        disk.lineage.names().any(|name| {
+            let deniers = voters.clone().filter(|it| it.lineage.lacks(name));
+            view.is_none_or(|it| it >= name.view) && deniers.count() >= self.quorums.witnesses()
+        })
+    }
+
+    /// Whether only disks that may be a copy's have the end of a log, which was written in `view`.
+    /// This holds even if the disks are too few for a cold start.
+    fn is_from_elsewhere(&self, head: Head, view: Option<View>) -> bool {
         let has_it = |disk: &&&Evidence| {
             disk.metadata.commit() == head
                 || disk.metadata.state.head == head
                 || disk.links.iter().any(|it| it.head == head)
         };
         let mut holders = self.disks.iter().filter(has_it).peekable();
-        holders.peek().is_some() && holders.all(|it| self.is_doubted(it))
+        holders.peek().is_some()
+            && holders.all(|it| self.is_doubted(it) || self.has_denied_start(it, view))
     }
 
     /// Whether a majority deny having had entries that a source calls committed. A majority acknowledges

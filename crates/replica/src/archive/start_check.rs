@@ -74,6 +74,8 @@ struct Request {
     own: OwnHashes,
     /// When the operator last gave up the entries that the disks lacked.
     accepted_at: Timestamp,
+    /// Whether the ledger has yet to pass the check that `mendlog open` makes.
+    is_closed: bool,
     /// Where this replica listens, if the cluster waits for the bucket to know that.
     addresses: Option<Addresses>,
 }
@@ -133,6 +135,7 @@ impl StartCheck {
             from,
             own: OwnHashes::from(replica, from),
             accepted_at: replica.stores().disks_accepted_at(),
+            is_closed: (replica.checkpoints.state_machine()).is_some_and(|it| it.stats().closed),
             addresses: (target.addresses.clone()).filter(|_| subject != Subject::RunningLog),
         };
         self.is_running = true;
@@ -195,7 +198,12 @@ impl Request {
             Some(it) if it != self.founding.ledger => return Ok(Found::Verdict(Verdict::Foreign)),
             Some(_) => {}
         }
-        if let Some(by) = self.replacement(archive)? {
+        // Read the marker by name first, because a listing can be stale.
+        if let Some(by) = archive.superseded_by()? {
+            return Ok(Found::Superseded(by));
+        }
+        let roster = Roster::read(bucket)?;
+        if let Some(by) = self.replacement(archive, &roster)? {
             return Ok(Found::Superseded(by));
         }
         let id = identity.map(|it| it.bucket);
@@ -204,7 +212,9 @@ impl Request {
         }
         let foreign = self.foreign_objects(store, archive)?.into_iter();
         let (within, beyond) = foreign.partition(|it| it.blocks.end <= self.commit.blocks);
-        if self.has_other_log(archive, within)? {
+        if self.has_other_log(archive, within)?
+            || self.has_other_cluster(store, archive, &roster)?
+        {
             return Ok(Found::Verdict(Verdict::Contradicts(id)));
         }
         if self.has_other_log(archive, beyond)? {
@@ -227,14 +237,10 @@ impl Request {
     }
 
     /// The incarnation that has replaced this cluster, if any has.
-    fn replacement(&self, archive: &Archive) -> Result<Option<u64>, Outage> {
-        // Read the marker by name first, because a listing can be stale.
-        if let Some(by) = archive.superseded_by()? {
-            return Ok(Some(by));
-        }
+    fn replacement(&self, archive: &Archive, roster: &Roster) -> Result<Option<u64>, Outage> {
         let standing = succession::check(
             archive,
-            &Roster::read(archive.bucket())?,
+            roster,
             self.founding,
             self.lineage.get(),
             self.lineage.unlogged_ancestor,
@@ -245,6 +251,42 @@ impl Request {
             Standing::Superseded(by) => Some(by),
             Standing::Current | Standing::Undecided => None,
         })
+    }
+
+    /// Whether another incarnation has archived entries that the log lacks, and that nobody has given
+    /// up. A plan that did not read this bucket has left no mark that would say so.
+    fn has_other_cluster(
+        &self,
+        store: &Store,
+        archive: &Archive,
+        roster: &Roster,
+    ) -> Result<bool, Outage> {
+        let own = self.founding;
+        let mut listed = roster.incarnations();
+        listed.retain(|it| it.ledger == own.ledger);
+        // A bucket lists this cluster only after its plan or its first cold start. `mendlog open`
+        // compares the earlier incarnations for a closed ledger.
+        let was_compared = listed.iter().any(|it| it.incarnation == own.incarnation);
+        for it in listed {
+            let other = Founding {
+                incarnation: it.incarnation,
+                ..own
+            };
+            let theirs = archive.for_incarnation(it.incarnation);
+            let foreign = if other == own || other.is_rehearsal() || own.is_rehearsal() {
+                continue;
+            } else if other.generation() >= own.generation() {
+                Vec::from_iter(last_upload(&theirs, other)?)
+            } else if it.is_superseded || was_compared || self.is_closed {
+                continue;
+            } else {
+                self.foreign_objects(store, &theirs)?
+            };
+            if self.has_other_log(&theirs, foreign)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether the bucket has a block that follows the committed log. This finds most old disks
@@ -297,4 +339,23 @@ impl Request {
         }
         Ok(false)
     }
+}
+
+/// The object with which an incarnation's log ends, unless that log has nothing beyond its plan.
+fn last_upload(archive: &Archive, founding: Founding) -> Result<Option<Object>, Outage> {
+    let mut from = 0;
+    if let Some(listed) = archive.epoch_markers(0)?.last()
+        && let Some(marker) = MetadataError::allow_lost(archive.read_epoch_marker(listed))?
+    {
+        from = marker.head.blocks.saturating_sub(1);
+    }
+    let listed = archive.list_log(from)?.into_iter();
+    let own = listed.filter(|it| it.shared_blocks.is_none());
+    let Some(last) = own.map(|it| it.object).max_by_key(|it| it.blocks.end) else {
+        return Ok(None);
+    };
+    let blocks = archive.blocks_within(&last, last.blocks.end - 1..last.blocks.end)?;
+    let mut blocks = blocks.into_iter().filter_map(LogBlock::parse);
+    let is_the_plan = blocks.any(|it| it.stamp().view == founding.first_view());
+    Ok((!is_the_plan).then_some(last))
 }

@@ -88,11 +88,11 @@ impl Claims {
         recent.map(|it| *it.0)
     }
 
-    /// The founding of some member that is serving.
+    /// The founding of some member that is caught up, whether or not a view serves.
     pub fn running_founding(&self, cx: &Context) -> Option<Founding> {
         let mut verified = self.0.values().filter_map(|it| it.verified.as_ref());
         let running =
-            verified.find(|it| it.0.standing.trust == Trust::Serving && is_recent(cx, it.2));
+            verified.find(|it| it.0.standing.trust >= Trust::CaughtUp && is_recent(cx, it.2));
         running.map(|it| it.1)
     }
 
@@ -257,7 +257,8 @@ fn reinstates(later: &Roster, earlier: &Roster) -> bool {
     seated.any(|(_, member)| earlier.is_retired(member) || earlier.is_removed(member))
 }
 
-fn start_of(roster: &Roster) -> Option<StartName> {
+/// The last cold start before a roster was logged.
+pub(super) fn start_of(roster: &Roster) -> Option<StartName> {
     roster.start.map(|(view, boot)| StartName {
         view,
         candidate: BootId(boot),

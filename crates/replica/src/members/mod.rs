@@ -34,6 +34,7 @@ pub(crate) struct Members {
     /// The last roster in the applied log, which may be earlier than `sure`.
     logged: Option<Roster>,
     to_store: Option<Roster>,
+    is_unproven: bool,
     addresses: Arc<Addresses>,
     claims: Claims,
     /// A member whose later roster may be a copy's, and may be real.
@@ -52,6 +53,8 @@ pub(crate) struct Facts<'a> {
     pub stored: Option<Roster>,
     /// The last entry that is known to be committed, if a roster can be stored.
     pub held: Option<Position>,
+    /// Whether a hash has shown that the view's log extends this disk's.
+    pub is_anchored: bool,
     pub trust: Trust,
     pub is_whole: bool,
     pub feeder: Option<ReplicaId>,
@@ -91,6 +94,7 @@ impl Members {
             founding: known.founding,
             logged: None,
             to_store: Some(stored).filter(|it| it.serial > 0),
+            is_unproven: false,
             addresses,
             claims: Claims::default(),
             doubted: None,
@@ -107,6 +111,12 @@ impl Members {
             roster: self.sure,
             founding: self.founding,
         }
+    }
+
+    /// Whether the sure roster follows a cold start that this disk lacks, and no hash has linked the
+    /// two logs. It may then be a copy's, and must not outlast this process.
+    pub fn is_unproven(&self) -> bool {
+        self.is_unproven
     }
 
     /// The latest addresses that the log is known to have given.
@@ -225,8 +235,11 @@ impl Members {
         if let Some(addresses) = verdict.addresses {
             self.addresses = Arc::new(addresses.clone());
         }
+        let start = facts.lineage.zip(claims::start_of(&self.sure));
+        self.is_unproven = !facts.is_anchored && start.is_some_and(|(own, it)| own.lacks(it));
+        let proven = (!self.is_unproven).then_some(self.sure);
         // A roster that moves this member is stored only after the move, with the mark of rule 2.
-        for roster in self.logged.into_iter().chain([self.sure]) {
+        for roster in self.logged.into_iter().chain(proven) {
             let stored = KnownRoster::on_disk(self.sure.seats(), cx.founding, self.to_store);
             if claims::is_later(&roster, &stored.roster)
                 && facts.held >= Some(roster.since)

@@ -136,6 +136,7 @@ impl Replica {
         let was_seated = stored.roster.is_seat(stored.place_of(member));
         if was_seated
             && !known.roster.is_seat(me)
+            && !earlier.is_some_and(Members::is_unproven)
             && state.critical.levels.required >= Level::FINALITY
         {
             // It may have promised a view that never started, and a standby cannot make the others pass that.

@@ -57,6 +57,7 @@ impl Replica {
                 .critical()
                 .and_then(|it| it.roster),
             held: has_room.then_some(held.position),
+            is_anchored: log.is_anchored(),
             trust: match node.is_caught_up() {
                 true if node.active_view().is_some() && self.support.fencing.is_cleared() => {
                     Trust::Serving

@@ -2,6 +2,7 @@
 //!
 //! A replica that serves stamps its directory with the machine's boot, the device, the inode and
 //! its birth time. A copy differs in at least one of these, so a stamp that it inherits does not fit.
+//! The stamp also covers the superblock's ID, since a directory can be emptied and filled with a copy.
 //! The stamp is an extended attribute, so that a start on the wrong directory changes no file. It
 //! is never flushed, since it fits only until the machine restarts.
 
@@ -10,6 +11,7 @@ use std::os::unix::fs::MetadataExt;
 use std::time::UNIX_EPOCH;
 
 use mendlog_base::Hash;
+use mendlog_store::superblock;
 use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
 
 use super::FileDisk;
@@ -44,7 +46,9 @@ impl FileDisk {
         // A deleted directory's inode can be used again.
         let born = metadata.created()?.duration_since(UNIX_EPOCH);
         let born = born.unwrap_or_default().as_nanos();
-        let place = format!("{boot} {} {} {born}", metadata.dev(), metadata.ino());
+        let newest = superblock::read(self).newest;
+        let id = newest.ok_or(io::ErrorKind::NotFound)?.directory.0;
+        let place = format!("{boot} {} {} {born} {id}", metadata.dev(), metadata.ino());
         Ok(Hash::of(place.as_bytes()))
     }
 }

@@ -184,6 +184,11 @@ impl Machine {
         self.process.as_ref().is_some_and(Process::votes)
     }
 
+    /// The members' addresses that this machine's replica knows, or `None` if it is down.
+    pub fn addresses(&self) -> Option<&mendlog_base::Addresses> {
+        Some(self.process.as_ref()?.replica.addresses())
+    }
+
     /// The status of this machine's replica, or `None` if the replica is down.
     pub fn status(&self) -> Option<Status> {
         Some(self.process.as_ref()?.replica.status())

@@ -892,3 +892,24 @@ fn the_simulated_operator_waives_a_store_that_was_never_reached_before_the_raise
 
     cluster.start(five).assert_serves();
 }
+
+#[test]
+fn old_disks_halt_for_the_payments_of_a_cluster_that_was_recovered_without_the_store() {
+    let mut later = stopped();
+    let plan = crate::recovery::recover_without_the_archive(&mut later);
+    later
+        .start(ALL)
+        .open(&plan)
+        .assert_serves()
+        .assert_archived();
+    let objects = later.bucket(0).objects.with_objects(|it| it.clone());
+    let mut cluster = stopped();
+    cluster.bucket(0).service().is_harmed = true;
+    (cluster.bucket(0).objects).with_objects(|it| it.extend(objects));
+    cluster.run_for(later.world.now() - cluster.world.now());
+
+    assert_eq!(time_to_serve(&mut cluster, seconds(4)), None);
+
+    cluster.end_wait(WaitKind::OldDisks).assert_serves();
+    cluster.run_for(seconds(5)).reboot(ALL).assert_serves();
+}

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use mendlog_base::{Position, ReplicaId, ReplicaSet, Timestamp};
+use mendlog_base::{Position, ReplicaId, Timestamp};
 use mendlog_offline::restore::{
     Destination, History, Installed, Plan, RestoreError, Settings, Target,
 };
@@ -88,7 +88,7 @@ pub struct Args {
     #[arg(long, conflicts_with = "confirm")]
     yes: bool,
     /// State that the restored cluster has never been started. It is needed to fill a replica's
-    /// directory a second time, and without an archive to fill only some of the directories
+    /// directory a second time, and without an archive to fill only some of the directories, or to resume
     #[arg(long)]
     never_started: bool,
     #[command(flatten)]
@@ -150,16 +150,13 @@ pub fn run(args: Args) -> Result {
     if !(is_resumed && is_settled || planning.confirms(&plan, args.yes, !args.data.is_empty())?) {
         return Ok(());
     }
-    let mut unclaimed = ReplicaSet::NONE;
-    for (path, &replica) in args.data.iter().zip(&replicas) {
-        if find_begun_plan(std::slice::from_ref(path))?.is_none() {
-            unclaimed.insert(replica);
-        }
-    }
-    let is_repeated = !unclaimed.is_empty() && plan.has_closed_any(&sources).map_err(explain)?;
+    let is_finished =
+        |path: &PathBuf| FileDisk::peek(path).is_ok_and(|it| plan.is_finished_on(&it));
+    let is_repeated =
+        !args.data.iter().all(is_finished) && plan.has_closed_any(&sources).map_err(explain)?;
     args.check_never_started(&plan, is_repeated)?;
     if !is_settled {
-        planning.expect_safe(&plan, &sources, unclaimed)?;
+        planning.expect_safe(&plan, &sources, replicas.iter().copied().collect())?;
     }
 
     let mut destinations = Vec::new();
@@ -353,7 +350,7 @@ impl Args {
 
     /// Fails if this run could make old disks, and nothing but the operator's word can rule it out.
     /// A directory that is filled after the restored cluster has run lacks what its replica has
-    /// acknowledged, and yet counts in quorums. `is_repeated` says that an earlier run has carried out
+    /// acknowledged, and yet counts in quorums. `is_repeated` says that an earlier run may have carried out
     /// the plan without some of these directories.
     fn check_never_started(&self, plan: &Plan, is_repeated: bool) -> Result {
         let is_partial = (1..plan.cluster.replicas.into()).contains(&self.data.len());

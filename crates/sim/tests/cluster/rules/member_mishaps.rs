@@ -2,6 +2,7 @@
 
 use mendlog_base::{Level, ReplicaId};
 use mendlog_ledger::{AccountId, Caller, Control, MemberAddress, Operation};
+use mendlog_offline::restore::{Plan, RestoreError, Sequential, Settings};
 use mendlog_replica::{Call, Lane, MemberChange};
 use mendlog_sim::{Cluster, Setup, account, millis, replacement, replicas, seconds, transfer};
 use mendlog_state::Query;
@@ -353,4 +354,100 @@ fn a_member_with_a_copys_disk_can_be_replaced() {
         .run_for(seconds(2))
         .crash([0, 1])
         .assert_served_by([2, 4, 5, 6]);
+}
+
+#[test]
+fn a_copys_addresses_leave_with_its_disk() {
+    let [mut cluster, copy] = with_a_copy();
+    mount(cluster.crash(0..8), &copy, [6]);
+    cluster
+        .start([0, 6])
+        .run_for(seconds(4))
+        .crash([6])
+        .wipe([6]);
+    cluster.start(1..8).assert_converges();
+    set_address(&mut cluster, 7, "real-7:7500");
+    cluster.assert_converges();
+    for member in 0..6 {
+        let addresses = cluster.world.machines[member].addresses().unwrap();
+        assert_eq!(addresses.by_member[&ReplicaId(7)], "real-7:7500");
+    }
+}
+
+/// The trouble that a member shows in a cold start of four right disks and a copy's successor.
+fn trouble_beside_a_copys_successor(member: u8) -> String {
+    let [mut cluster, copy] = with_a_copy();
+    mount(cluster.crash(0..8), &copy, [6]);
+    cluster.start([0, 1, 2, 4, 6]).run_for(seconds(8));
+    cluster.status(member).trouble
+}
+
+#[test]
+fn voters_doubt_a_roster_whose_cold_start_three_of_them_lack() {
+    let trouble = trouble_beside_a_copys_successor(0);
+    assert!(trouble.contains("member 6 says that"), "{trouble}");
+}
+
+#[test]
+fn a_member_doubts_its_own_roster_if_three_voters_lack_its_cold_start() {
+    let trouble = trouble_beside_a_copys_successor(6);
+    assert!(trouble.contains("member 6 says that"), "{trouble}");
+}
+
+#[test]
+fn an_empty_founder_is_the_fourth_beside_a_running_successor() {
+    let mut cluster = with_standbys(Setup::of(6), 2);
+    cluster
+        .crash([4, 5])
+        .run_for(seconds(2))
+        .replace([(4, 6), (5, 7)]);
+    let paid = cluster.commit(transfer(1, 2, 5));
+    cluster
+        .crash([1, 2, 6])
+        .run_for(seconds(3))
+        .wipe([1])
+        .start([1]);
+    cluster.assert_served_by([0, 3, 7]).assert_holds(paid);
+}
+
+#[test]
+fn a_plan_takes_no_payments_from_a_copys_standby_that_three_voters_deny() {
+    let [mut cluster, mut copy] = [(); 2].map(|()| with_standbys(Setup::of(6), 1));
+    copy.reboot(0..7).commit(transfer(2, 1, 7));
+    copy.assert_converges().crash(0..7);
+    cluster.crash(0..7);
+    let plan = |standby: &Cluster| {
+        let mut disks = Vec::from_iter((0..3).map(|it| cluster.disk_image(it)));
+        disks.push(standby.disk_image(6));
+        Plan::new(
+            &cluster.restore_sources(&disks),
+            &Settings::default(),
+            &Sequential,
+        )
+    };
+
+    assert!(plan(&cluster).is_ok());
+    assert!(matches!(plan(&copy), Err(RestoreError::TwoLogs(_))));
+}
+
+#[test]
+fn a_recovery_seats_no_member_that_its_log_has_retired() {
+    let mut cluster = with_standbys(
+        Setup {
+            buckets: 1,
+            ..Setup::of(6)
+        },
+        2,
+    );
+    cluster.crash([5]).run_for(seconds(2));
+    cluster.crash([4]).run_for(seconds(2)).replace([(4, 6)]);
+    cluster
+        .run_for(seconds(5))
+        .crash(0..8)
+        .wipe([0, 1, 2, 3, 6, 7]);
+
+    let refused = cluster.plan_recovery([0, 1, 4, 5]);
+    assert!(matches!(refused, Err(RestoreError::NoSeat(ReplicaId(4)))));
+    let plan = cluster.plan_recovery([0, 1, 5, 6]).unwrap();
+    assert_eq!(plan.seat_of(ReplicaId(6)), Some(ReplicaId(4)));
 }
