@@ -43,3 +43,30 @@ Four more runs gave no result: two met a fault in the script, one its time limit
 Six snapshots, started with a backup of their store at another URL, served with no waiver. A cold start knows a store by its ID, since replicas may name it differently.
 
 Not tried: TLS, S3, receipts, power cuts, saved surveys, pruned or damaged disks, and ledgers of an earlier release.
+
+## The fixes
+
+The reviewer then wrote these, so they need another review. Each test failed with its fix switched off.
+
+| | Fix | Test |
+|---|---|---|
+| 1 | A cold start halts if an incarnation of its own generation or a later one has archived anything beyond its plan | `old_disks_halt_for_the_payments_of_a_cluster_that_was_recovered_without_the_store` |
+| 2 | Until a store lists an open ledger's incarnation, a cold start also compares the earlier ones that no plan has marked | `a_recovery_from_before_a_store_was_added_halts_for_that_stores_payments` |
+| 3 | The stamp covers the superblock's directory ID | `a_copy_in_a_directory_that_once_served_does_not_show_that_its_cluster_has_stopped` |
+| 4 | The exemption is deleted. Once a disk is closed, any unfinished directory needs `--never-started` | `without_an_archive_a_restore_is_resumed_only_on_the_operators_word` |
+| 5 | Every disk that has the log's end is judged by its lineage | `a_plan_takes_no_payments_from_a_copys_standby_that_three_voters_deny` |
+| 6 | A recovery takes the latest roster of any disk or of the kept log. That replaces a special case for salvaged disks | `a_recovery_seats_no_member_that_its_log_has_retired` |
+| 7 | A roster from after an unknown cold start is not stored until the log is anchored | `a_voter_that_heard_only_a_serving_copy_has_its_seat_again_after_a_restart` |
+
+| Option that was not taken | Why not |
+|---|---|
+| For 1, let a cluster that was made without the archive mark its ancestors as superseded | A staging copy with the wrong URL would close the real disks for good. A halt can be lifted |
+| For 2, leave every recovery closed unless it read a store | Every ledger with no archive would need a new step |
+| For 2, compare the earlier incarnations at every cold start | It would halt for entries that `open --confirm` had given up, and again each time below level 4 |
+| For 3, delete homes, and always need `--gone` | It is the only fix for the whole kind: a copy that has served is still a home. But it ends `--yes` on its own, and about a hundred scripts and pages name these commands with no `--gone`. Delete them if another review finds a fault here |
+| For 7, refuse a roster whose position the replica's own log has passed | It does nothing if the copy's log is the longer |
+
+F2 of the review of members now has its test, and each guard against a copy's roster has a test and a planted bug of its own.
+
+A model that followed the runbooks found two more waits. An empty founder ignored successors unless a view served, which the fix for F1 had brought in:
+`an_empty_founder_is_the_fourth_beside_a_running_successor`. And `recover --save` refused a successor's empty disk. Both are fixed. An empty successor still needs a serving view, and the limitations say so.

@@ -24,6 +24,7 @@ Dated measurements, each with its commits and machines. A page describes the cod
 | 2027-01-08 | [A third review of `recover` and `restore`](2027-01-08-third-review-of-the-planner.md) | Six open faults, two of them silent losses |
 | 2027-01-08 | [A fourth review of `recover` and `restore`](2027-01-08-fourth-review-of-the-planner.md) | Three silent losses, now fixed, and four other faults. Two ways to two ledgers remain |
 | 2027-01-08 | [A fifth review of `recover` and `restore`](2027-01-08-fifth-review-of-the-planner.md) | Two silent losses, and three ways to two ledgers |
+| 2027-01-08 | [A sixth review, with cold starts and members](2027-01-08-sixth-review-of-the-planner.md) | Two losses, two ways to two ledgers, a copy's payments, and their fixes |
 | 2027-01-08 | [The promises at level 4](2027-01-08-promises-at-level-4.md) | Faults, cold starts, denials, a restore and an upgrade under load, and what bd276b04 wrote |
 | 2027-01-08 | [A review of the changed tests](2027-01-08-review-of-changed-tests.md) | Which tests had become weaker, and 18 planted bugs that were missed |
 | 2027-01-08 | [Fresh seeds on level 4](2027-01-08-seeds.md) | 12,200 ordinary runs and 6,700 disasters, and what they found |
