@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
 """Benchmarks of banks with their own certificates, which follow their feeds or flood the cluster. See journal/feeds.md."""
 
+import signal
 import statistics
+import time
 
 from cluster import Cluster, latency, main, print_result
 
@@ -104,5 +106,24 @@ def flood(seconds=10, runs=3, clients=12, in_flight=4):
         )
 
 
+def stall(rate: int = 1_000_000, seconds: int = 12, stall_ms: int = 300) -> None:
+    """One replica serves a quarter of 900 banks' feeds at the target's rate, and all the banks stop for a moment."""
+    with Cluster(replicas=1, banks=900, in_memory=1) as cluster:
+        traffic = {"rate": rate, "batch": 92, "holds": 0.75, "clients": 900, "client_skew": 0.5}
+        load = cluster.load(duration=f"{seconds}s", banks=900, followers=225, bank_certs=cluster.certs, **traffic)
+        replica = cluster.replicas[0]
+        load.sleep_until(1)
+        used = replica.cpu_seconds()
+        load.sleep_until(5)
+        cores = (replica.cpu_seconds() - used) / 4
+        load.process.send_signal(signal.SIGSTOP)
+        time.sleep(stall_ms / 1000)
+        load.process.send_signal(signal.SIGCONT)
+        report = load.report()
+        p99s = [round(it["wait_ms"]["p99"]) for it in report["timeline"]]
+        feeds = {name: report["feeds"][name] for name in ("lag_ms", "behind_until_s", "cut_offs")}
+        print_result("stall", rate=report["rate"], cores=cores, peak_mib=replica.memory_mib(), p99s=p99s, **feeds)
+
+
 if __name__ == "__main__":
-    main(__doc__, followers, settle, catch_up, flood)
+    main(__doc__, followers, settle, catch_up, flood, stall)
