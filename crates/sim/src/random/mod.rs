@@ -315,7 +315,9 @@ impl Nemesis {
     /// Adds replicas to `core` until it can form a view even if all of it has restarted (rule 3).
     /// That takes more than a quorum only in a cluster of odd size.
     fn add_witnesses(&mut self, world: &World, mut core: ReplicaSet) -> ReplicaSet {
-        let empty = world.those(|machine| machine.condition.empty);
+        // While a seat changes hands, neither its leaver nor its successor need be a witness.
+        let unseated = world.setup.everyone().minus(world.staying_voters());
+        let empty = world.those(|machine| machine.condition.empty).union(unseated);
         let needed = world.setup.cold_start_quorum();
         while needed > world.setup.quorum() && core.minus(empty).len() < needed {
             let others = world.possible_voters().minus(core);
