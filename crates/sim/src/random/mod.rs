@@ -317,7 +317,9 @@ impl Nemesis {
     fn add_witnesses(&mut self, world: &World, mut core: ReplicaSet) -> ReplicaSet {
         // While a seat changes hands, neither its leaver nor its successor need be a witness.
         let unseated = world.setup.everyone().minus(world.staying_voters());
-        let empty = world.those(|machine| machine.condition.empty).union(unseated);
+        let empty = world
+            .those(|machine| machine.condition.empty)
+            .union(unseated);
         let needed = world.setup.cold_start_quorum();
         while needed > world.setup.quorum() && core.minus(empty).len() < needed {
             let others = world.possible_voters().minus(core);
