@@ -165,6 +165,9 @@ test("an auditor looks payments up, and sees positions, caps and proposals, and 
   const post = as("operator-bob", "approval", "grant", String(proposal.position));
   await lookUp(hold.id);
   await sees(auditor.locator("#payment tbody tr"), "accepted, posted 9,007,199,254,740,993");
+  await lookUp(hold.id.slice(1));
+  await sees(auditor.locator("#payment header"), "an ID is a UUID");
+  assert.equal(await auditor.locator("#payment tbody tr").count(), 0);
   await lookUp(mendlog("new-id").trim());
   await sees(auditor.locator("#payment header"), "no transfer has this ID");
   await lookUp(post.transfer.id);

@@ -62,8 +62,11 @@ async function lookUp(event) {
     drawRows($("#payment tbody"), rows);
   };
   const number = ++lookUps;
+  const id = $("#payment input").value.trim();
+  // The browser's own check would leave the previous payment in view beside the mistyped ID.
+  if (!/^\w{8}(-\w{4}){3}-\w{12}$/.test(id)) return show({ note: "an ID is a UUID, with its hyphens" });
   show({ note: "looking" });
-  const found = await findPayment($("#payment input").value.trim());
+  const found = await findPayment(id);
   // An earlier look-up may be answered after a later one.
   if (number === lookUps) show(found);
 }
