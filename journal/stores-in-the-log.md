@@ -77,4 +77,21 @@ That delay now grows with a period of over a day. The default is unchanged, so t
 Listings made another 0.6, since the check of the log's first object asked for a thousand keys. It now lists one directory.
 
 The aim was three. Getting there means giving up the read after each upload, which protects a restore of the last 80 minutes, or the second reader, on whom
-forgetting IDs relies. Both would check less, so both stay.
+forgetting IDs relies. Both would check less, so both stayed at first.
+
+### From four to three
+
+That reasoning missed that the uploader can be one of the two readers. The rule is that two different replicas have each downloaded a block and checked it by hash before its epoch is `Archived`,
+and the uploader has already done so once.
+
+| Option | Downloads of the log | Why not |
+|---|--:|---|
+| No read after the upload | 3 | A garbled object would stop a restore for up to 80 minutes |
+| One reader, and the recheck as the second | 3 | That reader may be the uploader, reading its own cache, and nobody else looks for a day |
+| One backup never uploads, reads all, and tells the second reader to skip the log | 3 | A new message, a twin object, and readers that run one after the other |
+| **One backup uploads, remembers what it read back, and is a reader** | 3 | Chosen. No message and no stored state |
+
+So uploads of the log no longer rotate every 15 s. The uploader's peak load is lower than before, since its read-back is now mostly listings. Uploads of tables and rechecks still rotate, so every backup's key is still used.
+A replica that has restarted remembers nothing and downloads everything, and so does a cluster of one. What is given up is a second look at the log, by the uploader, at the moment when the other reader looks.
+
+The review's script, which also counts listings and tables, gave 3.56 before and 3.03 with the uploader as a reader, in one run each. The scrub is extra, and is bounded by its own rate.

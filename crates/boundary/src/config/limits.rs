@@ -131,10 +131,6 @@ pub const UPLOAD_PERIOD: Duration = Duration::from_millis(400);
 /// least this long, plus one gossip period, before doing so.
 pub const MIN_UPLOAD_TAKEOVER: Duration = Duration::from_millis(200);
 
-/// How long each replica's turn to upload the log lasts, measured by the log's timestamps. Turns
-/// are long because two replicas may upload the same blocks at a handover.
-pub const UPLOAD_TURN: Duration = Duration::from_secs(15);
-
 /// The most log uploads in flight to one bucket. If each upload takes 100 ms, this many move 120 MB
 /// a second, four times the log's highest rate.
 pub const MAX_LOG_UPLOADS: usize = 3;

@@ -4,8 +4,8 @@
 //! have been uploaded. An epoch marker is *verified* once two different replicas have each
 //! downloaded all of that data and checked it against their own hashes.
 //!
-//! Two readers are needed so that each block is checked by a replica that did not upload it.
-//! Replicas take turns to upload, so either reader may have uploaded a given block, but not both.
+//! Two readers are needed so that each block is checked by a replica that did not upload it, since
+//! any replica may have. A reader's download of a log block may be the one that followed its upload.
 
 use std::collections::BTreeMap;
 

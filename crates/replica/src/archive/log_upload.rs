@@ -1,10 +1,12 @@
 //! Uploads the committed log to one bucket.
 //!
-//! Replicas take turns to upload. The replica whose turn it is uploads a full part (an aligned
-//! range of blocks) as soon as one is committed, and fewer blocks once they have waited for
-//! [`UPLOAD_PERIOD`]. If the bucket's log stops growing, the next replica in the turn order starts
-//! uploading too, and then the next. A backlog, after an outage or on a ledger that had no archive,
-//! is uploaded in the same way.
+//! The first fit backup uploads a full part (an aligned range of blocks) as soon as one is
+//! committed, and fewer blocks once they have waited for [`UPLOAD_PERIOD`]. If the bucket's log
+//! stops growing, the next replica in the order starts uploading too, and then the next. A backlog,
+//! after an outage or on a ledger that had no archive, is uploaded in the same way.
+//!
+//! The uploader reads each object back at once, and remembers which blocks those were. It is also
+//! one of each epoch's two readers, and need not download them a second time for that.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -16,11 +18,14 @@ use mendlog_store::{BlockRef, LogBlock, Store};
 
 use super::backlog::Backlog;
 use super::task::Failure;
-use super::turns::BucketPeers;
+use super::turns::{BucketPeers, LOG_TURN};
 use super::{Pacer, ReplicaContext};
-use crate::config::{MAX_LOG_UPLOADS, MIN_UPLOAD_TAKEOVER, UPLOAD_PERIOD, UPLOAD_TURN};
+use crate::config::{MAX_LOG_UPLOADS, MIN_UPLOAD_TAKEOVER, UPLOAD_PERIOD};
 use crate::context::Context;
 use crate::message::LogEnd;
+
+/// The most ranges that [`LogUpload`] remembers having read back. Each takeover may add one.
+const MAX_READ_BACK_RANGES: usize = 1024;
 
 /// The state of one bucket's log, and this replica's uploads to it.
 #[derive(Default)]
@@ -35,6 +40,9 @@ pub(super) struct LogUpload {
     latency: Duration,
     /// When this replica may make its first upload, or `None` until the first audit has ended.
     begins_at: Option<Instant>,
+    /// The blocks that this replica has uploaded to this bucket and read back, as ranges that do
+    /// not touch. Forgetting one costs only a download.
+    read_back: Vec<Range<u64>>,
 }
 
 struct Put {
@@ -138,10 +146,7 @@ impl LogUpload {
         running: usize,
     ) -> Option<Upload> {
         let commit = backlog.commit();
-        let rank = bucket_peers.rank(
-            commit.time.0 / UPLOAD_TURN.as_nanos() as u64,
-            ReplicaSet::NONE,
-        );
+        let rank = bucket_peers.rank(LOG_TURN, ReplicaSet::NONE);
         let stalled_since = self
             .advanced_at
             .max(backlog.waiting_since(self.end.blocks)? + UPLOAD_PERIOD);
@@ -198,7 +203,27 @@ impl LogUpload {
         }
         self.latency = now - self.puts[nth].started_at;
         self.puts[nth].finished = end;
+        self.note_read_back(self.puts[nth].blocks.clone());
         self.advance(now, self.end);
+    }
+
+    fn note_read_back(&mut self, blocks: Range<u64>) {
+        let touches = |it: &mut Range<u64>| it.start <= blocks.end && blocks.start <= it.end;
+        let join = |a: Range<u64>, b: Range<u64>| a.start.min(b.start)..a.end.max(b.end);
+        let joined = self
+            .read_back
+            .extract_if(.., touches)
+            .fold(blocks.clone(), join);
+        if self.read_back.len() == MAX_READ_BACK_RANGES {
+            self.read_back.remove(0);
+        }
+        self.read_back.push(joined);
+    }
+
+    /// Whether this replica read all of these log blocks back when it uploaded them.
+    pub fn has_read_back(&self, blocks: &Range<u64>) -> bool {
+        let covers = |it: &Range<u64>| it.start <= blocks.start && blocks.end <= it.end;
+        self.read_back.iter().any(covers)
     }
 }
 

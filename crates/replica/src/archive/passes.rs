@@ -15,7 +15,7 @@ use mendlog_store::{Address, BlockRef, Damage, Flaw};
 use super::epoch_markers::EpochMarkers;
 use super::pass::{Obstacle, Pass};
 use super::task::{EpochContents, Failure, Goal, Progress, Task, Work, list_log};
-use super::turns::BucketPeers;
+use super::turns::{BucketPeers, LOG_TURN};
 use super::{Pacer, ReplicaContext, draw};
 use crate::Event;
 use crate::config::{
@@ -456,10 +456,7 @@ impl Passes {
         let needed = EpochMarkers::readers_needed(cx)
             .checked_sub(readers.len())
             .filter(|&needed| needed > 0)?;
-        // Rank the replicas with a different rotation (`epochs + 1`) from the one used for the
-        // upload (`epochs`), so that the replica that uploaded the epoch is not the first to read
-        // it back.
-        let rank = bucket_peers.rank(u64::from(epochs) + 1, readers);
+        let rank = bucket_peers.rank(LOG_TURN, readers);
         Some(Wanted {
             from,
             epochs,

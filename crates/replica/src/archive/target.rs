@@ -486,7 +486,12 @@ impl Target {
             .passes
             .next_step(cx, only, &mut self.pacer, replica.rate)
         {
-            let tools = self.tools(sources, id);
+            let mut tools = self.tools(sources, id);
+            if let (Goal::ReadBack, Work::Log(_, blocks)) = (step.goal, &step.task.work) {
+                // In a cluster of one, no other reader downloads them.
+                tools.has_read_back =
+                    EpochMarkers::readers_needed(cx) > 1 && self.log.has_read_back(blocks);
+            }
             let name = match step.goal {
                 Goal::Upload => "upload epoch",
                 Goal::ReadBack => "read epoch back",
@@ -509,6 +514,7 @@ impl Target {
             reader: sources.reader.clone(),
             archive: self.archive.clone(),
             id,
+            has_read_back: false,
         }
     }
 

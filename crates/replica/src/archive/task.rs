@@ -172,6 +172,9 @@ pub(super) struct Tools {
     pub archive: Archive,
     /// The ID that the bucket had when the pass began.
     pub id: BucketId,
+    /// Whether this replica has already read the step's log blocks back from this bucket, so that
+    /// they need only be listed.
+    pub has_read_back: bool,
 }
 
 impl Tools {
@@ -295,16 +298,13 @@ impl Task {
             Work::Table(table, blocks) => {
                 fill(goal, tools, &table.names(store, blocks.clone())?, progress)?
             }
-            Work::Log(segment, blocks) => fill(
-                if self.epoch.is_some() {
-                    goal
-                } else {
-                    Goal::Scrub
-                },
-                tools,
-                &segment.log_blocks(store, blocks.clone())?,
-                progress,
-            )?,
+            Work::Log(segment, blocks) => {
+                let names = segment.log_blocks(store, blocks.clone())?;
+                if !tools.has_read_back || archive.listed(&names)?.contains(&false) {
+                    let goal = self.epoch.map_or(Goal::Scrub, |_| goal);
+                    fill(goal, tools, &names, progress)?
+                }
+            }
             // A listing cannot tell whose blocks an object holds unless it ends among them. No
             // read-back follows for the log after the last epoch marker, so that is downloaded.
             Work::Tail(names) => fill(Goal::Scrub, tools, names, progress)?,

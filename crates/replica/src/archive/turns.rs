@@ -13,6 +13,10 @@ use crate::ArchiveConfig;
 use crate::context::Context;
 use crate::message::BucketGossip;
 
+/// The turn by which replicas are ranked to upload the log, and to read an epoch back. It never
+/// changes, so that one backup uploads a whole epoch's log and is then one of its readers.
+pub(super) const LOG_TURN: u64 = 0;
+
 /// The ID of each of a replica's buckets, where it is known.
 pub(super) type BucketIds = [Option<BucketId>; ArchiveConfig::MAX_BUCKETS];
 

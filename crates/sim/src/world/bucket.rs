@@ -64,6 +64,8 @@ pub struct Service {
     pub puts: Vec<(ReplicaId, String, usize)>,
     /// How many bytes each replica has read.
     pub bytes_read: [u64; ReplicaId::LIMIT as usize],
+    /// How many bytes of each object each replica has read.
+    pub gets: BTreeMap<(String, ReplicaId), usize>,
     /// The wrong results that the bucket has returned so far.
     pub told: Vec<BucketLie>,
     /// Whether a fault may have destroyed an object since it was stored. While this flag is set,
@@ -102,6 +104,7 @@ impl SimulatedBucket {
             unreadable: BTreeSet::new(),
             puts: Vec::new(),
             bytes_read: Default::default(),
+            gets: BTreeMap::new(),
             told: Vec::new(),
             is_harmed: false,
             foreign_objects: None,
@@ -343,6 +346,7 @@ impl Bucket for BucketLink {
         }
         service.transfer(bytes.len());
         service.bytes_read[self.replica.index()] += bytes.len() as u64;
+        *service.gets.entry((key.into(), self.replica)).or_default() += bytes.len();
         Ok(if service.lies(BucketLie::GarbledGet) {
             service.garble(&bytes)
         } else {

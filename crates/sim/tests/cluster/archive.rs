@@ -113,7 +113,7 @@ fn pay_once(cluster: &mut Cluster) -> Result<(), Rejection> {
 }
 
 #[test]
-fn backups_take_turns_to_upload_the_log_once() {
+fn one_backup_uploads_the_log_once() {
     let mut cluster = with_buckets(1);
 
     let lag = pay_for(&mut cluster, seconds(32));
@@ -121,7 +121,7 @@ fn backups_take_turns_to_upload_the_log_once() {
     assert!(lag < millis(600), "{lag:?}");
     let uploaders: BTreeSet<u8> = uploaders(&cluster).into_iter().skip(2).collect();
     assert!(
-        uploaders.len() >= 3 && !uploaders.contains(&A),
+        uploaders.len() == 1 && !uploaders.contains(&A),
         "{uploaders:?}"
     );
     assert!(upload_ratio(&cluster) < 1.05, "{}", upload_ratio(&cluster));

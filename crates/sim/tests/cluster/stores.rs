@@ -1,5 +1,6 @@
 //! Stores that lose history or cannot read an object, and the log's set of stores.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -343,6 +344,12 @@ fn one_download_before_pruning_serves_every_replica_and_still_finds_damage() {
         counters.iter().map(|it| it.checked_blocks).sum()
     };
     let by_two_readers = checked(&cluster);
+    let each = ALL.map(|it| {
+        cluster.archive_status(it).buckets[1]
+            .counters
+            .checked_blocks
+    });
+    let by_one_reader = each.into_iter().max().unwrap();
 
     until(&mut cluster, |it| {
         ALL.iter()
@@ -352,9 +359,47 @@ fn one_download_before_pruning_serves_every_replica_and_still_finds_damage() {
     assert!(is_whole(&cluster));
     let before_pruning = checked(&cluster) - by_two_readers;
     assert!(
-        (1..=by_two_readers / 2).contains(&before_pruning),
-        "{before_pruning} of {by_two_readers}"
+        (1..=by_one_reader).contains(&before_pruning),
+        "{before_pruning} of {by_one_reader}"
     );
+}
+
+#[test]
+fn two_replicas_each_download_a_log_block_once_before_it_is_archived() {
+    for count in [3, 6] {
+        let mut setup = archived(count, seconds(30));
+        setup.tuning.scrub_period = seconds(1000 * 86_400);
+        let mut cluster = Cluster::led_by(A, setup);
+        pass_epochs(&mut cluster, 8).assert_archived();
+        // The downloads of each log object in the first five epochs, in units of its size.
+        let downloads = |cluster: &Cluster| {
+            let bucket = cluster.bucket(0);
+            let service = bucket.service();
+            let puts = service.puts.iter().filter(|it| it.1.contains("/log/"));
+            let of_object = |(_, key, size): &(_, String, usize)| {
+                let gets = service.gets.iter().filter(|it| it.0.0 == *key);
+                let bytes: usize = gets.clone().map(|it| it.1).sum();
+                (bytes.div_ceil(*size), gets.count())
+            };
+            let early = puts.clone().count() * 5 / 8;
+            BTreeSet::from_iter(puts.take(early).map(of_object))
+        };
+        assert_eq!(downloads(&cluster), [(2, 2)].into());
+    }
+}
+
+#[test]
+fn a_log_object_that_is_damaged_after_its_upload_is_mended_before_its_epoch_is_archived() {
+    for count in [1, 6] {
+        let mut cluster = Cluster::led_by(A, archived(count, seconds(3600)));
+        cluster.commit_blocks(4).run_for(seconds(1));
+        assert_eq!(cluster.archive_status(A).ended_epochs, 0);
+        assert!(cluster.bucket(0).corrupt(FIRST_PART) > 0);
+
+        pass_epochs(&mut cluster, 2).assert_archived();
+
+        assert!(is_whole(&cluster), "{count} replicas");
+    }
 }
 
 #[test]
