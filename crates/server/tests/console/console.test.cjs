@@ -175,11 +175,12 @@ test("an auditor looks payments up, and sees positions, caps and proposals, and 
   await sees(auditor.locator("#positions tbody tr:first-child"), "7001EUR-9,007,199,254,740,99309,007,199,254,741,00310active");
   await auditor.locator("#proposals tbody tr").waitFor({ state: "detached" });
   await auditor.screenshot({ path: path.join(OUT, "ledger.png"), fullPage: true });
-  await auditor.close();
 
   const monitor = await openAs("monitor");
   await monitor.goto(`https://${host}:7400/`);
+  // A caller that has only read is listed only while it is connected.
   await sees(monitor.locator("#banks tr"), "auditor");
+  await auditor.close();
   for (const other of [monitor, page]) assert.ok(await other.locator("#ledger").isHidden());
   await monitor.close();
 });
