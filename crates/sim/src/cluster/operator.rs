@@ -108,7 +108,7 @@ impl Cluster {
         let is_any = |test: fn(&Machine) -> bool| self.world.machines.iter().any(test);
         // An empty disk leaves a bare majority only at an odd size. It may also have replaced a wrong one.
         let doubts_empty = self.world.setup.replicas % 2 == 1 || self.has_unsound_disk();
-        if is_any(|it| it.condition.old || it.foreign)
+        if is_any(|it| it.condition.old || it.foreign || it.has_old_lineage)
             || doubts_empty && is_any(|it| it.condition.empty)
         {
             self.operator.unsound_at = Some(now);

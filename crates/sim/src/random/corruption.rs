@@ -7,7 +7,7 @@
 //! only copy of a committed block. A fault that would break one of these limits is skipped.
 
 use mendlog_base::{ReplicaId, ReplicaSet};
-use mendlog_store::{BLOCK_SIZE, FileName};
+use mendlog_store::{BLOCK_SIZE, FileName, NoteKind};
 
 use super::nemesis::{Action, Nemesis};
 use crate::{
@@ -312,6 +312,10 @@ impl Nemesis {
                 let is_chosen = |file| {
                     !matches!(file, FileName::Directory(_)) && is_superblock(file) != only_blocks
                 };
+                let note = FileName::Note(NoteKind::Lineage, 0);
+                let lineage = world.drive(victim).medium.intended((note, 0)).cloned();
+                world.machine(victim).has_old_lineage |=
+                    lineage.as_ref() != image.medium.intended((note, 0));
                 world
                     .drive(victim)
                     .medium

@@ -38,6 +38,9 @@ pub struct Machine {
     /// Whether the disk holds another ledger. If so, the replica must never count toward a quorum
     /// or answer a call.
     pub foreign: bool,
+    /// Whether its note of cold starts has gone back to an earlier one, while its superblock has not.
+    /// That can make a start wait, but the disk does not count toward the limit on old ones.
+    pub has_old_lineage: bool,
     /// A digest of the addresses with which the replica runs from its next start.
     pub environment: u64,
     /// The release that is installed, which the replica runs from its next start.
@@ -145,6 +148,7 @@ impl Machine {
             crash_kind: CrashKind::PowerCut,
             forged: false,
             foreign: false,
+            has_old_lineage: false,
             environment: 0,
             offered: Level::NEWEST,
             stalled_lanes: Vec::new(),
@@ -224,6 +228,7 @@ impl Machine {
     /// intact. It waits while a superblock job is in progress or a disk fault is armed, since the
     /// superblock could still be damaged then.
     pub(super) fn clear_condition_if_recovered(&mut self) {
+        self.has_old_lineage &= !self.process.as_ref().is_some_and(|it| it.caught_up);
         let Some(process) = self
             .process
             .as_ref()
