@@ -207,6 +207,15 @@ impl Node {
         }
     }
 
+    /// On a primary, how many blocks a backup has received, and the last round of heartbeats that it
+    /// has answered. In any other role, both are zero.
+    pub fn progress_of(&self, backup: ReplicaId) -> [u64; 2] {
+        match &self.role {
+            Role::Primary(primary) => primary.progress_of(backup),
+            _ => [0; 2],
+        }
+    }
+
     /// Notes that `view` has committed its starting log, if this replica has vouched for that log.
     /// Its own log is too short to record the commit point.
     pub fn commit_vouched_log(&mut self, view: View) {

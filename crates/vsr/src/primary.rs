@@ -309,6 +309,12 @@ impl Primary {
             .collect()
     }
 
+    /// How many blocks a backup has received, and the last heartbeat round that it has answered.
+    pub fn progress_of(&self, backup: ReplicaId) -> [u64; 2] {
+        let peer = &self.peers[backup.index()];
+        [peer.received, peer.answered]
+    }
+
     /// Commits what a majority has acked and then recorded.
     fn count_acks(&mut self, common: &mut Common, log_state: &LogState) {
         let own = common.reached(self.view, log_state);

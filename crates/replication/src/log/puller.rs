@@ -14,6 +14,7 @@ use self::ahead::PullsAhead;
 use super::Log;
 use super::pull_timer::PullTimer;
 use super::relay::PendingRelays;
+use super::shortage::seems_alive;
 use crate::cluster::gossip::Peers;
 use crate::context::Context;
 use crate::message::Body;
@@ -49,6 +50,13 @@ impl LogPuller {
             timer: std::mem::take(&mut self.timer),
             ..Self::default()
         };
+    }
+
+    /// Gives up the pulls in flight, because the log has skipped their blocks.
+    pub fn on_skip(&mut self) {
+        self.pull = None;
+        self.ahead = PullsAhead::default();
+        self.failures = 0;
     }
 
     /// Whether pulls have failed so many times in a row that no peer seems able to supply the next
@@ -174,7 +182,9 @@ impl LogPuller {
         let mut sources = Vec::new();
         for (peer, gossip) in peers.gossip(cx) {
             let has_blocks = gossip.view <= view && gossip.commit.blocks > from;
-            if may_ask_backups && peer != primary && has_blocks && gossip.hears.contains(cx.me) {
+            let may_answer = gossip.hears.contains(cx.me)
+                && (self.failures > 0 || seems_alive(cx, peers, view, peer, gossip));
+            if may_ask_backups && peer != primary && has_blocks && may_answer {
                 sources.push(peer);
             }
         }

@@ -11,6 +11,10 @@
 //! Small batches go directly to every backup, which saves a hop, except at a site that has fallen
 //! behind.
 //!
+//! A relay with a bad link holds its whole site back, so that its backups all seem equally slow. But
+//! each gets its own heartbeats. So at another site, the turns go to the backup that has least often
+//! trailed a neighbour, in blocks or in heartbeats.
+//!
 //! Safety does not depend on the relay: a batch is accepted only if its hash chains to the log, and
 //! acks go directly to the primary. A backup that waits too long pulls the batch instead. A dead or
 //! slow relay then falls behind the commit point, and is not chosen again until it has caught up.
@@ -20,11 +24,16 @@ use std::time::Duration;
 
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 use mendlog_store::Batch;
+use mendlog_vsr::Node;
 
 use crate::Role;
 use crate::cluster::gossip::Peers;
 use crate::context::Context;
 use crate::message::{Body, Gossip};
+
+/// What each sample in which a backup trails a neighbour adds to its demerits. Every sample takes
+/// off a 64th, so one such lapse is forgotten in about eight seconds of traffic.
+const DEMERITS_FOR_TRAILING: u32 = 1024;
 
 /// The primary's side: chooses how each batch is sent.
 #[derive(Default)]
@@ -35,6 +44,11 @@ pub struct RelayPicker {
     /// The log's length at the last two samples, the older first, and when the newer was taken.
     samples: [u64; 2],
     sampled_at: Instant,
+    /// Each backup's [progress](Node::progress_of) at the newer sample, and the view of that sample.
+    progress: [[u64; 2]; ReplicaId::LIMIT as usize],
+    sampled_in: View,
+    /// How often each backup has lately been a whole sample behind one of its neighbours.
+    demerits: [u32; ReplicaId::LIMIT as usize],
 }
 
 /// The backups that a batch is sent to.
@@ -47,12 +61,37 @@ pub struct Audience {
 }
 
 impl RelayPicker {
-    /// How many blocks a backup has if its line is not congested, now that the log ends at `head`.
-    pub fn due_blocks(&mut self, cx: &Context, head: Head) -> u64 {
-        if cx.now - self.sampled_at >= cx.tuning.heartbeat_overdue() {
-            self.samples = [self.samples[1], head.blocks];
-            self.sampled_at = cx.now;
+    /// Notes how far the log and the backups have got, if the last sample is old enough. The log now
+    /// ends at `head`.
+    pub fn sample(&mut self, cx: &Context, peers: &Peers, node: &Node, head: Head) {
+        if cx.now - self.sampled_at < cx.tuning.heartbeat_overdue() {
+            return;
         }
+        self.samples = [self.samples[1], head.blocks];
+        self.sampled_at = cx.now;
+        let view = node.hard_state().view;
+        if std::mem::replace(&mut self.sampled_in, view) != view {
+            self.progress = Default::default();
+        }
+        let earlier = self.progress;
+        for peer in cx.peers().iter() {
+            self.progress[peer.index()] = node.progress_of(peer);
+        }
+        self.demerits = self.demerits.map(|it| it * 63 / 64);
+        for site in peers.sites.remote(cx, cx.peers()) {
+            for peer in site.iter() {
+                let [blocks, round] = self.progress[peer.index()];
+                let mut others = site.without(peer).iter().map(|it| earlier[it.index()]);
+                // A backup that has answered nothing is only assumed to have the view's starting log.
+                if others.any(|[had, answered]| answered > round || answered > 0 && had > blocks) {
+                    self.demerits[peer.index()] += DEMERITS_FOR_TRAILING;
+                }
+            }
+        }
+    }
+
+    /// How many blocks a backup has if its line is not congested, now that the log ends at `head`.
+    pub fn due_blocks(&self, cx: &Context, head: Head) -> u64 {
         self.samples[0].max(head.blocks.saturating_sub(cx.tuning.far_direct_blocks()))
     }
 
@@ -117,7 +156,8 @@ impl RelayPicker {
     /// Picks a group's next relay, among its backups that were recently heard from. Returns the relay
     /// and the others of the group that can hear it, or `None` if the batch should be sent directly.
     ///
-    /// A backup that is not `caught_up` is the last choice. The farthest site may have no other.
+    /// Of those with the fewest demerits, one that is not `caught_up` is the last choice. The farthest
+    /// site may have no other.
     fn choose(
         &mut self,
         cx: &Context,
@@ -129,7 +169,14 @@ impl RelayPicker {
         let relay = group
             .iter()
             .filter(|&peer| punctual.contains(peer))
-            .min_by_key(|&peer| (!caught_up.contains(peer), self.last_turn[peer.index()]))?;
+            .min_by_key(|&peer| {
+                let nth = peer.index();
+                (
+                    self.demerits[nth],
+                    !caught_up.contains(peer),
+                    self.last_turn[nth],
+                )
+            })?;
         self.turns += 1;
         self.last_turn[relay.index()] = self.turns;
         let listeners = peers

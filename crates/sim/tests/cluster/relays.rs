@@ -97,6 +97,60 @@ fn a_relay_that_stops_hearing_the_primary_holds_up_its_neighbour_only_briefly() 
     }
 }
 
+/// Sends a payment through `via` every 5 ms for two seconds. Returns for how long any of the
+/// `watched` replicas turned callers away.
+fn time_refusing(cluster: &mut Cluster, via: u8, watched: &[u8]) -> Duration {
+    let refuses = |_: &u32| {
+        cluster.submit(via, transfer(1, 2, 1));
+        cluster.run_for(millis(5));
+        let mut troubles = watched.iter().map(|&it| cluster.status(it).trouble);
+        troubles.any(|it| it.contains("turns callers away"))
+    };
+    millis(5) * (0..400).filter(refuses).count() as u32
+}
+
+fn three_sites(setup: Setup) -> Cluster {
+    let setup = Setup {
+        link_bytes_per_second: Some(1 << 30),
+        site_latency: millis(10),
+        ..setup
+    };
+    let mut cluster = Cluster::led_by(A, setup);
+    cluster.run_for(seconds(2));
+    cluster
+}
+
+#[test]
+fn a_backup_with_a_slow_link_does_not_take_its_neighbour_out_of_service() {
+    for (slow, neighbour, relay_blocks) in [(C, D, 16), (F, E, 16), (E, F, 1)] {
+        let mut setup = Setup::of(6);
+        setup.tuning.relay_blocks = relay_blocks;
+        let mut cluster = three_sites(setup);
+        let others = cluster.all_but([slow]);
+        for delay in [50, 100, 200] {
+            cluster.delay(others.clone(), [slow], millis(delay));
+            let refusing = time_refusing(&mut cluster, A, &[neighbour]);
+            assert_eq!(refusing, Duration::ZERO, "{slow} is {delay} ms late");
+        }
+    }
+}
+
+#[test]
+fn standbys_go_on_serving_through_a_change_of_primary() {
+    let mut refusals = Vec::new();
+    for seed in 0..10 {
+        let mut cluster = three_sites(Setup {
+            seed,
+            spares: 3,
+            ..Setup::of(6)
+        });
+        time_refusing(cluster.add_standbys([6, 7, 8]), D, &[]);
+        cluster.run_for(millis(10 * seed)).crash([A]);
+        refusals.push(time_refusing(&mut cluster, D, &[6, 7, 8]));
+    }
+    assert_eq!(refusals, [Duration::ZERO; 10]);
+}
+
 #[test]
 fn a_small_batch_goes_straight_to_all() {
     assert_eq!(copies_for_ten(&mut six()), [50, 0, 0, 0, 0, 0]);

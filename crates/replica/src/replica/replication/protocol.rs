@@ -55,6 +55,8 @@ impl Replication {
         (view, commit): (View, Head),
         batch: &Batch,
     ) {
+        self.relay_picker
+            .sample(cx, peers, &self.node, batch.head());
         // Send the batch to the backups before writing it locally, since the backups can start
         // their flushes only after a network hop.
         let backups_with = Audience {
