@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from sites import SITES, Sites, addresses
+from sites import REPLICAS, SITES, Sites, addresses
 
 
 @dataclass
@@ -19,6 +19,8 @@ class Case:
     # Whether the third site is lost three seconds earlier.
     site_down: bool = False
     seconds: int = 12
+    # If not zero, the ledger's history takes this many seconds to make, and the third site is stopped before it.
+    absence: int = 0
 
 
 def on_one_link(loss: float = 0, mbit: float = 0) -> Callable[[Sites, int, int], None]:
@@ -59,6 +61,14 @@ def scrub_slow_disks(sites: Sites, *_: int) -> None:
         sites.spawn(sites.binary, "scrub", f"--addresses={addresses(7400, sites.running)}", log="scrub").wait()
 
 
+def fail_over_as_a_site_returns(sites: Sites, primary: int, _: int) -> None:
+    for replica in set(REPLICAS) - set(sites.running):
+        sites.disk(replica, megabytes=125)
+        sites.start_replica(replica)
+    time.sleep(0.5)
+    sites.running[primary].send_signal(signal.SIGSTOP)
+
+
 UNDISTURBED = {"view_changes": 0, "unserved": 0.05, "p99_ms": 200}
 REPLACED = {"view_changes": 1, "normal_after_s": 3.0}
 
@@ -77,4 +87,5 @@ CASES = {
     "cut-one-link": Case(on_one_link(loss=1), {"worst_p99_ms": 300}),
     "far-primary": Case(move_the_primary_away, REPLACED),
     "crowded-primary": Case(crowd_the_primary, REPLACED),
+    "failover-in-catch-up": Case(fail_over_as_a_site_returns, {"pause_ms": 500, "failed": 0}, absence=20),
 }

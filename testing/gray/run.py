@@ -27,7 +27,12 @@ NORMAL = 2
 def measure(sites: Sites, case: Case) -> dict[str, float]:
     """Runs the load and the fault, and returns the figures that README.md describes."""
     load = [sites.binary, "bench", "--json", "--threads=2", "--accounts=100000"]
-    if sites.spawn(*load, "--batch=4000", "--rate=200000", "--duration=5s", log="history").wait():
+    history = ["--batch=4000", "--rate=200000", f"--duration={case.absence or 5}s"]
+    if case.absence:
+        absent = (sites.primaries()[-1] // 2 + 2) % 3
+        for replica in (2 * absent, 2 * absent + 1):
+            sites.running.pop(replica).kill()
+    if sites.spawn(*load, *history, log="history").wait():
         sys.exit(f"could not give the ledger a history; see {sites.logs}")
     end = FAULT_AT + case.seconds
     shape = ["--batch=50", "--clients=90", "--holds=0.005", "--interval=1s"]
@@ -52,6 +57,7 @@ def measure(sites: Sites, case: Case) -> dict[str, float]:
         "died": sum(replica.poll() is not None for replica in sites.running.values()),
         "failed": report["failed"],
         "view_changes": len(sites.primaries()) - len(before),
+        "pause_ms": report["longest_pause_ms"],
         "unserved": max(0, 1 - mean(it["rate"] for it in seconds[FAULT_AT:]) / RATE),
         "p50_ms": median(p50[FAULT_AT:]),
         "p99_ms": median(p99[FAULT_AT:]),

@@ -48,7 +48,8 @@ class Sites:
         self._ip([], "tuntap add name far mode tun", "link set far qlen 16384 up", "route add default dev far table 7")
         self._links = self.spawn("nice", "-n-15", self.memory / "blackbox", "distance", "--device=far", log="links")
         for replica in REPLICAS:
-            self._start_replica(replica)
+            self._add_machine(replica)
+            self.start_replica(replica)
         self._run(self.binary, "status", "--wait=30s")
 
     def spawn(self, *words: object, log: str, **variables: str) -> subprocess.Popen[str]:
@@ -86,13 +87,25 @@ class Sites:
             self._ip(self._inside(replica), "route replace blackhole default", "route del 10.99.0.0/16")
             self.running.pop(replica).kill()
 
+    def start_replica(self, replica: int) -> None:
+        self.running[replica] = self.spawn(
+            *self._inside(replica),
+            *("env", f"LD_PRELOAD={self.memory}/disk.so", self.binary, "start", *self._data(replica)),
+            *(f"--listen={host(replica)}:7400", f"--http={host(replica)}:7600", f"--peers={addresses(7500)}"),
+            *("--io=thread", "--log-format=json", "--reserve=32MiB"),
+            log=str(replica),
+            SLOW_DISK=f"{self.memory}/disk-{replica}",
+            MENDLOG_ALLOW_NO_ARCHIVE="true",
+            **self._identity(f"replica-{replica}"),
+        )
+
     def primaries(self) -> list[int]:
         """The primary of each view so far."""
         lines = ((it, line) for it in REPLICAS for line in (self.logs / f"{it}.log").read_text().splitlines())
         began = [(json.loads(line)["timestamp"], it) for it, line in lines if '"BecamePrimary"' in line]
         return [replica for _, replica in sorted(began)]
 
-    def _start_replica(self, replica: int) -> None:
+    def _add_machine(self, replica: int) -> None:
         namespace, router = self.memory / f"net-{replica}", f"10.99.{replica}.1"
         namespace.touch()
         self._run("unshare", f"--net={namespace}", "true")
@@ -110,18 +123,10 @@ class Sites:
             f"route add 10.99.0.0/16 via {router} dev eth0 onlink congctl cubic",
         )
         self.disk(replica)
-        data = [f"--data={self.memory}/data-{replica}", "--cluster=gray", f"--replica={replica}"]
-        self._run(self.binary, "format", *data, "--replicas=6")
-        self.running[replica] = self.spawn(
-            *self._inside(replica),
-            *("env", f"LD_PRELOAD={self.memory}/disk.so", self.binary, "start", *data),
-            *(f"--listen={host(replica)}:7400", f"--http={host(replica)}:7600", f"--peers={addresses(7500)}"),
-            *("--io=thread", "--log-format=json", "--reserve=32MiB"),
-            log=str(replica),
-            SLOW_DISK=f"{self.memory}/disk-{replica}",
-            MENDLOG_ALLOW_NO_ARCHIVE="true",
-            **self._identity(f"replica-{replica}"),
-        )
+        self._run(self.binary, "format", *self._data(replica), "--replicas=6")
+
+    def _data(self, replica: int) -> list[str]:
+        return [f"--data={self.memory}/data-{replica}", "--cluster=gray", f"--replica={replica}"]
 
     def _identity(self, holder: str) -> dict[str, str]:
         files = {"CA": "ca.pem", "CERT": f"{holder}.pem", "KEY": f"{holder}.key"}

@@ -11,7 +11,7 @@ use mendlog_store::PruneFloor;
 use crate::PeerStatus;
 use crate::context::Context;
 use crate::failure_detector::{FailureDetector, is_recent};
-use crate::message::{Alarms, Body, Gossip};
+use crate::message::{Alarms, Body, Gossip, Stamp};
 use crate::sites::Sites;
 
 /// What this replica knows about its peers.
@@ -39,12 +39,15 @@ struct Peer {
     gossiped_at: Instant,
     /// The level that the peer offered in its latest message.
     offered: Level,
+    /// The roster that it named in that message, unless it is the founding one.
+    stamp: Option<Stamp>,
 }
 
 impl Peers {
     /// Records that a message of any kind has arrived from a peer that offers this level.
-    pub fn hear(&mut self, cx: &Context, from: ReplicaId, offered: Level) {
+    pub fn hear(&mut self, cx: &Context, from: ReplicaId, offered: Level, stamp: Option<Stamp>) {
         self.peers[from.index()].offered = offered;
+        self.peers[from.index()].stamp = stamp;
         if !cx.peers().contains(from) {
             return self.detector.hear_standby(cx, from);
         }
@@ -70,6 +73,14 @@ impl Peers {
         } else {
             lacking
         }
+    }
+
+    /// Whether a peer's latest message named this replica's roster.
+    pub fn has_our_roster(&self, cx: &Context, peer: ReplicaId) -> bool {
+        let stamp = self.peers[peer.index()].stamp;
+        stamp.map_or(cx.roster.serial == 0, |it| {
+            it == Stamp::new(&cx.roster, peer)
+        })
     }
 
     /// Stores a peer's gossip.

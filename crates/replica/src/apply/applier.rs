@@ -4,9 +4,10 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 
 use mendlog_base::{Hash, Head, Instant, Position};
-use mendlog_datadir::superblock::Critical;
+use mendlog_datadir::superblock::{Critical, Gap};
 use mendlog_state::{Handles, Manifest, StateMachine};
 use mendlog_store::{Address, BlockRef, FileName, PruneFloor, TableName};
 
@@ -52,6 +53,8 @@ pub(crate) struct Applier {
     hashing_for: Vec<CallToken>,
     /// Whether the state machine must stay closed, because something else has its memory.
     is_suspended: bool,
+    /// Whether the cluster cannot wait for this replica's gap to be filled, and need not.
+    is_gap_excused: bool,
 }
 
 /// The steps of opening the state machine, in order.
@@ -112,6 +115,7 @@ impl Applier {
             hash_calls: Vec::new(),
             hashing_for: Vec::new(),
             is_suspended: false,
+            is_gap_excused: false,
         }
     }
 
@@ -157,12 +161,42 @@ impl Applier {
     ///
     /// A disk that `is_full` cannot finish its state transfer, and reads may be waiting for its ack.
     /// So unless it was empty it counts without the checkpoint, as it would had it not restarted.
+    /// So does one whose gap is [excused](Self::excuse_gap).
     pub fn may_count(&self, cx: &Context, was_empty: bool, is_full: bool) -> bool {
-        if is_full && !was_empty && self.checkpoints.gap.is_some() {
-            return self.checkpoints.log_checked;
+        if (is_full || self.is_gap_excused) && !was_empty && self.checkpoints.gap.is_some() {
+            return self.checkpoints.log_checked
+                || self.skipped().is_some()
+                || self.is_gap_excused && self.check.has_checked_end(cx);
         }
         let is_rebuilding = was_empty || self.checkpoints.gap.is_some();
         self.checkpoints.is_checked() || !is_rebuilding && self.check.has_checked_end(cx)
+    }
+
+    /// Says whether this replica may count before it has filled its gap.
+    pub fn excuse_gap(&mut self, is_excused: bool) {
+        self.is_gap_excused = is_excused;
+    }
+
+    /// Records that the commit point has skipped from `from` to `to`, and has the log between them
+    /// fetched. The state machine stays open, and waits for it.
+    pub fn on_skip(&mut self, from: Head, to: Head) {
+        let segments = self.checkpoints.segments();
+        let gap = self.checkpoints.gap.get_or_insert(Gap {
+            lacks_checkpoint_tables: false,
+            from: segments,
+            until: segments,
+            tail: 0,
+        });
+        gap.tail = to.blocks;
+        self.checkpoints.log_checked = false;
+        self.check.extend(from, to);
+    }
+
+    /// The log blocks after the checkpoint that may have been skipped, once the check has come down
+    /// to them and until it has fetched them.
+    pub fn skipped(&self) -> Option<Range<u64>> {
+        let gap = self.checkpoints.gap?;
+        Some(self.check.unchecked()).filter(|it| !it.is_empty() && it.end <= gap.tail)
     }
 
     /// Whether the log is being replayed to recreate a lost table.
@@ -213,9 +247,15 @@ impl Applier {
         }
     }
 
-    /// Advances the verification of the log after the checkpoint.
+    /// Advances the verification of the log after the checkpoint. Fetching skipped blocks uses up
+    /// disk space, so that part is left to [`Self::poll_growth`].
     pub fn poll_check(&mut self, cx: &mut Context, repairer: &Repairer) {
-        self.check.poll(cx, repairer, self.generation);
+        let skipped = self.skipped().unwrap_or_default();
+        if skipped.is_empty() {
+            self.check.poll(cx, repairer, self.generation);
+        }
+        self.state_transfer
+            .observe_tail(skipped.end - skipped.start);
         self.checkpoints.log_checked = self.check.is_settled(repairer);
         if let Some(gap) = self
             .checkpoints
@@ -287,8 +327,14 @@ impl Applier {
     /// Advances state transfer and maintenance (flushes, compactions and checkpoints). These are
     /// polled separately because they use up disk space.
     pub fn poll_growth(&mut self, cx: &mut Context, repairer: &Repairer, budget: &mut Budget) {
-        self.state_transfer
-            .poll(cx, &mut self.checkpoints, repairer, &mut budget.sweeps);
+        // While commits wait for this replica's first ack, leave the disk to that.
+        if !self.is_gap_excused {
+            if self.skipped().is_some() {
+                self.check.poll(cx, repairer, self.generation);
+            }
+            self.state_transfer
+                .poll(cx, &mut self.checkpoints, repairer, &mut budget.sweeps);
+        }
         if let Stage::Open(open) = &mut self.stage {
             open.maintenance
                 .poll(cx, &open.state_machine, self.generation, repairer, budget);

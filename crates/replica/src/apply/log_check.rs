@@ -4,6 +4,10 @@
 //!
 //! The check reads the newest blocks first. A restarted replica can count in quorums again as soon
 //! as the last `Tuning::window_blocks` blocks are verified.
+//!
+//! The same walk fetches the blocks that a backup has skipped, since it finds each of them missing.
+
+use std::ops::Range;
 
 use mendlog_base::{Hash, Head, Instant};
 use mendlog_datadir::walk::{ReadAhead, Walked, last_block, walk_back};
@@ -52,6 +56,22 @@ impl Check {
             running_since: None,
             read_ahead: ReadAhead::default(),
         }
+    }
+
+    /// Starts again from `to`, after the commit point has skipped there from `from`. Earlier blocks
+    /// are not read again if they have all been verified.
+    pub fn extend(&mut self, from: Head, to: Head) {
+        if self.is_done() {
+            self.floor = from.blocks;
+        }
+        self.next = last_block(to);
+        self.left = to.blocks - self.floor;
+        self.checked = 0;
+    }
+
+    /// The indexes of the blocks that have yet to be verified.
+    pub fn unchecked(&self) -> Range<u64> {
+        self.floor..self.floor + self.left
     }
 
     /// Whether the check has finished: every block in its range has been verified, or has been
@@ -108,6 +128,10 @@ impl Check {
     ) {
         tail.learn_walk(walked);
         self.running_since = None;
+        if walked.from != self.next.address.index() {
+            // The check has been extended since this job began.
+            return;
+        }
         self.next = walked.next;
         self.left -= walked.found.len() as u64;
         self.checked += walked.found.len() as u64;

@@ -3,6 +3,7 @@
 //! | Problem | Action |
 //! |---|---|
 //! | The log is so far behind that fetching a checkpoint is quicker than pulling the log | State transfer from a peer's checkpoint |
+//! | The same is true of a part of the log that was skipped, or no peer still has that part | The same |
 //! | The local checkpoint differs from a majority's | Fetch the majority's, and verify all history against it |
 //! | A block of a snapshot or index run is lost, and the peers have a newer checkpoint | State transfer from that checkpoint |
 //! | A block of an account table is lost, and the state machine works | Rewrite the table from memory |
@@ -15,6 +16,8 @@
 //! Replaying writes the same tables again, so recomputing needs no code of its own. A replica still
 //! acks while it replays, but answers no reads. To keep reads available, only one replica replays,
 //! and the others then copy the table from it.
+
+use std::ops::Range;
 
 use mendlog_base::{Head, Instant, ReplicaId, View};
 use mendlog_datadir::superblock::Gap;
@@ -73,12 +76,13 @@ impl ReloadAction {
     pub(super) fn applied_to(self, old: &CheckpointSet) -> CheckpointSet {
         let checkpoint = self.checkpoint();
         let until = segments_in(self.checkpoint());
+        let tail = old.gap.map(|gap| gap.tail);
         let lacking = |from| {
             Some(Gap {
                 lacks_checkpoint_tables: true,
                 from,
                 until,
-                tail: 0,
+                tail: tail.filter(|&end| end > self.head().blocks).unwrap_or(0),
             })
         };
         match self {
@@ -206,18 +210,37 @@ impl ReloadActions {
             .filter(|(_, gossip)| gossip.view <= view)
             .filter_map(|(_, gossip)| {
                 let offer = gossip.checkpoints[0]?;
-                // Estimate the blocks that a state transfer would fetch: those needed to load the
-                // checkpoint, plus the manifest, which grows with the number of epochs. The
-                // manifest's last leaf block is not counted, so a small manifest adds nothing.
-                let manifest_blocks = u64::from(offer.manifest.leaves.saturating_sub(1));
-                let cost = gossip.load_blocks.saturating_add(manifest_blocks);
-                let worth = if starved {
-                    0
-                } else {
-                    cx.tuning.window_blocks.max(cost.saturating_mul(2))
-                };
+                let worth = if starved { 0 } else { break_even(cx, gossip) };
                 (offer.head.blocks > log.head().blocks.saturating_add(worth)).then_some(offer)
             });
+        offers
+            .max_by_key(|offer| offer.head.blocks)
+            .map(ReloadAction::StateTransfer)
+    }
+
+    /// Chooses a state transfer for a replica that has yet to fetch the `skipped` blocks of its log.
+    /// It does so if that is quicker, or if it passes blocks that are pruned or lost.
+    ///
+    /// A peer is used only if a hash shows its committed log to be a prefix of this replica's.
+    pub fn for_skipped(
+        cx: &Context,
+        peers: &Peers,
+        log: &Log,
+        checkpoints: &CheckpointSet,
+        skipped: Range<u64>,
+    ) -> Option<ReloadAction> {
+        let ended_epochs = checkpoints.segments() / cx.store.geometry().epoch_segments();
+        // A check that has blocks left settles only at a lost one.
+        let is_last_lost = checkpoints.knows_tail();
+        let sources = peers.gossip(cx).filter(|it| log.tail().has(it.1.commit));
+        let offers = sources.filter_map(|(_, gossip)| {
+            let offer = gossip.checkpoints[0]?;
+            let saved = (offer.head.blocks.min(skipped.end)).saturating_sub(skipped.start);
+            let is_worthwhile = saved > break_even(cx, gossip)
+                || saved > 0 && gossip.pruned_epochs > ended_epochs
+                || is_last_lost && offer.head.blocks >= skipped.end;
+            (is_worthwhile && segments_in(Some(offer)) > checkpoints.segments()).then_some(offer)
+        });
         offers
             .max_by_key(|offer| offer.head.blocks)
             .map(ReloadAction::StateTransfer)
@@ -436,6 +459,16 @@ impl ReloadActions {
         self.wanted_base = found.is_none().then_some(search);
         found.map(|(_, base)| ReloadAction::Recompute(base))
     }
+}
+
+/// How many log blocks a peer's newest checkpoint must save to be worth fetching.
+fn break_even(cx: &Context, gossip: &Gossip) -> u64 {
+    // Estimate the blocks that a state transfer would fetch: those needed to load the checkpoint,
+    // plus the manifest, which grows with the number of epochs. The manifest's last leaf block is
+    // not counted, so a small manifest adds nothing.
+    let leaves = gossip.checkpoints[0].map_or(0, |offer| offer.manifest.leaves);
+    let cost = (gossip.load_blocks).saturating_add(u64::from(leaves.saturating_sub(1)));
+    cx.tuning.window_blocks.max(cost.saturating_mul(2))
 }
 
 /// The facts that decide whether a replay from the archive may begin now.

@@ -36,6 +36,8 @@ pub(super) struct StateTransfer {
     fetched: u64,
     /// How many blocks remain to be fetched after the current sweep.
     unswept: u64,
+    /// How many log blocks after the checkpoint remain to be fetched.
+    tail_left: u64,
 }
 
 impl StateTransfer {
@@ -50,10 +52,17 @@ impl StateTransfer {
         self.unswept = 0;
     }
 
+    /// Notes how many blocks the log check has yet to fetch.
+    pub fn observe_tail(&mut self, left: u64) {
+        self.fetched += self.tail_left.saturating_sub(left);
+        self.tail_left = left;
+    }
+
     /// How many blocks have yet to be fetched. The count is at least 1 until the transfer has
     /// finished.
     pub fn missing_blocks(&self, checkpoints: &CheckpointSet) -> u64 {
-        let left = self.unswept + self.sweep.as_ref().map_or(0, Sweep::blocks_left);
+        let sweeping = self.sweep.as_ref().map_or(0, Sweep::blocks_left);
+        let left = self.unswept + sweeping + self.tail_left;
         checkpoints.gap.map_or(0, |_| left.max(1))
     }
 

@@ -289,6 +289,11 @@ impl Apply {
             .or_else(|| {
                 self.reload_actions
                     .for_loss(cx, cluster.peers(), checkpoints, repairer, situation)
+            })
+            .or_else(|| {
+                let may_switch = !cluster.alarms().full && !self.applier.is_recomputing();
+                let skipped = self.applier.skipped().filter(|_| may_switch)?;
+                ReloadActions::for_skipped(cx, cluster.peers(), log, checkpoints, skipped)
             });
         if let Some(block) = self
             .reload_actions
@@ -333,6 +338,18 @@ impl Apply {
             learn_level(cx, level);
         }
         self.applier.start_over(cx, reload_action, log, repairer);
+    }
+
+    /// See [`Applier::excuse_gap`].
+    pub fn excuse_gap(&mut self, is_excused: bool) {
+        self.applier.excuse_gap(is_excused);
+    }
+
+    /// Notes that the commit point has skipped from `from` to `to`. The blocks between may hold a
+    /// raise, so the superblock that names them must record the ledger's `level` (rule 18).
+    pub fn on_skip(&mut self, cx: &mut Context, from: Head, to: Head, level: Level) {
+        learn_level(cx, level);
+        self.applier.on_skip(from, to);
     }
 
     /// Forgets the signatures that belong to the state machine that has just been closed.

@@ -134,7 +134,8 @@ impl Cluster {
 
     /// Notes that a peer is alive.
     pub fn hear(&mut self, cx: &Context, from: ReplicaId, message: &Message) {
-        self.peers.hear(cx, from, message.levels.offered);
+        self.peers
+            .hear(cx, from, message.levels.offered, message.stamp);
     }
 
     /// Marks a peer as unreachable, so that its gossip is no longer used.
@@ -448,7 +449,7 @@ impl Cluster {
             is_cluster_full: permits.is_cluster_full(),
             is_remote: node.is_remote(),
             commit: log.heard_commit(),
-            applied: applier.applied(),
+            applied: applier.applied().filter(|_| applier.skipped().is_none()),
             read_lane_wait: self.health.probe_wait(cx),
         }
     }

@@ -236,7 +236,8 @@ impl Replica {
         match self.replication.node().active_view() {
             _ if self.stage.stopped().is_some() => Role::Recovering,
             _ if !self.replication.node().is_caught_up()
-                || self.support.apply.applied().is_none() =>
+                || self.support.apply.applied().is_none()
+                || self.support.apply.applier().skipped().is_some() =>
             {
                 Role::Recovering
             }

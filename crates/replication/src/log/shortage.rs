@@ -30,12 +30,15 @@ impl Shortage {
         is_suspect: bool,
     ) -> Option<Self> {
         let primary = cx.members.primary_of(view);
-        let caught_up = (peers.gossip(cx)).filter(|it| it.1.trust_level == TrustLevel::CaughtUp);
+        let caught_up = peers.gossip(cx).filter(|&(peer, it)| {
+            it.trust_level == TrustLevel::CaughtUp && seems_alive(cx, peers, view, peer, it)
+        });
         let can_ack = |&(peer, gossip): &(ReplicaId, &Gossip)| {
-            seems_alive(cx, peers, view, peer, gossip)
-                && (peer == primary || gossip.hears.contains(primary))
+            // Either overstates the lag: gossip is a period old, and missing blocks include history.
+            let lag = (commit.blocks.saturating_sub(gossip.rank.1)).min(gossip.missing_blocks);
+            (peer == primary || gossip.hears.contains(primary))
                 && !gossip.alarms.full
-                && commit.blocks.saturating_sub(gossip.rank.1) <= cx.tuning.window_blocks
+                && lag <= cx.tuning.window_blocks
         };
         let acking = caught_up.clone().filter(can_ack).map(|it| it.0);
         if cx.members.is_majority(acking.collect()) {

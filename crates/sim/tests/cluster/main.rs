@@ -57,6 +57,7 @@ mod sealing;
 mod seeds;
 mod settlement;
 mod sites;
+mod skipping;
 mod slow_links;
 mod slow_writes;
 mod splicing;

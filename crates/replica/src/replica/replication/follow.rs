@@ -6,14 +6,18 @@ use mendlog_vsr::RoleInfo;
 use super::Replication;
 use crate::apply::{ReloadAction, ReloadActions};
 use crate::context::Context;
+use crate::log::Shortage;
 use crate::message::Gossip;
 use crate::repair::{Cause, Repairer};
 use crate::replica::support::Support;
 
 impl Replication {
-    /// On a backup: brings the log up to the primary's, by accepting and pulling batches or by
-    /// starting a state transfer. Returns the checkpoint to start over from, in that case.
+    /// On a backup: brings the log up to the primary's, by accepting and pulling batches, by
+    /// skipping some, or by starting a state transfer. Returns the checkpoint to start over from, in
+    /// that case.
     pub fn poll_log(&mut self, cx: &mut Context, support: &mut Support) -> Option<ReloadAction> {
+        let shortage = self.shortage(cx, support);
+        support.apply.excuse_gap(shortage.is_some());
         let RoleInfo::Backup { view, target, .. } = self.node.role_info() else {
             return None;
         };
@@ -45,6 +49,17 @@ impl Replication {
                 return Some(reload_action);
             }
             Some(_) => {}
+            None if let Some(Shortage { commit, level }) = shortage
+                && self.log.is_far_behind(cx)
+                && !support.cluster.health().must_not_grow(cx) =>
+            {
+                if self.log.is_idle() && support.fencing.has_noted_origin() {
+                    support.apply.on_skip(cx, self.log.commit(), commit, level);
+                    self.log.skip_to_commit(cx, commit);
+                    self.puller.on_skip();
+                    cx.wake = cx.now;
+                }
+            }
             None => {
                 let (peers, mut due) = (support.cluster.peers(), self.node.due_blocks());
                 if !cx.is_voter() {
@@ -56,6 +71,27 @@ impl Replication {
             }
         }
         None
+    }
+
+    /// The shortage that this backup could end by acking before it has the whole committed log. An
+    /// empty replica never does that, nor one whose log or roster may differ from the primary's.
+    fn shortage(&self, cx: &Context, support: &Support) -> Option<Shortage> {
+        let RoleInfo::Backup { view, .. } = self.node.role_info() else {
+            return None;
+        };
+        let peers = support.cluster.peers();
+        let is_suspect = !self.node.is_caught_up();
+        let is_held_up =
+            self.log.is_far_behind(cx) || is_suspect && support.apply.checkpoints().gap.is_some();
+        if !is_held_up
+            || !cx.is_voter()
+            || self.node.hard_state().lost_state
+            || !peers.has_our_roster(cx, cx.members.primary_of(view))
+        {
+            return None;
+        }
+        let commit = self.log.announced_commit()?;
+        Shortage::find(cx, peers, view, commit, is_suspect)
     }
 
     /// On a backup: whether the disk is too full to copy the primary's log, which ends at `target`.
