@@ -5,6 +5,11 @@
 //!
 //! A write needs only the link to the primary, which answers it. So writes are judged by how much of
 //! the log has arrived, and reads by how much has been applied.
+//!
+//! Calls are refused while a lag is older than one and a half gossip periods. One that a peer's
+//! gossip shows three times running is taken to be lasting, and the refusals then outlive it a little.
+
+use std::time::Duration;
 
 use mendlog_base::{Instant, Position, ReplicaId};
 
@@ -32,6 +37,23 @@ pub struct OwnProgress {
     pub applied: Position,
 }
 
+impl OwnProgress {
+    /// How far it has got for the purpose of writes. Without a state machine it cannot check them
+    /// against the denials, so it serves none.
+    fn received(self) -> Position {
+        if self.applied > Position(0) {
+            self.commit
+        } else {
+            self.applied
+        }
+    }
+}
+
+/// How long this replica may take to reach a position that a peer has gossiped.
+fn allowed_lag(cx: &Context) -> Duration {
+    cx.tuning.gossip_period() * 3 / 2
+}
+
 /// Compares this replica's progress with what its peers gossip.
 #[derive(Default)]
 pub struct Straggling {
@@ -50,6 +72,8 @@ struct Race {
 struct Peer {
     /// A position that the peer has reached and this replica had not, and when it said so.
     lead: Option<(Position, Instant)>,
+    /// When it last said that it was serving, and had gone beyond that position.
+    went_on_at: Option<Instant>,
     /// When the peer last showed that it serves callers better than this replica does.
     outdid_at: Option<Instant>,
 }
@@ -64,44 +88,65 @@ impl Straggling {
         own: OwnProgress,
         viewless_since: Option<Instant>,
     ) {
-        // Without a state machine it cannot check writes against the denials, so it serves none.
-        let is_loaded = own.applied > Position(0);
-        let received = if is_loaded { own.commit } else { own.applied };
-        let lacks_log = self.receiving.trails(cx, from, gossip.applied, received);
-        let lacks_state = self.applying.trails(cx, from, gossip.applied, own.applied);
-        if !matches!(gossip.role, Role::Primary | Role::Backup) {
+        let lacks_log = self.receiving.trails(cx, from, gossip, own.received());
+        let lacks_state = self.applying.trails(cx, from, gossip, own.applied);
+        if !is_serving(gossip) {
             return;
         }
         let is_cut_off = viewless_since.is_some_and(|it| cx.now - it > cx.tuning.peer_timeout());
         if lacks_log || is_cut_off {
             self.receiving.on_outdone(cx, from, BETTER_PEERS);
         }
-        // When all are short of processor time, some two are always ahead, and could not take
-        // everybody's reads.
         if lacks_state {
-            let half = cx.quorums.witnesses().max(BETTER_PEERS);
-            self.applying.on_outdone(cx, from, half);
+            self.applying.on_outdone(cx, from, better_readers(cx));
         }
     }
 
     /// The calls that other replicas have lately been serving much better than this one, if any.
-    pub fn left_behind(&self, cx: &Context) -> Option<LeftBehind> {
-        if cx.now < self.receiving.lost_until {
+    pub fn left_behind(&self, cx: &Context, own: OwnProgress) -> Option<LeftBehind> {
+        if self.receiving.is_lost(cx, own.received(), BETTER_PEERS) {
             return Some(LeftBehind::AllCalls);
         }
-        (cx.now < self.applying.lost_until).then_some(LeftBehind::Reads)
+        self.applying
+            .is_lost(cx, own.applied, better_readers(cx))
+            .then_some(LeftBehind::Reads)
     }
 }
 
+/// The fewest peers that must have applied more. When all are short of processor time, some two are
+/// always ahead, and could not take everybody's reads.
+fn better_readers(cx: &Context) -> usize {
+    cx.quorums.witnesses().max(BETTER_PEERS)
+}
+
+fn is_serving(gossip: &Gossip) -> bool {
+    matches!(gossip.role, Role::Primary | Role::Backup)
+}
+
 impl Race {
-    /// Notes a peer's position. Returns whether this replica is a gossip period behind it.
-    fn trails(&mut self, cx: &Context, peer: ReplicaId, theirs: Position, own: Position) -> bool {
-        let lead = &mut self.peers[peer.index()].lead;
+    /// Whether `needed` peers are doing better than this replica, or a lasting lag has only just ended.
+    fn is_lost(&self, cx: &Context, own: Position, needed: usize) -> bool {
+        let does_better = |peer: &&Peer| {
+            peer.lead.is_some_and(|(position, heard_at)| {
+                own < position && cx.now - heard_at >= allowed_lag(cx)
+            }) && peer
+                .went_on_at
+                .is_some_and(|at| cx.now - at < cx.tuning.gossip_overdue())
+        };
+        cx.now < self.lost_until || self.peers.iter().filter(does_better).count() >= needed
+    }
+
+    /// Notes a peer's position. Returns whether this replica has lagged it for too long.
+    fn trails(&mut self, cx: &Context, peer: ReplicaId, gossip: &Gossip, own: Position) -> bool {
+        let theirs = gossip.applied;
+        let Peer {
+            lead, went_on_at, ..
+        } = &mut self.peers[peer.index()];
         lead.take_if(|(position, _)| own >= *position);
         // The peer must have gone on since. In a view change all stop, and not at the same position.
-        let trails = lead.is_some_and(|(position, heard_at)| {
-            position < theirs && cx.now - heard_at >= cx.tuning.gossip_period() * 3 / 4
-        });
+        let passed = lead.filter(|&(position, _)| position < theirs);
+        *went_on_at = (passed.is_some() && is_serving(gossip)).then_some(cx.now);
+        let trails = passed.is_some_and(|(_, heard_at)| cx.now - heard_at >= allowed_lag(cx));
         if trails || lead.is_none() {
             *lead = Some((theirs, cx.now));
         }

@@ -464,7 +464,9 @@ impl Cluster {
         let leads = self
             .active
             .is_some_and(|view| cx.members.primary_of(view) == cx.me);
-        self.straggling.left_behind(cx).filter(|_| !leads)
+        self.straggling
+            .left_behind(cx, self.progress)
+            .filter(|_| !leads)
     }
 
     /// Measures how well this replica is placed to lead. Call it once in each gossip period.

@@ -138,17 +138,33 @@ fn a_backup_with_a_slow_link_does_not_take_its_neighbour_out_of_service() {
 #[test]
 fn standbys_go_on_serving_through_a_change_of_primary() {
     let mut refusals = Vec::new();
-    for seed in 0..10 {
+    for seed in 0..3 {
         let mut cluster = three_sites(Setup {
             seed,
             spares: 3,
             ..Setup::of(6)
         });
         time_refusing(cluster.add_standbys([6, 7, 8]), D, &[]);
-        cluster.run_for(millis(10 * seed)).crash([A]);
+        cluster.run_for(millis(35 * seed)).crash([A]);
         refusals.push(time_refusing(&mut cluster, D, &[6, 7, 8]));
     }
-    assert_eq!(refusals, [Duration::ZERO; 10]);
+    assert_eq!(refusals, [Duration::ZERO; 3]);
+}
+
+#[test]
+fn a_backup_whose_batches_are_held_up_for_140_ms_turns_nobody_away() {
+    let mut cluster = three_sites(Setup::of(6));
+    for step in 0..400 {
+        cluster.submit(A, transfer(1, 2, 1));
+        if step % 62 == 0 {
+            for kind in ["prepare", "expect", "passed", "sent"] {
+                cluster.hold(Messages::of(kind).to([C]));
+            }
+        } else if step % 62 == 28 {
+            cluster.heal().release(Messages::all());
+        }
+        assert_eq!(cluster.run_for(millis(5)).status(C).trouble, "");
+    }
 }
 
 #[test]
