@@ -91,12 +91,17 @@ impl StateTransfer {
         repairer: &Repairer,
         pacer: &mut RateLimit,
     ) {
-        let (Some(mut gap), Some(manifest)) = (checkpoints.gap, checkpoints.manifest()) else {
+        let is_listed = checkpoints.current.is_none() || checkpoints.manifest().is_some();
+        let Some(mut gap) = checkpoints.gap.filter(|_| is_listed) else {
             return;
         };
         let began = *self.began.get_or_insert(cx.now);
         if self.sweep.is_none() {
-            self.plan(gap, manifest, checkpoints.floor);
+            match checkpoints.manifest() {
+                Some(manifest) => self.plan(gap, manifest, checkpoints.floor),
+                // Before the first checkpoint, a gap is only of skipped log blocks.
+                None => self.sweep = Some(Sweep::over([])),
+            }
         }
         let Some(sweep) = &mut self.sweep else { return };
         sweep.poll(cx, repairer, checkpoints, MAX_STATE_TRANSFER_JOBS, pacer);
