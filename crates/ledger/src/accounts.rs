@@ -171,13 +171,13 @@ impl Accounts {
         self.find(id)
     }
 
-    /// Adds an account. Returns false, and changes nothing, if its ID is already in use.
+    /// Adds an account. Returns false, without making its record, if its ID is already in use.
     #[inline(always)]
-    pub fn add(&mut self, record: Record) -> bool {
-        let id = record.account.id;
+    pub fn add(&mut self, id: AccountId, make_record: impl FnOnce() -> Record) -> bool {
         let id_in = |slot| self.records[slot].account.id;
         let new = self.index.add(id, self.records.len(), id_in);
         if new {
+            let record = make_record();
             self.by_bank.push(record.account.bank);
             self.records.push(record);
         }

@@ -101,11 +101,11 @@ impl Ledger {
     /// overdraft, while it is active and within [`Limit::OwnAccounts`]. From level 3, the ID must
     /// also be in the bank's range.
     pub(super) fn open_account(&mut self, caller: Caller, account: Account) -> Result<(), Outcome> {
-        refuse_if(
-            self.accounts.find(account.id).is_some(),
-            Outcome::DuplicateId,
-        )?;
         if let Caller::Bank(bank) = caller {
+            refuse_if(
+                self.accounts.find(account.id).is_some(),
+                Outcome::DuplicateId,
+            )?;
             // A bank may open accounts only in currencies in which it already has an account.
             // Otherwise the bank could evade its net debit caps by choosing a currency for which
             // the operator has set no cap.
@@ -131,8 +131,8 @@ impl Ledger {
             standing.own_accounts += 1;
             self.banks.set_standing(bank, standing);
         }
-        self.add_account(account, Balances::default());
-        Ok(())
+        let is_new = self.add_account(account, Balances::default());
+        refuse_if(!is_new, Outcome::DuplicateId)
     }
 
     /// Whether some bank has a net debit cap, or has opened an account itself. The rules of level 3
@@ -166,9 +166,11 @@ impl Ledger {
     /// Adds an account to the table and to its bank. Returns false if its ID is in use.
     #[inline(always)]
     pub(crate) fn add_account(&mut self, account: Account, balances: Balances) -> bool {
-        let row = self.banks.slot_of(account.bank, account.currency);
-        self.banks.rows[row as usize].has_account = true;
-        self.accounts.add(Record::new(account, balances, row))
+        self.accounts.add(account.id, || {
+            let row = self.banks.slot_of(account.bank, account.currency);
+            self.banks.rows[row as usize].has_account = true;
+            Record::new(account, balances, row)
+        })
     }
 
     /// Changes the status or the overdraft limit of an account that is open.
