@@ -13,6 +13,7 @@ use std::io::IoSliceMut;
 use std::num::NonZero;
 use std::os::unix::fs::FileExt;
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -35,10 +36,15 @@ const BUSY_PERIOD: Duration = Duration::from_secs(10);
 /// The fewest reads after which a file counts as frequently read. Without this minimum, one short
 /// statement would be enough for a small file.
 const MIN_BUSY_READS: u64 = 16;
-/// How many clusters the whole process may read. That is 64 MiB a second, which keeps up with the
-/// newest history. A storm of cold reads makes every file busy, and would otherwise fill the device
-/// with neighbors that nobody wants.
+/// How many clusters the whole process may read, besides those that files have earned. That is 64 MiB
+/// a second, which keeps up with the newest history. A storm of cold reads makes every file busy, and
+/// would otherwise fill the device with neighbors that nobody wants.
 const CLUSTER_RATE: Rate = Rate::per_second(1024, 128);
+/// A busy file earns a cluster for this many reads that the page cache has served. That is a little
+/// more than the cluster adds to the device's work, so they go on only while they save some.
+const HITS_PER_CLUSTER: u32 = 2;
+/// The most hits that a file can save up, which limits the waste once its clusters stop paying.
+const MAX_SAVED_HITS: u32 = 256;
 
 static CLUSTER_BUDGET: LazyLock<Mutex<TokenBucket<Instant>>> = LazyLock::new(Mutex::default);
 
@@ -46,6 +52,7 @@ static CLUSTER_BUDGET: LazyLock<Mutex<TokenBucket<Instant>>> = LazyLock::new(Mut
 pub struct BufferedFile {
     file: File,
     demand: Mutex<Demand>,
+    earnings: Earnings,
 }
 
 impl BufferedFile {
@@ -55,7 +62,11 @@ impl BufferedFile {
         // written.
         fadvise(&file, 0, None, Advice::Random).ok();
         let demand = Mutex::new(Demand::new(Instant::now(), blocks_in(&file), false));
-        Self { file, demand }
+        Self {
+            file,
+            demand,
+            earnings: Earnings::default(),
+        }
     }
 
     /// Starts reading a block into the page cache, with its neighbors if the file is busy. Does not
@@ -66,9 +77,11 @@ impl BufferedFile {
             .lock()
             .count_read(Instant::now(), || blocks_in(&self.file));
         if is_busy && self.is_cached(block) {
-            return;
+            return self.earnings.count_hit();
         }
-        let is_cluster = is_busy && CLUSTER_BUDGET.lock().try_take(Instant::now(), CLUSTER_RATE);
+        let is_cluster = is_busy
+            && (self.earnings.take_cluster()
+                || CLUSTER_BUDGET.lock().try_take(Instant::now(), CLUSTER_RATE));
         let blocks = if is_cluster { CLUSTER_BLOCKS } else { 1 };
         if let Some(start) = offset(block - block % blocks) {
             fadvise(
@@ -104,6 +117,22 @@ fn offset(block: u64) -> Option<u64> {
 fn blocks_in(file: &File) -> u64 {
     file.metadata()
         .map_or(0, |metadata| metadata.len() / BLOCK_SIZE as u64)
+}
+
+/// A file's hits in the page cache that have not been spent on clusters.
+#[derive(Default)]
+struct Earnings(AtomicU32);
+
+impl Earnings {
+    fn count_hit(&self) {
+        let add = |hits| (hits < MAX_SAVED_HITS).then_some(hits + 1);
+        self.0.fetch_update(Relaxed, Relaxed, add).ok();
+    }
+
+    fn take_cluster(&self) -> bool {
+        let spend = |hits: u32| hits.checked_sub(HITS_PER_CLUSTER);
+        self.0.fetch_update(Relaxed, Relaxed, spend).is_ok()
+    }
 }
 
 /// Measures how often a file is read, by timing a fixed number of reads.
@@ -154,6 +183,37 @@ mod tests {
         assert!(!log_file[..127].contains(&true) && !log_file[127..].contains(&false));
         assert!(!busy_after_reads(16_384, Duration::from_millis(100)).contains(&true));
         assert!(!busy_after_reads(2_000_000, Duration::from_millis(10)).contains(&true));
+    }
+
+    /// The device's work for each random read of a file, where a lone block costs 1. The page cache
+    /// forgets the file after every 1,000 reads, and the shared budget pays for one cluster in 50 reads.
+    fn cost_of_a_read(file_clusters: u64) -> f64 {
+        let earnings = Earnings::default();
+        let mut cached = std::collections::BTreeSet::new();
+        let mut cost = 0.0;
+        for nth in 0..100_000_u64 {
+            if nth % 1000 == 0 {
+                cached.clear();
+            }
+            let cluster = mendlog_base::Hash::of(&nth.to_le_bytes()).short() % file_clusters;
+            if cached.contains(&cluster) {
+                earnings.count_hit();
+            } else if earnings.take_cluster() || nth % 50 == 0 {
+                cached.insert(cluster);
+                cost += 2.4;
+            } else {
+                cost += 1.0;
+            }
+        }
+        cost / 100_000.0
+    }
+
+    #[test]
+    fn clusters_go_on_only_while_they_save_the_device_work() {
+        assert!(cost_of_a_read(200) < 0.55);
+        for file_clusters in [500, 1000, 2000, 10_000, 1_000_000] {
+            assert!(cost_of_a_read(file_clusters) < 1.03, "{file_clusters}");
+        }
     }
 
     #[test]
