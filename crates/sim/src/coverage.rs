@@ -379,6 +379,8 @@ pub enum Mark {
     HistoryPruned,
     /// A read or a late retry was answered from the archive.
     OldReadAnswered,
+    /// A replica had a statement index when the run ended.
+    StatementsIndexed,
 }
 
 impl Mark {

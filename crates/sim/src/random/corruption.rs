@@ -80,28 +80,29 @@ impl Nemesis {
         let mut log_files = files
             .clone()
             .filter(|file| matches!(file, FileName::LogFile(_)));
-        let file = match self.rng.below(8) {
-            0..=2 => {
-                let file = log_files.next_back()?;
-                let written = medium.written(file);
-                return Some((
-                    file,
-                    *written
-                        .iter()
-                        .rev()
-                        .take(self.rng.scale(1..=4) as usize)
-                        .next_back()?,
-                ));
-            }
-            3 | 4 => self.rng.pick(log_files)?,
-            5 | 6 => self
-                .rng
-                .pick(files.filter(|file| matches!(file, FileName::Table(_))))?,
-            _ if medium.superblock_is_whole() && drive.armed_faults.is_empty() => {
-                self.rng.pick(files.filter(|&file| is_superblock(file)))?
-            }
-            _ => return None,
-        };
+        let file =
+            match self.rng.below(8) {
+                0..=2 => {
+                    let file = log_files.next_back()?;
+                    let written = medium.written(file);
+                    return Some((
+                        file,
+                        *written
+                            .iter()
+                            .rev()
+                            .take(self.rng.scale(1..=4) as usize)
+                            .next_back()?,
+                    ));
+                }
+                3 | 4 => self.rng.pick(log_files)?,
+                5 | 6 => self.rng.pick(files.filter(|file| {
+                    matches!(file, FileName::Table(_) | FileName::Statements { .. })
+                }))?,
+                _ if medium.superblock_is_whole() && drive.armed_faults.is_empty() => {
+                    self.rng.pick(files.filter(|&file| is_superblock(file)))?
+                }
+                _ => return None,
+            };
         Some((file, self.rng.pick(medium.written(file))?))
     }
 

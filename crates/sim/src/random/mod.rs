@@ -84,11 +84,39 @@ impl Run {
 ///
 /// If a guarantee is violated, or a replica panics.
 pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
-    simulate_with(seed, replicas, trace, |setup| setup)
+    let mut run = simulate_with(seed, replicas, trace, |setup| setup);
+    let coverage = &mut run.coverage;
+    if seed % 8 == 5 && replicas > 2 {
+        coverage.add(&simulate_fork(seed, replicas, trace));
+    }
+    if seed % 4 == 2 && replicas > 2 {
+        coverage.add(&simulate_wrong_disks(seed, replicas, trace));
+    }
+    if seed % 8 == 3 && replicas >= mendlog_base::Roster::MIN_SEATS {
+        coverage.add(&simulate_members(seed, replicas, trace));
+    }
+    if seed % 8 == 7 {
+        coverage.add(&simulate_statement_index(seed, replicas, trace));
+    }
+    run
 }
 
-/// Like [`simulate`], but with a change to the configuration that the seed has drawn.
-pub fn simulate_with(seed: u64, replicas: u8, trace: Trace, change: fn(Setup) -> Setup) -> Run {
+/// Runs the seed's cluster with a statement index, which has little room, some or plenty.
+///
+/// # Panics
+///
+/// If a guarantee is violated, or a replica panics.
+pub fn simulate_statement_index(seed: u64, replicas: u8, trace: Trace) -> Coverage {
+    let with_index = |mut setup: Setup| {
+        let mut rng = Rng::new(setup.seed.rotate_left(37));
+        setup.tuning.statement_index_bytes = rng.of(&[1 << 20, 8 << 20, 1 << 30]);
+        setup
+    };
+    simulate_with(seed, replicas, trace, with_index).coverage
+}
+
+/// Runs one cluster, with a change to the configuration that the seed has drawn.
+fn simulate_with(seed: u64, replicas: u8, trace: Trace, change: fn(Setup) -> Setup) -> Run {
     let mut rng = Rng::new(!seed);
     let mut setup = Setup {
         trace,
@@ -193,16 +221,7 @@ pub fn simulate_with(seed: u64, replicas: u8, trace: Trace, change: fn(Setup) ->
     }
     let world = &cluster.world;
     let digest = world.digest();
-    let mut coverage = world.coverage.clone();
-    if seed % 8 == 5 && replicas > 2 {
-        coverage.add(&simulate_fork(seed, replicas, setup.trace));
-    }
-    if seed % 4 == 2 && replicas > 2 {
-        coverage.add(&simulate_wrong_disks(seed, replicas, setup.trace));
-    }
-    if seed % 8 == 3 && replicas >= mendlog_base::Roster::MIN_SEATS {
-        coverage.add(&simulate_members(seed, replicas, setup.trace));
-    }
+    let coverage = world.coverage.clone();
     let entries = world.truth.commit_position().0;
     let shipped_timeouts = setup.has_shipped_timeouts();
     Run {
@@ -398,6 +417,10 @@ impl Nemesis {
                     .all(|replica| cluster.status(replica.0).maintenance == 0)
             },
         );
+        let has_index = |it: ReplicaId| cluster.status(it.0).statement_index_entries > 0;
+        if cluster.running().iter().any(has_index) {
+            cluster.world.coverage.reach(Mark::StatementsIndexed);
+        }
         let repaired = cluster.world.truth.commit_position();
         cluster.assert_repairs();
         assert_archive_recovers(cluster);

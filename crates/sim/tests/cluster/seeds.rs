@@ -64,6 +64,7 @@ fn clusters_of_six_keep_every_guarantee_through_every_kind_of_fault() {
         Mark::RepairedFromArchive,
         Mark::HistoryPruned,
         Mark::OldReadAnswered,
+        Mark::StatementsIndexed,
         Mark::ReceiptVerified,
         Mark::ConsistencyVerified,
         Mark::RestoreProven,
