@@ -45,8 +45,8 @@ pub(super) struct Departure {
 pub(super) struct Target {
     /// How much a queue may add to the path's unloaded latency.
     pub queueing: Duration,
-    /// A lower latency, for which the window shrinks no further than `Tuning::usual_window_transfers`.
-    pub preferred: Option<Duration>,
+    /// A lower latency, and the fewest transfers to which the window shrinks for its sake.
+    pub preferred: Option<(Duration, usize)>,
 }
 
 impl CongestionWindow {
@@ -94,8 +94,7 @@ impl CongestionWindow {
             |span: Duration| (meanwhile as f64 * span.div_duration_f64(latency)) as usize;
         let preferred = target
             .preferred
-            .map_or(usize::MAX, delivered_in)
-            .max(tuning.usual_window_transfers);
+            .map_or(usize::MAX, |(span, least)| delivered_in(span).max(least));
         let wanted = delivered_in(longest).min(preferred);
         if wanted > size {
             self.size = Some(wanted.min(size + GROWTH * transfers));
@@ -164,7 +163,7 @@ mod tests {
                 self.now = self.now.max(at);
                 let target = Target {
                     queueing: tuning.replication_queueing(),
-                    preferred: Some(Duration::from_millis(90)),
+                    preferred: Some((Duration::from_millis(90), tuning.usual_window_transfers)),
                 };
                 self.window
                     .on_delivered(self.now, tuning, departure, BATCH, target);

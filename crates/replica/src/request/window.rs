@@ -30,6 +30,7 @@ use mendlog_ledger::Request;
 use super::congestion::{CongestionWindow, Departure, Target};
 use super::fair_queue::{Size, Tenant};
 use crate::Tuning;
+use crate::config::MAX_BATCH_TRANSFERS;
 
 /// The span of time from which the whole window's size is computed. A relayed batch commits in one
 /// and a half round trips. Allowing twice that leaves room to catch up after a stall.
@@ -162,6 +163,20 @@ impl ReplicationWindow {
             + span.processing
     }
 
+    /// How far one bank's share may shrink to keep within its span.
+    ///
+    /// It usually keeps room for two requests of the largest size, so that one is processed while the
+    /// other waits for links and disks. Where those are quick, the processors are the limit. A second
+    /// such request then adds little throughput, and doubles the wait of any small request behind it.
+    fn one_bank_floor(&self, tuning: &Tuning) -> usize {
+        let is_mostly_processing = self.duration(ONE_BANK) < 2 * ONE_BANK.processing;
+        if is_mostly_processing && self.small > 0 {
+            tuning.usual_window_transfers.min(MAX_BATCH_TRANSFERS)
+        } else {
+            tuning.usual_window_transfers
+        }
+    }
+
     /// Forgets the round trip if the peers in reach have changed, since the nearest majority may now
     /// be much further away.
     pub fn set_reachable(&mut self, reachable: ReplicaSet) {
@@ -271,11 +286,15 @@ impl ReplicationWindow {
         requests: &[Request],
     ) {
         let before = self.in_flight;
+        let floors = [
+            (WHOLE, tuning.usual_window_transfers),
+            (ONE_BANK, self.one_bank_floor(tuning)),
+        ];
         requests.iter().for_each(|request| self.release(request));
         let transfers = before - self.in_flight;
-        let [whole, one_bank] = [WHOLE, ONE_BANK].map(|span| Target {
+        let [whole, one_bank] = floors.map(|(span, floor)| Target {
             queueing: tuning.replication_queueing(),
-            preferred: Some(self.duration(span)),
+            preferred: Some((self.duration(span), floor)),
         });
         self.whole
             .on_delivered(now, tuning, departure, transfers, whole);
