@@ -7,14 +7,14 @@
 //! is used while it is fresh. If the floor has risen without one, as it does on the peers' word, the
 //! recheck comes before the files are removed.
 
-use mendlog_store::{Address, FileName, Geometry};
+use mendlog_store::{Address, FileName, Geometry, TableKind};
 
 use crate::apply::CheckpointSet;
 
 /// How far the removal of history has been allowed to go.
 #[derive(Default)]
 pub(super) struct Removal {
-    /// How many epochs have no files left, or were rechecked just before their removal began. It is
+    /// How many epochs have no history left, or were rechecked just before their removal began. It is
     /// `None` until the disk has been listed.
     cleared: Option<u32>,
     /// Whether the next epoch has been rechecked in every bucket.
@@ -55,7 +55,13 @@ impl Removal {
             FileName::Table(name) => name.first / geometry.epoch_segments(),
             _ => 0,
         };
-        let pruned = files.iter().filter(|&&it| floor.covers_file(it, geometry));
+        // A rebuilt replica has fetched the table of every epoch, and none of the history that those
+        // tables list. To recheck such epochs, it would have to download the whole archive.
+        let has_history = |file: &&FileName| !matches!(file, FileName::Table(name) if name.kind == TableKind::Epoch);
+        let pruned = files
+            .iter()
+            .filter(has_history)
+            .filter(|&&it| floor.covers_file(it, geometry));
         let oldest = pruned.map(epoch_of).min().unwrap_or(floor.epochs(geometry));
         let cleared = Some(self.epochs().max(oldest).min(floor.epochs(geometry)));
         self.is_next_rechecked &= cleared == self.cleared;
