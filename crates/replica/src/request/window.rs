@@ -342,7 +342,55 @@ impl RecentMinimum {
 
 #[cfg(test)]
 mod tests {
+    use mendlog_ledger::{
+        AccountId, Caller, ClientId, Operation, Reference, RequestId, Transfer, TransferId,
+        TransferKind,
+    };
+
     use super::*;
+
+    fn request_of(transfers: usize) -> Request {
+        let id = RequestId {
+            caller: Caller::Operator,
+            client: ClientId(1),
+            number: 1,
+        };
+        let transfer = Transfer {
+            id: TransferId(1),
+            kind: TransferKind::Immediate,
+            debit: AccountId(1),
+            credit: AccountId(2),
+            amount: 1,
+            linked: false,
+            created_at: None,
+            reference: Reference::EMPTY,
+        };
+        Request::new(id, &vec![Operation::Transfer(transfer); transfers]).unwrap()
+    }
+
+    #[test]
+    fn slow_processors_take_one_full_request_at_a_time_only_beside_payments_and_in_one_site() {
+        let takes_a_second = |round_trip_ms, latency_ms, payments| {
+            let tuning = Tuning::default();
+            let mut window = ReplicationWindow::default();
+            let mut now = Instant(0);
+            window.on_round_trip(now, Duration::from_millis(round_trip_ms));
+            let mut batch = vec![request_of(10_000)];
+            batch.resize(1 + payments, request_of(1));
+            for _ in 0..20 {
+                batch.iter().for_each(|it| window.reserve(it));
+                let departure = window.on_sealed(now, &tuning, &batch);
+                now = now + Duration::from_millis(latency_ms);
+                window.on_applied(now, &tuning, departure, &batch);
+            }
+            window.reserve(&batch[0]);
+            window.has_room(window.limits(&tuning), &batch[0], 0)
+        };
+        assert!(!takes_a_second(0, 25, 1));
+        assert!(takes_a_second(0, 25, 0));
+        assert!(takes_a_second(0, 6, 1));
+        assert!(takes_a_second(20, 70, 1));
+    }
 
     #[test]
     fn late_heartbeats_lengthen_the_whole_span_within_a_bound_and_never_one_banks() {

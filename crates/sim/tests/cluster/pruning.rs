@@ -12,7 +12,7 @@ use mendlog_sim::{
     scrub_despite_bucket_faults, seconds, transfer,
 };
 use mendlog_state::SegmentIndex;
-use mendlog_store::{FileName, NoteKind, TableKind, TableName};
+use mendlog_store::{BLOCK_SIZE, FileName, NoteKind, TableKind, TableName};
 
 use crate::fixtures::*;
 use crate::rules::divergence::forget;
@@ -99,6 +99,23 @@ fn has_pruned_for(cluster: &Cluster, replica: u8, wanted: PruneReason) -> bool {
 #[track_caller]
 fn assert_nothing_was_taken_for_damage(cluster: &Cluster) {
     assert!(!cluster.has_event(|event| matches!(event, Event::Damaged(_) | Event::Lost(_))));
+}
+
+#[test]
+fn a_rebuilt_replica_prunes_again_without_downloading_the_history_that_it_never_had() {
+    const EPOCHS: usize = 60;
+    let mut cluster = Cluster::led_by(A, archived(3, Duration::ZERO));
+    let end = pass_epochs(&mut cluster, EPOCHS).status(A).commit;
+    let downloaded = |cluster: &Cluster| cluster.bucket(1).service().bytes_read[usize::from(C)];
+    let before = downloaded(&cluster);
+
+    cluster.crash([C]).wipe([C]).start([C]).assert_converges();
+    prune(&mut cluster, [C], end);
+    let blocks = (downloaded(&cluster) - before) as usize / BLOCK_SIZE;
+    assert!(blocks < EPOCHS * EPOCH_BLOCKS / 2, "{blocks} blocks");
+    let is_epoch_table =
+        |file: &FileName| matches!(file, FileName::Table(name) if name.kind == TableKind::Epoch);
+    assert!(cluster.files(C).into_iter().filter(is_epoch_table).count() < 5);
 }
 
 #[test]
