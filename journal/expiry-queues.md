@@ -45,4 +45,7 @@ That gave 740,000 and 640,000 a second against 660,000, so it showed no gain in 
 One bank's backlog has a stricter test of a slow lot, which [F12](bugs/F12.md) explains.
 
 The limit now seems to be one lot for each write of the log. [Sealing a full lot at once](expiry-queues.patch) gained nothing before the longer turns: 15.1 s against 15.2 for 10 million.
-After them, quick runs of 4 million on a very busy machine took 4.5 and 7.3 s with it, and 6.0 and 6.9 without. It is not in the code. Time it on an idle machine next.
+After them, quick runs of 4 million on a very busy machine took 4.5 and 7.3 s with it, and 6.0 and 6.9 without.
+
+It was later timed in turns on 14 cores of a shared machine, with the data in memory. Four million took 6.2 and 5.6 s with it, and 5.3 and 5.1 without. So the log's writes are not the limit, and the patch stays out.
+What is left is the primary's applying and searching, which exclude each other.

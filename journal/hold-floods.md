@@ -63,3 +63,18 @@ These are from `ledger/examples/costs.rs`, changed to open 2 million holds over 
 
 Closing an old hold gained nothing, since it is all cache misses. A binary search within the chunk seemed to make it worse, so the
 search is linear. Chunks of 16 and 64 could not be told from 32 in the noise.
+
+## One large request at a time
+
+The first whole run of `make attacks` at level 4 failed `hold_flood` (122 ms) and `expiry_flood_by_the_operator` (72 ms), on 12 cores. Only the seconds in which the holds were placed were slow.
+In a profile those cores were 2% idle, with no hot spot. A request of 10,000 holds took about 25 ms, and a bank's share of the window never fell below two of them.
+
+| Option | Outcome |
+|---|---|
+| Cheaper holds | The largest function was under 3% of the profile. A flood would also just go faster |
+| A lower floor for one bank's share, always | Not built. Between sites, and on slow disks, the second request is what keeps the pipeline full ([A171](bugs/A171.md)) |
+| A floor of exactly one full request | Not built. Requests of 9,999 would still go two at a time |
+| **A floor of 4,000, while small requests are in flight and links and flushes take under 10 ms** | Chosen. By itself it gave 32 and 35 ms for those rows |
+
+The share still grows to what the cluster applies in 10 ms, so a machine that takes a million a second is as before. [The runs](results/2027-01-08-sizing.md#attacks) were not alternated, and the machine was shared.
+I did not measure what the flooding bank loses.

@@ -370,7 +370,7 @@ mod tests {
 
     #[test]
     fn slow_processors_take_one_full_request_at_a_time_only_beside_payments_and_in_one_site() {
-        let takes_a_second = |round_trip_ms, latency_ms, payments| {
+        let takes_a_second = |round_trip_ms, latency_ms, payments: usize| {
             let tuning = Tuning::default();
             let mut window = ReplicationWindow::default();
             let mut now = Instant(0);
