@@ -141,6 +141,9 @@ pub struct Tuning {
     /// A batch of at least this many blocks may be relayed: the primary sends the batch to one
     /// backup, which passes it on to the others. A smaller batch is always sent directly.
     pub relay_blocks: u64,
+    /// Superblocks are written beside the log's appends, and not between them, while an append takes
+    /// more than this percentage of a superblock's time.
+    pub long_append_percent: u32,
     /// The primary seals no more batches while at least this many blocks of its log are unapplied.
     /// Several other limits on how far a replica may lag are derived from this one.
     pub window_blocks: u64,
@@ -212,6 +215,7 @@ impl Default for Tuning {
             call_timeout: Duration::from_secs(4),
             linger: Duration::from_micros(1500),
             relay_blocks: 16,
+            long_append_percent: 150,
             window_blocks: 4096,
             parting_blocks: 4096,
             usual_window_transfers: 16_000,

@@ -1,8 +1,8 @@
 //! Jobs and writes: the blocking work that the host does for the replica.
 //!
 //! A [`Job`] owns everything that it needs and returns a value, so it can run on any thread. The
-//! two disk writes of a commit, to the log and to the superblock, are [`Write`]s instead. A `Write`
-//! only describes the data, so that the host can use asynchronous I/O for it.
+//! disk writes of a commit are [`Write`]s instead. A `Write` only describes the data, so that the
+//! host can use asynchronous I/O for it.
 
 use std::any::Any;
 use std::sync::Arc;
@@ -132,11 +132,10 @@ impl fmt::Debug for Job {
     }
 }
 
-/// One of the two writes of a commit: an append to the log, or a superblock that records only a new
-/// head.
+/// One of the writes of a commit: an append to the log, a superblock that records only a new head, or
+/// a side record of the commit point.
 ///
-/// A replica has at most one in flight, because the log and the superblock are never written
-/// together (rule 13).
+/// A replica has at most one of the first two kinds in flight (rule 13), and one side record.
 #[derive(Debug)]
 pub struct Write {
     pub data: DurableWrite,
@@ -152,12 +151,19 @@ pub enum Purpose {
     /// The write updates the superblock. The superblock writer's state is moved here for the
     /// duration, and is handed back with the result.
     Superblock(Writer),
+    /// The write stores a side record.
+    SideRecord,
 }
 
 impl Write {
     /// The data to write and flush.
     pub fn data(&self) -> &DurableWrite {
         &self.data
+    }
+
+    /// Whether this is a side record, which should neither wait for the other writes nor delay them.
+    pub fn is_side_record(&self) -> bool {
+        matches!(self.purpose, Purpose::SideRecord)
     }
 
     /// Turns the outcome of the write into a result for the replica. Pass `Ok` only if all the data
@@ -172,6 +178,7 @@ impl Write {
                 }
                 Finished::SuperblockWritten(writer, result)
             }
+            Purpose::SideRecord => Finished::SideRecordWritten(result),
         };
         Done(finished, self.ticket)
     }
@@ -184,6 +191,7 @@ impl Write {
         let (lane, name) = match self.purpose {
             Purpose::Append(_) => (Lane::Log, "append"),
             Purpose::Superblock(_) => (Lane::Superblock, "write superblock"),
+            Purpose::SideRecord => (Lane::Superblock, "write side record"),
         };
         let ticket = self.ticket;
         let job = Job::new(lane, name, move || {
@@ -221,6 +229,7 @@ pub enum Finished {
     Recovered(Payload),
     SuperblockWritten(Writer, io::Result<()>),
     SuperblockChecked(Writer, Reading),
+    SideRecordWritten(io::Result<()>),
 
     /// The hashes of the batches that were appended to the log, or the error from the write.
     Appended(io::Result<Vec<Hash>>),

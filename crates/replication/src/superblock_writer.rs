@@ -4,9 +4,13 @@
 //! one write is in flight go into the next write, so under load one superblock write covers many
 //! batches.
 
-use std::io;
+mod overlap;
+mod side;
 
-use mendlog_base::Instant;
+use std::io;
+use std::time::Duration;
+
+use mendlog_base::{Head, Instant};
 use mendlog_datadir::superblock::{
     Critical, State, Superblock, mark_directory, record_incarnation,
 };
@@ -17,6 +21,8 @@ use crate::config::SUPERBLOCK_CHECK_PERIOD;
 use crate::context::Context;
 use crate::job::{Finished, Purpose};
 use crate::{Event, Lane, ScrubReport};
+use overlap::OverlapJudge;
+use side::SideRecorder;
 
 /// What the writer must know about the log before it starts a write.
 #[derive(Clone, Copy)]
@@ -33,11 +39,18 @@ struct Attempt {
     state: State,
     change: Change,
     is_end_marked: bool,
+    /// Whether the log may be written meanwhile.
+    overlaps: bool,
 }
 
 /// Keeps the superblock on the disk up to date.
 pub struct SuperblockWriter {
+    /// The last flushed superblock, with the last flushed side record added.
     durable: Superblock,
+    /// Its commit point without the side record.
+    own_commit: Head,
+    side: SideRecorder,
+    overlap: OverlapJudge,
     /// Whether the last superblock that this process flushed says that end marks follow its head.
     was_end_marked: bool,
     writer: Writer,
@@ -69,7 +82,10 @@ impl SuperblockWriter {
     /// that was `found` at startup.
     pub fn new(found: Superblock, writer: Writer, now: Instant) -> Self {
         Self {
+            own_commit: found.state.commit,
             durable: found,
+            side: SideRecorder::new(writer.directory()),
+            overlap: OverlapJudge::default(),
             was_end_marked: false,
             writer,
             spare: None,
@@ -126,24 +142,62 @@ impl SuperblockWriter {
         self.check_at = Instant(0);
     }
 
-    /// Writes a new commit point at the next opportunity, without the usual wait.
-    pub fn record_soon(&mut self) {
-        self.hints_at = Instant(0);
+    /// Whether a superblock that must not overlap a write to the log is being written, or has failed
+    /// and so left the copies that it was updating in an unknown state.
+    pub fn excludes_appends(&self) -> bool {
+        self.attempt.as_ref().is_some_and(|it| !it.overlaps)
     }
 
-    /// Whether a superblock write is in flight, or has failed and so left the copies that it was
-    /// updating in an unknown state.
-    pub fn is_writing(&self) -> bool {
-        self.attempt.is_some()
+    /// Whether a write to the log should start, if there is one to make.
+    pub fn allows_append(&self) -> bool {
+        (self.attempt.as_ref()).is_none_or(|it| it.overlaps && self.busy && self.overlap.pays())
+    }
+
+    /// Notes how long recent appends took, and where the log ends with the batches that are waiting.
+    pub fn observe_log(&mut self, cx: &Context, append_time: Duration, head: Head) {
+        let unrecorded = head.blocks.saturating_sub(self.state().head.blocks);
+        self.overlap
+            .observe_log(&cx.tuning, append_time, unrecorded);
+    }
+
+    /// Like [`poll`](Self::poll), while the primary is waiting for a commit point to be recorded. It is
+    /// written as a side record if possible. A majority has already `acked` that much of the log, so
+    /// every later superblock will record it too.
+    pub fn poll_to_record(
+        &mut self,
+        cx: &mut Context,
+        wanted: State,
+        log: LogActivity,
+        acked: Head,
+    ) {
+        let has_only_grown = self.has_flushed
+            && !is_critical(self.state(), &wanted)
+            && self.state().last_move == wanted.last_move;
+        if !has_only_grown || !self.side.is_usable(cx, self.state()) {
+            self.hints_at = Instant(0);
+            return self.poll(cx, wanted, log);
+        }
+        self.poll(cx, wanted, log);
+        let durable = &self.durable.state;
+        let next = self.attempt.as_ref().map_or(durable, |it| &it.state);
+        let commit = acked.min(durable.head);
+        if commit.blocks > durable.commit.max(next.commit).blocks && !is_critical(durable, next) {
+            self.side.begin(cx, durable, next.head, commit);
+        }
+    }
+
+    /// Handles the result of writing a side record.
+    pub fn on_side_record(&mut self, cx: &mut Context, result: io::Result<()>) {
+        self.side.on_written(cx, result);
+        self.side.add_to(&mut self.durable.state);
     }
 
     /// Starts a write or a check, if one is due.
     ///
     /// If a power cut destroys a superblock while it is being written, the restarted replica must
-    /// take its head from the log. That gives the exact head only if the log ends cleanly, which
-    /// leads to two rules. No superblock is written while the log is being written. And unless end
-    /// marks follow the head, the superblock is also written to the spare file, so that a copy
-    /// survives.
+    /// take its head from the log. That gives the exact head only if the log ends cleanly. So unless
+    /// end marks follow the head, and the log is left alone meanwhile, the superblock is first written
+    /// to the spare file, so that a copy survives.
     pub fn poll(&mut self, cx: &mut Context, wanted: State, log: LogActivity) {
         if self.busy || !cx.due(self.not_before) {
             return;
@@ -158,10 +212,11 @@ impl SuperblockWriter {
                 Finished::SuperblockChecked(writer, reading)
             });
         }
-        if log.is_writing {
+        if log.is_writing && !self.overlap.pays() {
             return;
         }
-        let Some(attempt) = self.attempt.or_else(|| self.plan(cx, wanted, log)) else {
+        let attempt = self.attempt.or_else(|| self.plan(cx, wanted, log));
+        let Some(attempt) = attempt.filter(|it| it.overlaps || !log.is_writing) else {
             return;
         };
         let Attempt { state, change, .. } = attempt;
@@ -199,7 +254,11 @@ impl SuperblockWriter {
     /// The write that records `wanted`, or `None` if no write is due.
     fn plan(&self, cx: &mut Context, wanted: State, log: LogActivity) -> Option<Attempt> {
         let change = self.change(cx, &wanted)?;
-        let is_end_marked = log.marked_end == Some(wanted.head.blocks);
+        let overlaps = self.overlap.pays()
+            && change == Change::AppendOnly
+            && self.forced_writes == 0
+            && wanted.head != self.state().head;
+        let is_end_marked = !overlaps && log.marked_end == Some(wanted.head.blocks);
         // The superblock after an unmarked one goes to the spare file too. A start that finds an
         // unmarked superblock then needs no marks to tell that there was no later one.
         let relies_on_marks = is_end_marked && self.was_end_marked;
@@ -211,21 +270,18 @@ impl SuperblockWriter {
                 Change::Critical
             },
             is_end_marked,
+            overlaps,
         })
     }
 
     /// The kind of write that is needed to record `wanted`, or `None` if no write is due.
     fn change(&self, cx: &mut Context, wanted: &State) -> Option<Change> {
         let have = self.state();
-        if wanted.critical != have.critical
-            || wanted.lost_in_archive != have.lost_in_archive
-            || wanted.continued_from != have.continued_from
-            || self.forced_writes == 2
-        {
+        if is_critical(have, wanted) || self.forced_writes == 2 {
             Some(Change::Critical)
         } else if wanted.head != have.head
             || self.forced_writes > 0
-            || (wanted.commit, wanted.scrubbed) != (have.commit, have.scrubbed)
+            || (wanted.commit, wanted.scrubbed) != (self.own_commit, have.scrubbed)
                 && cx.due(self.hints_at)
         {
             Some(Change::AppendOnly)
@@ -236,9 +292,8 @@ impl SuperblockWriter {
 
     /// Handles the result of a superblock write. A failed write is retried after a pause.
     pub fn on_written(&mut self, cx: &mut Context, writer: Writer, result: io::Result<()>) {
-        cx.counters
-            .superblock_flushes
-            .observe(cx.now - self.writing_since);
+        let took = cx.now - self.writing_since;
+        cx.counters.superblock_flushes.observe(took);
         self.busy = false;
         self.writer = writer;
         if let Err(error) = result {
@@ -247,6 +302,9 @@ impl SuperblockWriter {
         }
         let attempt = self.attempt.take().expect("a superblock was being written");
         self.durable.state = attempt.state;
+        self.own_commit = attempt.state.commit;
+        self.side.add_to(&mut self.durable.state);
+        self.overlap.on_written(attempt.change, took);
         self.was_end_marked = attempt.is_end_marked;
         self.spare = (attempt.change == Change::Critical)
             .then_some(writer.sequence())
@@ -305,4 +363,11 @@ impl SuperblockWriter {
             };
         }
     }
+}
+
+/// Whether two states differ in something that could not be worked out from the log.
+fn is_critical(have: &State, wanted: &State) -> bool {
+    wanted.critical != have.critical
+        || wanted.lost_in_archive != have.lost_in_archive
+        || wanted.continued_from != have.continued_from
 }

@@ -150,6 +150,7 @@ impl Setup {
             // This setting is derived from the seed instead of drawn from `rng`, so that the seeds
             // kept as regression tests make the same random choices as before.
             relay_blocks: [1, 2, 16][(seed % 3) as usize],
+            long_append_percent: [0, 70, 150, 150][(seed / 6 % 4) as usize],
             window_blocks: rng.of(&[4, 16, 4096]),
             parting_blocks: Tuning::default().parting_blocks,
             usual_window_transfers: rng.of(&[2, 64, 16_000]),

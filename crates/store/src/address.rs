@@ -149,6 +149,9 @@ pub enum FileName {
         /// One past the last segment that it covers.
         end: u32,
     },
+    /// The file of [side records](crate::superblock::SideWriter), which move the superblock's commit
+    /// point.
+    SideRecords,
 }
 
 /// What a note is about.
@@ -204,6 +207,7 @@ impl fmt::Display for FileName {
         match self {
             Self::Superblock => write!(f, "superblock"),
             Self::SpareSuperblock => write!(f, "superblock-spare"),
+            Self::SideRecords => write!(f, "commit-records"),
             Self::Repair { first, blocks } => write!(f, "repair-{first:016x}-{blocks}"),
             Self::LogFile(number) => write!(f, "log-{number:08}"),
             Self::Recovery(incarnation) => write!(f, "recovery-{incarnation:x}"),
@@ -231,6 +235,7 @@ impl FromStr for FileName {
         let parse = || match *text.split('-').collect::<Vec<_>>() {
             ["superblock"] => Some(Self::Superblock),
             ["superblock", "spare"] => Some(Self::SpareSuperblock),
+            ["commit", "records"] => Some(Self::SideRecords),
             ["repair", first, blocks] => Some(Self::Repair {
                 first: u64::from_str_radix(first, 16).ok()?,
                 blocks: blocks.parse().ok()?,

@@ -23,6 +23,7 @@ mod owner;
 mod pruned;
 mod recovery;
 mod remnant;
+mod side_record;
 mod superseded;
 
 use std::io;
@@ -48,6 +49,7 @@ pub use owner::{first_error, read_own_superblock};
 pub use pruned::floor_on_disk;
 pub use recovery::{Recovered, Startup, recover, resolve};
 pub use remnant::Remnants;
+pub use side_record::SideRecord;
 pub use superseded::{expect_not_superseded, mark_superseded};
 
 /// The contents of a superblock: whose disk this is, and its state.
@@ -208,6 +210,14 @@ impl RecordedLog {
     /// in that block is not intact.
     pub fn decode(block: &[u8]) -> Option<Self> {
         Self::from_contents(&superblock::decode_first_copy(block)?.contents)
+    }
+
+    /// The commit point once the side record in `block` is added, if that was made for this log.
+    pub fn commit_with(&self, block: &[u8]) -> Head {
+        superblock::decode_side_records(block)
+            .find_map(|(_, contents)| SideRecord::decode(&contents))
+            .filter(|record| record.heads.contains(&self.head))
+            .map_or(self.commit, |record| self.commit.max(record.commit))
     }
 
     /// Decodes the contents of one copy of a superblock.

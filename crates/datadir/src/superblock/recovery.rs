@@ -23,6 +23,7 @@ use super::log_end::{UnrecordedTail, UsedBlocks, is_installed, log_files};
 use super::misplaced::holds_next_batch;
 use super::owner::{first_error, has_few_slots, has_log, read_own_superblock};
 use super::pruned::{AbsentHistory, account_for_pruning};
+use super::side_record::recorded_commit;
 use super::{
     Critical, LogOrigin, OpenError, Remnants, State, Superblock, checkpoints_on_disk,
     expect_offered,
@@ -258,6 +259,7 @@ pub fn resolve(mut state: State, reading: Reading, store: &Store) -> io::Result<
     if tail.head.blocks - state.head.blocks > UNRECORDED_BLOCKS {
         state.commit = checkpoint_within(store, state.head, tail.head)?.unwrap_or(state.commit);
     }
+    state.commit = recorded_commit(store, &reading, state, tail.head)?;
     state.head = tail.head;
     state.critical.hard_state.log_view = tail.log_view;
     state.critical.hard_state.view = hard_state.view.max(tail.log_view);

@@ -210,6 +210,7 @@ impl Replica {
             Finished::MarkedSuperseded(result) => self.on_marked_superseded(result),
             Finished::SuperblockWritten(..)
             | Finished::SuperblockChecked(..)
+            | Finished::SideRecordWritten(_)
             | Finished::Appended(_)
             | Finished::TailChecked(_)
             | Finished::Fetched(..)

@@ -2,11 +2,13 @@
 //!
 //! A batch that is sealed while the disks are busy would only wait for them, so it is better left
 //! open to grow. The rule is therefore to seal as soon as the primary's own disk is free. There are
-//! two exceptions:
+//! three exceptions:
 //!
 //! - Each batch is padded to a whole block, so on a very fast disk the log would be mostly padding.
 //!   Batches are therefore kept far enough apart for the padding to average at most one block per
 //!   [`linger`](Tuning::linger).
+//! - A batch of several blocks has little padding, so it waits for a linger at most. The disks are not
+//!   in step, and it may be in time for a backup's next write.
 //! - The backups can commit without the primary's disk, so the wait for that disk is limited. The
 //!   limit is longer for a disk that is always slow than for one that has just stalled, because the
 //!   backups' disks are then probably just as slow. While the replication window is full, the
@@ -35,6 +37,9 @@ const STALL_FACTOR: u32 = 3;
 /// a log write's duration apart. Batches that were closer together would mostly share a write, so
 /// they would add padding and be committed no sooner.
 const SATURATED_GAP: f64 = 2.0 / 3.0;
+
+/// A batch of this many transfers has five blocks or so, and a tenth of that is padding.
+const SEVERAL_BLOCKS: usize = 400;
 
 /// How far the primary's own disk has got with writing the batches that have been sealed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,9 +75,19 @@ pub(super) struct BatchTimer {
 }
 
 impl BatchTimer {
-    /// When the next batch that is not full should be sealed.
-    pub fn due_at(&self, tuning: &Tuning, disk: DiskActivity, is_saturated: bool) -> Instant {
-        self.sealed_at + self.gap(tuning, disk, is_saturated)
+    /// When the next batch that is not full should be sealed, if `waiting` transfers are queued.
+    pub fn due_at(
+        &self,
+        tuning: &Tuning,
+        disk: DiskActivity,
+        waiting: usize,
+        is_saturated: bool,
+    ) -> Instant {
+        let mut gap = self.gap(tuning, disk, is_saturated);
+        if waiting >= SEVERAL_BLOCKS && !is_saturated {
+            gap = gap.min(tuning.linger);
+        }
+        self.sealed_at + gap
     }
 
     /// Records when a batch was sealed, and adds its padding to the moving average.

@@ -93,7 +93,7 @@ impl OpenFile {
         let pattern = match name {
             FileName::LogFile(_) => Pattern::Log(Mutex::default()),
             FileName::Repair { .. } | FileName::Note(..) | FileName::Directory(_) => Pattern::Table,
-            FileName::Superblock | FileName::SpareSuperblock => {
+            FileName::Superblock | FileName::SpareSuperblock | FileName::SideRecords => {
                 Pattern::Superblock { cached: open()? }
             }
             FileName::Table(_)

@@ -48,49 +48,47 @@ impl fmt::Display for IoInUse {
     }
 }
 
-/// The driver's handle to the writer. The writer's thread ends when this is dropped.
-pub struct Writer(mpsc::Sender<Write>);
+/// The driver's handle to the writer. The writer's threads end when this is dropped.
+pub struct Writer {
+    in_turn: mpsc::Sender<Write>,
+    side_records: mpsc::Sender<Write>,
+}
 
 impl Writer {
-    /// Starts the writer's thread, which calls `on_done` once for each finished write.
+    /// Starts the writer's threads, which call `on_done` once for each finished write.
     pub fn start(
         disk: Arc<FileDisk>,
         mode: IoMode,
-        on_done: impl Fn(Done) + Send + 'static,
+        on_done: impl Fn(Done) + Clone + Send + 'static,
     ) -> io::Result<(Self, IoInUse)> {
-        let (ring, in_use) = match (mode != IoMode::Thread).then(|| Ring::new(&disk)) {
-            None => (None, IoInUse::Thread),
-            Some(Ok(ring)) => (Some(ring), IoInUse::Uring),
-            Some(Err(error)) if mode == IoMode::Auto => (None, IoInUse::Fallback(error)),
+        let rings = || io::Result::Ok([Ring::new(&disk)?, Ring::new(&disk)?]);
+        let ([ring, side_ring], in_use) = match (mode != IoMode::Thread).then(rings) {
+            None => ([None, None], IoInUse::Thread),
+            Some(Ok(rings)) => (rings.map(Some), IoInUse::Uring),
+            Some(Err(error)) if mode == IoMode::Auto => ([None, None], IoInUse::Fallback(error)),
             Some(Err(error)) => {
                 return Err(io::Error::other(format!(
                     "io_uring is unavailable: {error}"
                 )));
             }
         };
-        let mut worker = Worker {
-            ordinary: OrdinaryCalls::start(disk.clone())?,
-            disk,
-            ring,
-            files: RingFiles::default(),
+        let writer = Self {
+            in_turn: Worker::spawn("writer", disk.clone(), ring, on_done.clone())?,
+            side_records: Worker::spawn("recorder", disk, side_ring, on_done)?,
         };
-        let (sender, writes) = mpsc::channel();
-        thread::Builder::new()
-            .name("writer".into())
-            .spawn(move || {
-                ThreadPriority::Commit.apply();
-                for write in writes {
-                    on_done(worker.write(write));
-                }
-            })?;
-        Ok((Self(sender), in_use))
+        Ok((writer, in_use))
     }
 
     /// Queues a write, without blocking.
     pub fn submit(&self, write: Write) {
-        self.0
+        let queue = if write.is_side_record() {
+            &self.side_records
+        } else {
+            &self.in_turn
+        };
+        queue
             .send(write)
-            .expect("the thread runs for as long as its handle lives");
+            .expect("the threads run for as long as their handle lives");
     }
 }
 
@@ -148,6 +146,28 @@ impl OrdinaryCalls {
 struct RingFiles(Vec<RingFile>);
 
 impl Worker {
+    fn spawn(
+        name: &str,
+        disk: Arc<FileDisk>,
+        ring: Option<Ring>,
+        on_done: impl Fn(Done) + Send + 'static,
+    ) -> io::Result<mpsc::Sender<Write>> {
+        let mut worker = Self {
+            ordinary: OrdinaryCalls::start(disk.clone())?,
+            disk,
+            ring,
+            files: RingFiles::default(),
+        };
+        let (sender, writes) = mpsc::channel();
+        thread::Builder::new().name(name.into()).spawn(move || {
+            ThreadPriority::Commit.apply();
+            for write in writes {
+                on_done(worker.write(write));
+            }
+        })?;
+        Ok(sender)
+    }
+
     fn write(&mut self, write: Write) -> Done {
         if let Some(ring) = &mut self.ring {
             match ring.write(&self.disk, &self.files.0, write.data()) {

@@ -40,6 +40,10 @@ pub struct GroundTruth {
     /// For each replica, the log state in its last flushed superblock, until `observe_caught_up`
     /// takes it and counts it toward quorums. That happens only while the replica is caught up.
     flushed_superblocks: Vec<Option<RecordedLog>>,
+    /// The same, for its last flushed side record.
+    flushed_side_records: Vec<Option<Bytes>>,
+    /// For each replica, the superblock that was last counted.
+    counted_superblocks: Vec<Option<RecordedLog>>,
     /// For each view, the highest head that each caught-up replica has flushed in a superblock of
     /// that view.
     recorded: BTreeMap<View, BTreeMap<ReplicaId, Head>>,
@@ -75,6 +79,8 @@ impl GroundTruth {
             blocks: BTreeMap::new(),
             flushed_while_suspect: vec![Vec::new(); setup.everyone().len()],
             flushed_superblocks: vec![None; setup.everyone().len()],
+            flushed_side_records: vec![None; setup.everyone().len()],
+            counted_superblocks: vec![None; setup.everyone().len()],
             recorded: BTreeMap::new(),
             records: vec![Head::GENESIS; usize::from(setup.replicas)],
             committed: Vec::new(),
@@ -161,6 +167,10 @@ impl GroundTruth {
         self.flushed_superblocks[replica.index()] = RecordedLog::decode(block);
     }
 
+    pub(crate) fn observe_flushed_side_record(&mut self, replica: ReplicaId, block: Bytes) {
+        self.flushed_side_records[replica.index()] = Some(block);
+    }
+
     /// Counts a member's flushed blocks and superblock toward quorums, now that it has caught up in
     /// the seat of `replica`.
     pub(crate) fn observe_caught_up(&mut self, member: ReplicaId, replica: ReplicaId) {
@@ -192,6 +202,12 @@ impl GroundTruth {
         }
         if let Some(superblock) = flushed {
             self.observe_record(replica, superblock.commit, superblock.view);
+            self.counted_superblocks[member.index()] = flushed;
+        }
+        if let Some(block) = self.flushed_side_records[member.index()].take()
+            && let Some(superblock) = self.counted_superblocks[member.index()]
+        {
+            self.observe_record(replica, superblock.commit_with(&block), superblock.view);
         }
     }
 

@@ -140,6 +140,8 @@ pub struct Medium {
     /// The superblock that was last flushed, if the simulator has not passed it to the checkers
     /// yet.
     pub(crate) flushed_superblock: Option<Bytes>,
+    /// The same, for the side records.
+    pub(crate) flushed_side_record: Option<Bytes>,
     /// The files that the replica has removed since the simulator last passed them to the pruning
     /// checker.
     pub(crate) unchecked_removals: Vec<FileName>,
@@ -212,6 +214,9 @@ impl Medium {
         // reverted to an older superblock.
         if let (FileName::Superblock, Some(index)) = (name, in_flight.first()) {
             self.flushed_superblock = Some(file.slots[index].intended.clone());
+        }
+        if let (FileName::SideRecords, Some(index)) = (name, in_flight.first()) {
+            self.flushed_side_record = Some(file.slots[index].intended.clone());
         }
         file.durable_length = file.length;
         if !std::mem::replace(&mut file.name_is_durable, true) {
@@ -598,6 +603,8 @@ pub enum Files {
     Tables,
     /// The two superblock files.
     Superblock,
+    /// The file of side records.
+    SideRecords,
 }
 
 impl Files {
@@ -607,6 +614,7 @@ impl Files {
             Self::Log => matches!(file, FileName::LogFile(_)),
             Self::Tables => matches!(file, FileName::Table(_)),
             Self::Superblock => is_superblock(file),
+            Self::SideRecords => file == FileName::SideRecords,
         }
     }
 }

@@ -772,6 +772,9 @@ impl World {
             self.truth.observe_flushed_superblock(me, block);
             self.pruning_checker.observe_flushed_superblock(me, block);
         }
+        if let Some(block) = drive.medium.flushed_side_record.take() {
+            self.truth.observe_flushed_side_record(me, block);
+        }
         let struck = std::mem::take(&mut drive.medium.struck);
         let removed = std::mem::take(&mut drive.medium.unchecked_removals);
         drop(drive);

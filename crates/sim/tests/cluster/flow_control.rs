@@ -44,8 +44,7 @@ fn one_bank_keeps_the_pipeline_full_between_distant_sites() {
 }
 
 #[test]
-#[should_panic(expected = "and should be at most")]
-fn known_bug_a170_half_the_peak_is_served_promptly_in_small_requests_on_slow_disks() {
+fn half_the_peak_is_served_promptly_in_small_requests_on_slow_disks() {
     for seed in [6, 48] {
         Scenario::draw(seed).check(Requirement::Rate);
     }

@@ -12,17 +12,20 @@ impl Replication {
     /// Starts the next write of the superblock or the log.
     pub fn poll_disk(&mut self, cx: &mut Context, support: &Support) {
         let applied = support.apply.applied().map_or(0, |applied| applied.blocks);
-        // The superblock and the log take turns on the disk. The superblock goes first, since acks
-        // are waiting for it.
+        // The superblock and the log usually take turns on the disk. The superblock goes first, since
+        // acks are waiting for it.
+        (self.superblock_writer).observe_log(cx, self.log.usual_write_time(), self.log.head());
         let wanted = self.wanted_superblock(cx, support);
         if (self.commit_recorder).is_awaited(self.superblock_writer.state(), &wanted) {
-            self.superblock_writer.record_soon();
+            let acked = self.commit_recorder.commit(&self.log);
+            (self.superblock_writer).poll_to_record(cx, wanted, self.log.activity(), acked);
+        } else {
+            self.superblock_writer.poll(cx, wanted, self.log.activity());
         }
-        self.superblock_writer.poll(cx, wanted, self.log.activity());
         let recorded = self
             .superblock_writer
             .critical()
-            .filter(|_| !self.superblock_writer.is_writing())
+            .filter(|_| self.superblock_writer.allows_append())
             .filter(|_| support.fencing.may_write(&self.log))
             // Record a view before writing any of its blocks. Startup takes an end mark of a later
             // view as a sign that a superblock is lost (rule 14).
@@ -83,12 +86,12 @@ impl Replication {
         levels
     }
 
-    /// Checks rule 13: the log and the superblock are never written at once, and the superblock
-    /// never names log blocks that are not flushed.
+    /// Checks rule 13: the log is never written beside a superblock that relies on its end marks, and
+    /// the superblock never names log blocks that are not flushed.
     pub(super) fn check_superblock(&self) {
         let writer = &self.superblock_writer;
         assert!(
-            !(writer.is_writing() && self.log.is_writing()),
+            !(writer.excludes_appends() && self.log.is_writing()),
             "the log and the superblock are being written at once"
         );
         assert!(

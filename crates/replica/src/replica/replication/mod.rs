@@ -367,6 +367,9 @@ impl Replication {
             Finished::SuperblockChecked(writer, reading) => {
                 self.superblock_writer.on_checked(cx, writer, &reading)
             }
+            Finished::SideRecordWritten(result) => {
+                self.superblock_writer.on_side_record(cx, result)
+            }
             Finished::Appended(result) => self.log.on_appended(cx, result),
             Finished::TailChecked(walked) => self.log.on_checked(cx, &walked),
             Finished::Fetched(from, walked, overflowed) => {

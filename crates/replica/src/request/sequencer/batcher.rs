@@ -178,7 +178,7 @@ impl Batcher {
         is_full
             || cx.due(
                 self.timer
-                    .due_at(&cx.tuning, primary.disk, self.is_saturated),
+                    .due_at(&cx.tuning, primary.disk, queue.items(), self.is_saturated),
             )
     }
 

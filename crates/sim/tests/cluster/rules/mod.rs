@@ -17,7 +17,9 @@ mod levels;
 mod log_choice;
 mod member_mishaps;
 mod members;
+mod overlap;
 mod rejoining;
+mod side_records;
 mod view_change;
 
 use mendlog_sim::{Cluster, Paid, transfer};
