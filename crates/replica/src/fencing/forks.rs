@@ -68,6 +68,9 @@ impl Fencing {
 
     /// Sends a message of the protocol, with a lineage for each receiver that needs one.
     pub fn send(&self, cx: &mut Context, to: ReplicaSet, message: vsr::Message) {
+        if matches!(message, vsr::Message::DoViewChange { .. }) {
+            self.start.on_vote(cx, to);
+        }
         self.lineages.send(cx, to, message);
     }
 

@@ -339,6 +339,14 @@ impl Start {
         cx.broadcast(cx.audience(), self.message());
     }
 
+    /// Tells a candidate that this process has served, ahead of its vote. A candidate that has just
+    /// restarted would otherwise never learn that, if this process ended before the view began.
+    pub fn on_vote(&self, cx: &mut Context, candidate: ReplicaSet) {
+        if self.told.has_served {
+            cx.broadcast(candidate, self.message());
+        }
+    }
+
     fn message(&self) -> Body {
         Body::Clearance {
             changes: self.changes,
