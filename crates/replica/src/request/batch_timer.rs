@@ -31,6 +31,7 @@ const SMOOTHING: usize = 8;
 
 /// The primary's disk counts as stalled once a log write has taken this many times its usual
 /// duration. The factor is above 2 because a batch may first have to wait for a superblock write.
+/// A superblock gets this many lingers.
 const STALL_FACTOR: u32 = 3;
 
 /// While the replication window is full, partly filled batches are sealed at least this fraction of
@@ -108,7 +109,7 @@ impl BatchTimer {
         match disk {
             DiskActivity::Idle => tuning.linger * self.padding as u32 / BLOCK_SIZE as u32,
             DiskActivity::Recording if is_saturated => tuning.busy_linger(),
-            DiskActivity::Recording => tuning.linger,
+            DiskActivity::Recording => (tuning.linger * STALL_FACTOR).min(tuning.busy_linger()),
             DiskActivity::Appending(usual) => {
                 let gap = (usual * STALL_FACTOR).clamp(tuning.linger, tuning.busy_linger());
                 if is_saturated {

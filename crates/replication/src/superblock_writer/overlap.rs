@@ -8,11 +8,14 @@ use std::time::Duration;
 
 use mendlog_store::superblock::Change;
 
-use crate::config::{MAX_WRITE_BLOCKS, Tuning};
+use crate::config::{LARGE_BATCH_BLOCKS, Tuning};
 
 /// The time to write a pair of slots is averaged over about this many superblocks. It is fewer than
 /// for appends, so that a disk which becomes slow at everything does not seem short of bandwidth.
 const SMOOTHING: u32 = 8;
+/// A quicker superblock counts as taking this long. On a fast disk the second write costs more than
+/// the turn does, even beside a longer append.
+const SHORTEST_TURN: Duration = Duration::from_micros(1700);
 
 /// Compares the time of appends with that of superblocks.
 #[derive(Default)]
@@ -33,11 +36,12 @@ impl OverlapJudge {
     }
 
     /// Notes how long recent appends took, and by how many blocks the log is beyond the superblock's
-    /// head. A start assumes that those are no more than one write's.
+    /// head. A start assumes that those are no more than one write's, and large batches gain little.
     pub fn observe_log(&mut self, tuning: &Tuning, append_time: Duration, unrecorded: u64) {
-        self.pays = unrecorded < MAX_WRITE_BLOCKS as u64
-            && (self.pair_time)
-                .is_some_and(|it| append_time * 100 > it * tuning.long_append_percent);
+        let is_long = |pair_time: Duration| {
+            append_time * 100 > pair_time.max(SHORTEST_TURN) * tuning.long_append_percent
+        };
+        self.pays = unrecorded < LARGE_BATCH_BLOCKS as u64 && self.pair_time.is_some_and(is_long);
     }
 
     /// Whether the next write should overlap the other kind.
