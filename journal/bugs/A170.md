@@ -1,6 +1,6 @@
 # A170: on slow disks, recording every commit breaks flow control's limits
 
-**Status:** open, tried and failed
+**Status:** fixed
 
 **How it showed.** After [A53](A53.md)'s fix, `make flow-control` misses in 11 of its 200 runs. No share was unfair, and every backlog drained in time.
 Nine of the runs pass if commits are not recorded first. Seed 30 misses because of this round's other changes too, and seed 35 already missed at 2245b39e.
@@ -24,7 +24,9 @@ Each limit depends on the peak that its run measures, and the table has today's.
 **Cause.** The superblock and the log take turns on a disk, and a commit now needs a second turn. A record waits for the log write in progress, and the next log write waits for the record.
 These scenarios' disks take 0.4 to 1.2 ms to write one block. Seeds 6, 35 and 44 have one site, so distance is not the cause.
 
-**Fix.** None. Widening the window's spans by a round trip and 10 ms changed nothing in seeds 9, 15 and 48, and [A171](A171.md)'s attempt did not help 9 or 48.
+**Fix.** Records no longer take a turn, and nor do superblocks on a disk that is short of bandwidth. [side-records.md](../side-records.md) has the design and the figures. No limit was changed.
+
+**A first attempt.** Widening the window's spans by a round trip and 10 ms changed nothing in seeds 9, 15 and 48, and [A171](A171.md)'s attempt did not help 9 or 48.
 
 Letting a record wait for the superblock write that follows a queued append made 6 of these 11 runs pass, but it is no fix. It lowers one bank's peak, in seed 15 from 110,000 to 90,000,
 and the loads and limits follow that peak. With the peak restored by A171's attempt, seeds 6, 9, 15, 44 and 48 missed their p99 again, at 93, 72, 61, 51 and 110 ms.
@@ -68,6 +70,6 @@ Seeds 6 and 44 have long delays, so they may overstate the real cost. The simula
 
 At 8eefa592 those six seeds miss with 102, 60, 35, 33, 54 and 110 ms, and the flood of seed 44 keeps 69% where it needs 70. Only they and seed 31 were run.
 
-**Test.** `known_bug_a170_half_the_peak_is_served_promptly_in_small_requests_on_slow_disks`
+**Test.** `half_the_peak_is_served_promptly_in_small_requests_on_slow_disks`
 
-**Cost.** None.
+**Cost.** Format: one more file, from level 4. Speed: 3 to 9% more processor time on a fast disk.
