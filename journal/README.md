@@ -108,6 +108,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [baseline.md](baseline.md) | The first version that did the main job, and its figures |
 | [peak-latency.md](peak-latency.md) | Where the time goes at the peak, and how long to wait for a batch |
 | [home-cores.md](home-cores.md) | Keeping a commit's threads on a few cores, which has since been removed |
+| [side-records.md](side-records.md) | Writing commit records and superblocks beside the log's appends, and the gaps that remain at the peak |
 | [timeline-of-a-payment.md](timeline-of-a-payment.md) | Every stage of a payment at the peak, and why no variant halved its wait |
 | [left-behind.md](left-behind.md) | Which calls a replica that lags should refuse |
 | [the-commit-thread.md](the-commit-thread.md) | Where the driver's time goes, moving the peer links off it, and what did not shorten the wait |
