@@ -95,3 +95,7 @@ So uploads of the log no longer rotate every 15 s. The uploader's peak load is l
 A replica that has restarted remembers nothing and downloads everything, and so does a cluster of one. What is given up is a second look at the log, by the uploader, at the moment when the other reader looks.
 
 The review's script, which also counts listings and tables, gave 3.56 before and 3.03 with the uploader as a reader, in one run each. The scrub is extra, and is bounded by its own rate.
+
+A count of each object's downloads in the simulator showed that a few still get a fourth. The first guess, that two replicas' rechecks overlap, was wrong: longer turns changed nothing.
+After a replica prunes an epoch, `Pruner::would_prune` stays true until its next decision, so the next rechecker begins the following epoch and drops it under 0.1 s later.
+That is much of a tiny epoch, and a negligible part of a standard one's 24 GiB, so it was left.
