@@ -11,6 +11,7 @@ use crate::cluster::{Cluster, Ran, eventually};
 use crate::curl;
 use crate::load::{Load, open_accounts};
 use crate::metrics::scrape;
+use crate::recover::copy_directory;
 use crate::roles::run_as;
 
 /// Six founders, with certificates and addresses for `members` in all.
@@ -354,6 +355,14 @@ async fn a_member_whose_number_is_beyond_every_place_takes_a_seat() {
     assert_eq!(plan["witnesses"], json!([2, 3, 4, 5]));
 }
 
+#[test]
+fn a_successors_empty_disk_can_be_surveyed_alone() {
+    let cluster = Cluster::unformatted(6, &[]);
+    fs::create_dir(cluster.data(6)).unwrap();
+    let save = "recover --data 6 --cluster test --replica 6 --replicas 6 --save 6.survey";
+    assert!(cluster.run(save).assert_ok().contains("replica 6"));
+}
+
 fn plan(cluster: &Cluster, line: &str) -> Value {
     let text = cluster
         .run(&format!("{line} {} --json", archive(cluster)))
@@ -477,4 +486,38 @@ async fn a_standby_is_listed_if_it_is_not_read_and_its_disk_brings_a_replaced_cl
         plan.contains("replica 0 of incarnation 0: whatever"),
         "{plan}"
     );
+}
+
+#[tokio::test]
+async fn a_voter_that_heard_only_a_serving_copy_has_its_seat_again_after_a_restart() {
+    let mut cluster = Cluster::formatted(6);
+    cluster.make_room_for(10);
+    cluster.certify();
+    cluster.start(0..6).settle().await;
+    open_accounts(&cluster.client()).await;
+    add(&mut cluster, 6..10);
+    pay(&cluster).await;
+    cluster.assert_converges().await;
+    cluster.stop(0..10);
+    let root = cluster.root().to_owned();
+    let real = |member| root.join(format!("real{member}"));
+    (0..6).for_each(|it| copy_directory(&cluster.data(it), &real(it)));
+
+    cluster.start(0..10).settle().await;
+    operate(&cluster, "member replace 0=6 1=7 2=8 3=9 --force").assert_ok();
+    cluster.assert_converges().await;
+    cluster.kill(0..6).settle().await;
+    (0..6).for_each(|it| copy_directory(&real(it), &cluster.data(it)));
+    let misled = cluster.start([0]).replica(0);
+    eventually(async || {
+        let status = misled.status().await.map_err(|it| it.to_string())?;
+        (status.replica != 0)
+            .then_some(())
+            .ok_or(format!("{status:?}"))
+    })
+    .await;
+
+    cluster.kill(0..10).start(0..6).settle().await;
+    expect(&cluster, "seat", &[0, 1, 2, 3, 4, 5], SERVING).await;
+    assert_eq!(balance(&cluster).await, 5);
 }

@@ -636,3 +636,83 @@ async fn copies_that_were_started_but_never_served_do_not_show_that_their_cluste
 
     copies.run(&restore).assert_fails(1, "add --gone 0,1,2");
 }
+
+#[tokio::test]
+async fn a_copy_in_a_directory_that_once_served_does_not_show_that_its_cluster_has_stopped() {
+    let (mut cluster, mut trial) = (running(&[]).await, running(&[]).await);
+    let (from, to) = (cluster.stop([0]).data(0), trial.stop([0]).data(0));
+    for file in to.read_dir().unwrap() {
+        std::fs::remove_file(file.unwrap().path()).unwrap();
+    }
+    for file in from.read_dir().unwrap().map(Result::unwrap) {
+        std::fs::copy(file.path(), to.join(file.file_name())).unwrap();
+    }
+
+    let restore = confirmed(&trial, "restore --salvage 0 --data new");
+
+    trial.run(&restore).assert_fails(1, "add --gone 0");
+}
+
+#[tokio::test]
+async fn without_an_archive_a_restore_is_resumed_only_on_the_operators_word() {
+    let mut cluster = running(&[]).await;
+    std::fs::rename(cluster.stop([0]).data(0), cluster.root().join("old")).unwrap();
+    let restore = confirmed(&cluster, "restore --salvage old");
+    let first = format!("{restore} --data first");
+    cluster.run(&first).assert_ok();
+    // Leave only the plan, with no flag, as an interrupted run does.
+    for file in cluster
+        .root()
+        .join("first")
+        .read_dir()
+        .unwrap()
+        .map(Result::unwrap)
+    {
+        if file.file_name().to_string_lossy().starts_with("recovery-") {
+            let mut bytes = std::fs::read(file.path()).unwrap();
+            bytes[..4096].fill(0);
+            std::fs::write(file.path(), bytes).unwrap();
+        } else {
+            std::fs::remove_file(file.path()).unwrap();
+        }
+    }
+    cluster
+        .run(&format!("{restore} --data 0 --never-started"))
+        .assert_ok();
+    cluster.start([0]).run("open").assert_ok();
+    pay(&cluster, 1).await;
+
+    cluster.run(&first).assert_fails(1, "--never-started");
+    (cluster.run(&format!("{first} --never-started")))
+        .assert_fails(1, "already runs with this plan");
+}
+
+#[tokio::test]
+async fn a_recovery_from_before_a_store_was_added_halts_for_that_stores_payments() {
+    let mut cluster = running(&[]).await;
+    let early = cluster.root().join("early");
+    copy(&cluster.stop([0]).data(0), &early);
+    cluster.add_flags([format!(
+        "--archive=file://{}/store",
+        cluster.root().display()
+    )]);
+    pay(cluster.start([0]), 1).await;
+    crate::opening::uploaded(&cluster).await;
+    crate::recover::copy_directory(&early, &cluster.stop([0]).data(0));
+    cluster
+        .run(&confirmed(&cluster, "recover --data 0 --gone 0"))
+        .assert_ok();
+
+    let replica = cluster.start([0]).replica(0);
+    let command = eventually(async || {
+        let trouble = replica.status().await.map_err(|it| it.to_string())?.trouble;
+        let command = trouble
+            .split('`')
+            .find(|it| it.starts_with("mendlog accept-disks"));
+        command.map(|it| it.replace("mendlog", "")).ok_or(trouble)
+    })
+    .await;
+    cluster.run(&command).assert_ok();
+    pay(&cluster, 1).await;
+    pay(cluster.kill([0]).start([0]), 1).await;
+}
