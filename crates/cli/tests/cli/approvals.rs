@@ -6,6 +6,7 @@ use mendlog_client::{AccountId, Change, MAX_ITEMS, Transfer, Uuid};
 use serde_json::{Value, json};
 
 use crate::cluster::Cluster;
+use crate::import_again::balance;
 use crate::roles::{run_as, with_holders};
 
 const ALICE: &str = "operator-alice";
@@ -24,16 +25,6 @@ fn propose(cluster: &Cluster, line: &str) -> u64 {
     serde_json::from_str::<Value>(&printed).unwrap()["position"]
         .as_u64()
         .unwrap()
-}
-
-async fn balance(cluster: &Cluster) -> i64 {
-    cluster
-        .client()
-        .account(AccountId(2))
-        .await
-        .unwrap()
-        .unwrap()
-        .balance
 }
 
 #[tokio::test]
@@ -71,7 +62,7 @@ async fn each_covered_command_needs_two_names_and_the_log_gives_both() {
             "{log}"
         );
     }
-    assert_eq!(balance(&cluster).await, 5);
+    assert_eq!(balance(&cluster, 2).await, 5);
 
     fs::write(cluster.root().join("a.csv"), "from,to,amount\n1,2,10\n").unwrap();
     let import = "import a.csv --name a";
@@ -82,7 +73,7 @@ async fn each_covered_command_needs_two_names_and_the_log_gives_both() {
     run_as(&cluster, ALICE, "account unfreeze 3 --propose").assert_fails(2, "no second person");
     run_as(&cluster, BOB, &format!("approval grant {position}")).assert_ok();
     run_as(&cluster, ALICE, import).assert_ok();
-    assert_eq!(balance(&cluster).await, 115);
+    assert_eq!(balance(&cluster, 2).await, 115);
     cluster.assert_converges().await;
 }
 
@@ -129,7 +120,7 @@ async fn the_largest_proposal_runs_whole_and_a_retry_of_its_approval_gets_the_sa
     }
     let answer = approve(position, 0).unwrap();
     assert_eq!(approve(position, 0).unwrap(), answer);
-    assert_eq!(balance(&cluster).await, MAX_ITEMS as i64);
+    assert_eq!(balance(&cluster, 2).await, MAX_ITEMS as i64);
 
     let payee = cluster.client_as("certs/bank-2-readonly");
     let entry = payee.transfer(transfers[7].id).await.unwrap().unwrap();

@@ -169,7 +169,10 @@ async fn with_tls_foreign_disks_neither_serve_nor_recruit() {
     for replica in 0..3 {
         fs::rename(trial.data(replica), cluster.data(replica)).unwrap();
         let before = contents(&cluster.data(replica));
-        Ran::of(&mut cluster.start_command(replica)).assert_fails(1, "founding file");
+        cluster
+            .start_and_exit(replica)
+            .await
+            .assert_fails(1, "founding file");
         assert!(before == contents(&cluster.data(replica)));
         fs::remove_file(
             cluster
@@ -182,7 +185,10 @@ async fn with_tls_foreign_disks_neither_serve_nor_recruit() {
     // Three machines have lost their files as well, and run the other ledger.
     cluster.start(0..3).settle().await;
 
-    Ran::of(&mut cluster.start_command(3)).assert_fails(1, "another cluster with the same name");
+    cluster
+        .start_and_exit(3)
+        .await
+        .assert_fails(1, "another cluster with the same name");
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use mendlog_client::{AccountId, Client, Transfer};
 
-use crate::cluster::{Cluster, Ran, eventually};
+use crate::cluster::{Cluster, eventually};
 
 const OPERATOR: &str =
     "--tls-ca certs/ca.pem --tls-cert certs/operator.pem --tls-key certs/operator.key";
@@ -160,7 +160,7 @@ async fn without_a_usable_file_a_replica_does_not_start_alone_or_before_level_4(
         cluster.add_flags([format!("--max-level={level}")]);
         let mut cluster = cluster.start_with_banks().await;
         cluster.kill([0]).set_deny_list("bnak-1\n");
-        Ran::of(&mut cluster.start_command(0)).assert_fails(1, "line 1");
+        cluster.start_and_exit(0).await.assert_fails(1, "line 1");
 
         let stale_copy = cluster.data(0).join("last-deny-list");
         fs::write(&stale_copy, "").unwrap();

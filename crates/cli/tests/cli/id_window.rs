@@ -249,6 +249,10 @@ async fn the_limit_of_undated_ids_is_announced_early_and_its_advice_works() {
 
 /// Like [`with_short_window`], but with TLS. Banks 1, 2 and 3 own accounts 1, 2 and 3.
 pub async fn with_short_window_and_banks() -> Cluster {
+    with_short_window_banks_and([]).await
+}
+
+pub async fn with_short_window_banks_and(start_flags: impl IntoIterator<Item = String>) -> Cluster {
     let mut cluster = Cluster::certified(1);
     fs::remove_dir_all(cluster.data(0)).unwrap();
     let flags = ["--replicas=1", "--id-window=2s,1000", "--geometry=tiny"];
@@ -259,6 +263,7 @@ pub async fn with_short_window_and_banks() -> Cluster {
         format!("--archive=file://{}", archive.display()),
         "--geometry=tiny".into(),
     ]);
+    cluster.add_flags(start_flags);
     let cluster = cluster.start_with_banks().await;
     run_as(
         &cluster,

@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use mendlog_client::{AccountId, Sender, Transfer, Uuid};
 
 use crate::cluster::{Cluster, Ran, eventually};
-use crate::id_window::{forget, with_short_window_and_banks};
+use crate::id_window::{forget, with_short_window_and_banks, with_short_window_banks_and};
 use crate::load::pay_all;
 use crate::scheme::run_as;
 
@@ -21,7 +21,7 @@ fn import(cluster: &Cluster, holder: &str, flags: &str, text: &str) -> Ran {
     run_as(cluster, holder, format!("import {file} {flags}").trim())
 }
 
-async fn balance(cluster: &Cluster, account: u64) -> i64 {
+pub async fn balance(cluster: &Cluster, account: u64) -> i64 {
     let state = cluster.client().account(AccountId(account)).await;
     state.unwrap().unwrap().balance
 }
@@ -148,22 +148,7 @@ async fn at_level_3() -> (Cluster, tempfile::NamedTempFile) {
     let settings = tempfile::NamedTempFile::new().unwrap();
     fs::write(&settings, "max-level = 3").unwrap();
     let config = format!("--config={}", settings.path().display());
-    let mut cluster = Cluster::certified(1);
-    fs::remove_dir_all(cluster.data(0)).unwrap();
-    let flags = ["--replicas=1", "--id-window=2s,1000", "--geometry=tiny"];
-    Ran::of(cluster.member("format", 0).args(flags)).assert_ok();
-    let archive = cluster.root().join("archive");
-    fs::create_dir(&archive).unwrap();
-    let archive = format!("--archive=file://{}", archive.display());
-    cluster.add_flags([archive, config, "--geometry=tiny".into()]);
-    let cluster = cluster.start_with_banks().await;
-    run_as(
-        &cluster,
-        "operator",
-        "account create 4 --bank 3 --currency GBP",
-    )
-    .assert_ok();
-    (cluster, settings)
+    (with_short_window_banks_and([config]).await, settings)
 }
 
 async fn raise_to_4(cluster: &mut Cluster, settings: &tempfile::NamedTempFile) {

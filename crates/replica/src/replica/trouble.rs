@@ -309,13 +309,7 @@ impl Replica {
                  are mounted, erase none of them, and start the others"
             ));
         }
-        let reachable = self
-            .support
-            .cluster
-            .peers()
-            .detector
-            .reachable(cx)
-            .with(cx.me);
+        let reachable = self.in_touch();
         let needed = cx.quorums.majority();
         Some(if reachable.len() < needed {
             format!(
@@ -353,13 +347,7 @@ impl Replica {
         let is_rebuilding = |trust_level, alarms: Alarms| {
             trust_level != TrustLevel::CaughtUp && alarms.fetching.is_some()
         };
-        let mut in_touch = self
-            .support
-            .cluster
-            .peers()
-            .detector
-            .reachable(cx)
-            .with(cx.me);
+        let mut in_touch = self.in_touch();
         let mut rebuilding = ReplicaSet::NONE;
         if is_rebuilding(
             self.replication.node().trust_level(),
@@ -406,5 +394,11 @@ impl Replica {
         position.map_or(place.clone(), |position| {
             format!("the entry at position {position} ({place})")
         })
+    }
+
+    /// This replica, and the peers that it can reach.
+    fn in_touch(&self) -> ReplicaSet {
+        let detector = &self.support.cluster.peers().detector;
+        detector.reachable(&self.cx).with(self.cx.me)
     }
 }

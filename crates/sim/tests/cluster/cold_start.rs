@@ -651,19 +651,25 @@ fn two_voters_that_miss_all_other_gossip_do_not_halt_a_running_cluster() {
     assert_eq!(paid, Ok(()), "a running cluster was halted");
 }
 
+/// E and F join a running cluster whose store has another log. Also returns the crashed first primary.
+fn with_two_voters_that_hear_no_clearance() -> (Cluster, u8) {
+    let copy = rolled_back().bucket(0).objects.clone();
+    let mut cluster = stopped();
+    let primary = cluster.start([A, B, C, D]).run_for(seconds(5)).primary();
+    cluster.crash([primary]).run_for(seconds(2));
+    let objects = copy.with_objects(|it| it.clone());
+    (cluster.bucket(0).objects).with_objects(|it| it.extend(objects));
+    cluster.lose(Messages::of("gossip").from([A, B, C, D]).to([E, F]));
+    cluster.lose(Messages::of("clearance"));
+    cluster.start([E, F]).run_for(seconds(1)).heal();
+    cluster.lose(Messages::of("clearance"));
+    (cluster, primary)
+}
+
 #[test]
 fn voters_that_hear_of_the_running_cluster_late_end_their_wait() {
     for reboots_primary in [false, true] {
-        let copy = rolled_back().bucket(0).objects.clone();
-        let mut cluster = stopped();
-        let primary = cluster.start([A, B, C, D]).run_for(seconds(5)).primary();
-        cluster.crash([primary]).run_for(seconds(2));
-        let objects = copy.with_objects(|it| it.clone());
-        (cluster.bucket(0).objects).with_objects(|it| it.extend(objects));
-        cluster.lose(Messages::of("gossip").from([A, B, C, D]).to([E, F]));
-        cluster.lose(Messages::of("clearance"));
-        cluster.start([E, F]).run_for(seconds(1)).heal();
-        cluster.lose(Messages::of("clearance"));
+        let (mut cluster, _) = with_two_voters_that_hear_no_clearance();
         assert_eq!(pay(cluster.run_for(seconds(100)), E), Err(WAITING));
         if reboots_primary {
             let next = cluster.primary();
@@ -684,16 +690,7 @@ fn voters_that_hear_of_the_running_cluster_late_end_their_wait() {
 
 /// Starts like the last test, but every replica that was serving restarts before it is heard.
 fn after_the_serving_voters_restart_unheard() -> Cluster {
-    let copy = rolled_back().bucket(0).objects.clone();
-    let mut cluster = stopped();
-    let primary = cluster.start([A, B, C, D]).run_for(seconds(5)).primary();
-    cluster.crash([primary]).run_for(seconds(2));
-    let objects = copy.with_objects(|it| it.clone());
-    (cluster.bucket(0).objects).with_objects(|it| it.extend(objects));
-    cluster.lose(Messages::of("gossip").from([A, B, C, D]).to([E, F]));
-    cluster.lose(Messages::of("clearance"));
-    cluster.start([E, F]).run_for(seconds(1)).heal();
-    cluster.lose(Messages::of("clearance"));
+    let (mut cluster, primary) = with_two_voters_that_hear_no_clearance();
     for replica in cluster.all_but([primary, E, F]) {
         cluster.reboot([replica]).run_until_caught_up(replica);
     }

@@ -43,6 +43,15 @@ fn with_a_copy() -> [Cluster; 2] {
     [cluster, copy]
 }
 
+fn assert_serves_with_the_copy_on_a_standby(mut cluster: Cluster, copy: Cluster) {
+    cluster.crash([3]).assert_served_by([0, 1, 2, 4, 5]);
+    mount(&mut cluster, &copy, [6]);
+    cluster
+        .start([6])
+        .run_for(seconds(10))
+        .assert_served_by([0, 1, 2, 4, 5]);
+}
+
 fn serves_beside_a_copys_disk_on_a_standby(loses_a_note: bool) {
     let [mut cluster, copy] = with_a_copy();
     for member in [3, 2, 1, 0, 3, 2, 1, 0] {
@@ -59,12 +68,7 @@ fn serves_beside_a_copys_disk_on_a_standby(loses_a_note: bool) {
         });
     }
     cluster.start([1]).commit_blocks(3).assert_converges();
-    cluster.crash([3]).assert_served_by([0, 1, 2, 4, 5]);
-    mount(&mut cluster, &copy, [6]);
-    cluster
-        .start([6])
-        .run_for(seconds(10))
-        .assert_served_by([0, 1, 2, 4, 5]);
+    assert_serves_with_the_copy_on_a_standby(cluster, copy);
 }
 
 #[test]
@@ -112,13 +116,8 @@ fn with_a_copy_from_before_the_upgrade() -> [Cluster; 2] {
 
 #[test]
 fn a_disk_of_a_copy_from_before_the_upgrade_stops_no_running_cluster() {
-    let [mut cluster, copy] = with_a_copy_from_before_the_upgrade();
-    cluster.crash([3]).assert_served_by([0, 1, 2, 4, 5]);
-    mount(&mut cluster, &copy, [6]);
-    cluster
-        .start([6])
-        .run_for(seconds(10))
-        .assert_served_by([0, 1, 2, 4, 5]);
+    let [cluster, copy] = with_a_copy_from_before_the_upgrade();
+    assert_serves_with_the_copy_on_a_standby(cluster, copy);
 }
 
 #[test]
