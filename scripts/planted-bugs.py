@@ -62,6 +62,11 @@ class Bug:
     files: dict[Path, str]
 
 
+def say(text: str) -> None:
+    """Prints in one write, so that threads' lines do not mix."""
+    print(f"{text}\n", end="", flush=True)
+
+
 def read_bugs(patches: list[Path]) -> list[Bug]:
     """Applies each patch to copies of its files. Exits if one does not apply, or does not name one test."""
     definitions = defaultdict(set)
@@ -168,7 +173,7 @@ def build(bugs: list[Bug]) -> Binaries:
     suspects = []
     for line in map(json.loads, cargo.stdout.splitlines()):
         if line["reason"] == "compiler-message" and line["message"]["level"] == "error":
-            print(line["message"]["rendered"], flush=True)
+            say(line["message"]["rendered"])
             for span in line["message"]["spans"]:
                 if span["is_primary"] and span["file_name"].startswith("crates/"):
                     above = (SOURCE / span["file_name"]).read_bytes()[: span["byte_start"]].decode()
@@ -218,7 +223,7 @@ def passes_without(bug: Bug, binaries: Binaries) -> bool:
     output = RESULTS / f"{bug.test}.control"
     passes = run_test(bug, binaries, "", output) == "ok"
     if not passes:
-        print(f"error: {bug.test} does not pass with no bug planted; see {output}", flush=True)
+        say(f"error: {bug.test} does not pass with no bug planted; see {output}")
     return passes
 
 
@@ -226,11 +231,11 @@ def is_caught(bug: Bug, binaries: Binaries) -> bool:
     output = RESULTS / bug.name
     started = time.monotonic()
     if run_test(bug, binaries, bug.name, output) != "FAILED":
-        print(f"{bug.description}\n    MISSED by {bug.test}; see {output}", flush=True)
+        say(f"{bug.description}\n    MISSED by {bug.test}; see {output}")
         return False
     panic = re.search(r"^thread .* panicked at.*\n(.{0,136})", output.read_text(errors="replace"), re.MULTILINE)
     report = f"{bug.description}\n    caught by {bug.test} in {time.monotonic() - started:.0f} s"
-    print(f"{report}\n    {panic[1]}" if panic else report, flush=True)
+    say(f"{report}\n    {panic[1]}" if panic else report)
     return True
 
 
@@ -239,7 +244,7 @@ def count_caught(bugs: list[Bug], jobs: int, are_separate: bool) -> int:
     switched = [bug for bug in bugs if not are_separate and is_switchable(bug, clean)]
     binaries, switched = build_together(bugs, switched, clean)
     separate = [bug for bug in bugs if bug not in switched]
-    print(f"{len(switched)} bugs share one build, and {len(separate)} need a build each.", flush=True)
+    say(f"{len(switched)} bugs share one build, and {len(separate)} need a build each.")
     shutil.rmtree(RESULTS, ignore_errors=True)
     RESULTS.mkdir(parents=True)
 
@@ -258,7 +263,7 @@ def count_caught(bugs: list[Bug], jobs: int, are_separate: bool) -> int:
         try:
             caught += is_caught(bug, build([bug]))
         except CompileError:
-            print(f"{bug.description}\n    MISSED, because {bug.name} does not compile", flush=True)
+            say(f"{bug.description}\n    MISSED, because {bug.name} does not compile")
     return caught
 
 
