@@ -186,6 +186,9 @@ pub struct Tuning {
     pub refusals_per_second: u64,
     /// How often the background scrubber rereads and verifies every stored block.
     pub scrub_period: Duration,
+    /// How long after a start the routine surveys of the archive begin. One lists thousands of objects,
+    /// and would slow the start of a replica that has a large archive.
+    pub first_survey_delay: Duration,
     /// Whether state transfer, scrubbing and maintenance slow down in favour of client traffic.
     pub throttles_background_work: bool,
     /// The disk space to keep in reserve. With fewer free bytes than this, a replica reports its
@@ -229,6 +232,7 @@ impl Default for Tuning {
             duplicates_per_second: 5000,
             refusals_per_second: 150_000,
             scrub_period: Duration::from_secs(24 * 3600),
+            first_survey_delay: Duration::from_secs(3),
             throttles_background_work: true,
             reserve_bytes: 512 << 20,
             prunes_with_one_store: true,

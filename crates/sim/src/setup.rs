@@ -71,7 +71,7 @@ pub fn with_commit_records(tests: &[fn()]) {
 
 impl Setup {
     /// The server's default settings, on fast hardware. The block cache is off, so that a read of a
-    /// damaged block always reaches the disk.
+    /// damaged block always reaches the disk, and surveys of the archive begin at once.
     pub fn of(replicas: u8) -> Self {
         Self {
             seed: 0,
@@ -81,6 +81,7 @@ impl Setup {
             geometry: Geometry::default(),
             tuning: Tuning {
                 cache_blocks: 0,
+                first_survey_delay: Duration::ZERO,
                 ..Tuning::default()
             },
             buckets: 0,
@@ -160,6 +161,7 @@ impl Setup {
             stride_blocks: rng.of(&[2, 9, 252]),
             cache_blocks: rng.of(&[0, 0, 8, 16_384]),
             statement_index_bytes: 0,
+            first_survey_delay: Duration::ZERO,
             scrub_period: seconds(rng.of(&[5, 20, 24 * 3600])),
             throttles_background_work: !rng.one_in(4),
             reserve_bytes: rng.of(&[64 << 10, 1 << 20, 512 << 20]),

@@ -38,7 +38,8 @@ pub(super) struct Inventory {
     /// An epoch to survey out of turn.
     urgent: Option<u32>,
     state: State,
-    due_at: Instant,
+    /// `None` until the first survey has been scheduled.
+    due_at: Option<Instant>,
     /// The epochs with blocks that no bucket has and that were given up. Mending them is futile.
     given_up: BTreeSet<u32>,
 }
@@ -66,7 +67,7 @@ impl Inventory {
             epochs,
             left: epochs,
         });
-        self.due_at = Instant(0);
+        self.due_at = Some(Instant(0));
     }
 
     /// Whether a sweep is under way.
@@ -77,7 +78,7 @@ impl Inventory {
     /// Has this epoch surveyed next, and at once.
     pub fn suspect(&mut self, epoch: u32) {
         self.urgent.get_or_insert(epoch);
-        self.due_at = Instant(0);
+        self.due_at = Some(Instant(0));
     }
 
     /// The epoch that is to be mended, if any.
@@ -90,7 +91,10 @@ impl Inventory {
 
     /// The epoch to survey now, of the first `verified`, if a survey is due.
     pub fn next(&mut self, cx: &Context, verified: u32) -> Option<u32> {
-        if self.state != State::Idle || cx.now < self.due_at || verified == 0 {
+        let due_at = *self
+            .due_at
+            .get_or_insert(cx.now + cx.tuning.first_survey_delay);
+        if self.state != State::Idle || cx.now < due_at || verified == 0 {
             return None;
         }
         let epoch = match self.urgent.take().filter(|&it| it < verified) {
@@ -124,11 +128,11 @@ impl Inventory {
         self.state = State::Idle;
         let Ok(surveyed) = result else {
             self.urgent = Some(epoch);
-            self.due_at = now + BUCKET_PROBE_PERIOD;
+            self.due_at = Some(now + BUCKET_PROBE_PERIOD);
             return;
         };
         if self.sweep.is_none() && self.urgent.is_none() {
-            self.due_at = now + SURVEY_REST_PER_LISTING * surveyed.listings;
+            self.due_at = Some(now + SURVEY_REST_PER_LISTING * surveyed.listings);
         }
         if !surveyed.is_whole && !self.given_up.contains(&epoch) {
             self.state = State::Mending(epoch);

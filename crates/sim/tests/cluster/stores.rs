@@ -192,6 +192,21 @@ fn a_store_that_loses_any_old_object_is_filled_again_without_a_scrub() {
 }
 
 #[test]
+fn surveys_wait_until_a_start_is_over_and_then_find_a_lost_object() {
+    let (mut cluster, _) = pruned(2);
+    let delay = mendlog_replica::Tuning::default().first_survey_delay;
+    cluster.world.setup.tuning.first_survey_delay = delay;
+    let bucket = cluster.bucket(0);
+    cluster.crash(ALL);
+    bucket.remove(FIRST_PART);
+
+    cluster.start(ALL).run_for(delay - millis(100));
+    assert!(bucket.keys(FIRST_PART).is_empty());
+    cluster.run_for(seconds(20));
+    assert!(is_whole(&cluster) && !bucket.keys(FIRST_PART).is_empty());
+}
+
+#[test]
 fn a_store_that_has_lost_history_is_incomplete_until_it_is_whole_whoever_restarts() {
     let (mut cluster, _) = pruned(2);
     cluster.bucket(1).service().outage = Some(OutageCause::Unreachable);
