@@ -70,3 +70,9 @@ threads hand over all of theirs.** In the soak test that did about as well as th
 
 **That was not enough:** the soak test still rose by 11 to 14%. I had taken the filling of the caches for harmless, since they are bounded. But they had reached 37 MB, with blocks
 of tables that had long been deleted. Removing a table now evicts its blocks, and the next run rose by 6% and passed.
+
+### Handing over on busy threads too
+
+At level 4, two runs of the soak test rose by 10.9% and 9.2%, against a limit of 10%. Most of that is one step of 12 MiB, after the replica's second pause. It is nearly flat from then on.
+So I let the threads that payments wait for hand over their pages every 8 s, when nobody else had the turn ([the patch](allocator.patch)). That run rose by 5.5%, but only because it began higher:
+it ended at 214 MiB, against 208 and 216. It is not in the code. The margin stays thin, and I did not find what the step is made of.

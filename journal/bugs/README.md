@@ -206,6 +206,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [B104](B104.md) | A restore to a point says nothing of disks that it could not compare | fixed |
 | [B105](B105.md) | A restore cannot skip a search that takes days | fixed |
 | [B106](B106.md) | A restore to a point does not compare the disks if the archive has lost one block | fixed |
+| [B107](B107.md) | A rebuilt replica downloads the whole archive before it prunes again | fixed |
 
 | Bug | Wrong answers | Status |
 |---|---|---|

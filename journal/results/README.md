@@ -9,6 +9,7 @@ Dated measurements, each with its commits and machines. A page describes the cod
 | 2027-01-08 | [The promises, with members](2027-01-08-promises-with-members.md) | Standbys and replacements among the other faults, upgrades, and the changed tests. No loss, and no run that passed whole |
 | 2027-01-08 | [`target`, with the chores paced](2027-01-08-target-paced.md) | A million a second on quiet and busy hosts, failover, full batches and overload |
 | 2027-01-08 | [Firm payments](2027-01-08-firm-payments.md) | How soon the payer knows, at 20,000 a second, and what the new rules cost other payments |
+| 2027-01-08 | [Sizing](2027-01-08-sizing.md) | Restarts, aged windows, banks, rebuilds and cold reads again, and every run of `make attacks` and `make soak` |
 | 2027-01-08 | [Storms, banks and attacks](2027-01-08-storms-banks-and-attacks.md) | Cold reads with the statement index, 1,500 banks on a replica, expiries, rebuilds and `make attacks` |
 | 2027-01-08 | [A review of members](2027-01-08-review-of-members.md) | Attempts to form two clusters with standbys, retired members and copies. Ten findings |
 | 2027-01-08 | [The timeline of a payment](2027-01-08-timeline.md) | Variants of `peak` and `mixed` in turns, and a slow disk with a site down |
