@@ -191,7 +191,10 @@ impl Page {
     fn find(&self, tag: Tag, mut wanted: impl FnMut(Slot) -> bool) -> Option<(usize, usize)> {
         for at in probe(tag) {
             let bucket = &self.0[at];
-            let mut lanes = equal_lanes(&bucket.tags, tag) & ((1 << bucket.len) - 1);
+            let equal = (0..=BUCKET_SIZE).fold(0, |bits, lane| {
+                bits | u32::from(bucket.tags[lane] == tag) << lane
+            });
+            let mut lanes = equal & ((1 << bucket.len) - 1);
             while lanes != 0 {
                 let lane = lanes.trailing_zeros() as usize;
                 if wanted(bucket.slots[lane]) {
@@ -233,29 +236,6 @@ impl Page {
         bucket.tags.swap(lane, bucket.len.into());
         bucket.slots.swap(lane, bucket.len.into());
     }
-}
-
-/// Returns a bit for each of `tags`, which is set if that equals `tag`. The compiler would compare
-/// them one by one.
-#[cfg(target_arch = "x86_64")]
-#[inline(always)]
-fn equal_lanes(tags: &[Tag; 8], tag: Tag) -> u32 {
-    use std::arch::x86_64::{
-        _mm_castsi128_ps, _mm_cmpeq_epi32, _mm_loadu_si128, _mm_movemask_ps, _mm_set1_epi32,
-    };
-    // SAFETY: Every x86-64 processor has SSE2, and each load reads four of the eight tags.
-    let half = |first: usize| unsafe {
-        let half = _mm_loadu_si128(tags[first..first + 4].as_ptr().cast());
-        let equal = _mm_cmpeq_epi32(half, _mm_set1_epi32(tag.cast_signed()));
-        _mm_movemask_ps(_mm_castsi128_ps(equal)).cast_unsigned() << first
-    };
-    half(0) | half(4)
-}
-
-#[cfg(not(target_arch = "x86_64"))]
-#[inline(always)]
-fn equal_lanes(tags: &[Tag; 8], tag: Tag) -> u32 {
-    (0..tags.len()).fold(0, |bits, lane| bits | u32::from(tags[lane] == tag) << lane)
 }
 
 #[inline(always)]

@@ -64,7 +64,7 @@ impl<T> Slab<T> {
     #[inline]
     pub fn push(&mut self, value: T) -> Slot {
         let slot = self.len;
-        let len = slot
+        self.len = slot
             .checked_add(1)
             .expect("a table holds fewer than 2^32 records");
         let lead = (slot as usize / 4).min(LEAD / size_of::<T>());
@@ -72,7 +72,6 @@ impl<T> Slab<T> {
             self.prepare();
         }
         self.chunks[locate(slot as usize).0].push(value);
-        self.len = len;
         slot
     }
 
@@ -107,23 +106,15 @@ impl<T> ops::Index<Slot> for Slab<T> {
 
     #[inline]
     fn index(&self, slot: Slot) -> &T {
-        assert!(slot < self.len);
         let (chunk, offset) = locate(slot as usize);
-        // SAFETY: Every slot below `len` has an element where `locate` says.
-        unsafe { self.chunks.get_unchecked(chunk).get_unchecked(offset) }
+        &self.chunks[chunk][offset]
     }
 }
 
 impl<T> ops::IndexMut<Slot> for Slab<T> {
     #[inline]
     fn index_mut(&mut self, slot: Slot) -> &mut T {
-        assert!(slot < self.len);
         let (chunk, offset) = locate(slot as usize);
-        // SAFETY: As in `index`.
-        unsafe {
-            self.chunks
-                .get_unchecked_mut(chunk)
-                .get_unchecked_mut(offset)
-        }
+        &mut self.chunks[chunk][offset]
     }
 }
