@@ -276,7 +276,7 @@ impl Ledger {
             return;
         };
         for slot in [change.debit, change.credit] {
-            changes.add_account(slot, &self.accounts.records[slot]);
+            changes.add_account(slot, &self.accounts.records);
         }
         change.opened.iter().for_each(|it| changes.add_opened(it));
         closed_hold

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use mendlog_base::hash_table::Slot;
+use mendlog_base::hash_table::{Slab, Slot};
 use mendlog_base::memory::prefetch_beyond;
 use mendlog_base::{Position, radix};
 
@@ -20,6 +20,9 @@ use crate::holds::Hold;
 
 /// How many items a chunk of a [`Journal`] has.
 const CHUNK: usize = 1 << 14;
+/// How many changed accounts have their balances copied together. A copy reads in wide pieces what
+/// was written in narrow ones, so it waits until every earlier write has reached the cache.
+const COPIED_TOGETHER: usize = 64;
 
 /// A list that never moves much memory to grow, and hands its memory on when it is cleared.
 struct Journal<T> {
@@ -96,6 +99,8 @@ impl<T: Copy> Journal<T> {
 pub struct Changes {
     /// Each slot takes a whole word. With padding, the compiler copies an item through the stack.
     balances: Journal<(u64, Balances)>,
+    /// The changed accounts that have yet to be added to `balances`.
+    uncopied: Vec<Slot>,
     opened: Journal<StoredHold>,
     /// The positions that had opened the holds that were closed.
     closed: Journal<Position>,
@@ -111,8 +116,12 @@ impl Ledger {
     /// Returns the changes since the last call, and records later ones anew. Nothing is recorded
     /// before the first call.
     pub fn swap_changes(&mut self) -> Option<Changes> {
+        if let Some(changes) = &mut self.changes {
+            changes.copy_balances(&self.accounts.records);
+        }
         let next = self.changes.as_ref().map(|it| Changes {
             balances: it.balances.successor(),
+            uncopied: Vec::new(),
             opened: it.opened.successor(),
             closed: it.closed.successor(),
             digest: 0,
@@ -122,16 +131,27 @@ impl Ledger {
 }
 
 impl Changes {
-    /// Records an account as an accepted transfer has left it.
+    /// Records that an accepted transfer has changed an account. No chain may be half applied.
     #[inline(always)]
-    pub(crate) fn add_account(&mut self, slot: Slot, record: &Record) {
-        self.balances.push((slot.into(), record.balances));
-        let account = &record.account;
+    pub(crate) fn add_account(&mut self, slot: Slot, records: &Slab<Record>) {
+        let account = &records[slot].account;
         let [a, b, c] = account.currency.0;
         let owner = u64::from(account.bank.0) << 32 | u64::from(u32::from_le_bytes([a, b, c, 0]));
         let attributes = account.id.0 ^ owner ^ account.overdraft_limit;
         let mixed = (self.digest ^ attributes).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         self.digest = mixed.rotate_left(32);
+        self.uncopied.push(slot);
+        if self.uncopied.len() == COPIED_TOGETHER {
+            self.copy_balances(records);
+        }
+    }
+
+    /// An account may have changed again meanwhile, but only its last balances are kept anyway.
+    #[inline(never)]
+    fn copy_balances(&mut self, records: &Slab<Record>) {
+        for slot in self.uncopied.drain(..) {
+            self.balances.push((slot.into(), records[slot].balances));
+        }
     }
 
     /// Records the hold that an accepted transfer has opened.
