@@ -5,7 +5,7 @@
 //!    in parallel, and starts while the batch is still being replicated.
 //! 3. *Apply* it, once it is committed. Only this step is serial, and it works entirely in memory.
 //!
-//! Under load, a second apply job is queued behind the running one. Otherwise the applying thread
+//! Under load, further apply jobs are queued behind the running one. Otherwise the applying thread
 //! would be idle whenever the replica's own thread was too busy to give it the next job.
 
 use std::collections::VecDeque;
@@ -27,6 +27,10 @@ use crate::log::Log;
 use crate::repair::Repairer;
 use crate::{Effect, Job, Lane};
 
+/// While callers wait, an apply job ends once it has this many blocks, which take about 2 ms. A job's
+/// answers leave together, so a longer one would hold back the first answers after every stall.
+const ANSWERING_JOB_BLOCKS: usize = 40;
+
 /// The batches on their way from the log to the state machine.
 pub(super) struct ApplyPipeline {
     state_machine: StateMachine,
@@ -37,7 +41,7 @@ pub(super) struct ApplyPipeline {
     slots: VecDeque<Slot>,
     loading: bool,
     resolving: usize,
-    /// The apply jobs whose results have not been taken yet, oldest first. There are two at most.
+    /// The apply jobs whose results have not been taken yet, oldest first.
     applying: VecDeque<ApplyJob>,
     /// The summary of the ledger at `applied`, until the applier takes it.
     published: Option<Arc<Published>>,
@@ -61,6 +65,12 @@ struct ApplyJob {
     blocks: Range<u64>,
     /// What it did. The result waits here if it arrives before that of the earlier job.
     result: Option<ApplyResult>,
+}
+
+impl ApplyJob {
+    fn size(&self) -> usize {
+        (self.blocks.end - self.blocks.start) as usize
+    }
 }
 
 struct ApplyResult {
@@ -169,7 +179,7 @@ impl ApplyPipeline {
     pub fn poll(&mut self, cx: &mut Context, log: &Log, repairer: &Repairer, need: Need) {
         self.blocked
             .take_if(|block| !repairer.blocks_reads_of(cx, block));
-        self.apply(cx, log.commit(), matches!(need, Need::Answers));
+        while self.apply(cx, log.commit(), matches!(need, Need::Answers)) {}
         if self.blocked.is_none() {
             self.feed(cx, log, need);
             self.resolve(cx);
@@ -347,18 +357,28 @@ impl ApplyPipeline {
         }
     }
 
-    /// Starts a job to apply the next batches that are both resolved and committed.
-    fn apply(&mut self, cx: &mut Context, commit: Head, wants_results: bool) {
-        let start = match self.applying.make_contiguous() {
-            [] => self.applied.blocks,
+    /// The block at which another apply job may start now, if one may.
+    fn next_job_start(&self) -> Option<u64> {
+        let Some(last) = self.applying.back() else {
+            return Some(self.applied.blocks);
+        };
+        let has_room = if self.applying.len() == 1 {
             // A small job may run on this thread, where it could overlap with the next.
-            [ApplyJob { blocks, .. }]
-                if blocks.start == self.applied.blocks
-                    && blocks.end - blocks.start > MAX_INLINE_JOB_BLOCKS as u64 =>
-            {
-                blocks.end
-            }
-            _ => return,
+            last.size() > MAX_INLINE_JOB_BLOCKS
+        } else {
+            last.size() >= ANSWERING_JOB_BLOCKS
+                && last.blocks.end - self.applied.blocks < APPLY_JOB_BLOCKS as u64
+        };
+        // After a job has stopped at a damaged block, those behind it do nothing.
+        let has_stopped = self.applying[0].blocks.start != self.applied.blocks;
+        (has_room && !has_stopped).then_some(last.blocks.end)
+    }
+
+    /// Starts a job to apply the next batches that are both resolved and committed. Returns whether
+    /// it did.
+    fn apply(&mut self, cx: &mut Context, commit: Head, wants_results: bool) -> bool {
+        let Some(start) = self.next_job_start() else {
+            return false;
         };
         let mut batches = Vec::new();
         let mut blocks = 0;
@@ -371,7 +391,9 @@ impl ApplyPipeline {
             let State::Resolved(resolved) = &slot.state else {
                 break;
             };
-            if !slot.fits(blocks, APPLY_JOB_BLOCKS.min(blocks + APPLY_JOIN_BLOCKS)) {
+            if !slot.fits(blocks, APPLY_JOB_BLOCKS.min(blocks + APPLY_JOIN_BLOCKS))
+                || wants_results && blocks >= ANSWERING_JOB_BLOCKS
+            {
                 break;
             }
             if resolved.unknown_entry().is_some() {
@@ -393,7 +415,7 @@ impl ApplyPipeline {
                 .state_machine
                 .has_tree_backlog(cx.tuning.max_lag_blocks())
         {
-            return;
+            return false;
         }
         self.applying.push_back(ApplyJob {
             blocks: start..start + blocks as u64,
@@ -425,6 +447,7 @@ impl ApplyPipeline {
             });
         }
         cx.effects.push(Effect::Run(job));
+        true
     }
 }
 
