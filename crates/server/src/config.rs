@@ -387,6 +387,10 @@ pub const OFFLOAD_LONGEST_POLL: Duration = Duration::from_millis(30);
 /// A request with more bytes than this is decoded on the offload thread.
 pub const OFFLOAD_BYTES: usize = 16 << 10;
 
+/// Like [`OFFLOAD_BYTES`], for a message of a gRPC stream. All the stream's later messages wait for
+/// the two hand-overs, which take longer than decoding this much.
+pub const STREAM_OFFLOAD_BYTES: usize = 64 << 10;
+
 /// If a read may return more items than this, its response is encoded on the offload thread.
 pub const OFFLOAD_ITEMS: usize = 64;
 

@@ -30,7 +30,7 @@ use super::frames::PINNED_BUFFER_BYTES;
 use super::offload_thread::OffloadThread;
 use super::pipeline::TransferStream;
 use super::{CallerContext, decode, encode};
-use crate::config::{FREE_BYTES, MAX_DECODED_BYTES, MAX_MESSAGE, OFFLOAD_BYTES};
+use crate::config::{FREE_BYTES, MAX_DECODED_BYTES, MAX_MESSAGE, STREAM_OFFLOAD_BYTES};
 use crate::quota::Reservation;
 
 const PATH: &str = "/mendlog.v1.LedgerService/StreamTransfers";
@@ -203,7 +203,7 @@ impl<B: Body<Data = Bytes> + Unpin> Stream for Requests<B> {
                 .set(if holds_buffer { PINNED_BUFFER_BYTES } else { 0 });
             if let Some(message) = message {
                 let caller = self.caller_context.caller;
-                if message.len() <= OFFLOAD_BYTES {
+                if message.len() <= STREAM_OFFLOAD_BYTES {
                     self.charge = None;
                     return Poll::Ready(Some(decode_message(caller, &message)));
                 }
@@ -375,11 +375,17 @@ mod tests {
 
     #[test]
     fn messages_are_found_wherever_the_frames_are_cut() {
-        let bytes = [message(1, 1), message(2, 1), message(3, 500), message(4, 2)].concat();
+        let bytes = [
+            message(1, 1),
+            message(2, 1),
+            message(3, 2000),
+            message(4, 2),
+        ]
+        .concat();
         for frame in (1..300).chain([bytes.len()]) {
             assert_eq!(
                 read(&bytes, frame, &MemoryQuota::alone()).unwrap(),
-                [(1, 1), (2, 1), (3, 500), (4, 2)]
+                [(1, 1), (2, 1), (3, 2000), (4, 2)]
             );
         }
     }
