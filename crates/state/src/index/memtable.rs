@@ -6,6 +6,7 @@
 //! is reused, so that it takes no page faults.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use mendlog_base::Position;
@@ -19,6 +20,9 @@ const CHUNK_PAIRS: usize = 4096;
 
 /// The size of the smallest hash table.
 const MIN_ENTRIES: usize = 64;
+/// A table that needs this many entries gets enough for a full segment.
+/// Growing through the range would stop applying for tens of milliseconds.
+const SKIPPED_ENTRIES: Range<usize> = 1 << 17..1 << 21;
 
 /// An insert-only map from a [`Key`] to the position of the first entry that used the key.
 pub struct Memtable {
@@ -55,6 +59,14 @@ impl Drop for Memtable {
     }
 }
 
+/// The size of a table that has at least `entries`.
+fn table_size(entries: usize) -> usize {
+    match entries.next_power_of_two() {
+        size if SKIPPED_ENTRIES.contains(&size) => SKIPPED_ENTRIES.end,
+        size => size.max(MIN_ENTRIES),
+    }
+}
+
 fn empty_table(entries: usize) -> Vec<u32> {
     let mut table = Vec::with_capacity(entries);
     prefer_huge_pages(table.spare_capacity_mut());
@@ -71,7 +83,7 @@ impl Memtable {
 
     /// Creates an empty memtable for the next segment, with room for half as many keys again.
     pub fn successor(&self, seed: u64) -> Self {
-        let entries = (2 * self.len).next_power_of_two().max(MIN_ENTRIES);
+        let entries = table_size(2 * self.len);
         let mut table = std::mem::take(&mut *self.spare.lock());
         if !(entries..=2 * entries).contains(&table.len()) {
             table = empty_table(entries);
@@ -238,7 +250,7 @@ impl Memtable {
 
     #[cold]
     fn grow(&mut self) {
-        self.table = empty_table(2 * self.table.len());
+        self.table = empty_table(table_size(2 * self.table.len()));
         for start in (0..self.len).step_by(MIN_ENTRIES) {
             let indexes = start..self.len.min(start + MIN_ENTRIES);
             self.prefetch(indexes.clone().map(|index| self.pair(index).key()));
