@@ -6,14 +6,12 @@
 
 use mendlog_base::Timestamp;
 use mendlog_base::hash_table::{Hasher, Index, Pages, Slab, Slot, Tag};
-use mendlog_base::memory::{Burst, prefetch};
+use mendlog_base::memory::Burst;
 
 use crate::expiry::{ExpiryCursor, ExpiryKey, ExpiryQueues, QueueId};
 use crate::incoming_holds::{IncomingHolds, Key};
 use crate::{BankId, Caller, TransferId};
 
-/// A free slot is prefetched this many openings before its turn.
-const PREFETCH_VACANT: Slot = 8;
 /// One turn of a search for a bank's incoming holds reads this many slots, or fewer if it finds
 /// some. That takes about 50 µs.
 const SLOTS_PER_TURN: Slot = 8192;
@@ -95,9 +93,6 @@ impl Holds {
     pub fn open(&mut self, hold: Hold) {
         let slot = match self.vacant_count().checked_sub(1) {
             Some(top) => {
-                let soon = self.vacant[top.saturating_sub(PREFETCH_VACANT)];
-                prefetch(&self.records[soon]);
-                prefetch(self.queues.place(soon));
                 let slot = self.vacant[top];
                 self.records[slot] = Record(hold);
                 slot
@@ -209,6 +204,17 @@ impl Holds {
         burst.add(&self.records[slot]);
         burst.add(self.queues.place(slot));
         Some(slot)
+    }
+
+    /// Prefetches the free slots that `count` new holds will take, after `earlier` others.
+    #[inline]
+    pub fn prefetch_vacant(&self, earlier: Slot, count: Slot, burst: &mut Burst) {
+        let end = self.vacant_count().saturating_sub(earlier);
+        for nth in end.saturating_sub(count)..end {
+            let slot = self.vacant[nth];
+            burst.add(&self.records[slot]);
+            burst.add(self.queues.place(slot));
+        }
     }
 
     /// Whether any open hold was placed by any bank, if `sender` is a bank, or by the operator, if

@@ -25,6 +25,8 @@ pub struct Lookahead<'a> {
     tags: Vec<Tag>,
     /// The holds to be closed whose records the last step prefetched.
     holds: Vec<Slot>,
+    /// How many holds are placed in each of the windows that have yet to run, the latest first.
+    placed: [Slot; STEPS],
 }
 
 impl<'a> Lookahead<'a> {
@@ -42,6 +44,7 @@ impl<'a> Lookahead<'a> {
             next: 0,
             tags: Vec::new(),
             holds: Vec::new(),
+            placed: [0; STEPS],
         }
     }
 
@@ -59,6 +62,8 @@ impl<'a> Lookahead<'a> {
         let older = self.window_before(self.next);
         prefetch_all(self.window_before(self.next + 3 * WINDOW));
         self.next += WINDOW;
+        let [a, b, c, _] = self.placed;
+        self.placed = [0, a, b, c];
         let records = &ledger.accounts.records;
         Burst::of(|burst| {
             for transfer in newest.iter().filter_map(Prepared::as_transfer) {
@@ -77,6 +82,9 @@ impl<'a> Lookahead<'a> {
             for transfer in older.iter().filter_map(Prepared::as_transfer) {
                 self.follow_accounts(ledger, transfer, burst);
             }
+            ledger
+                .holds
+                .prefetch_vacant(a + b + c, self.placed[0], burst);
         });
         if let [.., Prepared::Account(_)] = older {
             let ids = older.iter().filter_map(|operation| match operation {
@@ -108,6 +116,7 @@ impl<'a> Lookahead<'a> {
         if !closes && !matches!(transfer.kind, Kind::Hold | Kind::FirmHold) {
             return;
         }
+        self.placed[0] += Slot::from(!closes);
         for sender in [Caller::Bank(payer.account.bank), Caller::Operator] {
             if ledger.holds.may_have_any_from(sender) {
                 let tag = ledger.holds.prefetch_index(sender, transfer.hold, burst);
