@@ -23,6 +23,8 @@ const CHUNK: usize = 1 << 14;
 /// How many changed accounts have their balances copied together. A copy reads in wide pieces what
 /// was written in narrow ones, so it waits until every earlier write has reached the cache.
 const COPIED_TOGETHER: usize = 64;
+/// The most accounts that packing remembers, to skip their earlier balances. They fit in a core's cache.
+const MOST_REMEMBERED: usize = 1 << 17;
 
 /// A list that never moves much memory to grow, and hands its memory on when it is cleared.
 struct Journal<T> {
@@ -81,7 +83,7 @@ impl<T: Copy> Journal<T> {
         self.full.get(index / CHUNK).unwrap_or(&self.last)[index % CHUNK]
     }
 
-    fn iter(&self) -> impl Iterator<Item = T> {
+    fn iter(&self) -> impl DoubleEndedIterator<Item = T> {
         self.full.iter().flatten().chain(&self.last).copied()
     }
 
@@ -172,22 +174,55 @@ impl Changes {
         let mut delta = Delta {
             balances: self.pack_balances(size),
             digest: std::mem::take(&mut self.digest),
-            opened: Vec::with_capacity(self.opened.len()),
-            closed: self.closed.iter().collect(),
+            ..Delta::default()
         };
         self.balances.clear();
-        delta.opened.extend(self.opened.iter());
-        delta.closed.sort_unstable();
-        cancel(&mut delta.opened, &mut delta.closed);
+        self.pack_holds(&mut delta);
         self.opened.clear();
         self.closed.clear();
         delta
     }
 
+    /// Gives `delta` the holds that have opened or closed, but not those that have done both.
+    fn pack_holds(&self, delta: &mut Delta) {
+        let first = self.opened.iter().next().map_or(0, |it| it.position.0);
+        let end = self
+            .opened
+            .iter()
+            .next_back()
+            .map_or(0, |it| it.position.0 + 1);
+        let mut has_closed = vec![false; (end - first) as usize];
+        self.closed.iter().for_each(|it| {
+            match has_closed.get_mut(it.0.wrapping_sub(first) as usize) {
+                Some(has_closed) => *has_closed = true,
+                None => delta.closed.push(it),
+            }
+        });
+        delta.closed.sort_unstable();
+        let cancelled = self.closed.len() - delta.closed.len();
+        delta.opened.reserve_exact(self.opened.len() - cancelled);
+        let is_open = |it: &StoredHold| !has_closed[(it.position.0 - first) as usize];
+        (self.opened.iter().filter(is_open)).for_each(|it| delta.opened.push(it));
+        assert_eq!(
+            delta.opened.len() + cancelled,
+            self.opened.len(),
+            "only an open hold is closed"
+        );
+    }
+
     fn pack_balances(&self, size: u32) -> BTreeMap<u32, Vec<u8>> {
-        // Each key is a slot, and then an index into the journal.
-        let mut keys = Vec::with_capacity(self.balances.len());
-        (self.balances.iter()).for_each(|it| keys.push(it.0 << 32 | keys.len() as u64));
+        // Each key is a slot, and then an index into the journal. The latest changes come first, and
+        // most of a busy account's earlier ones are left out.
+        let mut index = self.balances.len();
+        let mut keys = Vec::with_capacity(index);
+        let mut seen = vec![Slot::MAX; index.next_power_of_two().min(MOST_REMEMBERED)];
+        self.balances.iter().rev().for_each(|(slot, _)| {
+            index -= 1;
+            let place = slot as usize & (seen.len() - 1);
+            let is_stale = std::mem::replace(&mut seen[place], slot as Slot) == slot as Slot;
+            keys.push(slot << 32 | index as u64);
+            keys.truncate(keys.len() - usize::from(is_stale));
+        });
         radix::sort_by_key(&mut keys, |key| (key >> 32) as u32);
 
         let mut patches = BTreeMap::new();
@@ -199,8 +234,7 @@ impl Changes {
             let in_part = keys.split_off(..count).expect("within the slice");
             // Gather in a loop of its own, so that the cache misses overlap.
             let by_account = in_part.chunk_by(|a, b| a >> 32 == b >> 32);
-            accounts
-                .extend(by_account.map(|it| self.balances.get(it[it.len() - 1] as u32 as usize)));
+            accounts.extend(by_account.map(|it| self.balances.get(it[0] as u32 as usize)));
             let mut patch = Vec::with_capacity(accounts.len() * 12);
             let count = accounts.len();
             put_patch(
