@@ -23,13 +23,17 @@ const TOP_BITS: u64 = 0x8080_8080_8080_8080;
 /// whose sizes vary at random. It may reserve seven bytes more than it uses.
 #[inline(always)]
 pub fn put_branchless(out: &mut Vec<u8>, number: u64) {
-    if number >> 56 != 0 {
-        return put(out, number);
-    }
     let last = (number | 1).ilog2() as usize / 7;
     let mut word = number & 0x0fff_ffff | (number >> 28) << 32;
     word = word & 0x0000_3fff_0000_3fff | (word & 0x0fff_c000_0fff_c000) << 2;
     word = word & 0x007f_007f_007f_007f | (word & 0x3f80_3f80_3f80_3f80) << 1;
+    if last >= 8 {
+        // The ninth byte's top bit is the number's, which is also whether a tenth byte follows.
+        let end = out.len() + last + 1;
+        out.extend_from_slice(&(word | TOP_BITS).to_le_bytes());
+        out.extend_from_slice(&[(number >> 56) as u8, 1]);
+        return out.truncate(end);
+    }
     word |= TOP_BITS & ((1 << (8 * last)) - 1);
     let end = out.len() + last + 1;
     out.extend_from_slice(&word.to_le_bytes());

@@ -243,7 +243,11 @@ impl Reference {
     }
 
     /// Returns the text.
+    #[inline]
     pub fn as_str(&self) -> &str {
+        if self.length == 0 {
+            return "";
+        }
         str::from_utf8(&self.bytes[..usize::from(self.length)]).expect("it was made from a str")
     }
 }

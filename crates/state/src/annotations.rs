@@ -14,7 +14,7 @@
 
 use std::ops::Range;
 
-use mendlog_base::{Position, varint};
+use mendlog_base::{Position, radix, varint};
 use mendlog_ledger::{Link, Side};
 use mendlog_store::{BODY_SIZE, Damage, Store, Table};
 
@@ -78,7 +78,10 @@ impl Annotations {
             (AnnotationKey::closing(closing.hold), distance.cast_signed())
         });
         let mut rows: Vec<_> = closings.chain(self.balances.iter().copied()).collect();
-        rows.sort_unstable_by_key(|&(key, _)| key);
+        let first = rows.iter().map(|(key, _)| key.0).min().unwrap_or(0);
+        radix::sort_by_key(&mut rows, |(key, _)| {
+            u32::try_from(key.0 - first).expect("the keys are of one segment")
+        });
 
         let mut leaves: Vec<Vec<u8>> = Vec::new();
         let mut previous = 0;
