@@ -21,6 +21,7 @@ mod catalog;
 mod checkpoint;
 mod client_table;
 mod cycles;
+mod early_claims;
 mod entry;
 mod epoch;
 pub mod feed;

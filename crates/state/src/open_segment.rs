@@ -11,11 +11,12 @@ use mendlog_base::{Head, Position};
 use mendlog_ledger::{BankId, Cycle, Link, Outcome};
 use mendlog_receipt::TreeHash;
 use mendlog_store::{BODY_SIZE, Batch, BlockRef, Store, TableWriter};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::annotations::Annotations;
 use crate::bank_index::{self, BankKey, Recipients};
 use crate::cycles::ClosedCycles;
+use crate::early_claims::{Claims, EarlyClaims};
 use crate::index::{AnyBankKey, Key, Memtable};
 use crate::outcome::OutcomeRecord;
 use crate::segment_index::{RECORDS_PER_LEAF, ROWS_PER_LEAF, Row, SegmentIndex};
@@ -37,6 +38,8 @@ pub(crate) struct OpenSegment {
     /// be inserted through it. Once the segment is finished, the task that writes the segment's
     /// index run shares it.
     keys: RwLock<Arc<Memtable>>,
+    /// This lock is taken before that of `keys`.
+    early: Mutex<EarlyClaims>,
     /// The segment's nodes of the [receipt tree](crate::receipt_tree). They have a lock of their
     /// own, so that `apply` never waits for the task that appends them.
     tree_nodes: RwLock<Vec<TreeHash>>,
@@ -88,6 +91,7 @@ impl OpenSegment {
             start,
             contents,
             keys: RwLock::new(Arc::new(memtable)),
+            early: Mutex::new(EarlyClaims::new(start.blocks)),
             tree_nodes: RwLock::default(),
         }
     }
@@ -159,27 +163,35 @@ impl OpenSegment {
     }
 
     /// Inserts each key with its position. If a key is already present, the earlier position is
-    /// kept, and `lost` is called with the new position.
-    pub fn claim(&self, claims: &[(Key, Position)], mut lost: impl FnMut(Position)) {
-        let mut keys = self.keys.write();
-        let keys = Arc::get_mut(&mut keys).expect("only the open segment takes keys");
-        let mut unfetched = claims.iter().map(|&(key, _)| key);
-        keys.prefetch(unfetched.by_ref().take(PREFETCH_KEYS));
-        for claims in claims.chunks(PREFETCH_KEYS) {
-            keys.prefetch(unfetched.by_ref().take(PREFETCH_KEYS));
-            for &(key, position) in claims {
-                if !keys.claim(key, position) {
-                    lost(position);
-                }
-            }
+    /// kept, and the new one is returned.
+    pub fn claim(&self, claims: &[(Key, Position)]) -> Vec<Position> {
+        self.change_keys(|keys| keys.claim_all(claims))
+    }
+
+    /// Like [`Self::claim`], for the transfer IDs of the batch that is being applied. `are_all` is
+    /// false if the batch will claim more of them as it runs.
+    pub fn claim_batch(&self, batch: &Batch, claims: &Claims, are_all: bool) -> Vec<Position> {
+        let mut early = self.early.lock();
+        early.confirm(claims).unwrap_or_else(|| {
+            self.change_keys(|keys| early.make_in_turn(keys, batch, claims, are_all))
+        })
+    }
+
+    /// Makes [early claims](crate::early_claims) for a batch of this segment, if it is its turn.
+    pub fn claim_early(&self, batch: &Batch, claims: &Claims) {
+        let mut early = self.early.lock();
+        if early.is_next(batch) {
+            self.change_keys(|keys| early.make(keys, batch, claims));
         }
+    }
+
+    fn change_keys<T>(&self, change: impl FnOnce(&mut Memtable) -> T) -> T {
+        change(Arc::get_mut(&mut self.keys.write()).expect("only the open segment takes keys"))
     }
 
     /// Marks the transfer IDs that the entries at these ascending positions own as kept for good.
     pub fn keep(&self, positions: &[Position]) {
-        let mut keys = self.keys.write();
-        let keys = Arc::get_mut(&mut keys).expect("only the open segment takes keys");
-        positions.iter().for_each(|&position| keys.keep(position));
+        self.change_keys(|keys| positions.iter().for_each(|&position| keys.keep(position)));
     }
 
     /// For each key in `wanted` that this segment has, sets the matching item of `found` to the

@@ -179,7 +179,12 @@ impl ApplyPipeline {
     pub fn poll(&mut self, cx: &mut Context, log: &Log, repairer: &Repairer, need: Need) {
         self.blocked
             .take_if(|block| !repairer.blocks_reads_of(cx, block));
+        let earlier_jobs = self.applying.len();
         while self.apply(cx, log.commit(), matches!(need, Need::Answers)) {}
+        let mut queued = self.applying.iter().skip(earlier_jobs.max(1));
+        if queued.any(|job| job.size() >= ANSWERING_JOB_BLOCKS) {
+            self.claim_early(cx);
+        }
         if self.blocked.is_none() {
             self.feed(cx, log, need);
             self.resolve(cx);
@@ -355,6 +360,20 @@ impl ApplyPipeline {
             }
             cx.effects.push(Effect::Run(job));
         }
+    }
+
+    /// Starts a job to claim the IDs of the batches that are queued for the applying thread.
+    fn claim_early(&self, cx: &mut Context) {
+        let end = self.applying.back().map_or(0, |job| job.blocks.end);
+        let queued = self.slots.iter().map_while(|slot| match &slot.state {
+            State::Resolved(resolved) if slot.batch.start() < end => Some(resolved.clone()),
+            _ => None,
+        });
+        let (writer, batches) = (self.writer.clone(), Vec::from_iter(queued));
+        cx.run(Lane::Resolve, "claim IDs", move |_| {
+            batches.iter().for_each(|it| writer.claim_early(it));
+            Finished::Nothing
+        });
     }
 
     /// The block at which another apply job may start now, if one may.

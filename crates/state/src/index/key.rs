@@ -93,7 +93,7 @@ impl Key {
     }
 
     #[inline]
-    fn stamped(self, stamp: Stamp) -> Self {
+    pub(super) fn stamped(self, stamp: Stamp) -> Self {
         Self {
             kind_and_stamp: u64::from(self.kind()) << 62 | stamp.0,
             ..self

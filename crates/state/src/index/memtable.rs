@@ -10,13 +10,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use mendlog_base::Position;
-use mendlog_base::memory::{Burst, prefer_huge_pages, prefetch_beyond};
+use mendlog_base::memory::{Burst, prefer_huge_pages, prefetch_all, prefetch_beyond};
 use parking_lot::Mutex;
 
 use super::key::{AnyBankKey, Key, Pair, mix};
 use super::stamp::Stamp;
 
 const CHUNK_PAIRS: usize = 4096;
+/// How many claims have their entries prefetched at once.
+const PREFETCH_CLAIMS: usize = 48;
 
 /// The size of the smallest hash table.
 const MIN_ENTRIES: usize = 64;
@@ -24,7 +26,7 @@ const MIN_ENTRIES: usize = 64;
 /// Growing through the range would stop applying for tens of milliseconds.
 const SKIPPED_ENTRIES: Range<usize> = 1 << 17..1 << 21;
 
-/// An insert-only map from a [`Key`] to the position of the first entry that used the key.
+/// A map from a [`Key`] to the position of the first entry that used the key.
 pub struct Memtable {
     seed: u64,
     /// The pairs, in insertion order, each with its key's stamp.
@@ -46,8 +48,9 @@ pub struct Memtable {
 
 /// The result of searching [`Memtable::table`].
 enum Probe {
-    /// The index of the first pair whose key is the wanted one, or differs only in its bank.
-    Found(usize),
+    /// The index of the first pair whose key is the wanted one, or differs only in its bank,
+    /// and that pair's entry.
+    Found { first: usize, place: usize },
     /// There is no such pair. One would go in entry `place`, with these bits of its hash.
     Vacant { place: usize, hash_bits: u32 },
 }
@@ -127,7 +130,7 @@ impl Memtable {
     /// Returns the position of the first entry that used `key`.
     #[inline]
     pub fn get(&self, key: Key) -> Option<Position> {
-        let Probe::Found(first) = self.probe(key) else {
+        let Probe::Found { first, .. } = self.probe(key) else {
             return None;
         };
         let pair = self.pair(first);
@@ -139,7 +142,7 @@ impl Memtable {
 
     /// Appends to `found` the position of every key that matches `wanted`, in order.
     pub fn get_any_bank(&self, wanted: AnyBankKey, found: &mut Vec<Position>) {
-        if let Probe::Found(first) = self.probe(wanted.last) {
+        if let Probe::Found { first, .. } = self.probe(wanted.last) {
             let start = found.len();
             found.push(self.pair(first).position());
             let others = self.shared_ids.range((first, 0)..=(first, u64::MAX));
@@ -159,8 +162,8 @@ impl Memtable {
             Probe::Vacant { place, hash_bits } => {
                 self.table[place] = hash_bits | (self.len as u32 + 1)
             }
-            Probe::Found(_) if self.get(key).is_some() => return false,
-            Probe::Found(first) => _ = self.shared_ids.insert((first, key.low), position),
+            Probe::Found { .. } if self.get(key).is_some() => return false,
+            Probe::Found { first, .. } => _ = self.shared_ids.insert((first, key.low), position),
         }
         if self.len.is_multiple_of(CHUNK_PAIRS) {
             self.chunks
@@ -171,6 +174,49 @@ impl Memtable {
         chunk.push((Pair::new(key, position), key.stamp()));
         self.len += 1;
         true
+    }
+
+    /// Makes each claim in turn, and returns the positions of those whose keys had other owners.
+    pub fn claim_all(&mut self, claims: &[(Key, Position)]) -> Vec<Position> {
+        let mut lost = Vec::new();
+        let mut unread = claims.chunks(PREFETCH_CLAIMS).skip(2);
+        let mut unfetched = claims.iter().map(|&(key, _)| key);
+        self.prefetch(unfetched.by_ref().take(PREFETCH_CLAIMS));
+        for claims in claims.chunks(PREFETCH_CLAIMS) {
+            self.prefetch(unfetched.by_ref().take(PREFETCH_CLAIMS));
+            prefetch_all(unread.next().unwrap_or_default());
+            for &(key, position) in claims {
+                if !self.claim(key, position) {
+                    lost.push(position);
+                }
+            }
+        }
+        lost
+    }
+
+    /// Removes the keys of the positions from `first` on. None may be among the first `mark` keys.
+    pub fn take_back(&mut self, mark: usize, first: Position) {
+        let mut later = Vec::from_iter((mark..self.len).map(|_| self.pop()));
+        later.retain(|&(_, position)| position < first);
+        later.reverse();
+        self.claim_all(&later);
+    }
+
+    /// Removes the last key. No other key's probe passes over its entry, since that was free when
+    /// they were inserted.
+    fn pop(&mut self) -> (Key, Position) {
+        let index = self.len - 1;
+        let (pair, stamp) = self.chunks[index / CHUNK_PAIRS][index % CHUNK_PAIRS];
+        let key = pair.key();
+        match self.probe(key) {
+            Probe::Found { first, place } if first == index => self.table[place] = 0,
+            Probe::Found { first, .. } => _ = self.shared_ids.remove(&(first, key.low)),
+            Probe::Vacant { .. } => unreachable!("the key was inserted"),
+        }
+        self.chunks[index / CHUNK_PAIRS].pop();
+        self.chunks.truncate(index.div_ceil(CHUNK_PAIRS));
+        self.len = index;
+        (key.stamped(stamp), pair.position())
     }
 
     /// Marks the transfer ID that the entry at `position` has claimed as kept for good. Positions
@@ -242,7 +288,10 @@ impl Memtable {
             }
             let index = (entry & mask) as usize - 1;
             if entry & !mask == hash_bits && is_same_id(self.pair(index).key()) {
-                return Probe::Found(index);
+                return Probe::Found {
+                    first: index,
+                    place,
+                };
             }
             place += 1;
         }
@@ -268,6 +317,40 @@ mod tests {
     use mendlog_ledger::{BankId, Caller, TransferId};
 
     use super::*;
+
+    #[test]
+    fn taking_keys_back_leaves_the_others_as_if_those_had_never_been_claimed() {
+        use mendlog_ledger::{BankId, Caller, TransferId};
+
+        let transfer = |nth: u64| {
+            let bank = Caller::Bank(BankId(1 + nth as u32 % 3));
+            (
+                Key::transfer(bank, TransferId(1 + u128::from(nth % 4999))),
+                Position(nth),
+            )
+        };
+        let closing = |nth| (Key::closing(Position(nth)), Position(0));
+        for mark in [1, 40, CHUNK_PAIRS as u64, 6000] {
+            let early = Vec::from_iter((mark..mark + 7000).map(transfer));
+            let closings = Vec::from_iter((1..500).map(closing));
+            let [mut memtable, mut expected] = [(); 2].map(|()| {
+                let mut memtable = Memtable::new(7);
+                memtable.claim_all(&Vec::from_iter((0..mark).map(transfer)));
+                memtable
+            });
+            memtable.claim_all(&[&early[..3000], &closings, &early[3000..]].concat());
+            memtable.take_back(mark as usize, Position(mark));
+            expected.claim_all(&closings);
+
+            let pairs =
+                |it: &Memtable| Vec::from_iter((0..it.chunk_count()).flat_map(|nth| it.chunk(nth)));
+            assert_eq!(pairs(&memtable), pairs(&expected));
+            for (key, _) in (0..mark + 7000).map(transfer).chain(closings) {
+                assert_eq!(memtable.get(key), expected.get(key));
+            }
+            assert_eq!(memtable.claim_all(&early), []);
+        }
+    }
 
     #[test]
     fn a_reused_table_has_none_of_the_earlier_keys() {

@@ -72,6 +72,20 @@ impl Writer {
         Ok(self.execute(&catalog, &batch.decoded, search_result, None))
     }
 
+    /// Claims a committed batch's transfer IDs ahead of its turn, if those of every earlier batch have
+    /// been claimed. That saves [`apply`](Self::apply) up to a fifth of its time. It changes no result, so
+    /// any thread may call it at any time.
+    pub fn claim_early(&self, resolved: &Resolved) {
+        let catalog = self.reader.catalog();
+        let (open, batch, search) = (catalog.open(), resolved.batch(), &resolved.search_result);
+        if batch.start() < open.start.blocks + self.shared.segment_blocks(open)
+            && search.segments == open.number
+            && self.is_current(&catalog, search)
+        {
+            open.claim_early(batch, &search.claims);
+        }
+    }
+
     /// Like [`apply`](Self::apply), but only if applying takes a short, bounded time. Returns
     /// `None` and changes nothing if the batch would have to read the disk, wait for a query or a
     /// snapshot, or end a segment. It also declines any operation other than a transfer, because
@@ -121,9 +135,9 @@ impl Writer {
                 &mut search_result,
             ),
         };
-        open.claim(&search_result.claims, |lost| {
-            search_result.taken[decoded.offset(lost)] = true
-        });
+        for lost in open.claim_batch(&decoded.batch, &search_result.claims, late.is_empty()) {
+            search_result.taken[decoded.offset(lost)] = true;
+        }
 
         // Readers get the applied position under the state lock. So the batch's index keys,
         // outcomes and annotations must all be stored before this lock is released.
@@ -132,7 +146,7 @@ impl Writer {
         let mut results = self.run(&mut state, catalog, decoded, &mut search_result, late);
         let clients = clients.unwrap_or_else(|| self.shared.clients.write());
         Self::note_requests(clients, decoded, &search_result, &mut results);
-        open.claim(&results.keys, |_| {});
+        open.claim(&results.keys);
         open.keep(&results.kept);
         open.annotate(&results.annotations);
         open.append(&decoded.batch, &results.records, &results.recipients);

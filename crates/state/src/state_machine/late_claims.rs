@@ -45,6 +45,11 @@ impl LateClaims {
         Self(claims.extract_if(.., is_late).collect())
     }
 
+    /// Whether no claim has been put off.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Makes the claims of the request that is about to run, and sets its `taken` flags.
     #[inline]
     pub fn claim(
@@ -70,7 +75,7 @@ impl LateClaims {
                 open.look_up(&[key], &mut owner);
                 taken[nth] = owner[0].is_some();
             } else {
-                open.claim(&[(key, position)], |_| taken[nth] = true);
+                taken[nth] |= !open.claim(&[(key, position)]).is_empty();
             }
         }
     }

@@ -40,8 +40,9 @@ fn answers_match_the_model_however_far_resolving_runs_ahead_and_maintenance_task
                 .into_iter()
                 .map(|batch| rig.state_machine.resolve(batch).unwrap())
                 .collect();
-            for resolved in resolved {
-                rig.apply(&resolved).unwrap();
+            for next in &resolved {
+                rig.claim_some_early(&resolved, next.batch().start());
+                rig.apply(next).unwrap();
                 for _ in 0..traffic.rng.usize(..diligence) {
                     rig.step_task(&mut traffic.rng).unwrap();
                 }
@@ -64,6 +65,44 @@ fn answers_match_the_model_however_far_resolving_runs_ahead_and_maintenance_task
             .iter()
             .all(|it| seen.contains(it))
     );
+}
+
+#[test]
+fn early_claims_change_no_answer_and_no_checkpoint_even_from_another_thread() {
+    for seed in 0..12 {
+        let traffic = &mut Traffic::new(seed);
+        let mut rig = Rig::new(Geometry {
+            segment_blocks: 8,
+            ..TINY
+        });
+        for _ in 0..200 {
+            rig.commit(&traffic.requests());
+            rig.finish_maintenance();
+        }
+        assert!(!rig.checkpoints.is_empty());
+        for batches in rig.reopen(None, 2).unwrap().chunks(2 + seed as usize % 5) {
+            let resolve = |batch| rig.state_machine.resolve(batch).unwrap();
+            let resolved = Vec::from_iter(batches.iter().cloned().map(resolve));
+            let writer = &rig.writer;
+            let claim_all = || resolved.iter().for_each(|it| writer.claim_early(it));
+            if seed % 2 == 0 {
+                claim_all();
+            }
+            std::thread::scope(|scope| {
+                scope.spawn(|| (0..300).for_each(|_| claim_all()));
+                for next in &resolved {
+                    let logged = rig
+                        .log
+                        .iter()
+                        .rfind(|it| it.0.head() == next.batch().head());
+                    assert_eq!(writer.apply(next).unwrap(), logged.unwrap().1);
+                }
+            });
+            rig.state_machine.advance(rig.writer.published());
+            rig.finish_maintenance();
+        }
+        (0..50).for_each(|_| rig.spot_check(traffic));
+    }
 }
 
 #[test]

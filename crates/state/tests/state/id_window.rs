@@ -517,8 +517,12 @@ fn outcomes_and_checkpoints_do_not_depend_on_timing_while_the_horizon_moves() {
                 batches.push(archived.rig.seal(&requests));
             }
             let resolve = |batch| archived.rig.state_machine.resolve(batch).unwrap();
-            for resolved in batches.into_iter().map(resolve).collect::<Vec<_>>() {
-                archived.rig.apply(&resolved).unwrap();
+            let all = Vec::from_iter(batches.into_iter().map(resolve));
+            for resolved in &all {
+                archived
+                    .rig
+                    .claim_some_early(&all, resolved.batch().start());
+                archived.rig.apply(resolved).unwrap();
                 for _ in 0..rng.usize(..[3, 30][seed as usize / 2 % 2]) {
                     archived.rig.step_task(&mut rng).unwrap();
                 }

@@ -125,6 +125,13 @@ impl Rig {
         Ok(())
     }
 
+    /// Claims early for some of `batches`, whether or not they have been applied.
+    pub fn claim_some_early(&self, batches: &[Resolved], seed: u64) {
+        let mut rng = Rng::with_seed(seed);
+        let some = batches.iter().filter(|_| rng.u8(..8) > 0);
+        some.for_each(|it| self.writer.claim_early(it));
+    }
+
     pub fn replay(&mut self, batch: &Batch) -> Result<(), Damage> {
         self.apply(&self.state_machine.resolve(batch.clone())?)
     }
