@@ -68,6 +68,7 @@ fn answers_match_the_model_however_far_resolving_runs_ahead_and_maintenance_task
 }
 
 #[test]
+#[expect(clippy::disallowed_methods, reason = "it tests real threads")]
 fn early_claims_change_no_answer_and_no_checkpoint_even_from_another_thread() {
     for seed in 0..12 {
         let traffic = &mut Traffic::new(seed);

@@ -1,0 +1,27 @@
+# Claiming IDs on another thread
+
+**The problem.** In full batches the applying thread was busy 96% of the time, and a fifth of that went on claiming IDs in the memtable (a quick profile).
+[An earlier page](apply-pipeline.md#what-was-not-built) had left claims there, because they depend on the client table, on open holds, on the limit on undated IDs and on where a segment ends.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| A second ordered stage, with the rules for claims | It needs the ledger as the previous batch left it, so it cannot run ahead. Every batch would also pay a wake-up |
+| A helper that claims while the same batch runs | The applying thread would wait for another thread, which the simulator cannot run |
+| Resolving searches the open segment, and applying checks only recent batches | Somebody must still insert the keys in order, and readers would have two tables |
+| **Claim early, as a guess that applying checks** | Chosen |
+
+The check is one comparison of pointers. Resolving's list of claims is shared and copied on a change, so any rule that drops or delays a claim makes a new list.
+A future rule therefore needs no knowledge of early claims. Nothing waits for the job that makes them, and it starts only when applying has a queue.
+
+Taking claims back is exact, because removing the newest key of a table with linear probing restores the table. Keys that applied batches have added meanwhile are inserted again.
+It costs more than the claims saved. A storm of retries could make every guess wrong, so a segment gets no more guesses after its first wrong one.
+
+**So the gain is lost for the rest of a segment** once a request is logged twice in close succession, or a sender is near its limit on undated IDs.
+
+## Checks
+
+The state machine's model tests now claim early at random, also while the horizon moves and beside that limit. Another test replays a log while a real thread claims, and demands the same answers and checkpoints.
