@@ -150,16 +150,12 @@ impl MaintenanceRunner {
             if !stepper.is_ready(cx, repairer) {
                 continue;
             }
-            let is_on_schedule = backlog == 0 && !budget.is_load_heavy;
-            if is_on_schedule && !stepper.has_begun() {
-                stepper.note_ahead_of_schedule();
-            }
             if blocks_apply || pacer.spend(cx, cost) {
                 self.last = number;
                 stepper.step(cx, job_name(*kind), generation, move |stepped| {
                     StateMachineFinished::MaintenanceTask(number, stepped)
                 });
-            } else if is_on_schedule {
+            } else if backlog == 0 && !budget.is_load_heavy {
                 stepper.note_ahead_of_schedule();
             }
         }

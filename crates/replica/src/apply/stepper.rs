@@ -25,7 +25,6 @@ pub(super) struct Stepper<T> {
     not_before: Instant,
     /// How many more steps count as having time to spare.
     unhurried_steps: u8,
-    has_begun: bool,
 }
 
 /// The result of one step. If the work is unfinished, it is handed back together with the fault
@@ -43,7 +42,6 @@ impl<T: 'static> Stepper<T> {
             blocked: None,
             not_before: Instant(0),
             unhurried_steps: 0,
-            has_begun: false,
         }
     }
 
@@ -53,11 +51,6 @@ impl<T: 'static> Stepper<T> {
         self.work.is_some()
             && self.blocked.is_none_or(|block| !repairer.wants(&block))
             && cx.due(self.not_before)
-    }
-
-    /// Whether any step has been started.
-    pub fn has_begun(&self) -> bool {
-        self.has_begun
     }
 
     /// Notes that the next step was ready before its rate limit allowed it.
@@ -75,7 +68,6 @@ impl<T: 'static> Stepper<T> {
     ) {
         let mut work = self.work.take().expect("it was ready");
         self.blocked = None;
-        self.has_begun = true;
         let job = Job::new(Lane::Background, name, move || {
             let stepped = match work.step() {
                 Ok(Some(output)) => Stepped::Done(output),

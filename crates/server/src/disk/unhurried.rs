@@ -2,36 +2,27 @@
 //!
 //! A commit makes about twenty trips to the device, one after another, and each waits for whatever
 //! the device already has. So all such jobs together give it only one small request at a time.
-//!
-//! They also take turns to compute. A segment's end starts several of them at once, which would
-//! otherwise take the cores and the memory's bandwidth that commits need.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::time::Duration;
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 
 /// The most blocks in one request of an unhurried job.
 const PIECE_BLOCKS: usize = 32;
 /// The longest wait for a turn, so that a request which hangs stops only its own job.
 const MAX_WAIT: Duration = Duration::from_millis(50);
-/// The longest wait for a turn to compute. It is about the time of the longest job.
-const MAX_CORE_WAIT: Duration = Duration::from_millis(100);
 
-static CORE: Mutex<()> = Mutex::new(());
 static TURN: Mutex<()> = Mutex::new(());
 
 thread_local! {
     static IS_UNHURRIED: Cell<bool> = const { Cell::new(false) };
-    static CORE_TURN: RefCell<Option<MutexGuard<'static, ()>>> = const { RefCell::new(None) };
 }
 
 /// Runs `job`, whose reads and whose writes of tables take turns with those of other such jobs.
 pub(crate) fn run<T>(job: impl FnOnce() -> T) -> T {
     IS_UNHURRIED.set(true);
-    CORE_TURN.set(CORE.try_lock_for(MAX_CORE_WAIT));
     let result = job();
-    CORE_TURN.set(None);
     IS_UNHURRIED.set(false);
     result
 }
@@ -47,14 +38,8 @@ pub(super) fn piece_blocks(usual: usize) -> usize {
 
 /// Makes one `request` to the device, when it is the calling thread's turn.
 pub(super) fn in_turn<T>(request: impl FnOnce() -> T) -> T {
-    let had_core = CORE_TURN.take().is_some();
-    let turn = IS_UNHURRIED.get().then(|| TURN.try_lock_for(MAX_WAIT));
-    let result = request();
-    drop(turn);
-    if had_core {
-        CORE_TURN.set(CORE.try_lock());
-    }
-    result
+    let _turn = IS_UNHURRIED.get().then(|| TURN.try_lock_for(MAX_WAIT));
+    request()
 }
 
 #[cfg(test)]
