@@ -58,6 +58,8 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 |---|---|
 | [pacing-the-chores.md](pacing-the-chores.md) | The tail at a million a second was bursts of flushes, compactions and checkpoints |
 | [short-of-cores.md](short-of-cores.md) | Why the rate collapsed on a busy host, and where an entry's processor time goes |
+| [the-slowest-hundredth.md](the-slowest-hundredth.md) | The target's floor of two round trips, and what its slowest requests wait for beyond that |
+| [early-claims.md](early-claims.md) | Claiming IDs on another thread, as a guess that applying checks |
 | [apply-pipeline.md](apply-pipeline.md) | Taking work off the applying thread, and hiding its cache misses |
 | [expiry-queues.md](expiry-queues.md) | Closing a hold without a search, and expiring millions between distant sites |
 | [accounts-in-memory.md](accounts-in-memory.md) | Finding, growing and saving 40 million accounts without stopping payments |

@@ -25,3 +25,5 @@ It costs more than the claims saved. A storm of retries could make every guess w
 ## Checks
 
 The state machine's model tests now claim early at random, also while the horizon moves and beside that limit. Another test replays a log while a real thread claims, and demands the same answers and checkpoints.
+Each of the two planted bugs fails it. The simulator's batches are seldom large enough, so it was also run with every queued job claiming early.
+All 150 clusters from seed 1390460337000000 kept every promise, through 14,157 early claims and 650 wrong guesses.

@@ -16,7 +16,7 @@ The clocks' round trip [cannot go either](readings-with-requests.md#what-any-rul
 
 ## The rest
 
-Probes (bb579610) timed each job, write and stage on a 32-core virtual machine that ran nothing else, with the peak cut to 11 s and without the audit's checks.
+Temporary probes timed each job, write and stage on a 32-core virtual machine that ran nothing else, with the peak cut to 11 s and without the audit's checks.
 This is one run of the old code, through the primary.
 
 | Stage, ms | Floor | Median | p99 |
@@ -55,3 +55,34 @@ Only the first two changes were kept. Smaller batches may gain a millisecond, an
 
 **Wrong guess: page faults.** Returning memory takes 60 to 150 ms every 4 s, and doubles the faults. Stopping it showed no gain.
 **Wrong guess: the disk.** It is 6 ms of the median, and no more than that of the tail.
+
+## The second sitting
+
+The same load ran on 976e67a4 without probes, and on the new code with them. The host took 0.2 cores at most, except in the bracketed run.
+One more run of the new code wrote no figures. It was probably interrupted before its load had ended, but its output was not kept.
+
+| | p50 / worst p99, ms | The applying thread is busy | Longest apply job, ms |
+|---|---|---|--:|
+| 976e67a4 | 61 / 90, 66 / 121 | 55%, 59% | 42 to 58, in the first sitting |
+| **The new code** | 63 / 91, 61 / 90, (70 / 104) | 59%, 56%, 59% | 11 to 14 |
+| With chores that take turns to compute (e3938d78) | 61 / 86, 64 / 92 | 56%, 58% | 11, 12 |
+| With those turns, and without [early claims](early-claims.md) | 61 / 98, 65 / 96 | 60%, 62% | 12, 10 |
+
+**So the worst p99 is about 90 ms on a quiet host, and not the 80 that I aimed for.** The turns gained nothing that shows, and were taken out. `target-failover` passed its one run, at 406 ms.
+
+**Processor time hardly moved:** 4.1 to 4.2 cores a replica, before and after. The probes' own cost is in the second figure. With probes on both sides, in different sittings, it went from 4.4 to 4.2.
+These smaller changes were not timed apart. Their figures are from quick profiles.
+
+| Change | What it removed |
+|---|---|
+| Changed balances are copied 64 at a time | One load, which waited for earlier writes, had a quarter of the ledger's samples in full batches. The copying now has a seventh |
+| New holds' slots are prefetched in the bursts | A lone prefetch had 4% of the applying thread |
+| Packing skips replaced balances and closed holds, annotations are sorted by radix, and long numbers are encoded by the word | Background threads went from about 1.2 cores to 1.1 |
+
+The two uses of `unsafe` that [gained nothing measurable](short-of-cores.md#processor-time) are gone.
+
+## What is left
+
+- The worst moment of most runs is the last, when the two dead replicas restart on the same machine. Those 60 ms are over half of the slowest hundredth of the last ten seconds. I did not tune for that.
+- Now and then one replica applies at half speed for 100 to 200 ms, with no long job and no wait for a lock. I suspect a shared physical core. At 56% busy, that is enough to fall behind.
+- The profile is flat. A replica is woken 20,000 times a second, and its largest single function, SHA-256, is 4%.
