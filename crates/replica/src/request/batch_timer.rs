@@ -76,7 +76,7 @@ pub(super) struct BatchTimer {
 }
 
 impl BatchTimer {
-    /// When the next batch that is not full should be sealed, if `waiting` transfers are queued.
+    /// When the next batch that is not full should be sealed, if `waiting` transfers are ready for it.
     pub fn due_at(
         &self,
         tuning: &Tuning,

@@ -30,7 +30,7 @@ use mendlog_ledger::Request;
 use super::congestion::{CongestionWindow, Departure, Target};
 use super::fair_queue::{Size, Tenant};
 use crate::Tuning;
-use crate::config::MAX_BATCH_TRANSFERS;
+use crate::config::{FULL_BATCH_TRANSFERS, MAX_BATCH_TRANSFERS};
 
 /// The span of time from which the whole window's size is computed. A relayed batch commits in one
 /// and a half round trips. Allowing twice that leaves room to catch up after a stall.
@@ -66,6 +66,10 @@ const DISK_BACKLOG: Span = Span {
 const NO_BACKLOG: usize = 1024;
 /// The time of a superblock's write is averaged over about this many writes.
 const FLUSH_SMOOTHING: u32 = 16;
+/// The share of their latency that full batches spend being applied is averaged over about this many.
+const APPLYING_SMOOTHING: f64 = 8.0;
+/// Below this share, the bandwidth of a link or a disk is the limit, and not the processors.
+const LITTLE_APPLYING: f64 = 0.125;
 /// The heartbeats' lateness is averaged over about this many of them.
 const LATENESS_SMOOTHING: u32 = 8;
 /// The most lateness that counts. On a narrow line the window's own queue delays heartbeats too.
@@ -90,6 +94,8 @@ pub(super) struct ReplicationWindow {
     flush_time: Duration,
     /// How many such writes had finished at the last look, and their total time.
     flushes: (u64, Duration),
+    /// A moving average of the share of a full batch's latency that comes after its commit.
+    applying_share: f64,
     round_trip: RecentMinimum,
     /// A moving average of how much longer than `round_trip` heartbeats take.
     lateness: Duration,
@@ -169,7 +175,8 @@ impl ReplicationWindow {
     /// other waits for links and disks. Where those are quick, the processors are the limit. A second
     /// such request then adds little throughput, and doubles the wait of any small request behind it.
     fn one_bank_floor(&self, tuning: &Tuning) -> usize {
-        let is_mostly_processing = self.duration(ONE_BANK) < 2 * ONE_BANK.processing;
+        let is_mostly_processing = self.duration(ONE_BANK) < 2 * ONE_BANK.processing
+            && self.applying_share > LITTLE_APPLYING;
         if is_mostly_processing && self.small > 0 {
             tuning.usual_window_transfers.min(MAX_BATCH_TRANSFERS)
         } else {
@@ -277,13 +284,15 @@ impl ReplicationWindow {
         self.whole.depart(now, tuning, self.in_flight - transfers)
     }
 
-    /// Frees the room of a batch's requests, and adjusts the window by how long they took.
+    /// Frees the room of a batch's requests, and adjusts the window by how long they took. Of that
+    /// time, `applying_share` came after the commit.
     pub fn on_applied(
         &mut self,
         now: Instant,
         tuning: &Tuning,
         departure: Departure,
         requests: &[Request],
+        applying_share: f64,
     ) {
         let before = self.in_flight;
         let floors = [
@@ -292,6 +301,9 @@ impl ReplicationWindow {
         ];
         requests.iter().for_each(|request| self.release(request));
         let transfers = before - self.in_flight;
+        if transfers >= FULL_BATCH_TRANSFERS {
+            self.applying_share += (applying_share - self.applying_share) / APPLYING_SMOOTHING;
+        }
         let [whole, one_bank] = floors.map(|(span, floor)| Target {
             queueing: tuning.replication_queueing(),
             preferred: Some((self.duration(span), floor)),
@@ -306,9 +318,10 @@ impl ReplicationWindow {
     pub fn on_round_trip(&mut self, now: Instant, round_trip: Duration) {
         self.round_trip.observe(now, round_trip);
         if std::mem::replace(&mut self.last_round_trip, round_trip) != round_trip {
-            let late = round_trip
-                .saturating_sub(self.round_trip.get())
-                .min(MAX_LATENESS);
+            // A busy machine also lengthens its writes. Lateness far beyond the path's own times is a
+            // queue on a link, which a wider window would only lengthen.
+            let most = MAX_LATENESS.min(self.round_trip.get() + self.flush_time);
+            let late = round_trip.saturating_sub(self.round_trip.get()).min(most);
             self.lateness = (self.lateness * (LATENESS_SMOOTHING - 1) + late) / LATENESS_SMOOTHING;
         }
     }
@@ -370,7 +383,7 @@ mod tests {
 
     #[test]
     fn slow_processors_take_one_full_request_at_a_time_only_beside_payments_and_in_one_site() {
-        let takes_a_second = |round_trip_ms, latency_ms, payments: usize| {
+        let takes_a_second = |round_trip_ms, latency_ms, payments: usize, applying_share| {
             let tuning = Tuning::default();
             let mut window = ReplicationWindow::default();
             let mut now = Instant(0);
@@ -381,15 +394,16 @@ mod tests {
                 batch.iter().for_each(|it| window.reserve(it));
                 let departure = window.on_sealed(now, &tuning, &batch);
                 now = now + Duration::from_millis(latency_ms);
-                window.on_applied(now, &tuning, departure, &batch);
+                window.on_applied(now, &tuning, departure, &batch, applying_share);
             }
             window.reserve(&batch[0]);
             window.has_room(window.limits(&tuning), &batch[0], 0)
         };
-        assert!(!takes_a_second(0, 25, 1));
-        assert!(takes_a_second(0, 25, 0));
-        assert!(takes_a_second(0, 6, 1));
-        assert!(takes_a_second(20, 70, 1));
+        assert!(!takes_a_second(0, 25, 1, 0.3));
+        assert!(takes_a_second(0, 25, 1, 0.05));
+        assert!(takes_a_second(0, 25, 0, 0.3));
+        assert!(takes_a_second(0, 6, 1, 0.3));
+        assert!(takes_a_second(20, 70, 1, 0.3));
     }
 
     #[test]
@@ -405,5 +419,7 @@ mod tests {
         assert_eq!(spans_after(28), [170, 50]);
         assert_eq!(spans_after(2000), [210, 50]);
         assert_eq!(spans_after(20), [90, 50]);
+        assert_eq!(spans_after(1), [33, 12]);
+        assert_eq!(spans_after(9), [43, 12]);
     }
 }

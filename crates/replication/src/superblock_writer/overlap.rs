@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use mendlog_store::superblock::Change;
 
-use crate::config::{LARGE_BATCH_BLOCKS, Tuning};
+use crate::config::{MAX_WRITE_BLOCKS, Tuning};
 
 /// The time to write a pair of slots is averaged over about this many superblocks. It is fewer than
 /// for appends, so that a disk which becomes slow at everything does not seem short of bandwidth.
@@ -36,12 +36,12 @@ impl OverlapJudge {
     }
 
     /// Notes how long recent appends took, and by how many blocks the log is beyond the superblock's
-    /// head. A start assumes that those are no more than one write's, and large batches gain little.
+    /// head. A start assumes that those are no more than one write's.
     pub fn observe_log(&mut self, tuning: &Tuning, append_time: Duration, unrecorded: u64) {
         let is_long = |pair_time: Duration| {
             append_time * 100 > pair_time.max(SHORTEST_TURN) * tuning.long_append_percent
         };
-        self.pays = unrecorded < LARGE_BATCH_BLOCKS as u64 && self.pair_time.is_some_and(is_long);
+        self.pays = unrecorded < MAX_WRITE_BLOCKS as u64 && self.pair_time.is_some_and(is_long);
     }
 
     /// Whether the next write should overlap the other kind.

@@ -164,6 +164,7 @@ impl Requests {
                     state_machine,
                     start,
                     head: replication.log().head(),
+                    commit,
                     applied,
                     flushed: replication.log().flushed().max(commit),
                     apply_lag,

@@ -51,6 +51,7 @@ struct NextRequest {
 struct InflightBatch {
     head: Head,
     sealed_at: Instant,
+    committed_at: Option<Instant>,
     departure: Departure,
     origins: Vec<Origin>,
     requests: Vec<Request>,
@@ -112,6 +113,10 @@ impl Batcher {
             .set_reachable(primary.peers.detector.reachable(cx));
         let unflushed = primary.head.position - primary.flushed.position;
         self.window.set_unflushed(unflushed as usize);
+        let is_committed = |it: &&mut InflightBatch| it.head.blocks <= primary.commit.blocks;
+        for batch in self.inflight.iter_mut().take_while(is_committed) {
+            batch.committed_at.get_or_insert(cx.now);
+        }
     }
 
     /// Protects a very slow machine from overload. If a batch has gone unapplied for a whole call
@@ -175,10 +180,11 @@ impl Batcher {
         if !has_requests && !has_expiries {
             return false;
         }
+        let fitting = if next.is_none() { queue.items() } else { 0 };
         is_full
             || cx.due(
                 self.timer
-                    .due_at(&cx.tuning, primary.disk, queue.items(), self.is_saturated),
+                    .due_at(&cx.tuning, primary.disk, fitting, self.is_saturated),
             )
     }
 
@@ -244,6 +250,7 @@ impl Batcher {
         self.inflight.push_back(InflightBatch {
             head,
             sealed_at: cx.now,
+            committed_at: None,
             departure: self.window.on_sealed(cx.now, &cx.tuning, &requests),
             origins,
             requests,
@@ -261,9 +268,16 @@ impl Batcher {
     /// one as `applied`. Returns its head and its requests.
     pub fn pop_applied(&mut self, cx: &Context, applied: Head) -> Option<(Head, Taken)> {
         let batch = self.pop(applied)?;
-        self.window
-            .on_applied(cx.now, &cx.tuning, batch.departure, &batch.requests);
         let latency = cx.now - batch.sealed_at;
+        let committed_at = batch.committed_at.filter(|&at| at < cx.now);
+        let applying_share = committed_at.map_or(0.0, |at| (cx.now - at).div_duration_f64(latency));
+        self.window.on_applied(
+            cx.now,
+            &cx.tuning,
+            batch.departure,
+            &batch.requests,
+            applying_share,
+        );
         // `update_draining` misses an overdue batch if the log is so far ahead of the state
         // machine that nothing may be sealed, and one job then applies the whole backlog.
         if latency > cx.tuning.call_timeout {

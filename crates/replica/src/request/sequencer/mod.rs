@@ -69,6 +69,7 @@ pub(crate) struct PrimaryState<'a> {
     pub state_machine: &'a StateMachine,
     pub start: Head,
     pub head: Head,
+    pub commit: Head,
     pub applied: Head,
     /// The end of the log that the primary has flushed, or the commit point if that is later.
     pub flushed: Head,
