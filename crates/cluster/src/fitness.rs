@@ -234,8 +234,19 @@ impl Fitness {
     /// Forgets that recent log flushes finished after their batches had committed. Call this while
     /// this replica leads a saturated cluster. The fastest majority of disks then sets the commit
     /// rate, so the other disks finish late even if they are healthy.
-    pub fn excuse_lateness(&mut self) {
+    ///
+    /// They have no time to catch up either. So a log that is still growing, and is within half a
+    /// window of the commit point, is not stuck.
+    pub fn excuse_lateness(&mut self, cx: &Context) {
         self.late_since = None;
+        let is_near = self.commit < self.log.reached + cx.tuning.window_blocks / 2;
+        let is_growing = cx.now - self.log.reached_at < cx.tuning.lag_timeout();
+        if is_near
+            && is_growing
+            && let Some((_, since)) = &mut self.log.behind
+        {
+            *since = cx.now;
+        }
     }
 
     /// Records whether this replica's disk, or too many of the cluster's, are full.

@@ -225,7 +225,7 @@ impl Cluster {
         self.fitness.observe_progress(cx, commit, durable, applied);
         self.fitness.observe_backups(cx, &self.peers);
         if is_saturated {
-            self.fitness.excuse_lateness();
+            self.fitness.excuse_lateness(cx);
         }
     }
 

@@ -50,6 +50,11 @@ fn half_the_peak_is_served_promptly_in_small_requests_on_slow_disks() {
     }
 }
 
+#[test]
+fn a_primary_whose_disk_drifts_behind_under_overload_keeps_leading() {
+    Scenario::draw(28).check(Requirement::Overload);
+}
+
 /// Sends `replica` a request of `transfers` transfers from `bank`, and does not wait for the
 /// answer.
 fn send(cluster: &mut Cluster, replica: u8, bank: u32, transfers: usize) -> CallToken {
