@@ -14,3 +14,12 @@ Reads are still judged by what it has applied, but it takes three better peers o
 | **One measure for each kind of call** | Chosen. Seed 31 drains in 2.2 s of the 3.2 allowed |
 
 A replica that has yet to replay a denial still holds writes until it has, or until their deadline. The rule was tested in the simulator, and not on real processes that were starved.
+
+## A lag must last
+
+One lag of 75 ms made a healthy replica refuse every call, and cut its feeds, for 520 ms. The black-box lab saw that at failovers, during scrubs and when the machine stalled.
+
+Waiting for three rounds of gossip would take up to 300 ms from the first sign, which misses the goal for a stalled line. So there are two steps. A replica refuses while a gossiped position
+has gone unreached for 150 ms, which is judged at each poll, and stops when it gets there. Only a lag that the third gossip still shows keeps the refusals up for 520 ms.
+
+In the simulator, batches that are held up for 140 ms cause no refusal, and a stalled line still does within 300 ms. A stall of over 150 ms can still cause one.

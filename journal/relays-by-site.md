@@ -45,3 +45,19 @@ One quick run each of the lab for gray failures, at 60,000 transfers a second wi
 
 The first model of loss made a packet that was lost twice wait 200 ms, which caused view changes at 2% loss. Linux finds a lost retransmission from later packets, so each loss now costs a round trip.
 The lines' rates were set three times, since the load's need fell from 25 to 15 Mbit/s with relaying, and I first left out the acks' share of it.
+
+## A bad relay took its neighbour out of service
+
+The black-box lab choked or blurred one backup's link. In seven faults of seven, its healthy neighbour refused every call. The lag made the site's small batches go through relays,
+the two took turns, and a log is accepted in order. So both were as slow as the bad one, and their logs could not tell them apart.
+
+| Option | Verdict |
+|---|---|
+| Relay small batches only if the whole site lags | Not tried. Large batches are always relayed |
+| Send directly to a backup that had to pull | Not tried. A backup waits 750 ms before it pulls, and on a narrow line two copies are the problem |
+| **Prefer the backup that has least often trailed its neighbour, in blocks or in heartbeats** | Chosen. Heartbeats are not relayed, and a bad line delays both backups' alike |
+
+The count decays, so one hiccup of the healthy backup does not hand the turns back. A restarted backup trails in blocks, so it does not relay for some seconds either.
+
+In the simulator, with one backup 200 ms late, its neighbour refused for 1.8 s of 2, and now never does. One run of the lab with this change, and pulls that avoid the last primary, had two chokes, a blur, and seven kills
+of the primary beside two standbys. No healthy replica refused anything. The standbys' refusals at a failover never showed in the simulator, so their cause is not proven.
