@@ -6,8 +6,8 @@
 //! A write needs only the link to the primary, which answers it. So writes are judged by how much of
 //! the log has arrived, and reads by how much has been applied.
 //!
-//! Calls are refused while a lag is older than one and a half gossip periods. One that a peer's
-//! gossip shows three times running is taken to be lasting, and the refusals then outlive it a little.
+//! Calls are refused while a lag is older than one and a half gossip periods. A lag of one period
+//! counts only if gossip keeps showing it, and the refusals then outlive it a little.
 
 use std::time::Duration;
 
@@ -20,6 +20,10 @@ use crate::message::Gossip;
 /// The fewest peers that must be doing better. One is not enough, since that may be the primary, and
 /// every caller would then be sent there.
 const BETTER_PEERS: usize = 2;
+
+/// A peer's gossip scores two if this replica is a period behind, and takes one off if it is not. So
+/// this score takes three such signs running, or more that come in over a third of the rounds.
+const LASTING_SCORE: u8 = 5;
 
 /// Which calls other replicas would serve much better than this one.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -76,6 +80,26 @@ struct Peer {
     went_on_at: Option<Instant>,
     /// When the peer last showed that it serves callers better than this replica does.
     outdid_at: Option<Instant>,
+    /// The position in its last scored gossip, and when that arrived.
+    scored: Option<(Position, Instant)>,
+    score: u8,
+}
+
+impl Peer {
+    /// Scores the peer's latest position. Returns whether it shows a lag that has kept recurring.
+    fn lags_again(&mut self, cx: &Context, theirs: Position, own: Position) -> bool {
+        let Some((position, heard_at)) = self.scored.filter(|it| own < it.0) else {
+            self.scored = Some((theirs, cx.now));
+            self.score = self.score.saturating_sub(1);
+            return false;
+        };
+        if position >= theirs || cx.now - heard_at < cx.tuning.gossip_period() * 3 / 4 {
+            return false;
+        }
+        self.scored = Some((theirs, cx.now));
+        self.score = (self.score + 2).min(LASTING_SCORE);
+        self.score == LASTING_SCORE
+    }
 }
 
 impl Straggling {
@@ -136,7 +160,7 @@ impl Race {
         cx.now < self.lost_until || self.peers.iter().filter(does_better).count() >= needed
     }
 
-    /// Notes a peer's position. Returns whether this replica has lagged it for too long.
+    /// Notes a peer's position. Returns whether this replica keeps lagging it.
     fn trails(&mut self, cx: &Context, peer: ReplicaId, gossip: &Gossip, own: Position) -> bool {
         let theirs = gossip.applied;
         let Peer {
@@ -146,11 +170,8 @@ impl Race {
         // The peer must have gone on since. In a view change all stop, and not at the same position.
         let passed = lead.filter(|&(position, _)| position < theirs);
         *went_on_at = (passed.is_some() && is_serving(gossip)).then_some(cx.now);
-        let trails = passed.is_some_and(|(_, heard_at)| cx.now - heard_at >= allowed_lag(cx));
-        if trails || lead.is_none() {
-            *lead = Some((theirs, cx.now));
-        }
-        trails
+        lead.get_or_insert((theirs, cx.now));
+        self.peers[peer.index()].lags_again(cx, theirs, own)
     }
 
     /// Notes that a peer does better. The race is lost for a while if `needed` peers have lately.

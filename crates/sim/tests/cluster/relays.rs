@@ -168,6 +168,14 @@ fn a_backup_whose_batches_are_held_up_for_140_ms_turns_nobody_away() {
 }
 
 #[test]
+fn a_backup_whose_batches_all_come_140_ms_late_turns_callers_away() {
+    let mut cluster = three_sites(Setup::of(6));
+    cluster.delay([A, B], [E, F], millis(140));
+    let refusing = time_refusing(&mut cluster, A, &[F]);
+    assert!(refusing > seconds(1), "{refusing:?}");
+}
+
+#[test]
 fn a_small_batch_goes_straight_to_all() {
     assert_eq!(copies_for_ten(&mut six()), [50, 0, 0, 0, 0, 0]);
 }
