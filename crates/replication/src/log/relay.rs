@@ -8,8 +8,8 @@
 //! are one group. Otherwise the lines between sites are the limit, and a second crossing would cost
 //! milliseconds. Each other site is then a group, and the primary's neighbours get their own copies.
 //!
-//! Small batches go directly to every backup, which saves a hop, except at a site that has fallen
-//! behind.
+//! Small batches go directly to every backup, which saves a hop, except at a site that has lately
+//! fallen behind.
 //!
 //! A relay with a bad link holds its whole site back, so that its backups all seem equally slow. But
 //! each gets its own heartbeats. So at another site, the turns go to the backup that has least often
@@ -35,6 +35,9 @@ use crate::message::{Body, Gossip};
 /// off a 64th, so one such lapse is forgotten in about eight seconds of traffic.
 const DEMERITS_FOR_TRAILING: u32 = 1024;
 
+/// How long a site's small batches go on being relayed after it has caught up.
+const LAG_MEMORY: Duration = Duration::from_secs(5);
+
 /// The primary's side: chooses how each batch is sent.
 #[derive(Default)]
 pub struct RelayPicker {
@@ -49,6 +52,8 @@ pub struct RelayPicker {
     sampled_in: View,
     /// How often each backup has lately been a whole sample behind one of its neighbours.
     demerits: [u32; ReplicaId::LIMIT as usize],
+    /// For each backup, when its last lag is forgotten.
+    steady_at: [Instant; ReplicaId::LIMIT as usize],
 }
 
 /// The backups that a batch is sent to.
@@ -100,7 +105,7 @@ impl RelayPicker {
         &mut self,
         cx: &mut Context,
         peers: &Peers,
-        backups_with: Audience,
+        mut backups_with: Audience,
         (view, commit): (View, Head),
         batch: &Batch,
     ) {
@@ -114,6 +119,7 @@ impl RelayPicker {
         let mut direct = present;
         let is_large = batch.blocks().len() as u64 >= cx.tuning.relay_blocks;
         let mut groups = peers.sites.remote(cx, present);
+        backups_with.keeping_up = self.steady(cx, present, backups_with.keeping_up);
         if groups.is_empty() {
             groups.extend(is_large.then_some(present));
         } else if !is_large {
@@ -151,6 +157,16 @@ impl RelayPicker {
             batch,
             onward: ReplicaSet::NONE,
         });
+    }
+
+    /// The backups that have been `keeping_up` for some time. Relaying ends the lag on a narrow line,
+    /// and going back to two copies at once would keep the line's queue full.
+    fn steady(&mut self, cx: &Context, present: ReplicaSet, keeping_up: ReplicaSet) -> ReplicaSet {
+        for peer in present.minus(keeping_up).iter() {
+            self.steady_at[peer.index()] = cx.now + LAG_MEMORY;
+        }
+        let is_steady = |peer: &ReplicaId| cx.now >= self.steady_at[peer.index()];
+        keeping_up.iter().filter(is_steady).collect()
     }
 
     /// Picks a group's next relay, among its backups that were recently heard from. Returns the relay
