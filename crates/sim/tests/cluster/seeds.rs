@@ -48,6 +48,7 @@ fn clusters_of_six_keep_every_guarantee_through_every_kind_of_fault() {
         Mark::BlockSpliced,
         Mark::ColdStartWithOldDisk,
         Mark::StateMachineRecomputed,
+        Mark::CommittedLogSkipped,
         Mark::AccountTableBlockRepaired,
         Mark::AdoptedLackingAccountTables,
         Mark::JobRunInline,
