@@ -20,6 +20,10 @@ A replica that has yet to replay a denial still holds writes until it has, or un
 One lag of 75 ms made a healthy replica refuse every call, and cut its feeds, for 520 ms. The black-box lab saw that at failovers, during scrubs and when the machine stalled.
 
 Waiting for three rounds of gossip would take up to 300 ms from the first sign, which misses the goal for a stalled line. So there are two steps. A replica refuses while a gossiped position
-has gone unreached for 150 ms, which is judged at each poll, and stops when it gets there. Only a lag that the third gossip still shows keeps the refusals up for 520 ms.
+has gone unreached for 150 ms, which is judged at each poll, and stops when it gets there. Only a lag that keeps showing keeps the refusals up for 520 ms.
+
+My first version allowed 150 ms in both steps, which was wrong. Beside a narrow link a site lags by a steady 100 ms or so. No caller moved, and the p99 was 163 ms against 57 before the fault,
+where it had been 62. So a lag of one period counts again, if it shows three times running or in over a third of the rounds. That moved half of the site's callers, and gave 140 ms against 39.
+The rest of the cure was [in the relays](relays-by-site.md#relaying-stopped-too-soon). These are single quick runs.
 
 In the simulator, batches that are held up for 140 ms cause no refusal, and a stalled line still does within 300 ms. A stall of over 150 ms can still cause one.

@@ -61,3 +61,11 @@ The count decays, so one hiccup of the healthy backup does not hand the turns ba
 
 In the simulator, with one backup 200 ms late, its neighbour refused for 1.8 s of 2, and now never does. One run of the lab with this change, and pulls that avoid the last primary, had two chokes, a blur, and seven kills
 of the primary beside two standbys. No healthy replica refused anything. The standbys' refusals at a failover never showed in the simulator, so their cause is not proven.
+
+## Relaying stopped too soon
+
+Small batches were relayed only while a site lagged. On a line with room for one copy and not two, relaying ended the lag, which ended the relaying. So the site stayed just at the threshold,
+with the line's queue full. Nobody had noticed, because [one lag of 75 ms](left-behind.md#a-lag-must-last) sent the site's callers away. Relaying now goes on for 5 s after the last lag.
+
+With a site down and 40 Mbit/s, the p50 went from 124 ms to 54, and the p99 from 248 to 99 (one quick run each). The price is one more hop within the site, for 5 s after any lag.
+On starved cores that was all the time. Its effect on `mixed` was not timed by itself.
