@@ -144,7 +144,7 @@ impl Store {
     }
 
     /// Returns a handle for reads whose neighbors nobody is likely to want. A hint may make the disk
-    /// fetch those too, so this handle gives none for a leaf or log block that is read by itself.
+    /// fetch those too, so this handle gives none for a read that is made by itself.
     pub fn for_lone_reads(&self) -> Self {
         Self(self.0.clone(), self.1.clone(), Hints::ToOverlap)
     }
@@ -293,8 +293,7 @@ impl Store {
         if let Some(block) = self.cached(name) {
             return Ok(block);
         }
-        // Directory blocks are few, so their neighbors are soon wanted by any kind of reader.
-        self.prefetch(name.address);
+        self.hint(&[name]);
         let block = self.read_prefetched(name)?;
         self.0.directories.insert(block.clone());
         Ok(block)
