@@ -76,5 +76,5 @@ In a profile those cores were 2% idle, with no hot spot. A request of 10,000 hol
 | A floor of exactly one full request | Not built. Requests of 9,999 would still go two at a time |
 | **A floor of 4,000, while small requests are in flight and links and flushes take under 10 ms** | Chosen. By itself it gave 32 and 35 ms for those rows |
 
-The share still grows to what the cluster applies in 10 ms, so a machine that takes a million a second is as before. The runs were not alternated, and the machine was shared.
+The share still grows to what the cluster applies in 10 ms, so a machine that takes a million a second is as before. [The runs](results/2027-01-08-sizing.md#attacks) were not alternated, and the machine was shared.
 I did not measure what the flooding bank loses.

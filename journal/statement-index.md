@@ -34,3 +34,18 @@ That also makes repair trivial. A file that fails one read is removed, and built
 By itself, in [one sitting](results/2027-01-08-storms-banks-and-attacks.md), cold statements went from 228 to 3,939 a second, and from 230 device reads each to 10.
 That ledger had 32 million transfers. No file of more than eight real segments has been built, and the cost of building beside the peak was not measured.
 Merged files are deleted and not recycled, so [discards](sharing-a-disk.md#discards) may delay commits. That was not measured either.
+
+## Still off by default
+
+In [one short run each](results/2027-01-08-sizing.md), it left the rate of the audit's `target` alone, and added 7% to its p50 and to its usual p99. It made no difference to `peak`.
+Those runs say little: by calculation it cannot keep up beyond 250,000 transfers a second, and I did not record how much it had covered.
+
+| Default | Why not |
+|---|---|
+| A few GB | It would meet the benchmark's goal. But it covers some minutes of a real peak, which the page cache has anyway |
+| Hundreds of GB | An upgraded replica would take up to half of its free disk, and 200 MB beyond its memory budget, without being asked |
+
+## In the random runs
+
+One seed in eight runs its cluster a second time with the index on, with 1 MiB, 8 MiB or 1 GiB of room, and with its files among those that get damaged. A second run leaves every seed's first as it was.
+With links taken from the wrong side of a transfer, 6 of 12 such runs failed.

@@ -36,3 +36,21 @@ So 15,000 look-ups a second would need under two reads each on this disk.
 
 Statements need each epoch's lines sorted by account, so that a page is a few reads. That is about 60 more bytes for every transfer, written several times as runs merge, on a path that must take a million entries a second.
 A cheaper step would sort only the positions. That halves the reads and lets them all go at once, for about 500 a second.
+
+## The third attempt
+
+**Why look-ups fell from 14,200 to 7,000: it was the code.** The 14,200 came with up to 32 jobs, and took payments' p99 from 5 to 12 ms. On one disk, 3 to 20 fixed jobs had given 4,700 to 17,800.
+The controller now stays near its floor of four. Disks differ too: the same controller got 8,000 to 9,600 on [a faster one](results/2027-01-08-sizing.md).
+
+**That disk's roofline** is 86,000 random reads a second, and 64 KiB cost about 2.4 times as much as 4. At 4.2 reads each, that is 20,000 look-ups, and at 230 it is 370 statements.
+With `fio`, one writer made 6,800 flushed writes a second alone, and 6,000, 5,600, 4,600 and 5,300 beside 12,000, 22,000, 36,000 and 86,000 reads. So flushes are a quarter slower from about 6,000 look-ups on.
+
+**The disk is not the whole cause,** as I had assumed. In quick runs with the data in memory, 15,000 look-ups a second raised the p99 by 26% and 45% on 12 cores, and by 85% and 165% on 8.
+The two client threads were 77% busy, but with eight of them it rose by 60% and 68%.
+
+| Change | Outcome |
+|---|---|
+| A file earns a cluster for each hit in the page cache | Statements went from 275 to 376 a second, in the median. Payments' p99 meanwhile went from 8.2 to 9.4 ms. Kept: unlimited clusters gave 302 to 407, at 13 ms. The gain needs the outcomes in use to fit the page cache, so history that is far larger gains nothing |
+| A cluster for every two hits | In a model, 200 clusters under 1,000 reads never got going: 0.98 of the work, against 0.48. With one hit, the worst case is 1.04 |
+| Clusters for a look-up's block maps and trees | **A loss,** from 9,100 to 8,300 a second, and taken back. I expected one read fewer. Each look-up read 33 KB more |
+| A larger cache for those blocks, or a cache of one bit for each outcome | Not built. Either would hold all of this benchmark's 32 million transfers, and almost nothing of a real day |

@@ -47,3 +47,77 @@ These ran once each.
 | `capacity.py history`, and `holds` | No result: my time limit stopped the first after 50 s, and the second never began |
 
 With `fio`, that disk made 14,800, 43,000, 66,600 and 88,400 random reads of 4 KiB a second at depths of 1, 4, 8 and 64. It made 92,400 of 16 KiB, 37,400 of 64 KiB and 1,910 of 1 MiB.
+
+## Second sitting: 976e67a4 against add01280
+
+`testing/scale/storms.py reads none look-ups statements --seconds 4`, alternately, with default settings. A p99 is that of the median second, in ms.
+The host kept the processors waiting for 11 and 34 s during the first two new runs and what followed them, and for under 3 s in the others.
+
+| | 976e67a4 | add01280 |
+|---|---|---|
+| Payments' p99 alone | 4.0, 4.8, 3.8 | 4.3, 4.3, 4.3 |
+| Look-ups a second | 9,120; 9,592; 8,043 | 6,944; 8,336; 8,752 |
+| KB read for each | 22, 22, 23 | 57, 55, 55 |
+| Payments' p99 meanwhile | 6.0, 5.9, 5.5 | 7.0, 6.6, 6.5 |
+| Statements a second | 263, 275, 283 | 311, 383, 376 |
+| MB read for each | 1.2, 1.2, 1.2 | 2.8, 2.6, 2.7 |
+| Payments' p50; p99 meanwhile | 3.4, 3.6, 3.4; 8.2, 7.3, 8.4 | 5.5, 4.7, 4.8; 10.2, 9.4, 8.5 |
+
+The change to look-ups was then [taken back](../storms-of-reads.md#the-third-attempt), and that was not timed. The manual has the left column's look-ups and the right column's statements.
+
+These ran once each, on add01280. It also has other changes since 976e67a4, so no gain here is one change's alone.
+
+| Command | Result |
+|---|---|
+| `restart.py rebuild --transfers 8e6 --seconds 14` | 10.34 s for 1,829 MB. The p99 went from 7.6 to **15.1 ms,** and to 33.5 in the worst second |
+| `restart.py restart --accounts 400e6 --transfers 0 --rounds 0` | Opening took 114.6 s |
+| `apply.py expiry --due-in 32 --seconds 35` | 20 million took 22.8 s. Payments' p99 was 45 to 63 ms meanwhile, and 39 afterwards |
+
+The first two are bound by the thread that opens accounts. In its profile, a first search for each ID was a fifth of the time, half of that in the lock's atomic instructions.
+The operator's accounts now need one search, because the record, and with it the bank's row, is made only once the ID is known to be new. Nothing was changed for expiries.
+The log is pulled with no budget, which makes the rebuild's worst seconds. Pacing it would delay the moment at which the replica counts in quorums, so I left it.
+
+The audit's loads had a million accounts and 10 s at their top rates, once each, with and without `MENDLOG_STATEMENT_INDEX=500GB`. The host disturbed `peak`.
+
+| | Without | With |
+|---|---|---|
+| `target`: transfers a second at the top rate | 984,965 | 987,577 |
+| p50; the median second's p99; p99 | 62.5; 84.0; 93.2 | 66.6; 90.1; 94.2 |
+| `peak`: the same | 13.4; 22.8; 25.9 | 12.4; 22.5; 25.1 |
+
+## Attacks
+
+`make attacks`' four tests, on 12 cores of a very busy machine, without link-time optimization. The table's clusters had their data in memory, and that of `hostile.py` was on the shared disk.
+Figures are an honest bank's p99 in ms, against a limit of 50.
+
+| | 976e67a4, whole | The same, one row | With [one large request at a time](../hold-floods.md#one-large-request-at-a-time), two rows | The same, whole |
+|---|---|---|---|---|
+| `hold_flood` | **122** | **61** | 32 | 32 |
+| `expiry_flood_by_the_operator` | **72** | | 35 | 35 |
+| The other 40 rows, and two other tests | Passed | | | Passed |
+| `hostile.py`'s `holds` | **400,** and 103 with no attack | | | **99** |
+
+**So `make attacks` has still not passed whole.** Two traced runs of that last row gave 192 on the shared disk and 53 in memory. Its honest bank has one connection and a call every 20 ms, so its calls queue
+whenever they take over 20 ms on average. On the disk they did, while holds were placed and expired together. In memory they mostly took 3 to 25 ms, and three lone stalls set the p99.
+
+## The soak test
+
+On 6 or 8 cores of the same machine, with the data in memory. Each cell compares the second five windows with the last five, and may rise by a tenth.
+
+| | Disk, MiB | Memory, MiB | Restart, ms | Its processor time, ms |
+|---|---|---|---|---|
+| 976e67a4 | **115 to 128** | **188 to 208** | 177 to 187 | **270 to 300** |
+| With no fix yet, to sample its memory | **114 to 130** | 198 to 216 | 192 to 200 | 260 to 280 |
+| With [B107](../bugs/B107.md) fixed, and [a change to the allocator](../allocator.md#handing-over-on-busy-threads-too) that was not kept | 113 to 114 | 203 to 214 | 219 to 224 | **280 to 340** |
+
+A restart's processor time grew with the archive. In a profile at 117 epochs, a third of it was the first survey of each store, whose calls list a thousand objects each. Routine surveys now begin 3 s after a start.
+Smaller pages would have needed more calls to a real store.
+
+## Taken out of the manual
+
+These were measured before level 4, or before its speed work, and not again.
+
+- Four cores sustained 150,000 transfers a second on one replica, and the primary then sent 430 Mbit/s. One epoch took 37.5 GB.
+- A log of 401 million entries took 33 GB, and 1,287 to 1,413 MiB with a million accounts. [The rest of that table](2027-01-01-capacity.md#memory) and the bytes by kind are there too.
+- Compacting an epoch's index took about 540 MiB more. The first such compaction waits for five epochs of entries, so by calculation that fitted the budget unless the ID window was shorter.
+- A million accounts at 1.1 million transfers a second took 774 MiB, against a budget of 664.
