@@ -6,6 +6,7 @@ Dated measurements, each with its commits and machines. A page describes the cod
 
 | Date | Page | Covers |
 |---|---|---|
+| 2027-01-08 | [Beside TigerBeetle](2027-01-08-tigerbeetle.md) | Full and small batches on ten cores of a busy machine. Incomplete |
 | 2027-01-08 | [A seventh review of the planner](2027-01-08-seventh-review-of-the-planner.md) | Three silent losses and two regressions around the sixth review's fixes, and the changed tests |
 | 2027-01-08 | [Following the manual](2027-01-08-reading-the-manual.md) | The runbooks on eight machines, the package, the console, and one payment from the architecture page |
 | 2027-01-08 | [The promises, with members](2027-01-08-promises-with-members.md) | Standbys and replacements among the other faults, upgrades, and the changed tests. No loss, and no run that passed whole |
