@@ -42,6 +42,25 @@ fn superblocks_overlap_appends_only_on_a_disk_that_is_short_of_bandwidth() {
     }
 }
 
+/// A start that finds an unmarked superblock, and no later one among the spares, takes it for the last.
+#[test]
+fn rule_13_while_superblocks_overlap_appends_each_goes_to_the_spare_file_first() {
+    let mut cluster = with_block_time(0, 1000);
+    load(&mut cluster, 600);
+    let mut seen = std::collections::BTreeSet::new();
+    for _ in 0..400 {
+        load(&mut cluster, 1);
+        let reading = superblock::read(&*cluster.world.machine(ReplicaId(B)).disk);
+        let newest = reading.newest.unwrap().sequence;
+        assert!(
+            reading.spare >= Some(newest),
+            "superblock {newest} has no spare"
+        );
+        seen.insert(newest);
+    }
+    assert!(seen.len() > 3, "{seen:?}");
+}
+
 /// The checkers fail this test if any replica starts without a usable superblock.
 #[test]
 fn rule_13_a_power_cut_that_destroys_a_superblock_and_the_append_beside_it_costs_nothing() {
