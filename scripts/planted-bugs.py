@@ -249,10 +249,11 @@ def count_caught(bugs: list[Bug], jobs: int, are_separate: bool) -> int:
     RESULTS.mkdir(parents=True)
 
     with ThreadPoolExecutor(jobs) as pool:
+        catches = [(bug, pool.submit(is_caught, bug, binaries)) for bug in switched]
         by_test = {bug.test: bug for bug in bugs}
         controls = {test: pool.submit(passes_without, bug, binaries) for test, bug in by_test.items()}
         try:
-            caught = sum(pool.map(lambda bug: controls[bug.test].result() and is_caught(bug, binaries), switched))
+            caught = sum(catch.result() and controls[bug.test].result() for bug, catch in catches)
             separate = [bug for bug in separate if controls[bug.test].result()]
         finally:
             pool.shutdown(cancel_futures=True)

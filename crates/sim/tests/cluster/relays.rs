@@ -153,14 +153,25 @@ fn standbys_go_on_serving_through_a_change_of_primary() {
 
 #[test]
 fn a_backup_whose_batches_are_held_up_for_140_ms_turns_nobody_away() {
+    assert_hold_ups_turn_nobody_away(28, 62, 400);
+}
+
+/// The hold-ups begin at every phase of the peers' gossip.
+#[test]
+fn a_backup_whose_batches_are_held_up_for_170_ms_now_and_then_turns_nobody_away() {
+    assert_hold_ups_turn_nobody_away(34, 122, 1300);
+}
+
+/// Holds C's batches for `held` steps of 5 ms in every `period`.
+fn assert_hold_ups_turn_nobody_away(held: u32, period: u32, steps: u32) {
     let mut cluster = three_sites(Setup::of(6));
-    for step in 0..400 {
+    for step in 0..steps {
         cluster.submit(A, transfer(1, 2, 1));
-        if step % 62 == 0 {
+        if step % period == 0 {
             for kind in ["prepare", "expect", "passed", "sent"] {
                 cluster.hold(Messages::of(kind).to([C]));
             }
-        } else if step % 62 == 28 {
+        } else if step % period == held {
             cluster.heal().release(Messages::all());
         }
         assert_eq!(cluster.run_for(millis(5)).status(C).trouble, "");

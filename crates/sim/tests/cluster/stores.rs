@@ -438,3 +438,35 @@ fn a_download_from_a_copy_of_a_store_does_not_vouch_for_the_store() {
         }
     }
 }
+
+/// A rebuilding replica is left so if the archive gives it those tables before its floor has risen.
+#[test]
+fn the_tables_of_pruned_epochs_are_removed_without_downloading_those_epochs() {
+    use mendlog_store::{BLOCK_SIZE, Disk, FileName};
+
+    const EPOCHS: usize = 60;
+    let mut cluster = Cluster::led_by(A, archived(3, Duration::ZERO));
+    let end = pass_epochs(&mut cluster, EPOCHS).status(A).commit;
+    prune(&mut cluster, [A, B, C], end).crash([C]);
+    let geometry = cluster.world.setup.geometry;
+    let table = |epoch| FileName::Table(mendlog_state::Epoch::table_name(epoch, geometry));
+    let tables: Vec<_> = (0..EPOCHS as u32).map(table).collect();
+    let disk = &cluster.world.machine(mendlog_base::ReplicaId(C)).disk;
+    for &table in &tables {
+        disk.write(table, 0, &[vec![0; BLOCK_SIZE].into()]).unwrap();
+        disk.flush(table).unwrap();
+    }
+    let downloaded = |cluster: &Cluster| cluster.bucket(1).service().bytes_read[usize::from(C)];
+    let before = downloaded(&cluster);
+
+    cluster.start([C]).run_until("the tables are gone", |it| {
+        !it.files(C).contains(&tables[EPOCHS - 1])
+    });
+
+    let blocks = (downloaded(&cluster) - before) as usize / BLOCK_SIZE;
+    let epoch_blocks = geometry.epoch_segments() * geometry.segment_blocks;
+    assert!(
+        blocks < EPOCHS * epoch_blocks as usize / 2,
+        "{blocks} blocks"
+    );
+}
