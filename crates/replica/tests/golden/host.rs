@@ -1,5 +1,4 @@
-//! A minimal stand-in for the server, which runs a cluster of one replica on an in-memory disk and
-//! bucket.
+//! A minimal stand-in for the server, which runs one replica on an in-memory disk and bucket.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,8 +8,8 @@ use mendlog_base::{Instant, Level, ReplicaId, Timestamp};
 use mendlog_ledger::{Caller, KeySeed, Request};
 use mendlog_offline::restore::{Destination, History, Plan, Sequential, Settings, Sources};
 use mendlog_replica::{
-    ArchiveConfig, Call, CallToken, Cluster, Config, Effect, FixedKey, Now, Rejection, Replica,
-    Reply, Tuning,
+    ArchiveConfig, Call, CallToken, Cluster, Config, Effect, FixedKey, Message, Now, Rejection,
+    Replica, Reply, Tuning,
 };
 use mendlog_state::{Found, Query, Receipt};
 use mendlog_store::{Geometry, MemoryDisk};
@@ -18,7 +17,7 @@ use mendlog_store::{Geometry, MemoryDisk};
 /// The wall-clock time at which the golden ledgers were created, in nanoseconds since the Unix
 /// epoch.
 pub const FOUNDED_AT: Timestamp = Timestamp(1_800_000_000_000_000_000);
-const TICK: Duration = Duration::from_millis(10);
+pub const TICK: Duration = Duration::from_millis(10);
 
 /// The configuration of the cluster that wrote the golden ledgers. Its geometry is so small that a
 /// few dozen requests produce every kind of table.
@@ -44,8 +43,10 @@ pub fn cluster() -> Cluster {
 pub struct Host {
     pub replica: Replica,
     pub now: Now,
-    disk: Arc<MemoryDisk>,
-    reply: Option<Result<Reply, Rejection>>,
+    /// The messages that it has sent, each with its recipient.
+    pub sent: Vec<(ReplicaId, Message)>,
+    pub disk: Arc<MemoryDisk>,
+    pub reply: Option<Result<Reply, Rejection>>,
 }
 
 impl Host {
@@ -56,12 +57,13 @@ impl Host {
         offered: Level,
         wall: Timestamp,
     ) -> Self {
-        Self::start_in(cluster(), disk, bucket, offered, wall)
+        Self::start_in(cluster(), ReplicaId(0), disk, bucket, offered, wall)
     }
 
-    /// Like [`start`](Self::start), for a disk of another cluster than the golden one.
+    /// Like [`start`](Self::start), for a member of another cluster than the golden one.
     pub fn start_in(
         cluster: Cluster,
+        me: ReplicaId,
         disk: &Arc<MemoryDisk>,
         bucket: &Arc<MemoryBucket>,
         offered: Level,
@@ -71,7 +73,7 @@ impl Host {
             cluster,
             expected_founding: None,
             environment: 0,
-            me: ReplicaId(0),
+            me,
             tuning: Tuning::default(),
             archive: ArchiveConfig {
                 buckets: vec![bucket.clone()],
@@ -82,18 +84,19 @@ impl Host {
             key_seed: KeySeed([7; 32]),
             uptime: None,
             hash_seed: mendlog_replica::HashSeed(1),
-            receipt_key: Arc::new(FixedKey([8; 32])),
+            receipt_key: Arc::new(FixedKey([8 + me.0; 32])),
             offered,
         };
         let now = Now {
             instant: Instant(0),
             wall,
         };
-        let replica = Replica::open(config, disk.clone(), wall.0, now).unwrap();
+        let replica = Replica::open(config, disk.clone(), wall.0 + u64::from(me.0), now).unwrap();
         let mut host = Self {
             replica,
             now,
             disk: disk.clone(),
+            sent: Vec::new(),
             reply: None,
         };
         host.run_for(Duration::from_secs(1));
@@ -117,7 +120,11 @@ impl Host {
                         self.replica.finish(self.now, write.finish(result));
                     }
                     Effect::Reply(_, reply) => self.reply = Some(reply),
-                    _ => {}
+                    Effect::Send(to, message) => self.sent.push((to, message)),
+                    Effect::Broadcast(to, message) => {
+                        self.sent.extend(to.iter().map(|to| (to, message.clone())));
+                    }
+                    Effect::Event(_) => {}
                 }
             }
         }

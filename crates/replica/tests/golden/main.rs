@@ -4,6 +4,7 @@
 
 mod dump;
 mod host;
+mod members;
 mod script;
 
 use std::collections::BTreeSet;
@@ -12,8 +13,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_archive::MemoryBucket;
-use mendlog_base::{Hash, Level, Position};
-use mendlog_ledger::{AccountId, Operation, Outcome, TransferId, TransferKind};
+use mendlog_base::{Hash, Level, Position, ReplicaId};
+use mendlog_ledger::{AccountId, Operation, Outcome, Step, TransferId, TransferKind};
 
 use mendlog_offline::restore::{ArchiveCheck, Replay, Sequential, Survey};
 use mendlog_replica::{Call, WaitKind};
@@ -21,7 +22,7 @@ use mendlog_state::{Entry, Found, Query, ReceiptOf};
 use mendlog_store::{Disk, FileName, MemoryDisk};
 
 use host::{FOUNDED_AT, Host};
-use script::{OPEN_HOLD, first_payment, from_bank, transfer};
+use script::{OPEN_HOLD, finality, first_payment, from_bank, request, transfer};
 
 /// A golden ledger: the data directory and archive that were written by the release that introduced
 /// compatibility level `level`.
@@ -47,7 +48,7 @@ impl Golden {
 
     /// Loads the golden ledger of each released level.
     fn all() -> impl Iterator<Item = Self> {
-        (Level::FIRST.0..=Level::SAFEGUARDS.0)
+        (Level::FIRST.0..=Level::NEWEST.0)
             .map(Level)
             .map(|level| Self {
                 level,
@@ -76,20 +77,6 @@ impl Golden {
         );
     }
 
-    /// Replays the whole archive. `Replay` fails unless it recomputes every archived segment index
-    /// and base checkpoint byte for byte. Returns the position and state hash at the end.
-    fn replay(&self) -> String {
-        let check = ArchiveCheck::open(&[self.bucket.clone() as _], None).unwrap();
-        let scratch = Arc::new(MemoryDisk::default());
-        let mut replay = Replay::start(&check, 0, scratch, 1, &Sequential).unwrap();
-        for epoch in check.epochs() {
-            assert_eq!(check.check_epoch(epoch, &Sequential).unwrap().missing, []);
-            replay.replay_epoch(epoch, &Sequential).unwrap();
-        }
-        let end = replay.finish(&Sequential).unwrap();
-        format!("{} {}", end.position, end.state_hash)
-    }
-
     /// A hash of every entry's receipt, and of the consistency proof from every size of the tree.
     fn proofs(&self) -> String {
         let mut host = Host::start(&self.disk, &self.bucket, Level::NEWEST, FOUNDED_AT);
@@ -115,6 +102,20 @@ impl Golden {
         }
         Hash::of(text.as_bytes()).to_string()
     }
+}
+
+/// Replays the whole archive. `Replay` fails unless it recomputes every archived segment index
+/// and base checkpoint byte for byte. Returns the position and state hash at the end.
+fn replay(bucket: &Arc<MemoryBucket>) -> String {
+    let check = ArchiveCheck::open(&[bucket.clone() as _], None).unwrap();
+    let scratch = Arc::new(MemoryDisk::default());
+    let mut replay = Replay::start(&check, 0, scratch, 1, &Sequential).unwrap();
+    for epoch in check.epochs() {
+        assert_eq!(check.check_epoch(epoch, &Sequential).unwrap().missing, []);
+        replay.replay_epoch(epoch, &Sequential).unwrap();
+    }
+    let end = replay.finish(&Sequential).unwrap();
+    format!("{} {}", end.position, end.state_hash)
 }
 
 fn read_log(host: &mut Host) -> Vec<Entry> {
@@ -145,7 +146,7 @@ fn a_golden_directory_verifies_and_starts_in_the_same_state() {
 #[test]
 fn a_golden_archive_replays_to_the_same_tables_and_state() {
     for golden in Golden::all() {
-        golden.expect("state:", &golden.replay());
+        golden.expect("state:", &replay(&golden.bucket));
     }
 }
 
@@ -216,7 +217,7 @@ fn a_golden_ledger_keeps_its_promises_and_its_level_as_it_grows() {
         host.run_for(Duration::from_secs(30));
         assert_eq!(table_kinds(&golden.disk), kinds);
         assert_eq!(host.replica.status().required_level, golden.level);
-        assert_eq!(golden.replay(), host.state());
+        assert_eq!(replay(&golden.bucket), host.state());
     }
 }
 
@@ -224,6 +225,56 @@ fn a_golden_ledger_keeps_its_promises_and_its_level_as_it_grows() {
 fn a_golden_ledger_gives_the_same_receipts_and_consistency_proofs() {
     for golden in Golden::all().filter(|golden| golden.level >= Level::RECEIPTS) {
         golden.expect("proofs:", &golden.proofs());
+    }
+}
+
+#[test]
+fn a_golden_ledger_keeps_its_firm_holds_attachments_and_roles() {
+    for golden in Golden::all().filter(|golden| golden.level >= Level::FINALITY) {
+        assert_eq!(table_kinds(&golden.disk), [1, 2, 3, 4, 5, 6, 8, 9].into());
+        let mut host = golden.start();
+        let log = read_log(&mut host);
+        let hold = log.iter().find(|it| !it.attachment().is_empty()).unwrap();
+        assert_eq!(hold.attachment(), finality::attachment());
+        assert_eq!(hold.reference(), finality::LONG_REFERENCE);
+
+        let hold = TransferId(finality::OPEN_FIRM_HOLD);
+        let post = [finality::payment(400, TransferKind::Post { hold })];
+        let plain = [finality::payment(401, TransferKind::Immediate)];
+        for (request, outcome) in [
+            (
+                request(finality::PAYER, 400, &post, []),
+                Outcome::NotPermitted,
+            ),
+            (request(finality::PAYEE, 400, &post, []), Outcome::Accepted),
+            (
+                request(finality::PAYER, 401, &plain, []),
+                Outcome::CounterpartyUnavailable,
+            ),
+        ] {
+            assert_eq!(*host.write(request).outcomes, [outcome]);
+        }
+
+        assert_eq!(
+            *host.replica.denials().subjects(),
+            finality::denied().into()
+        );
+        let Found::Approvals(approvals, _) = host.read(Query::Approvals) else {
+            panic!("that is not the list of proposals");
+        };
+        let proposals: Vec<_> = approvals.proposals().map(|it| it.position).collect();
+        let [open] = proposals[..] else {
+            panic!("the open proposals are {proposals:?}");
+        };
+        for (number, step, outcome) in [
+            (1000, Step::Alone, Outcome::NeedsApproval),
+            (1001, finality::approval(open), Outcome::Accepted),
+        ] {
+            assert_eq!(
+                *host.write(finality::raise_overdraft(number, step)).outcomes,
+                [outcome]
+            );
+        }
     }
 }
 
@@ -239,7 +290,14 @@ fn a_disk_that_was_recovered_without_its_restored_entry_gets_it_when_it_starts()
 
         let cluster = survey.cluster().clone();
         let bucket = Arc::default();
-        let mut host = Host::start_in(cluster, &disk, &bucket, Level::NEWEST, FOUNDED_AT);
+        let mut host = Host::start_in(
+            cluster,
+            ReplicaId(0),
+            &disk,
+            &bucket,
+            Level::NEWEST,
+            FOUNDED_AT,
+        );
         host.run_for(Duration::from_secs(5));
         // These disks are days older than the host's clock, and its store is empty.
         for kind in [WaitKind::Time, WaitKind::Store] {
@@ -303,7 +361,7 @@ fn write_the_golden_ledger_of_the_newest_level() {
     let folder = Golden::path(level, "");
     std::fs::create_dir(folder)
         .expect("this level already has golden files, which must not change");
-    let write = |file, text: String| std::fs::write(Golden::path(level, file), text).unwrap();
+    let write = |file: &str, text: String| std::fs::write(Golden::path(level, file), text).unwrap();
 
     let (disk, bucket) = script::run(Level::NEWEST);
     write("directory.txt", dump::of_disk(&disk));
@@ -313,7 +371,8 @@ fn write_the_golden_ledger_of_the_newest_level() {
         disk,
         bucket,
     };
-    let state = golden.replay();
+    let state = replay(&golden.bucket);
     let proofs = golden.proofs();
     write("facts.txt", format!("state: {state}\nproofs: {proofs}\n"));
+    members::record(write);
 }

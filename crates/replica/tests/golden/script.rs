@@ -1,15 +1,17 @@
 //! The sequence of requests that made the golden ledgers. It logs every kind of entry, and makes
 //! every section of a snapshot non-empty.
 
+pub mod finality;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_archive::MemoryBucket;
 use mendlog_base::{Level, ReplicaId, Timestamp};
 use mendlog_ledger::{
-    Account, AccountId, AccountRange, BankId, BankStatus, Caller, CertificateSerial, ClientId,
-    Control, Currency, IdWindow, Limit, Operation, Outcome, Reason, Reference, Request, RequestId,
-    SetLimit, Transfer, TransferId, TransferKind,
+    Account, AccountId, AccountRange, Annex, BankId, BankStatus, Caller, CertificateSerial,
+    ClientId, Control, Currency, IdWindow, Limit, Operation, Outcome, Reason, Reference, Request,
+    RequestId, SetLimit, Step, Transfer, TransferId, TransferKind,
 };
 use mendlog_state::{Found, Query, Receipt};
 use mendlog_store::MemoryDisk;
@@ -36,13 +38,33 @@ pub fn transfer(id: u128, kind: TransferKind) -> Transfer {
 
 /// Builds request number 1 from this client of bank 1.
 pub fn from_bank(client: u128, transfers: &[Transfer]) -> Request {
+    request(BankId(1), client, transfers, [])
+}
+
+/// Builds request number 1 from this client of this bank.
+pub fn request<const N: usize>(
+    bank: BankId,
+    client: u128,
+    transfers: &[Transfer],
+    annexes: [Annex; N],
+) -> Request {
     let id = RequestId {
-        caller: Caller::Bank(BankId(1)),
+        caller: Caller::Bank(bank),
         client: ClientId(client),
         number: 1,
     };
     let operations: Vec<_> = transfers.iter().copied().map(Operation::Transfer).collect();
-    Request::new(id, &operations).unwrap()
+    Request::with_annexes(id, &operations, annexes).unwrap()
+}
+
+/// Builds the operator's request of this number.
+pub fn from_operator(number: u64, operations: &[Operation]) -> Request {
+    let id = RequestId {
+        caller: Caller::Operator,
+        client: ClientId(99),
+        number,
+    };
+    Request::new(id, operations).unwrap()
 }
 
 /// The script's first payment, which has left the ID window by the end of the script.
@@ -66,7 +88,7 @@ pub fn run(offered: Level) -> (Arc<MemoryDisk>, Arc<MemoryBucket>) {
     mendlog_offline::format(&*disk, &host::cluster(), ReplicaId(0), Some(id_window), 1).unwrap();
     let host = Host::start(&disk, &bucket, offered, FOUNDED_AT);
     let mut script = Script { host, requests: 0 };
-    script.open_accounts();
+    script.open_accounts([1, 2, 3, 4, 5]);
     script.pay();
     script.send_controls(offered);
     if offered >= Level::RECEIPTS {
@@ -75,6 +97,10 @@ pub fn run(offered: Level) -> (Arc<MemoryDisk>, Arc<MemoryBucket>) {
     if offered >= Level::SAFEGUARDS {
         script.meet_safeguards();
     }
+    if offered >= Level::FINALITY {
+        script.hold_firmly();
+        script.use_roles();
+    }
     script.fill(100..104);
 
     let (plan, disk) = host::restore(&bucket);
@@ -82,6 +108,10 @@ pub fn run(offered: Level) -> (Arc<MemoryDisk>, Arc<MemoryBucket>) {
     script.control(&[Control::Open {
         incarnation: plan.founding.incarnation,
     }]);
+    if offered >= Level::FINALITY {
+        // The restore has closed the earlier proposal.
+        script.take_step(Step::Proposes, Outcome::Proposed);
+    }
     script.fill(200..214);
     (disk, bucket)
 }
@@ -91,12 +121,7 @@ impl Script {
     fn operate(&mut self, operations: &[Operation]) -> Receipt {
         // Skip a number each time, so that the client's used numbers form several ranges.
         self.requests += 2;
-        let id = RequestId {
-            caller: Caller::Operator,
-            client: ClientId(99),
-            number: self.requests,
-        };
-        let request = Request::new(id, operations).unwrap();
+        let request = from_operator(self.requests, operations);
         let receipt = self
             .host
             .write(request.with_certificate(Some(CertificateSerial([9; 20]))));
@@ -112,7 +137,7 @@ impl Script {
         self.operate(&operations);
     }
 
-    fn open_accounts(&mut self) {
+    fn open_accounts<const N: usize>(&mut self, banks: [u32; N]) {
         let account = |id: u32| {
             Operation::Account(Account {
                 id: AccountId(id.into()),
@@ -121,7 +146,7 @@ impl Script {
                 overdraft_limit: 1000,
             })
         };
-        self.operate(&[1, 2, 3, 4, 5].map(account));
+        self.operate(&banks.map(account));
     }
 
     fn pay(&mut self) {
