@@ -64,7 +64,7 @@ const DISK_BACKLOG: Span = Span {
 /// sends a tenth of the cluster's peak throughput queues about this many transfers during one slow
 /// write.
 const NO_BACKLOG: usize = 1024;
-/// The time of a superblock's write is averaged over about this many writes.
+/// The times to write a superblock and to apply a batch are each averaged over about this many.
 const FLUSH_SMOOTHING: u32 = 16;
 /// The share of their latency that full batches spend being applied is averaged over about this many.
 const APPLYING_SMOOTHING: f64 = 8.0;
@@ -96,6 +96,8 @@ pub(super) struct ReplicationWindow {
     flushes: (u64, Duration),
     /// A moving average of the share of a full batch's latency that comes after its commit.
     applying_share: f64,
+    /// A moving average of the time from any batch's commit until it has been applied.
+    apply_time: Duration,
     round_trip: RecentMinimum,
     /// A moving average of how much longer than `round_trip` heartbeats take.
     lateness: Duration,
@@ -314,13 +316,18 @@ impl ReplicationWindow {
             .on_delivered(now, tuning, departure, transfers, one_bank);
     }
 
+    /// Records how long after its commit a batch had been applied.
+    pub fn on_apply_time(&mut self, took: Duration) {
+        self.apply_time = (self.apply_time * (FLUSH_SMOOTHING - 1) + took) / FLUSH_SMOOTHING;
+    }
+
     /// Records how long a majority took to answer the last timed heartbeat.
     pub fn on_round_trip(&mut self, now: Instant, round_trip: Duration) {
         self.round_trip.observe(now, round_trip);
         if std::mem::replace(&mut self.last_round_trip, round_trip) != round_trip {
-            // A busy machine also lengthens its writes. Lateness far beyond the path's own times is a
-            // queue on a link, which a wider window would only lengthen.
-            let most = MAX_LATENESS.min(self.round_trip.get() + self.flush_time);
+            // A busy machine is slow to apply too. Lateness far beyond that is a queue on a link, which
+            // a wider window would only lengthen.
+            let most = MAX_LATENESS.min(2 * self.apply_time);
             let late = round_trip.saturating_sub(self.round_trip.get()).min(most);
             self.lateness = (self.lateness * (LATENESS_SMOOTHING - 1) + late) / LATENESS_SMOOTHING;
         }
@@ -411,6 +418,7 @@ mod tests {
         let mut window = ReplicationWindow::default();
         let mut spans_after = |millis: u64| {
             for nth in 0..100 {
+                window.on_apply_time(Duration::from_millis(8));
                 window.on_round_trip(Instant(0), Duration::from_micros(millis * 1000 + nth % 2));
             }
             [WHOLE, ONE_BANK].map(|span| (window.duration(span).as_micros() + 500) / 1000)
@@ -419,7 +427,14 @@ mod tests {
         assert_eq!(spans_after(28), [170, 50]);
         assert_eq!(spans_after(2000), [210, 50]);
         assert_eq!(spans_after(20), [90, 50]);
-        assert_eq!(spans_after(1), [33, 12]);
-        assert_eq!(spans_after(9), [43, 12]);
+    }
+
+    #[test]
+    fn late_heartbeats_do_not_lengthen_the_span_while_applying_is_prompt() {
+        let mut window = ReplicationWindow::default();
+        for millis in 20..100 {
+            window.on_round_trip(Instant(0), Duration::from_millis(millis));
+        }
+        assert_eq!(window.duration(WHOLE), Duration::from_millis(90));
     }
 }

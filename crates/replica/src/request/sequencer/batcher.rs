@@ -270,7 +270,9 @@ impl Batcher {
         let batch = self.pop(applied)?;
         let latency = cx.now - batch.sealed_at;
         let committed_at = batch.committed_at.filter(|&at| at < cx.now);
-        let applying_share = committed_at.map_or(0.0, |at| (cx.now - at).div_duration_f64(latency));
+        let apply_time = committed_at.map(|at| cx.now - at);
+        self.window.on_apply_time(apply_time.unwrap_or_default());
+        let applying_share = apply_time.map_or(0.0, |it| it.div_duration_f64(latency));
         self.window.on_applied(
             cx.now,
             &cx.tuning,
