@@ -10,6 +10,6 @@ and rechecks go in order.
 
 **Fix.** An epoch's table alone no longer calls for a recheck. It holds no entry, and can be recomputed. It is still removed only while its epoch is verified in every store.
 
-**Test.** `a_rebuilt_replica_prunes_again_without_downloading_the_history_that_it_never_had`
+**Test.** `the_tables_of_pruned_epochs_are_removed_without_downloading_those_epochs`, and `make soak`. A plain rebuild in the simulator does not show it, since the floor rises there before any table is fetched.
 
 **Cost.** None.

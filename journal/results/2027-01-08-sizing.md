@@ -100,6 +100,9 @@ Figures are an honest bank's p99 in ms, against a limit of 50.
 **So `make attacks` has still not passed whole.** Two traced runs of that last row gave 192 on the shared disk and 53 in memory. Its honest bank has one connection and a call every 20 ms, so its calls queue
 whenever they take over 20 ms on average. On the disk they did, while holds were placed and expired together. In memory they mostly took 3 to 25 ms, and three lone stalls set the p99.
 
+That fix was later narrowed, to spare narrow links. At fb932584 only 6 cores were free, and on them `hold_flood`, `expiry_flood` and `expiry_flood_by_the_operator` **failed, with 80, 71 and 127.**
+No other commit ran on 6 cores, so that does not show whether the fix still works on 12.
+
 ## The soak test
 
 On 6 or 8 cores of the same machine, with the data in memory. Each cell compares the second five windows with the last five, and may rise by a tenth.
@@ -109,9 +112,10 @@ On 6 or 8 cores of the same machine, with the data in memory. Each cell compares
 | 976e67a4 | **115 to 128** | **188 to 208** | 177 to 187 | **270 to 300** |
 | With no fix yet, to sample its memory | **114 to 130** | 198 to 216 | 192 to 200 | 260 to 280 |
 | With [B107](../bugs/B107.md) fixed, and [a change to the allocator](../allocator.md#handing-over-on-busy-threads-too) that was not kept | 113 to 114 | 203 to 214 | 219 to 224 | **280 to 340** |
+| fb932584, which passed | 114 to 115 | 204 to 212 | 216 to 181 | 220 to 200 |
 
 A restart's processor time grew with the archive. In a profile at 117 epochs, a third of it was the first survey of each store, whose calls list a thousand objects each. Routine surveys now begin 3 s after a start.
-Smaller pages would have needed more calls to a real store.
+Smaller pages would have needed more calls to a real store. Nothing was fixed for memory, whose rise was 4% to 11% in these runs, so it may fail again.
 
 ## Taken out of the manual
 
