@@ -3,7 +3,7 @@
 **The problem.** An append, its superblock and the commit's record took turns on each disk. On slow disks that broke `make flow-control` ([A170](bugs/A170.md)), and at the peak
 the three writes and their queueing were over half of a payment's wait ([the timeline](timeline-of-a-payment.md)). Three attempts had reordered the turns, and none had gained.
 
-**The result.** Simulated p99s on slow disks fell by a third to a half. On the benchmark's fast disk, `peak`'s p50 fell by about 8%, for 3% more processor time.
+**The result.** Simulated p99s on slow disks at half the peak fell by a sixth to a half, and now pass. `make flow-control` [still fails](#the-rest-of-flow-control) in two overloads. On the benchmark's fast disk, `peak`'s p50 fell by about 8%, for 3% more processor time.
 **The goals for `peak` and `mixed` are still missed:** [the last section](#the-gaps-that-remain) says by how much.
 
 ## Why turns cost so much
@@ -38,7 +38,8 @@ Each figure is the p99 at half the peak, as a percentage of its limit, from one 
 | Before, from A170's figures | 126 | 109 | 104 | 115 | 124 | 132 |
 | Side records alone | 98 | 88 | 99 | 129 | 98 | 104 |
 | With overlap, and batches of 400 sealed early | 70 | 77 | 72 | 96 | 96 | 71 |
-| **As landed** | 67 | 54 | 68 | 78 | 92 | 64 |
+| With later seals, and overlap only under 80 blocks | 67 | 54 | 68 | 78 | 92 | 64 |
+| **With overlap under 256 blocks, as landed** | Not noted | Not run | Not noted | 97 | 96 | 71 |
 
 A shorter harness with fixed loads compared the options. Its figure is the mean of ten p99s of 150 ms each, and every row has side records.
 
@@ -70,10 +71,34 @@ One build with [switches](side-records.patch) ran the variants in turn, three ti
 | | Side records, overlap and batches of 400 | 65.5, 61.4, 60.9 | 83, 73, 75 | 20.2, 19.7, 19.8 |
 | | **Those without overlap** | 60.9, 58.9, 59.9 | 79, 70, 75 | 19.8, 19.6, 19.6 |
 
-Overlap lost on this disk, so it now needs appends of over 2.5 ms with under 80 blocks unrecorded. That limit was set after these runs.
+Overlap lost on this disk, so it now needs appends of over 2.5 ms. That limit was set after these runs, and the last row of `peak` was not tried with the other loads.
+
+With a site down and one disk at 30 ms a flush, p50 was 119 ms against the goal of 140 (`site-down-slow-disk` at fb932584, one run on six cores).
 
 Side records alone gained nothing in `peak`. My explanation, which was not traced, is that six replicas saturate the one device, so shorter cycles only make more requests of it, and cost processor time.
 The gain came with sealing later. A batch used to be sealed as the primary's append ended, and then waited a millisecond for the superblock, while requests that just missed it waited for a whole cycle.
+
+## The rest of flow control
+
+The six seeds were not the only ones. The others had not been run since the windows last changed, and running them found these:
+
+| Seeds | Miss | Cause | Fix |
+|---|---|---|---|
+| 10, 37, 40, 47 | Small banks' p99 under overload, by 3 to 24% | On a narrow link the window took its own queue for [late heartbeats](short-of-cores.md), and grew by ten times that | Lateness counts up to twice the time from commit to applied. A first limit, of a round trip and a flush, mended only seed 10 |
+| 10, 22 | A flood kept 55% and 61% | [One large request at a time](hold-floods.md#one-large-request-at-a-time) took quick flushes for spare bandwidth | It also needs an eighth of a full batch's latency to be applying |
+| 19 | It kept 89% under overload | Turns, and early seals that counted requests with no room | Only requests that fit count, and overlap goes up to 256 blocks |
+| 28 | The primary resigned | Among equally saturated disks its own drifted half a second behind | A log that is growing and near is excused while the window is full |
+| **0, 7** | **Small banks' p99 under overload: 66 ms of 61, and 126 of 120** | Probably the overlap up to 256 blocks. With 80 they had 49 and 94, in an earlier build | **None** |
+
+My guess for the last was that a superblock waits behind a long append once 256 blocks are unrecorded. Letting it go changed neither figure. Both seeds have requests of over 9,000 transfers.
+The next thing to try is no overlap while the first unrecorded batch is large, with which seeds 3, 12 and 19 kept 92, 95 and 99%.
+
+The first two fixes were not timed on real processes, where they could weaken the rules that they limit.
+
+**No one build has run all 200 cases.** The build that landed as 102bbb9d ran 58, and four successive builds ran 184 between them, including all 50 at half the peak. Seeds 35 and 44 pass by only 4%.
+
+A small bank's p99 just after a flood, which [pacing was suspected of raising](pacing-the-chores.md#slow-disks) to 108 and 65 ms in seeds 15 and 31, was 22 ms with side records alone and 15 ms in a later build.
+The pacing was not changed for that, and the rise was not reproduced or explained.
 
 ## The gaps that remain
 
