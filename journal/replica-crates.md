@@ -37,3 +37,8 @@ names it; `Permits`, which decides, stayed.
 - Items that were `pub(crate)` are `pub` if a crate above uses them. Hosts depend only on `mendlog-replica`, which exports the
   same names as before. But the fields of `Message`, `Job`, `Write` and `Done`, and the derived timeouts of `Tuning`, are now visible to a host.
 - Calls between the layers cross crates. Release builds use thin LTO, which inlines across them.
+
+## The result
+
+At the end of the round, with issue 43's additions, `replica` has 26,994 lines without tests, and 29,320 with them. Its root has 312.
+The move left the simulator's digest for seeds 1 to 12 as it was, 291eeb2ac12bd2cb. Its effect on speed was not measured.
