@@ -46,7 +46,7 @@ pub use message::{LinkClass, Malformed, Message, WireVersion};
 pub use slow_write::SlowWrite;
 pub use status::{
     ArchiveStatus, BucketCounters, BucketHealth, BucketStatus, ClockBounds, Counters, FlowStatus,
-    MemoryStatus, PeerClockStatus, PeerStatus, QueueStatus, ReceiptStatus, Role,
+    LackedStore, MemoryStatus, PeerClockStatus, PeerStatus, QueueStatus, ReceiptStatus, Role,
     StateTransferProgress, Status,
 };
 pub use wait::{Decision, Wait, WaitKind};

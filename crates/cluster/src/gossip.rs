@@ -128,6 +128,14 @@ impl Peers {
             .filter_map(|peer| Some((peer, self.peers[peer.index()].gossip.as_ref()?)))
     }
 
+    /// The latest gossip from each member that has sent any, however long ago.
+    pub fn last_gossip(
+        &self,
+        cx: &Context,
+    ) -> impl Iterator<Item = (ReplicaId, &Gossip)> + use<'_> {
+        (cx.audience().iter()).filter_map(|it| Some((it, self.peers[it.index()].gossip.as_ref()?)))
+    }
+
     /// The checkpoints that peers may be fetching, each identified by its segment count.
     pub fn fetching(&self, cx: &Context) -> Vec<u32> {
         let standbys = self.detector.reachable_standbys(cx).iter();

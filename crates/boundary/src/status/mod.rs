@@ -133,6 +133,9 @@ pub struct Status {
     pub restored_at: Option<Position>,
     /// Whether the operator has yet to open the ledger after a restore.
     pub closed: bool,
+    /// While the ledger is closed, why this replica may lack one of the cluster's stores, and what to
+    /// do about it.
+    pub lacked_store: Option<LackedStore>,
     /// The peers that are ignored because, when last heard, their disks held another ledger or
     /// another incarnation of this ledger.
     pub foreign_peers: ReplicaSet,
@@ -142,6 +145,15 @@ pub struct Status {
     pub neighbours: ReplicaSet,
     /// Why the replica has stopped permanently, if it has.
     pub stopped: Option<StopReason>,
+}
+
+/// Why a replica cannot compare all of the cluster's stores with its log.
+#[derive(Clone, Debug)]
+pub enum LackedStore {
+    /// Its settings leave a store out.
+    Certain(String),
+    /// It has yet to hear from a store or from its peers.
+    Possible(String),
 }
 
 /// The state of signing receipts. See `docs/design/receipts.md`.

@@ -9,6 +9,8 @@ use mendlog_client::api::Wait;
 use crate::cluster::{Cluster, NAME, Ran, eventually};
 use crate::load::open_accounts;
 use crate::mistakes::contents;
+use crate::payments::json_of;
+use crate::restore::declaring_gone;
 
 const PAY: &str = "pay --from 1 --to 2 --amount 7";
 
@@ -217,4 +219,66 @@ async fn with_tls_formatting_every_disk_founds_no_second_ledger() {
             .ok_or(status.trouble)
     })
     .await;
+}
+
+/// Starts each replica with its own list of stores.
+fn start_with_stores(cluster: &mut Cluster, stores: [&'static str; 3]) {
+    let root = cluster.root().to_owned();
+    cluster.flags = Box::new(move |replica| {
+        let names = stores[replica].split_whitespace();
+        let flags = names.map(|it| format!("--archive=file://{}", root.join(it).display()));
+        flags.chain(["--insecure".into()]).collect()
+    });
+    cluster.start(0..3);
+}
+
+/// Waits until replica 0 shows a closed ledger whose log records at least `stores` stores.
+async fn until_closed(cluster: &mut Cluster, stores: usize) {
+    cluster.settle().await;
+    eventually(async || {
+        let status = cluster.replica(0).status().await.unwrap();
+        let is_ready = status.closed && status.archive.recorded_stores.len() >= stores;
+        is_ready.then_some(()).ok_or(format!("{status:?}"))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_replica_that_lacks_one_of_the_clusters_stores_does_not_open_the_ledger() {
+    let mut cluster = stopped().await;
+    (0..3).for_each(|it| fs::remove_dir_all(cluster.data(it)).unwrap());
+    let restore = format!(
+        "restore --archive=file://{}/store",
+        cluster.root().display()
+    );
+    let plan = json_of(&cluster, &restore);
+    let token = plan["token"].as_str().unwrap();
+    declaring_gone(
+        &cluster,
+        &format!("{restore} --confirm {token} --data 0 1 2"),
+    )
+    .assert_ok();
+    let open = format!("open --addresses {}", cluster.address(0));
+
+    for stores in [
+        ["", "store", "store"],
+        ["store", "store more", "store more"],
+    ] {
+        start_with_stores(&mut cluster, stores);
+        until_closed(&mut cluster, 0).await;
+        cluster.run(&open).assert_fails(1, "same --archive");
+        cluster.kill(0..3);
+    }
+
+    // Only the log knows of the second store.
+    start_with_stores(&mut cluster, ["store more"; 3]);
+    until_closed(&mut cluster, 2).await;
+    start_with_stores(cluster.kill(0..3), ["store"; 3]);
+    until_closed(cluster.waive_stores(1).await, 2).await;
+    cluster.run(&open).assert_fails(1, "relies on the store");
+
+    start_with_stores(cluster.kill(0..3), ["store more"; 3]);
+    until_closed(&mut cluster, 2).await;
+    cluster.run(&open).assert_ok();
+    cluster.run(PAY).assert_ok();
 }

@@ -53,13 +53,16 @@ pub enum Applied {
     Already,
 }
 
-/// A disk's metadata, with the latest roster of its incarnation that any disk or the kept log has.
+/// A disk's metadata, with the latest roster of its incarnation that the kept log has, or any disk
+/// that has not left that log.
 pub(super) fn brought_up_to_date(disk: Metadata, pool: &Pool, chosen: &Chosen) -> Metadata {
     let logged = chosen.controls.iter().filter_map(|it| match it.1 {
         Control::Members(roster) => Some(roster),
         _ => None,
     });
-    let stored = (pool.disks.iter()).filter_map(|it| it.survey.evidence.metadata.roster);
+    let stored = (pool.disks.iter().map(|it| &it.survey.evidence.metadata))
+        .filter(|it| chosen.prefixes.includes(it.commit()) != Some(false))
+        .filter_map(|it| it.roster);
     let incarnation = disk.founding().map(|it| it.incarnation);
     let own = logged
         .chain(stored)

@@ -305,14 +305,19 @@ impl Tails<'_> {
 
     /// Whether a disk has been through a cold start that a witness set of voters lack, before it
     /// logged a block of `view` (rule 19). The disk need have no seat. The voters are those that
-    /// take themselves to be, since a copy's roster may unseat them.
+    /// take themselves to be, since a copy's roster may unseat them. Those may be retired, so
+    /// they cannot deny a start that a majority of the seats have.
     fn has_denied_start(&self, disk: &Evidence, view: Option<View>) -> bool {
         let voters = self.disks.iter().filter(|it| {
             it.place().0 < it.cluster.replicas && self.trust_level(it) != TrustLevel::Empty
         });
         disk.lineage.names().any(|name| {
             let deniers = voters.clone().filter(|it| it.lineage.lacks(name));
-            view.is_none_or(|it| it >= name.view) && deniers.count() >= self.quorums.witnesses()
+            let holders = (voters.clone()).filter(|it| it.lineage.names().any(|it| it == name));
+            let seats: ReplicaSet = holders.map(|it| it.place()).collect();
+            view.is_none_or(|it| it >= name.view)
+                && deniers.count() >= self.quorums.witnesses()
+                && seats.len() < self.quorums.majority()
         })
     }
 

@@ -634,6 +634,21 @@ impl Archiver {
         })
     }
 
+    /// Why this replica may lack one of the cluster's stores.
+    pub fn lacked_store(
+        &self,
+        cx: &Context,
+        peers: &Peers,
+        checkpoints: &CheckpointSet,
+    ) -> Option<crate::LackedStore> {
+        recorded::lacked(
+            cx,
+            peers,
+            checkpoints.state_machine()?.stores(),
+            self.targets(),
+        )
+    }
+
     fn targets(&self) -> &[Target] {
         self.connected
             .as_ref()

@@ -10,9 +10,10 @@ use std::sync::Arc;
 use mendlog_archive::BucketId;
 use mendlog_ledger::{RecordStore, StoreName, StoreRecord, StoreSet, StoreState};
 
-use super::ReplicaContext;
 use super::passes::Ending;
 use super::target::Target;
+use super::{Peers, ReplicaContext};
+use crate::LackedStore;
 use crate::context::Context;
 use crate::message::ArchiveGossip;
 
@@ -212,6 +213,48 @@ impl Recorded {
     fn with_id(&self, id: BucketId) -> usize {
         self.records().iter().filter(|it| it.id == id.0).count()
     }
+}
+
+/// Why `targets` may lack a store that the log records, or that a peer was last heard to have.
+pub(super) fn lacked(
+    cx: &Context,
+    peers: &Peers,
+    set: Arc<StoreSet>,
+    targets: &[Target],
+) -> Option<LackedStore> {
+    if let Some(name) = Recorded::new(set, targets).absent() {
+        return Some(LackedStore::Certain(format!(
+            "it relies on the store {name}, which this replica's --archive leaves out; put it back, \
+             or run `mendlog archive drop '{name}'`"
+        )));
+    }
+    let is_ours = |id| targets.iter().any(|it| it.id() == Some(id));
+    for (place, gossip) in peers.last_gossip(cx) {
+        let member = cx.roster.holder(place).unwrap_or(place);
+        let cure = format!(
+            "start every replica with the same --archive, or restart this one if member {member} is gone"
+        );
+        if usize::from(gossip.archive.configured) > targets.len() {
+            return Some(LackedStore::Certain(format!(
+                "member {member} has more stores than this replica; {cure}"
+            )));
+        }
+        if !gossip
+            .archive
+            .buckets
+            .iter()
+            .flatten()
+            .all(|it| is_ours(it.id))
+        {
+            return Some(LackedStore::Possible(format!(
+                "member {member} has a store that this replica has not reached; check `mendlog status`, and {cure}"
+            )));
+        }
+    }
+    let heard = peers.last_gossip(cx).map(|it| it.0).chain([cx.me]);
+    (!cx.members.is_majority(heard.collect())).then(|| {
+        LackedStore::Possible("too few replicas have said which stores they have; try again".into())
+    })
 }
 
 /// What becomes of a store that is being dropped while no other is in use. Only the disks can take

@@ -6,10 +6,12 @@
 //!
 //! Its only write is the new addresses of a replica that has moved, to a bucket that agrees.
 
+use std::collections::BTreeSet;
+
 use mendlog_archive::{
     Addresses, Archive, BucketId, Identity, MetadataError, Object, Outage, OutageCause, Roster,
 };
-use mendlog_base::{Head, Instant, Timestamp};
+use mendlog_base::{Hash, Head, Instant, Timestamp};
 use mendlog_store::{LogBlock, Store};
 
 use super::log_audit::{OwnHashes, reach};
@@ -267,17 +269,16 @@ impl Request {
         // A bucket lists this cluster only after its plan or its first cold start. `mendlog open`
         // compares the earlier incarnations for a closed ledger.
         let was_compared = listed.iter().any(|it| it.incarnation == own.incarnation);
-        for it in listed {
-            let other = Founding {
-                incarnation: it.incarnation,
-                ..own
-            };
-            let theirs = archive.for_incarnation(it.incarnation);
+        for incarnation in BTreeSet::from_iter(roster.named(own.ledger)) {
+            let other = Founding { incarnation, ..own };
+            let theirs = archive.for_incarnation(incarnation);
+            let is_superseded =
+                (listed.iter()).any(|it| it.incarnation == incarnation && it.is_superseded);
             let foreign = if other == own || other.is_rehearsal() || own.is_rehearsal() {
                 continue;
             } else if other.generation() >= own.generation() {
-                Vec::from_iter(last_upload(&theirs, other)?)
-            } else if it.is_superseded || was_compared || self.is_closed {
+                Vec::from_iter(self.last_upload(store, &theirs, other)?)
+            } else if is_superseded || was_compared || self.is_closed {
                 continue;
             } else {
                 self.foreign_objects(store, &theirs)?
@@ -301,12 +302,59 @@ impl Request {
         Ok(false)
     }
 
+    /// Whether the committed log is known not to begin with the one of `blocks` that ends in `hash`.
+    fn lacks(&self, store: &Store, blocks: u64, hash: Hash) -> bool {
+        blocks > self.from
+            && match self.own.get(store, blocks - 1) {
+                Some(own) => own != hash,
+                None => blocks > self.commit.blocks,
+            }
+    }
+
+    /// The object with which an incarnation's log ends, unless that log adds only its plan to ours.
+    fn last_upload(
+        &self,
+        store: &Store,
+        archive: &Archive,
+        founding: Founding,
+    ) -> Result<Option<Object>, Outage> {
+        let mut from = 0;
+        if let Some(listed) = archive.epoch_markers(0)?.last()
+            && let Some(marker) = MetadataError::allow_lost(archive.read_epoch_marker(listed))?
+        {
+            from = marker.head.blocks.saturating_sub(1);
+        }
+        let listed = archive.list_log(from)?.into_iter();
+        let own = Vec::from_iter(
+            listed
+                .filter(|it| it.shared_blocks.is_none())
+                .map(|it| it.object),
+        );
+        let Some(last) = own.iter().max_by_key(|it| it.blocks.end) else {
+            return Ok(None);
+        };
+        // Go back through the plan's blocks, to the log that it kept.
+        let mut hash = last.root;
+        for index in (0..last.blocks.end).rev() {
+            let mut copies = Vec::new();
+            for object in own.iter().filter(|it| it.blocks.contains(&index)) {
+                copies.extend(archive.blocks_within(object, index..index + 1)?);
+            }
+            let block = copies.into_iter().find(|it| it.hash() == hash);
+            match block.and_then(LogBlock::parse) {
+                Some(it) if it.stamp().view == founding.first_view() => hash = it.block().parent(),
+                _ => break,
+            }
+            if !self.lacks(store, index, hash) {
+                return Ok(None);
+            }
+        }
+        Ok(Some(last.clone()))
+    }
+
     /// The log objects whose keys name a block that is not in the committed log.
     fn foreign_objects(&self, store: &Store, archive: &Archive) -> Result<Vec<Object>, Outage> {
-        let is_foreign = |object: &Object| match self.own.get(store, object.blocks.end - 1) {
-            Some(own) => own != object.root,
-            None => object.blocks.end > self.commit.blocks,
-        };
+        let is_foreign = |object: &Object| self.lacks(store, object.blocks.end, object.root);
         let listed = archive.list_log(self.from)?.into_iter();
         let own_uploads = listed.filter(|it| it.shared_blocks.is_none());
         Ok(own_uploads.map(|it| it.object).filter(is_foreign).collect())
@@ -339,23 +387,4 @@ impl Request {
         }
         Ok(false)
     }
-}
-
-/// The object with which an incarnation's log ends, unless that log has nothing beyond its plan.
-fn last_upload(archive: &Archive, founding: Founding) -> Result<Option<Object>, Outage> {
-    let mut from = 0;
-    if let Some(listed) = archive.epoch_markers(0)?.last()
-        && let Some(marker) = MetadataError::allow_lost(archive.read_epoch_marker(listed))?
-    {
-        from = marker.head.blocks.saturating_sub(1);
-    }
-    let listed = archive.list_log(from)?.into_iter();
-    let own = listed.filter(|it| it.shared_blocks.is_none());
-    let Some(last) = own.map(|it| it.object).max_by_key(|it| it.blocks.end) else {
-        return Ok(None);
-    };
-    let blocks = archive.blocks_within(&last, last.blocks.end - 1..last.blocks.end)?;
-    let mut blocks = blocks.into_iter().filter_map(LogBlock::parse);
-    let is_the_plan = blocks.any(|it| it.stamp().view == founding.first_view());
-    Ok((!is_the_plan).then_some(last))
 }

@@ -25,6 +25,10 @@ impl Replica {
             .epochs()
             .iter()
             .rfind(|epoch| epoch.floor_after() <= checkpoints.floor);
+        let lacked_store = || {
+            let peers = self.support.cluster.peers();
+            (self.support.upkeep.archiver()).lacked_store(&self.cx, peers, checkpoints)
+        };
         Status {
             place: self.cx.me,
             roster: self.roster(),
@@ -122,6 +126,7 @@ impl Replica {
             incarnation: ledger.incarnation,
             restored_at: ledger.restored_at,
             closed: ledger.closed,
+            lacked_store: ledger.closed.then(lacked_store).flatten(),
             foreign_peers: self.support.fencing.founder().foreign_peers(&self.cx),
             neighbours: self.support.cluster.peers().sites.neighbours(&self.cx),
             diverged_peers: self.support.fencing.divergence().peers(&self.cx),

@@ -13,7 +13,7 @@ use connectrpc::ConnectError;
 use mendlog_base::Position;
 use mendlog_checker::{CheckError, KeptLog, Review, Sources};
 use mendlog_ledger::{Control, Restores};
-use mendlog_replica::{Config, Founding, Status};
+use mendlog_replica::{Config, Founding, LackedStore, Status};
 use mendlog_store::Disk;
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::timeout;
@@ -62,6 +62,9 @@ impl OpenGate {
         restores: &Restores,
         confirm: &str,
     ) -> Result<Vec<Control>, ConnectError> {
+        if !status.founding.is_some_and(|it| it.is_rehearsal()) {
+            expect_every_store(status)?;
+        }
         let Some(founding) = status
             .founding
             .filter(|_| !config.archive.buckets.is_empty())
@@ -151,6 +154,16 @@ impl OpenGate {
             thread.spawn(run).map_err(|it| failure(&it))?;
             *pending = Some(receiver);
         }
+    }
+}
+
+/// Fails if the cluster may have a store that this replica would not read.
+fn expect_every_store(status: &Status) -> Result<(), ConnectError> {
+    let text = |why| format!("{STAYS_CLOSED}, since {why}");
+    match &status.lacked_store {
+        Some(LackedStore::Certain(why)) => Err(ConnectError::failed_precondition(text(why))),
+        Some(LackedStore::Possible(why)) => Err(ConnectError::unavailable(text(why))),
+        None => Ok(()),
     }
 }
 

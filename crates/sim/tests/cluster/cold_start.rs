@@ -910,3 +910,71 @@ fn old_disks_halt_for_the_payments_of_a_cluster_that_was_recovered_without_the_s
     cluster.end_wait(WaitKind::OldDisks).assert_serves();
     cluster.run_for(seconds(5)).reboot(ALL).assert_serves();
 }
+
+/// Gives a stopped cluster the store and the time of a `later` one.
+fn take_store(cluster: &mut Cluster, later: &Cluster) {
+    let objects = later.bucket(0).objects.with_objects(|it| it.clone());
+    cluster.bucket(0).service().is_harmed = true;
+    (cluster.bucket(0).objects).with_objects(|it| it.extend(objects));
+    cluster.run_for(later.world.now() - cluster.world.now());
+}
+
+#[track_caller]
+fn assert_halts_for_old_disks(cluster: &mut Cluster) {
+    assert_eq!(time_to_serve(cluster, seconds(4)), None);
+    cluster.end_wait(WaitKind::OldDisks).assert_serves();
+    cluster.run_for(seconds(5)).reboot(ALL).assert_serves();
+}
+
+#[test]
+fn old_disks_halt_for_a_recovered_cluster_whose_origin_is_lost() {
+    let mut later = stopped();
+    let plan = crate::recovery::recover_without_the_archive(&mut later);
+    later
+        .start(ALL)
+        .open(&plan)
+        .assert_serves()
+        .assert_archived();
+    let mut cluster = stopped();
+    take_store(&mut cluster, &later);
+    let suffix = format!("{:x}", plan.founding.incarnation);
+    cluster.bucket(0).objects.with_objects(|it| {
+        let is_origin = |key: &&String| key.starts_with("incarnations/") && key.ends_with(&suffix);
+        let key = it.keys().find(is_origin).unwrap().clone();
+        let origin = it.remove(&key).unwrap();
+        // Real replicas record their addresses under such keys, and simulated ones have none.
+        it.insert(format!("{key}-at-0"), origin);
+    });
+
+    assert_halts_for_old_disks(&mut cluster);
+}
+
+/// Old disks whose store has a recovered cluster's log, which ends with its plan. That plan kept
+/// `payments` that the disks lack. The earlier level logs nothing after a plan.
+fn beside_an_idle_recovered_cluster(payments: u64) -> Cluster {
+    let [mut cluster, mut later] = [(); 2].map(|()| before_the_upgrade());
+    cluster.crash(ALL).install([A, B, C, D, E], Level::NEWEST);
+    later.bucket(0).service().outage = Some(OutageCause::Unreachable);
+    for _ in 0..payments {
+        later.assert_serves();
+    }
+    let plan = crate::recovery::recover_without_the_archive(later.crash(ALL));
+    later.bucket(0).heal();
+    later.start(ALL).run_for(seconds(5)).assert_archived();
+    assert_eq!(later.status(A).commit, plan.head().position);
+    take_store(&mut cluster, &later);
+    cluster
+}
+
+#[test]
+fn a_log_that_ends_with_its_plan_halts_only_disks_that_lack_what_it_kept() {
+    let five = [A, B, C, D, E];
+    for (payments, wait) in [(0, None), (3, Some(WaitKind::OldDisks))] {
+        let mut cluster = beside_an_idle_recovered_cluster(payments);
+
+        let served = time_until_served(cluster.start(five), &five, seconds(4));
+
+        assert_eq!(cluster.status(A).wait.map(|it| it.decision.kind), wait);
+        assert_eq!(served.is_some(), wait.is_none());
+    }
+}

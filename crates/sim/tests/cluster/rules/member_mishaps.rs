@@ -2,7 +2,7 @@
 
 use mendlog_base::{Level, ReplicaId};
 use mendlog_ledger::{AccountId, Caller, Control, MemberAddress, Operation};
-use mendlog_offline::restore::{Plan, RestoreError, Sequential, Settings};
+use mendlog_offline::restore::{Plan, RestoreError, Sequential, Settings, Sources};
 use mendlog_replica::{Call, Lane, MemberChange};
 use mendlog_sim::{Cluster, Setup, account, millis, replacement, replicas, seconds, transfer};
 use mendlog_state::Query;
@@ -449,4 +449,53 @@ fn a_recovery_seats_no_member_that_its_log_has_retired() {
     assert!(matches!(refused, Err(RestoreError::NoSeat(ReplicaId(4)))));
     let plan = cluster.plan_recovery([0, 1, 5, 6]).unwrap();
     assert_eq!(plan.seat_of(ReplicaId(6)), Some(ReplicaId(4)));
+}
+
+/// The disks of `members` to recover in place, and some disks of `other` to salvage.
+fn salvaging(cluster: &Cluster, members: &[u8], other: &Cluster, salvaged: &[u8]) -> Sources {
+    let images = Vec::from_iter(salvaged.iter().map(|&it| other.disk_image(it)));
+    Sources {
+        disks: cluster.restore_sources(&images).disks,
+        ..cluster.recovery_sources(members.iter().copied()).unwrap()
+    }
+}
+
+#[test]
+fn a_recovery_takes_no_roster_from_a_disk_of_another_branch() {
+    let [mut cluster, copy] = with_a_copy();
+    cluster.commit(transfer(1, 2, 5));
+    cluster.assert_converges().run_for(seconds(1));
+    let real = cluster.status(0).durable_commit.hash;
+    let sources = salvaging(cluster.crash(0..8), &[0, 1, 2, 3], &copy, &[6]);
+
+    let plan = Cluster::plan_in_place(&sources, Some(real)).unwrap();
+
+    assert_eq!(plan.seat_of(ReplicaId(4)), Some(ReplicaId(4)));
+    assert_eq!(plan.seat_of(ReplicaId(6)), None);
+}
+
+#[test]
+fn retired_disks_do_not_deny_a_cold_start_that_a_majority_have() {
+    let mut cluster = with_standbys(Setup::of(6), 3);
+    for leaver in 3..6 {
+        cluster
+            .crash([leaver])
+            .run_for(seconds(2))
+            .replace([(leaver, leaver + 3)]);
+    }
+    let members = [0, 1, 2, 6, 7, 8];
+    let paid = cluster
+        .run_for(seconds(2))
+        .reboot(members)
+        .commit(transfer(1, 2, 5));
+    cluster.run_for(seconds(2)).crash(members);
+
+    let sources = salvaging(&cluster, &members, &cluster, &[3, 4, 5]);
+    let plan = Cluster::plan_in_place(&sources, None).unwrap();
+    assert!(plan.kept.position >= paid.position);
+
+    // Three against three could as well be a copy's disks beside the right ones.
+    let sources = salvaging(&cluster, &[6, 7, 8], &cluster, &[3, 4, 5]);
+    let refused = Cluster::plan_in_place(&sources, None);
+    assert!(matches!(refused, Err(RestoreError::TwoLogs(_))));
 }
