@@ -39,6 +39,27 @@ Every acknowledged payment was in the new log, by position and ID, and each clus
 
 Not tried: S3, power cuts, receipts, and sizes other than six.
 
+## The fixes
+
+Another model made these. The review's seven reproductions showed each fault just before them, and none after. The fixes have had no review of their own.
+
+| | Fix | Test |
+|---|---|---|
+| 1 | `last_upload` goes back through the plan's blocks, and excuses them only if they continue this log. As elsewhere, a point before the last archived epoch is not compared | `a_log_that_ends_with_its_plan_halts_only_disks_that_lack_what_it_kept` |
+| 2 | `has_other_cluster` walks every incarnation that a key under `incarnations/` names | `old_disks_halt_for_a_recovered_cluster_whose_origin_is_lost` |
+| 3 | `open` is refused while the log records a store that the replica lacks, or a peer's last gossip has more stores or another one. It also needs gossip from a majority. `Restored` clears the log's record, so a store that was declared gone blocks nothing. A rehearsal is exempt | `a_replica_that_lacks_one_of_the_clusters_stores_does_not_open_the_ledger` |
+| 4 | A plan takes no roster from a disk whose commit point is off the kept log | `a_recovery_takes_no_roster_from_a_disk_of_another_branch` |
+| 5 | No start is denied that a majority of the seats have. The review's three voters would have let three of a copy's disks outvote three right ones | `retired_disks_do_not_deny_a_cold_start_that_a_majority_have` |
+
+The third uses the last gossip, however old, since fresh gossip can lapse under load. The cost is a restart if a peer with other settings has gone for good.
+
+What is left:
+
+- The second test at first deleted only the origin, and failed with the fix too. Simulated replicas record no addresses, so no key was left. It now adds such a key, as real replicas do.
+  A store that has lost all of an incarnation's keys under `incarnations/` still hides it. `Archive::next_incarnation` would find it by its blocks, but one more listing in each cold start moves the pinned seeds, so that was not tried.
+- A store that only replicas which have been down since the restore name is unknown to the one that opens the ledger.
+- The waived store is unchanged. `docs/operations.md` no longer promises a halt for it.
+
 ## The changed tests
 
 **They are as strict as before, except for two narrow allowances in the simulator's checks of liveness.** No check of safety was loosened, and no golden line changed.

@@ -233,8 +233,8 @@ fn start_with_stores(cluster: &mut Cluster, stores: [&'static str; 3]) {
 }
 
 /// Waits until replica 0 shows a closed ledger whose log records at least `stores` stores.
-async fn until_closed(cluster: &mut Cluster, stores: usize) {
-    cluster.settle().await;
+async fn until_closed(cluster: &Cluster, stores: usize) {
+    cluster.client_of(0).account(AccountId(1)).await.unwrap();
     eventually(async || {
         let status = cluster.replica(0).status().await.unwrap();
         let is_ready = status.closed && status.archive.recorded_stores.len() >= stores;
@@ -265,20 +265,20 @@ async fn a_replica_that_lacks_one_of_the_clusters_stores_does_not_open_the_ledge
         ["store", "store more", "store more"],
     ] {
         start_with_stores(&mut cluster, stores);
-        until_closed(&mut cluster, 0).await;
+        until_closed(&cluster, 0).await;
         cluster.run(&open).assert_fails(1, "same --archive");
         cluster.kill(0..3);
     }
 
     // Only the log knows of the second store.
     start_with_stores(&mut cluster, ["store more"; 3]);
-    until_closed(&mut cluster, 2).await;
+    until_closed(&cluster, 2).await;
     start_with_stores(cluster.kill(0..3), ["store"; 3]);
     until_closed(cluster.waive_stores(1).await, 2).await;
     cluster.run(&open).assert_fails(1, "relies on the store");
 
     start_with_stores(cluster.kill(0..3), ["store more"; 3]);
-    until_closed(&mut cluster, 2).await;
+    until_closed(&cluster, 2).await;
     cluster.run(&open).assert_ok();
     cluster.run(PAY).assert_ok();
 }
