@@ -873,7 +873,13 @@ fn disasters(seeds: Range<u64>, replicas: u8) -> Coverage {
 
 #[test]
 fn recovery_reports_are_true_whatever_the_disaster() {
-    let coverage = disasters(0..100, 6);
+    let mut coverage = disasters(0..100, 6);
+    // Few disasters lose an entry, so go on until one has.
+    for seed in 100..400 {
+        if coverage.reached(Mark::RecoveryLostEntries) == 0 {
+            coverage.add(&disasters(seed..seed + 1, 6));
+        }
+    }
     for mark in [
         Mark::RecoveryProven,
         Mark::RecoveryUnprovenButWhole,
