@@ -156,7 +156,7 @@ pub const PASS_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The most steps in flight for a bucket's upload pass and read-back pass together. While both are
 /// under way, each may use half. A scrub pass runs one step at a time.
-pub const MAX_PASS_STEPS: usize = 6;
+pub const MAX_PASS_STEPS: usize = 8;
 
 /// While a bucket is at most this many epochs behind, the checkpoint at the end of every epoch is
 /// uploaded to it. If the bucket is further behind, some of those checkpoints are skipped so that

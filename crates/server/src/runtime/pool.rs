@@ -40,7 +40,7 @@ fn width(lane: Lane) -> usize {
         Lane::Resolve => 8,
         Lane::Read => 62,
         Lane::Background => 30,
-        Lane::Archive => 26,
+        Lane::Archive => 30,
         Lane::OldRead => 208,
     }
 }
