@@ -116,6 +116,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [timeline-of-a-payment.md](timeline-of-a-payment.md) | Every stage of a payment at the peak, and why no variant halved its wait |
 | [left-behind.md](left-behind.md) | Which calls a replica that lags should refuse |
 | [the-commit-thread.md](the-commit-thread.md) | Where the driver's time goes, moving the peer links off it, and what did not shorten the wait |
+| [feeds-at-the-target.md](feeds-at-the-target.md) | How much of the log the feeds keep in memory, and what that gains and costs |
 | [nine-thousand-banks.md](nine-thousand-banks.md) | Threads, memory and connections that follow the machine, and feeds that wait for answers |
 | [wake-ups.md](wake-ups.md) | What a transfer costs in processor time, and which tuning for one machine was removed or kept |
 | [allocator.md](allocator.md) | Pauses of a tenth of a second, and why mimalloc replaced trimming the heap |
