@@ -64,3 +64,6 @@ All had three jobs, on a machine whose load was 40 to 400.
 | 45004b2f, on the final code | 565 | 562 caught and one missed. It was stopped to free the cores for CI, after 417 of 513 controls had passed and before the two separate builds |
 
 So each patch has been caught on some commit, but **no single run has yet caught them all**. Some of these commits were later rebased.
+
+The last run's other 96 controls were then run by hand, and 95 passed. `clusters_of_six_keep_every_guarantee_through_every_kind_of_fault` failed,
+as it did in CI at that time, and its output was not kept. So that run's catch of `rule-12-a-backup-commits-on-two-acks` does not count, which leaves 561.
