@@ -22,6 +22,12 @@ It costs more than the claims saved. A storm of retries could make every guess w
 
 **So the gain is lost for the rest of a segment** once a request is logged twice in close succession, or a sender is near its limit on undated IDs.
 
+## What it gave
+
+Full batches on one replica [ran at 4.5 to 4.7 million a second](results/2027-01-08-final-comparison.md), against 4.2 to 4.3 before. But bd276b04 was also faster on that host, so the ratio went only from 2.2 to 2.3.
+**I had expected 2.6.** Other changes came with it, it was not timed by itself on that load, and I did not find what limits the rate now.
+In [a shortened `target`](the-slowest-hundredth.md#the-second-sitting) it took the applying thread from 61% busy to 57%, and the worst p99 from 98 and 96 ms to 86 and 92.
+
 ## Checks
 
 The state machine's model tests now claim early at random, also while the horizon moves and beside that limit. Another test replays a log while a real thread claims, and demands the same answers and checkpoints.
