@@ -56,3 +56,20 @@ At 2ba276ea, with fresh seeds:
 | Six replicas | 909000000000000 | 4,000 | None |
 | Three replicas | 909000030000000 | 2,000 | None |
 | Disasters, six replicas | 909000060000000 | 2,000 | One, which is [H57](../bugs/H57.md) |
+
+## With members
+
+At 976e67a4, 3,699 fresh seeds ran from 1011000000000000 and 1012000000000000: 1,713 ordinary, 981 disasters, 990 with changes of members, and 15 with wrong disks.
+A seed with six replicas takes about 2 s of a core, so 100,000 would take over 50 core-hours. Profile-guided optimization of the runner saved a fifth.
+Two failed. In both the cluster waited as designed, and the simulator did not know why.
+
+| Seed | Cause | The simulator now |
+|---|---|---|
+| Members, five seats, 1012000000000113 | A replacement was logged but not yet committed. With its seat vacant and one voter down, three restarted replicas are too few witnesses | Counts neither a leaver nor a successor as a witness. A review judged that weaker at odd sizes |
+| Members, six seats, 1012000000000529 | A disk's note of cold starts was rolled back without its superblock, so it disowned its own start | Takes that as a cause for a wait |
+
+Side records then moved every schedule, and three fixed runs failed:
+
+- **Seed 61.** Refilling an emptied store with 58 epochs and reading them back took a second or two over the 120 s allowed. The passes were bound by the store's latency, so they now keep eight steps in flight instead of six. That is margin, not a new design.
+- **The first 100 disasters** no longer included one that loses an entry. Only two or three in a hundred do, before and after, so the test now runs more until one has.
+- **Seed 5 with three replicas,** at a commit that did not land, asked which of two logs to keep in a second restore. It resembles the case under "Unexplained", with an object that a fault removed. It was not diagnosed, and no longer happens with that seed.
