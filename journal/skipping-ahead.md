@@ -22,7 +22,8 @@ walked the log backward and fetched what it found missing.
 
 ## Result
 
-The longest pause is **252, 204 and 202 ms** ([the runs](results/2027-01-08-gray-failures.md)), with one view change each. In the simulator it was 130 to 352 ms,
+The longest pause was **252, 204 and 202 ms**, with one view change each. On later code, beside three other clusters, it was **349, 537 and 235 ms**, so one run in six
+missed the goal of 500 ([the runs](results/2027-01-08-gray-failures.md)). In the simulator it was 130 to 352 ms,
 with 2,600 or 5,200 blocks missed, slow disks, and sites up to 20 ms apart. Nothing on that path grows with the ledger: it is at most 16 MiB of log, a pull and a few superblocks.
 That is reasoning, since the case was not run on a large ledger.
 

@@ -7,6 +7,7 @@ Dated measurements, each with its commits and machines. A page describes the cod
 | Date | Page | Covers |
 |---|---|---|
 | 2027-01-08 | [The baseline, bd276b04 and fb932584](2027-01-08-final-comparison.md) | The audit's loads on each, in turns |
+| 2027-01-08 | [Partial failures, and failovers](2027-01-08-gray-failures.md) | Bad links and slow machines, a failover during a catch-up or with 40 million accounts, and an hour with no fault |
 | 2027-01-08 | [Figures from before level 4](2027-01-08-older-figures.md) | Rates, failures and floods, gathered from earlier runs |
 | 2027-01-08 | [Separate machines](2027-01-08-separate-machines.md) | The target with TLS, feeds and the archive, a lost site and a power cut. It held 700,000 a second |
 | 2027-01-08 | [Members and exports under load](2027-01-08-members-under-load.md) | Seating standbys, moving all six, and reads on standbys, at 150,000 a second |
