@@ -489,8 +489,8 @@ fn a_pass_that_runs_alone_fills_an_emptied_bucket_with_all_the_jobs_that_passes_
         !bucket.keys("/epochs/").is_empty()
     });
     let round_trips = (cluster.world.now() - began).div_duration_f64(latency);
-    // It takes about 220 with all the jobs, and about 390 with half of them.
-    assert!(round_trips < 300.0, "{round_trips} round trips");
+    // With half of the jobs, it takes nearly 300.
+    assert!(round_trips < 230.0, "{round_trips} round trips");
 }
 
 #[test]
