@@ -53,17 +53,19 @@ The first four were new patches. Their authors had been asked to leave the check
 
 ## The runs
 
-All had three jobs, on a machine whose load was 40 to 400.
+The first ones had three jobs, on a machine whose load was 40 to 400.
 
 | Commit | Patches | Result |
 |---|--:|---|
 | 11c6a26b | 544 | Two starts failed to build: on the script's own pattern, and on the stale patch |
 | 11c6a26b | 544 | 524 caught and 7 missed. It was stopped while two tests hung, before the 11 separate builds |
-| dd062577 | 547 | **The only whole run: 544 caught,** in 27 minutes and 60 core-minutes. The two hanging tests were ended by hand, and a new test failed its control |
+| dd062577 | 547 | 544 caught, in 27 minutes and 60 core-minutes. The two hanging tests were ended by hand, and a new test failed its control |
 | 97be1a57, and the next two builds | 556 to 565 | Stopped early, as the code moved on. The new and changed patches were tried by hand, and four were missed |
 | 45004b2f, on the final code | 565 | 562 caught and one missed. It was stopped to free the cores for CI, after 417 of 513 controls had passed and before the two separate builds |
+| acf09d64, with 12 jobs | 565 | 563 caught. Eight steps in a pass had made one test's limit too loose, and a fix had left one patch without effect. Both were mended |
+| 81893abb, with 14 jobs | 565 | **All caught,** in about six minutes |
 
-So each patch has been caught on some commit, but **no single run has yet caught them all**. Some of these commits were later rebased.
+Some of these commits were later rebased.
 
-The last run's other 96 controls were then run by hand, and 95 passed. `clusters_of_six_keep_every_guarantee_through_every_kind_of_fault` failed,
+At 45004b2f the other 96 controls were then run by hand, and 95 passed. `clusters_of_six_keep_every_guarantee_through_every_kind_of_fault` failed,
 as it did in CI at that time, and its output was not kept. So that run's catch of `rule-12-a-backup-commits-on-two-acks` does not count, which leaves 561.

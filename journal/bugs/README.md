@@ -376,6 +376,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [G22](G22.md) | A refused repeat hides its payment from `lookup` | fixed |
 | [G23](G23.md) | `lookup` misses a version 7 ID whose date was let in by `AllowDates` | fixed |
 | [G24](G24.md) | A download from a copy of a store lets every replica prune history that the store has damaged | fixed |
+| [G25](G25.md) | An old statement is empty if it is asked to end at a note | fixed |
 
 | Bug | Found by seeds at level 4 | Status |
 |---|---|---|

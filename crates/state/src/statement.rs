@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
 use mendlog_base::{Position, Timestamp};
-use mendlog_ledger::{AccountHead, AccountId, Link, Operation, Outcome, Side};
+use mendlog_ledger::{AccountHead, AccountId, Link, Operation, Outcome, Side, TransferKind};
 use mendlog_store::Damage;
 
 use crate::Entry;
@@ -445,6 +445,9 @@ impl Walk<'_> {
         let (Operation::Transfer(transfer), Outcome::Accepted) = entry.result? else {
             return None;
         };
+        if transfer.kind == TransferKind::Note {
+            return None;
+        }
         let sides = [
             (transfer.debit, Side::Debit),
             (transfer.credit, Side::Credit),

@@ -610,6 +610,33 @@ fn a_statement_from_before_the_window_starts_near_its_page_and_not_at_the_window
 }
 
 #[test]
+fn a_statement_from_before_the_window_may_end_at_a_note() {
+    let mut archived = Archived::at_level(GEOMETRY, Level::FINALITY);
+    for number in 1..=120 {
+        let id = u128::from(number) * 100;
+        let Operation::Transfer(mut note) = payment(id + 1, 1, 2) else {
+            unreachable!("a payment is a transfer");
+        };
+        (note.kind, note.amount) = (TransferKind::Note, 0);
+        let operations = [payment(id, 1, 2), Operation::Transfer(note)];
+        archived.rig.commit(&[request(1, number, operations)]);
+        archived.rig.finish_maintenance();
+    }
+    archived.forget();
+
+    archived.with_archive(|rig| {
+        for before in 20..40 {
+            let query = Query::Statement {
+                account: mendlog_ledger::AccountId(2),
+                before: Some(Position(before)),
+                limit: 5,
+            };
+            rig.check_query(Caller::Operator, &query).unwrap();
+        }
+    });
+}
+
+#[test]
 fn holds_and_running_balances_are_still_known_after_they_have_left_the_window() {
     let mut archived = Archived::new(GEOMETRY);
     let traffic = &mut Traffic::new(3);

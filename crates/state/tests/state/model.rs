@@ -293,7 +293,7 @@ impl Model {
                 let lines = self.log.iter().filter(|entry| {
                     matches!(
                         entry.result,
-                        Some((Operation::Transfer(_), Outcome::Accepted))
+Some((Operation::Transfer(it), Outcome::Accepted)) if it.kind != TransferKind::Note
                     ) && accounts_of(entry).contains(&id)
                 });
                 let mut balance = 0;
