@@ -1,7 +1,16 @@
 # Beside TigerBeetle
 
-**This comparison is incomplete, and its figures are rough.** The plan was three alternating pairs of runs for each of three loads. Two loads got two pairs each, and random IDs got no usable pair, because other work needed the cores and the memory.
-In each pair, mendlog made 3.2 to 3.8 times as many transfers a second, or 9.7 times with small batches and TigerBeetle's default stalls.
+On ten cores with the data in memory, fb932584 made 2.8 times as many transfers a second as TigerBeetle with full batches and ordered IDs, 8.6 times with random IDs, and 4.1 times with small batches.
+The runs alternated, and TigerBeetle's stalls were off. The rest of the machine had a load of 17 to 68, and the host took two cores during the first run.
+
+| Load | TigerBeetle, thousands a second | Its p99, ms | mendlog | Its p99 |
+|---|---|---|---|---|
+| Batches of 8,189, two clients, ordered IDs | 250, 273, 310 | 124, 116, 106 | 729, 773, 841 | 42, 39, 32 |
+| The same with random IDs, and 1.5 million transfers for TigerBeetle | 89, 106, 77 | 322, 263, 354 | 767, 852, 716 | 33, 34, 39 |
+| Batches of 100, eight clients | 45, 51, 42 | 71, 63, 69 | 178, 229, 182 | 9, 7, 10 |
+
+In one more run each, TigerBeetle made 60,000 a second in batches of 100 from 32 clients, and 267,000 in full batches from four.
+The sections after the method have the earlier runs, on a far busier machine.
 
 ## Method
 
@@ -15,11 +24,11 @@ These settings favour TigerBeetle:
 - **The ledger was small:** 2 million transfers with full batches, and 200,000 with small ones, with `--cache-grid=1GiB`. mendlog ran for 5 s, and had no archive.
 - **`--no-history`, `--query-count=0` and `--id-order=sequential`.** mendlog had version 7 IDs, and kept its statements' links.
 - **Two clients for full batches,** which suited TigerBeetle better than eight. mendlog's load was not tuned, and ten cores are few for six of its replicas.
-- **In the second pairs, no stalls:** `--experimental --commit-stall-probability=0/100 --commit-stall-lag-min=2000`. By default its primary pauses so that backups keep up.
+- **From the second pairs on, no stalls:** `--experimental --commit-stall-probability=0/100 --commit-stall-lag-min=2000`. By default its primary pauses so that backups keep up.
 
 mendlog's load was `mendlog bench --accounts 10000 --account-skew 0 --duration 5s`, with `--batch 8189 --clients 2` or `--batch 100 --clients 8`.
 
-## Every run on reserved cores
+## Earlier runs on reserved cores
 
 The load average and the disk's traffic are the whole machine's. 976e67a4 was built without link-time optimization, and fb932584 with it.
 

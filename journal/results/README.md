@@ -13,7 +13,7 @@ Dated measurements, each with its commits and machines. A page describes the cod
 | 2027-01-08 | [Figures from before level 4](2027-01-08-older-figures.md) | Rates, failures and floods, gathered from earlier runs |
 | 2027-01-08 | [Separate machines](2027-01-08-separate-machines.md) | The target with TLS, feeds and the archive, a lost site and a power cut. It held 700,000 a second |
 | 2027-01-08 | [Members and exports under load](2027-01-08-members-under-load.md) | Seating standbys, moving all six, and reads on standbys, at 150,000 a second |
-| 2027-01-08 | [Beside TigerBeetle](2027-01-08-tigerbeetle.md) | Full and small batches on ten cores of a busy machine. Incomplete |
+| 2027-01-08 | [Beside TigerBeetle](2027-01-08-tigerbeetle.md) | Full and small batches on ten cores of a busy machine |
 | 2027-01-08 | [A seventh review of the planner](2027-01-08-seventh-review-of-the-planner.md) | Three silent losses and two regressions around the sixth review's fixes, and the changed tests |
 | 2027-01-08 | [Following the manual](2027-01-08-reading-the-manual.md) | The runbooks on eight machines, the package, the console, and one payment from the architecture page |
 | 2027-01-08 | [The promises, with members](2027-01-08-promises-with-members.md) | Standbys and replacements among the other faults, upgrades, and the changed tests. No loss, and no run that passed whole |
