@@ -73,3 +73,11 @@ Side records then moved every schedule, and three fixed runs failed:
 - **Seed 61.** Refilling an emptied store with 58 epochs and reading them back took a second or two over the 120 s allowed. The passes were bound by the store's latency, so they now keep eight steps in flight instead of six. That is margin, not a new design.
 - **The first 100 disasters** no longer included one that loses an entry. Only two or three in a hundred do, before and after, so the test now runs more until one has.
 - **Seed 5 with three replicas,** at a commit that did not land, asked which of two logs to keep in a second restore. It resembles the case under "Unexplained", with an object that a fault removed. It was not diagnosed, and no longer happens with that seed.
+
+At fb932584, 2,300 more ran with six replicas, a third of them disasters. Each hundred began at 1013*NN*000000000, from 10 up.
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 101314000000021 | A wrong statement | [G25](../bugs/G25.md), fixed. The seed passes on that commit with the fix |
+| 101317000000068, 101332000000071 | A restore asked which of two logs to keep | In the first, a fault had removed an object after an earlier restore, as with seed 5. Not confirmed, and not fixed |
+| 101322000000039 | A cold start waited for an empty store, and the simulated operator did not waive it | Not diagnosed |

@@ -70,3 +70,6 @@ F2 of the review of members now has its test, and each guard against a copy's ro
 
 A model that followed the runbooks found two more waits. An empty founder ignored successors unless a view served, which the fix for F1 had brought in:
 `an_empty_founder_is_the_fourth_beside_a_running_successor`. And `recover --save` refused a successor's empty disk. Both are fixed. An empty successor still needs a serving view, and the limitations say so.
+
+The test of 7 later failed once in CI. Its real cluster had committed nothing since the copy, so the voter's log was a prefix of the copy's, and the test passed only if the voter was killed before it had caught up.
+That case is not fixed, and is in the limitations. The test now makes the two logs differ, and lets the voter run until it stops by itself.

@@ -501,23 +501,24 @@ async fn a_voter_that_heard_only_a_serving_copy_has_its_seat_again_after_a_resta
     cluster.stop(0..10);
     let root = cluster.root().to_owned();
     let real = |member| root.join(format!("real{member}"));
+    let copy = |member| root.join(format!("copy{member}"));
+    (0..6).for_each(|it| copy_directory(&cluster.data(it), &copy(it)));
+    // Otherwise the copy's log would continue the real one, and the voter would rightly follow it.
+    cluster.start(0..6).settle().await;
+    pay(&cluster).await;
+    cluster.assert_converges().await;
+    cluster.stop(0..6);
     (0..6).for_each(|it| copy_directory(&cluster.data(it), &real(it)));
+    (0..6).for_each(|it| copy_directory(&copy(it), &cluster.data(it)));
 
     cluster.start(0..10).settle().await;
     operate(&cluster, "member replace 0=6 1=7 2=8 3=9 --force").assert_ok();
     cluster.assert_converges().await;
     cluster.kill(0..6).settle().await;
     (0..6).for_each(|it| copy_directory(&real(it), &cluster.data(it)));
-    let misled = cluster.start([0]).replica(0);
-    eventually(async || {
-        let status = misled.status().await.map_err(|it| it.to_string())?;
-        (status.replica != 0)
-            .then_some(())
-            .ok_or(format!("{status:?}"))
-    })
-    .await;
+    Ran::of(&mut cluster.start_command(0)).assert_fails(1, "have committed other entries");
 
-    cluster.kill(0..10).start(0..6).settle().await;
+    cluster.kill(6..10).start(0..6).settle().await;
     expect(&cluster, "seat", &[0, 1, 2, 3, 4, 5], SERVING).await;
-    assert_eq!(balance(&cluster).await, 5);
+    assert_eq!(balance(&cluster).await, 10);
 }
