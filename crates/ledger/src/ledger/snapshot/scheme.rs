@@ -1,6 +1,7 @@
 //! The part of a snapshot that follows the holds: the open settlement cycle, the key that
 //! authenticates returnable payments, banks' shares of the ID window, their statuses and settlement
-//! positions, amended accounts, the denials, the proposals, and the totals of returned payments.
+//! positions, the denials, the members, the proposals, amended accounts, and the totals of returned
+//! payments.
 //!
 //! Two things are left out: each bank's total on hold, and whether it has an account in a currency.
 //! The loader recomputes both from the holds and the accounts.
@@ -274,13 +275,6 @@ impl SchemeReader {
                 self.read_denial(ledger, bytes)
             }
             Some(Left {
-                proposals: left @ 1..,
-                ..
-            }) => {
-                *left -= 1;
-                self.read_proposal(ledger, bytes)
-            }
-            Some(Left {
                 members: left @ None,
                 ..
             }) => {
@@ -293,6 +287,13 @@ impl SchemeReader {
             }) => {
                 *left -= 1;
                 Arc::make_mut(&mut ledger.members).take_record(bytes)
+            }
+            Some(Left {
+                proposals: left @ 1..,
+                ..
+            }) => {
+                *left -= 1;
+                self.read_proposal(ledger, bytes)
             }
             Some(Left {
                 amendments: left @ 1..,
@@ -451,3 +452,6 @@ impl SchemeReader {
 fn advance<K: Copy + Ord>(last: &mut Option<K>, next: K) -> Option<()> {
     (last.replace(next) < Some(next)).then_some(())
 }
+
+#[cfg(test)]
+mod tests;
