@@ -245,6 +245,24 @@ fn the_rule_and_the_largest_proposal_reach_a_new_disk_in_a_checkpoint() {
 }
 
 #[test]
+fn a_ledger_with_a_standby_and_an_open_proposal_starts_from_its_checkpoint() {
+    let cluster = &mut under_the_rule(Cluster::with(Setup {
+        spares: 1,
+        ..Setup::of(6).tiny()
+    }));
+    cluster.add_standbys(6..7);
+    let proposal = propose(cluster, BOB, &[pay(7)]);
+    while (0..6).any(|it| cluster.status(it).checkpoint <= proposal.position) {
+        cluster.commit_all([pay(1); 500]);
+    }
+    cluster.stop(0..7).start(0..7).settle();
+
+    assert_eq!(approve(cluster, ALICE, &proposal), Outcome::Accepted);
+    assert_eq!(cluster.balance(2), 7);
+    cluster.assert_converges().assert_guarantees_hold();
+}
+
+#[test]
 fn below_level_4_a_name_is_refused_and_only_controls_record_a_certificate() {
     let cluster = &mut before_the_raise(Setup::of(6));
     let named = request(cluster, ALICE, Step::Alone, &[pay(1)]);
