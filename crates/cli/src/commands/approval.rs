@@ -3,7 +3,7 @@
 use clap::Subcommand;
 use mendlog_client::{Change, Client, Control, Entry, Outcome, Proposal, Proposals};
 
-use super::{controls, log};
+use super::{controls, log, lookup};
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::output::{self, Format};
@@ -157,8 +157,13 @@ struct Granted {
     operation: Option<mendlog_client::Operation>,
 }
 
+/// Each entry's line in the log, and each transfer's card. The line alone omits terms that an
+/// approver must see, such as a hold's timeout.
 fn lines(entries: &[Entry]) -> String {
-    entries.iter().map(log::line).collect::<Vec<_>>().join("\n")
+    let parts = entries
+        .iter()
+        .flat_map(|entry| [Some(log::line(entry)), lookup::card(entry, None)]);
+    parts.flatten().collect::<Vec<_>>().join("\n")
 }
 
 fn table(found: &Proposals) -> String {

@@ -274,6 +274,7 @@ pub fn card(entry: &Entry, hold: Option<&Hold>) -> Option<String> {
     }
     let outcome = match entry.outcome? {
         Outcome::Accepted => "accepted".to_owned(),
+        Outcome::Proposed => "proposed".to_owned(),
         refusal => format!("refused: {refusal}"),
     };
     let lines = [

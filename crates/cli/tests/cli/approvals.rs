@@ -140,3 +140,22 @@ async fn the_largest_proposal_runs_whole_and_a_retry_of_its_approval_gets_the_sa
     let proved = keys.verify_receipt(&payee.signed_receipt(&query).await.unwrap());
     assert_eq!(proved.unwrap().entry, entry);
 }
+
+#[tokio::test]
+async fn an_approver_is_shown_a_holds_timeout_and_whether_it_is_firm() {
+    let cluster = under_the_rule(1).await;
+    for (flags, terms) in [
+        ("--timeout 1h", "  hold for 3600 s"),
+        ("--timeout 10s --firm", "firm hold for 10 s"),
+    ] {
+        let position = propose(
+            &cluster,
+            &format!("hold --from 1 --to 2 --amount 5 {flags} --propose"),
+        );
+        let shown = run_as(&cluster, BOB, &format!("approval show {position}")).assert_ok();
+        assert!(
+            shown.contains(terms) && !shown.contains("refused"),
+            "{shown}"
+        );
+    }
+}

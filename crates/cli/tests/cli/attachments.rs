@@ -111,3 +111,17 @@ async fn json_carries_the_longest_attachment_and_an_answer_says_which_it_leaves_
         (257, Some(4096))
     );
 }
+
+#[tokio::test]
+async fn the_list_of_a_payments_returns_has_their_attachments() {
+    let cluster = Cluster::secure(1).await;
+    std::fs::write(cluster.root().join("message"), "x".repeat(61)).unwrap();
+    let id = new_transfer_id();
+    let pay = format!("pay --from 1 --to 2 --amount 5 --id {id}");
+    run_as(&cluster, "bank-1", &pay).assert_ok();
+    let give_back = format!("return {id} --amount 2 --reason AC04 --attachment message");
+    run_as(&cluster, "bank-2", &give_back).assert_ok();
+
+    let shown = run_as(&cluster, "bank-1", &format!("lookup {id} --returns")).assert_ok();
+    assert!(shown.contains("61 bytes"), "{shown}");
+}

@@ -22,11 +22,26 @@ impl Found {
         match self {
             Self::Transfers(entries, _)
             | Self::TransfersOrKept(entries, ..)
+            | Self::Returns(_, entries)
             | Self::Statement(_, entries, _) => attached(entries).collect(),
             Self::Holds(holds) => {
                 attached(holds.iter_mut().flat_map(|it| &mut it.closed_by)).collect()
             }
-            _ => Vec::new(),
+            Self::Accounts(_)
+            | Self::TooMany
+            | Self::NoAccount
+            | Self::OpenHolds(_)
+            | Self::Position(_)
+            | Self::Log { .. }
+            | Self::Limits(_)
+            | Self::Positions(..)
+            | Self::Cycle(_)
+            | Self::Returnable(_)
+            | Self::Approvals(..)
+            | Self::Restores(_)
+            | Self::Receipt(_)
+            | Self::Consistency(_)
+            | Self::NoProof(_) => Vec::new(),
         }
     }
 }
