@@ -13,3 +13,6 @@ its own, and no test had both. The offline tools checked hashes, and never parse
 **Fix.** The reader follows the writer. Changing the writer would have matched the format's page, but left every checkpoint that exists unreadable.
 
 **Test.** `every_combination_of_a_snapshots_optional_parts_loads_unchanged` writes and loads all 32,768 combinations of fifteen optional parts.
+`a_ledger_with_a_standby_and_an_open_proposal_starts_from_its_checkpoint` restarts a whole cluster.
+
+**What is left.** Nothing yet parses a checkpoint before relying on it: see [the draft](../parsing-checkpoints.md).

@@ -408,3 +408,9 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [H55](H55.md) | A loopback client address shows that an unreachable replica has stopped | fixed |
 | [H56](H56.md) | After a hole, a plan keeps one cluster's log under another's name | fixed |
 | [H57](H57.md) | A plan that stops at a hole gives up payments that it does not list | fixed |
+
+| Bug | Found in the level 4 release | Status |
+|---|---|---|
+| [L1](L1.md) | A standby and one proposal make every later checkpoint unloadable | fixed |
+| [N6](N6.md) | `approval show` hides terms of what is being approved | fixed |
+| [N7](N7.md) | The list of a payment's returns lacks their attachments | fixed |
