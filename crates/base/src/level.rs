@@ -25,8 +25,11 @@ impl Level {
     /// The level from which no transfer ID is paid twice and no hold is posted late, and the log
     /// records denials and the archive's stores. `CHANGELOG.md` lists its rules.
     pub const FINALITY: Self = Self(4);
+    /// The level at which the ledger keeps the evidence that its answers rest on. `CHANGELOG.md`
+    /// lists its rules.
+    pub const EVIDENCE: Self = Self(5);
     /// The highest level that this build implements.
-    pub const NEWEST: Self = Self::FINALITY;
+    pub const NEWEST: Self = Self::EVIDENCE;
 }
 
 impl Default for Level {

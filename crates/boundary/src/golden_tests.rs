@@ -158,7 +158,7 @@ impl Samples {
                 .filter(|it| it.starts_with("wire-"));
             let pinned = names
                 .find(|it| it.ends_with(&suffix))
-                .filter(|_| message.since() == crate::WireVersion::OLDEST);
+                .filter(|_| message.since() == crate::WireVersion::SAFEGUARDS);
             self.add_bytes(
                 pinned.map_or(format!("wire-{}{suffix}", message.since()), String::from),
                 &bytes,

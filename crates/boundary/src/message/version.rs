@@ -11,8 +11,10 @@ impl WireVersion {
     pub const SAFEGUARDS: Self = Self(11);
     /// The version of the release that adds level 4.
     pub const FINALITY: Self = Self(12);
+    /// The version of the release that adds level 5.
+    pub const EVIDENCE: Self = Self(13);
     /// The newest version that this build speaks.
-    pub const NEWEST: Self = Self::FINALITY;
+    pub const NEWEST: Self = Self::EVIDENCE;
     /// The oldest version that this build speaks.
     pub const OLDEST: Self = Self::NEWEST.oldest_compatible();
 

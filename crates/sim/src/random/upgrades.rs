@@ -14,6 +14,9 @@ use crate::{CrashKind, Mark, Rng, World, millis};
 /// The operator's client ID, which no simulated client uses.
 const CLIENT: ClientId = ClientId(0x0075_7067_7261_6465);
 
+/// Lower seeds always upgrade from level 3, so that those which once failed keep their workloads.
+const FIRST_SEED_FROM_LEVEL_4: u64 = 10_000_000_000_000;
+
 /// The state of the simulated operator who upgrades and downgrades replicas. `previous` is the
 /// release before the newest.
 pub(super) struct Upgrades {
@@ -34,10 +37,14 @@ impl Upgrades {
     /// that the regression tests that use those seeds keep their workloads.
     pub(super) fn draw(seed: u64, world: &mut World) -> Option<Self> {
         let mut rng = Rng::new(seed.rotate_left(23));
-        let previous = Level::SAFEGUARDS;
         if seed < 1000 || !rng.one_in(3) {
             return None;
         }
+        let previous = if seed < FIRST_SEED_FROM_LEVEL_4 || rng.one_in(4) {
+            Level::SAFEGUARDS
+        } else {
+            Level::FINALITY
+        };
         world.levels.rolls_forward = true;
         let share_of_old = rng.of(&[0.0, 0.2, 0.2, 0.5, 1.0]);
         for machine in &mut world.machines {

@@ -61,12 +61,16 @@ impl World {
     }
 
     /// Whether a link to the replica `to` would carry this message. A real link drops the kinds of
-    /// message that the receiver's wire version lacks. A process that does not offer the newest level
-    /// stands for one of the previous release.
+    /// message that the receiver's wire version lacks. A process stands for the release that added
+    /// the level which it offers.
     pub(super) fn can_carry(&self, to: ReplicaId, message: &Message) -> bool {
         let receiver = self.machines[to.index()].process.as_ref();
-        message.since() == WireVersion::OLDEST
-            || receiver.is_none_or(|process| process.offered == Level::NEWEST)
+        let spoken = match receiver.map_or(Level::NEWEST, |process| process.offered) {
+            Level::NEWEST => WireVersion::NEWEST,
+            Level::FINALITY => WireVersion::FINALITY,
+            _ => WireVersion::SAFEGUARDS,
+        };
+        message.since() <= spoken
     }
 
     /// After a replica has been polled, checks the compatibility level that its data requires and
